@@ -1,0 +1,1 @@
+//! The map, leases and fenced single-writer databases.

@@ -1,0 +1,1 @@
+//! Column codecs and token filters for logs and spans.

@@ -1,0 +1,60 @@
+//! One error type, whose kinds say what the caller does next.
+
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Error {
+    /// The request or query is malformed. Sending it again cannot help.
+    #[error("{0}")]
+    Invalid(String),
+    /// A well-formed query cannot be evaluated on this data.
+    #[error("{0}")]
+    Execution(String),
+    /// A stated limit was passed. The message names it.
+    #[error("{0}")]
+    Limit(String),
+    /// A transient failure. A write may or may not have been stored, and the client retries.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The map or file list in hand is out of date: start over from a new map.
+    #[error("{0}")]
+    Stale(String),
+    /// Stored bytes are damaged. The message names the object.
+    #[error("{0}")]
+    Corrupt(String),
+}
+
+impl Error {
+    /// Whether another attempt may succeed.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_) | Self::Stale(_))
+    }
+
+    /// Names the object that damaged bytes came from.
+    #[must_use]
+    pub fn in_object(self, object: impl std::fmt::Display) -> Self {
+        match self {
+            Self::Corrupt(cause) => Self::Corrupt(format!("object {object} is damaged: {cause}")),
+            other => other,
+        }
+    }
+}
+
+impl From<object_store::Error> for Error {
+    fn from(error: object_store::Error) -> Self {
+        match error {
+            object_store::Error::NotFound { path, .. } => {
+                Self::Stale(format!("object {path} is missing"))
+            }
+            other => Self::Unavailable(format!("object store: {other}")),
+        }
+    }
+}
+
+impl From<tokio::task::JoinError> for Error {
+    fn from(error: tokio::task::JoinError) -> Self {
+        Self::Unavailable(format!("a task stopped early: {error}"))
+    }
+}

@@ -1,0 +1,105 @@
+//! Immutable files: a header, then blocks that each end in a CRC-32 and can be read alone.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, KeyRange, Result, TimeRange};
+
+const HEADER: &[u8; 8] = b"TRFILE\x01\x00";
+const CHECKSUM_BYTES: usize = 4;
+
+/// One signal's files in one database, as a manifest lists them.
+pub type FileList = Arc<[FileMeta]>;
+
+/// A manifest's entry for a file: enough to prune it, and to find its index without a request.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FileMeta {
+    /// Set by [`crate::FileWriter::put`], as are `size` and `checksum`.
+    pub name: String,
+    pub size: u64,
+    pub checksum: u32,
+    /// Which of its engine's layouts the file has. A changed layout takes a new number.
+    pub kind: u8,
+    /// How many rounds of compaction made it.
+    pub level: u8,
+    /// The sequence of the oldest flush that went into it.
+    pub sequence: u64,
+    pub keys: KeyRange,
+    /// Covers every record. Retention drops the file once this ends at or below the floor.
+    pub time: TimeRange,
+    pub records: u64,
+    /// The engine's own notes, such as the extent of the index. Every manifest write carries it.
+    pub summary: Bytes,
+}
+
+impl Default for FileMeta {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            size: 0,
+            checksum: 0,
+            kind: 0,
+            level: 0,
+            sequence: 0,
+            keys: KeyRange::ALL,
+            time: TimeRange::ALL,
+            records: 0,
+            summary: Bytes::new(),
+        }
+    }
+}
+
+/// Where a block lies in its file, checksum included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub offset: u32,
+    pub length: u32,
+}
+
+impl Extent {
+    pub fn range(self) -> Range<u64> {
+        u64::from(self.offset)..u64::from(self.offset) + u64::from(self.length)
+    }
+}
+
+/// Assembles a file in memory. Engines keep files far below 4 GiB.
+#[derive(Debug)]
+pub struct FileBuilder(Vec<u8>);
+
+impl Default for FileBuilder {
+    fn default() -> Self {
+        Self(HEADER.to_vec())
+    }
+}
+
+impl FileBuilder {
+    pub fn push(&mut self, block: &[u8]) -> Extent {
+        let start = self.0.len();
+        self.0.extend_from_slice(block);
+        self.0.extend(crc32fast::hash(block).to_le_bytes());
+        let end = u32::try_from(self.0.len()).expect("a file is smaller than 4 GiB");
+        Extent { offset: start as u32, length: end - start as u32 }
+    }
+
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+
+    pub(crate) fn finish(mut self) -> Bytes {
+        self.0.shrink_to_fit();
+        self.0.into()
+    }
+}
+
+/// Verifies a stored block and strips its checksum.
+pub(crate) fn open_block(mut stored: Bytes) -> Result<Bytes> {
+    match stored.split_last_chunk::<CHECKSUM_BYTES>() {
+        Some((block, sum)) if crc32fast::hash(block).to_le_bytes() == *sum => {
+            stored.truncate(stored.len() - CHECKSUM_BYTES);
+            Ok(stored)
+        }
+        _ => Err(Error::Corrupt("a block fails its checksum".into())),
+    }
+}

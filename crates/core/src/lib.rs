@@ -1,0 +1,35 @@
+//! The types and contracts that Treering's crates share.
+//!
+//! The cluster knows nothing of samples, lines or spans: it moves opaque parts between a
+//! [`Batch`] and a [`Table`], and keeps lists of [`FileMeta`]. The query languages know nothing
+//! of nodes: they hand a task to a [`Backend`], which runs it on each [`Shard`].
+
+mod cache;
+mod error;
+mod file;
+mod files;
+mod key;
+mod labels;
+mod matcher;
+pub mod proto;
+mod query;
+mod shard;
+mod table;
+mod tenant;
+mod time;
+pub mod wire;
+mod write;
+
+pub use cache::Cache;
+pub use error::{Error, Result};
+pub use file::{Extent, FileBuilder, FileList, FileMeta};
+pub use files::{FileWriter, Files, Weigh};
+pub use key::{Key, KeyRange, KeySet};
+pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
+pub use matcher::{MatchOp, Matcher};
+pub use query::{Query, QueryLimits, Stats};
+pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
+pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Signal, Table};
+pub use tenant::Tenant;
+pub use time::{TimeRange, Timestamp};
+pub use write::{Batch, Reason, Refusal, Refusals, Sink};

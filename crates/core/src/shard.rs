@@ -1,0 +1,105 @@
+//! How a query reaches its data: split by key interval, and run where each interval is read.
+//!
+//! A shard holds every record of its keys in every epoch, so a series, a stream or a trace that
+//! straddles a cutover is whole in one place.
+
+use std::{fmt, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{Bounds, FileList, Files, KeySet, Query, Result, Signal, Tenant, TimeRange};
+
+/// A database: one range of one epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct DatabaseId {
+    pub epoch: u32,
+    pub range: u32,
+}
+
+impl fmt::Display for DatabaseId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.epoch, self.range)
+    }
+}
+
+/// The keys that a task is about, and the times that decide where it best runs.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    pub signal: Signal,
+    pub keys: KeySet,
+    pub time: TimeRange,
+}
+
+/// What a query language sees of the cluster.
+#[async_trait]
+pub trait Backend: Send + Sync + 'static {
+    /// Splits the scope's keys into disjoint shards, runs the signal's [`Worker`] with `task` on
+    /// each, and returns every reply, in key order, or an error. A task may be run again.
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>>;
+}
+
+/// A query language's half that runs beside the data.
+pub type Worker = fn(Shard, Bytes) -> BoxFuture<'static, Result<Bytes>>;
+
+/// The records that a reader wants of a database.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Selection {
+    pub signal: Signal,
+    pub tenant: Tenant,
+    pub keys: KeySet,
+    pub time: TimeRange,
+    /// The reader's own message to [`crate::Table::unflushed`].
+    pub filter: Bytes,
+}
+
+/// One database's records of one signal, with all that was acknowledged before it was asked for.
+///
+/// `unflushed` is taken first and `list` after, so a flush in between can put a record in both
+/// but never in neither. Readers drop repeats as they merge.
+#[derive(Clone)]
+pub struct Snapshot {
+    pub database: DatabaseId,
+    /// Its time starts no earlier than the retention floor. Readers hide what lies before it.
+    pub bounds: Bounds,
+    pub files: Files,
+    pub list: FileList,
+    /// From [`crate::Table::unflushed`], or empty if the database is dormant.
+    pub unflushed: Bytes,
+}
+
+/// The source of a shard's snapshots.
+#[async_trait]
+pub trait Databases: Send + Sync + 'static {
+    /// A snapshot of each database that the selection overlaps, oldest epoch first.
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>>;
+}
+
+/// One task's share of the key space. Readers return no record outside `keys`.
+#[derive(Clone)]
+pub struct Shard {
+    pub query: Query,
+    pub keys: KeySet,
+    pub databases: Arc<dyn Databases>,
+}
+
+impl Shard {
+    /// The same shard, narrowed to `keys`.
+    #[must_use]
+    pub fn within(&self, keys: &KeySet) -> Self {
+        Self { keys: self.keys.intersect(keys), ..self.clone() }
+    }
+
+    pub async fn snapshots(
+        &self,
+        signal: Signal,
+        time: TimeRange,
+        filter: Bytes,
+    ) -> Result<Vec<Snapshot>> {
+        let (tenant, keys) = (self.query.tenant().clone(), self.keys.clone());
+        let selection = Selection { signal, tenant, keys, time, filter };
+        self.databases.snapshots(&self.query, selection).await
+    }
+}

@@ -1,0 +1,145 @@
+//! What a database asks of each signal's storage.
+//!
+//! A database owns the log, the manifest and every deletion. A signal owns the meaning of the
+//! bytes. Work that takes CPU runs inline: the caller picks the runtime.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Refusals, Result, Selection,
+    TimeRange, Timestamp,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Signal {
+    Metrics,
+    Logs,
+    Traces,
+}
+
+impl Signal {
+    pub const ALL: [Self; 3] = [Self::Metrics, Self::Logs, Self::Traces];
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Metrics => "metrics",
+            Self::Logs => "logs",
+            Self::Traces => "traces",
+        }
+    }
+}
+
+/// The keys and times that a database may hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bounds {
+    pub keys: KeyRange,
+    pub time: TimeRange,
+}
+
+impl Bounds {
+    pub const ALL: Self = Self { keys: KeyRange::ALL, time: TimeRange::ALL };
+
+    #[inline]
+    pub fn contains(&self, key: Key, time: Timestamp) -> bool {
+        self.keys.contains(key) && self.time.contains(time)
+    }
+
+    /// Fails with [`Error::Stale`] for a record outside, so that its gateway routes it again.
+    #[inline]
+    pub fn check(&self, key: Key, time: Timestamp) -> Result<()> {
+        if self.contains(key, time) {
+            return Ok(());
+        }
+        Err(Error::Stale(format!("a record at {key:?}, {time:?} lies outside {self:?}")))
+    }
+}
+
+/// One signal's storage format: opens tables, and compacts and checks files.
+#[async_trait]
+pub trait Engine: Send + Sync + 'static {
+    fn signal(&self) -> Signal;
+
+    /// Opens a table over its committed files. The log is replayed into it next.
+    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
+
+    /// The compactions that are due, most urgent first, with no input in two of them. Running
+    /// them and asking again must end in none.
+    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;
+
+    /// Writes the files that replace a job's inputs, in bounded memory, on any node.
+    async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>>;
+
+    /// Decodes every file, checks that each record lies within `bounds`, and counts the records.
+    async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64>;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// More flushes will come: keep write amplification low.
+    Live,
+    /// The epoch has ended and gone quiet: leave the fewest, smallest files.
+    Closed,
+}
+
+/// A compaction. Committing it swaps `inputs` for its outputs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job {
+    pub inputs: Vec<FileMeta>,
+    /// Whatever else the engine needs to run it.
+    pub detail: Bytes,
+}
+
+/// One signal's unflushed state in one database, under one fence token.
+///
+/// `apply` and `freeze` are called one at a time, in log order. The rest may run beside them.
+#[async_trait]
+pub trait Table: Send + Sync + 'static {
+    /// Checks a part against `bounds`, appends it to the log and waits until it is durable.
+    /// Runs to its end even if the client has gone.
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome>;
+
+    /// Makes a durable log record visible, live or in replay. What it returns goes to the
+    /// `write` that appended the record.
+    fn apply(&self, record: Bytes) -> Result<Bytes>;
+
+    /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
+    /// again until that flush is committed.
+    fn freeze(&self);
+
+    /// Writes the frozen records as files. `sequence` rises with each flush of the database.
+    /// Called again after a failure.
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>>;
+
+    /// The manifest now lists `list`, and readers already see it. If `flushed`, it holds the
+    /// frozen records, which the table drops.
+    fn committed(&self, list: FileList, flushed: bool);
+
+    /// Encodes the unflushed records, frozen ones included, that a reader may need. It must not
+    /// hold up `write` or `apply` for long.
+    fn unflushed(&self, selection: &Selection) -> Result<Bytes>;
+
+    /// The memory that the table holds.
+    fn memory_bytes(&self) -> usize;
+}
+
+/// A database's log, as one of its tables sees it.
+pub trait Log: Send + Sync {
+    /// Gives the record its place in the log before returning. The future yields the result of
+    /// [`Table::apply`] once the record and all before it are durable and applied. If it fails,
+    /// the table is never written again.
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+}
+
+/// What became of a part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub refusals: Refusals,
+    /// Positions, among the part's rows, of those to encode as complete. If any are named,
+    /// nothing was stored or waited for, and the gateway sends the whole part again.
+    pub incomplete: Vec<u32>,
+}

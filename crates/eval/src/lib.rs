@@ -1,0 +1,1 @@
+//! The evaluation core that the query languages share.

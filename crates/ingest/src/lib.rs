@@ -1,0 +1,1 @@
+//! The write protocols: remote write, OTLP and Loki push.

@@ -1,0 +1,1 @@
+//! A load generator and benchmark that speak only public protocols.

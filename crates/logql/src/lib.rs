@@ -1,0 +1,1 @@
+//! LogQL and the Loki query API.

@@ -1,0 +1,1 @@
+//! PromQL and the Prometheus query API.

@@ -1,0 +1,1 @@
+//! TraceQL and the Tempo and Jaeger query APIs.
