@@ -10,12 +10,15 @@ mod file;
 mod files;
 mod key;
 mod labels;
+#[cfg(feature = "local")]
+pub mod local;
 mod matcher;
 pub mod proto;
 mod query;
 mod shard;
 mod table;
 mod tenant;
+pub mod tiers;
 mod time;
 pub mod wire;
 mod write;

@@ -1,0 +1,252 @@
+//! One signal's epochs and databases in one process and in memory, for tests and benchmarks of
+//! the engines and query languages. Nothing flushes or compacts unless it is told to.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future::{self, BoxFuture};
+use object_store::{ObjectStore, memory::InMemory, path::Path};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    Backend, Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileList, FileMeta, FileWriter,
+    Files, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope, Selection, Shard,
+    Sink, Snapshot, Table, TimeRange, Timestamp, Worker,
+};
+
+const CACHE_BYTES: u64 = 4 << 30;
+
+/// Starts as one epoch of one range. Cheap to clone.
+#[derive(Clone)]
+pub struct Local {
+    engine: Arc<dyn Engine>,
+    worker: Option<Worker>,
+    store: Arc<dyn ObjectStore>,
+    cache: Cache,
+    epochs: Arc<RwLock<Vec<Epoch>>>,
+}
+
+struct Epoch {
+    start: Timestamp,
+    databases: Vec<Arc<Database>>,
+}
+
+struct Database {
+    id: DatabaseId,
+    keys: KeyRange,
+    table: RwLock<Arc<dyn Table>>,
+    list: RwLock<FileList>,
+    log: Mutex<Vec<Bytes>>,
+    sequence: AtomicU64,
+}
+
+impl Log for Database {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let mut log = self.log.lock();
+        log.push(record.clone());
+        Box::pin(future::ready(self.table.read().apply(record)))
+    }
+}
+
+impl Database {
+    fn commit(&self, removed: &[FileMeta], added: Vec<FileMeta>, flushed: bool) {
+        let mut list = self.list.write();
+        *list = list.iter().filter(|file| !removed.contains(file)).cloned().chain(added).collect();
+        self.table.read().committed(list.clone(), flushed);
+    }
+}
+
+impl Local {
+    pub async fn new(engine: Arc<dyn Engine>) -> Result<Self> {
+        let (store, cache) = (Arc::new(InMemory::new()), Cache::new(CACHE_BYTES));
+        let local = Self { engine, worker: None, store, cache, epochs: Arc::default() };
+        local.scale(Timestamp::MIN, 1).await?;
+        Ok(local)
+    }
+
+    /// Sets the worker that [`Backend::scatter`] runs.
+    #[must_use]
+    pub fn with_worker(self, worker: Worker) -> Self {
+        Self { worker: Some(worker), ..self }
+    }
+
+    /// The same databases, read through an empty cache.
+    #[must_use]
+    pub fn cold(&self) -> Self {
+        Self { cache: Cache::new(CACHE_BYTES), ..self.clone() }
+    }
+
+    pub fn store(&self) -> &Arc<dyn ObjectStore> {
+        &self.store
+    }
+
+    /// Adds an epoch of equal ranges. Nothing at or after `start` may have been written yet.
+    /// A start of [`Timestamp::MIN`] supersedes the first epoch.
+    pub async fn scale(&self, start: Timestamp, ranges: u32) -> Result<()> {
+        let epoch = self.epochs.read().len() as u32;
+        let edge = |range: u32| (u128::from(range) << 64) / u128::from(ranges);
+        let mut databases = Vec::new();
+        for range in 0..ranges {
+            let id = DatabaseId { epoch, range };
+            let table = self.engine.open(self.files(id), FileList::default()).await?;
+            databases.push(Arc::new(Database {
+                id,
+                keys: KeyRange::new(Key(edge(range) as u64), Key((edge(range + 1) - 1) as u64)),
+                table: RwLock::new(table),
+                list: RwLock::default(),
+                log: Mutex::default(),
+                sequence: AtomicU64::new(1),
+            }));
+        }
+        self.epochs.write().push(Epoch { start, databases });
+        Ok(())
+    }
+
+    pub async fn flush(&self) -> Result<()> {
+        for (database, _) in self.databases() {
+            let table = database.table.read().clone();
+            {
+                let mut log = database.log.lock();
+                table.freeze();
+                log.clear();
+            }
+            let (sequence, out) = self.writer(&database);
+            database.commit(&[], table.flush(sequence, &out).await?, true);
+        }
+        Ok(())
+    }
+
+    /// Compacts until the engine plans nothing more.
+    pub async fn compact(&self, phase: Phase) -> Result<()> {
+        for (database, _) in self.databases() {
+            loop {
+                let list = database.list.read().clone();
+                let Some(job) = self.engine.plan(&list, phase).into_iter().next() else { break };
+                let (files, out) = (self.files(database.id).passing(), self.writer(&database).1);
+                database.commit(&job.inputs, self.engine.compact(&job, &files, &out).await?, false);
+                job.inputs.iter().for_each(|file| files.forget(file));
+            }
+        }
+        Ok(())
+    }
+
+    /// Opens every table anew and replays its log, as a takeover does.
+    pub async fn reopen(&self) -> Result<()> {
+        for (database, _) in self.databases() {
+            let list = database.list.read().clone();
+            let table = self.engine.open(self.files(database.id), list).await?;
+            for record in database.log.lock().iter() {
+                table.apply(record.clone())?;
+            }
+            *database.table.write() = table;
+        }
+        Ok(())
+    }
+
+    /// Runs [`Engine::verify`] on every database, and sums the counts.
+    pub async fn verify(&self) -> Result<u64> {
+        let mut records = 0;
+        for (database, bounds) in self.databases() {
+            let list = database.list.read().clone();
+            records += self.engine.verify(&self.files(database.id), &list, bounds).await?;
+        }
+        Ok(records)
+    }
+
+    /// Every committed file.
+    pub fn list(&self) -> Vec<FileMeta> {
+        self.databases().iter().flat_map(|(database, _)| database.list.read().to_vec()).collect()
+    }
+
+    /// A shard of the whole key space.
+    pub fn shard(&self, query: &Query) -> Shard {
+        Shard { query: query.clone(), keys: KeySet::all(), databases: Arc::new(self.clone()) }
+    }
+
+    fn files(&self, id: DatabaseId) -> Files {
+        Files::new(self.store.clone(), self.cache.clone(), Path::from(id.to_string()))
+    }
+
+    fn writer(&self, database: &Database) -> (u64, FileWriter) {
+        let sequence = database.sequence.fetch_add(1, Ordering::Relaxed);
+        (sequence, self.files(database.id).writer(sequence.to_string()))
+    }
+
+    fn databases(&self) -> Vec<(Arc<Database>, Bounds)> {
+        let epochs = self.epochs.read();
+        let ends = epochs.iter().skip(1).map(|epoch| epoch.start).chain([Timestamp::MAX]);
+        let bounded = epochs.iter().zip(ends).flat_map(|(epoch, end)| {
+            let time = TimeRange::new(epoch.start, end);
+            epoch.databases.iter().map(move |db| (db.clone(), Bounds { keys: db.keys, time }))
+        });
+        bounded.collect()
+    }
+}
+
+#[async_trait]
+impl Sink for Local {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        let databases = self.databases();
+        let mut parts = BTreeMap::<usize, Vec<u32>>::new();
+        for (row, &(key, time)) in batch.places().iter().enumerate() {
+            let home = databases.iter().position(|(_, bounds)| bounds.contains(key, time));
+            parts.entry(home.unwrap_or(databases.len() - 1)).or_default().push(row as u32);
+        }
+        let mut refusals = Refusals::default();
+        for (home, rows) in parts {
+            let (database, bounds) = &databases[home];
+            let table = database.table.read().clone();
+            let mut complete = Vec::new();
+            loop {
+                let part = batch.encode(&rows, &complete);
+                let outcome = table.write(part, *bounds, database.as_ref()).await?;
+                if outcome.incomplete.is_empty() {
+                    refusals.merge(outcome.refusals);
+                    break;
+                }
+                complete.extend(outcome.incomplete);
+                complete.sort_unstable();
+                complete.dedup();
+            }
+        }
+        Ok(refusals)
+    }
+}
+
+#[async_trait]
+impl Databases for Local {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        let mut snapshots = Vec::new();
+        for (database, bounds) in self.databases() {
+            if selection.keys.overlaps(bounds.keys) && selection.time.overlaps(bounds.time) {
+                query.record(|stats| stats.databases.extend([database.id]));
+                let unflushed = database.table.read().unflushed(&selection)?;
+                let list = database.list.read().clone();
+                let files = self.files(database.id).for_query(query);
+                snapshots.push(Snapshot { database: database.id, bounds, files, list, unflushed });
+            }
+        }
+        Ok(snapshots)
+    }
+}
+
+#[async_trait]
+impl Backend for Local {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        let worker = self.worker.expect("a worker is set before the first query");
+        let newest = self.epochs.read().last().map(|epoch| epoch.databases.clone());
+        let tasks: Vec<_> = (newest.into_iter().flatten())
+            .map(|database| Shard { keys: scope.keys.clip(database.keys), ..self.shard(query) })
+            .filter(|shard| !shard.keys.is_empty())
+            .map(|shard| worker(shard, task.clone()))
+            .collect();
+        future::try_join_all(tasks).await
+    }
+}
