@@ -1,0 +1,57 @@
+//! Varints and length-prefixed bytes: appended to a buffer, and taken from the front of a slice.
+
+use treering_core::{Error, Result, proto};
+
+#[cold]
+pub fn damaged(what: &str) -> Error {
+    Error::Corrupt(format!("cannot decode {what}"))
+}
+
+#[inline]
+pub fn put_varint(out: &mut Vec<u8>, value: u64) {
+    prost::encoding::encode_varint(value, out);
+}
+
+#[inline]
+pub fn put_signed(out: &mut Vec<u8>, value: i64) {
+    put_varint(out, ((value << 1) ^ (value >> 63)) as u64);
+}
+
+#[inline]
+pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    put_varint(out, bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+#[inline]
+pub fn take_varint(input: &mut &[u8]) -> Result<u64> {
+    proto::varint(input).ok_or_else(|| damaged("a varint"))
+}
+
+#[inline]
+pub fn take_signed(input: &mut &[u8]) -> Result<i64> {
+    take_varint(input).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+}
+
+/// Takes a varint that is at most `limit`.
+#[inline]
+pub fn take_count(input: &mut &[u8], limit: usize) -> Result<usize> {
+    let count = take_varint(input)?;
+    if count <= limit as u64 { Ok(count as usize) } else { Err(damaged("a count")) }
+}
+
+#[inline]
+pub fn take<'a>(input: &mut &'a [u8], length: usize) -> Result<&'a [u8]> {
+    input.split_off(..length).ok_or_else(|| damaged("bytes that are cut short"))
+}
+
+#[inline]
+pub fn take_byte(input: &mut &[u8]) -> Result<u8> {
+    Ok(take(input, 1)?[0])
+}
+
+#[inline]
+pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
+    let length = take_count(input, usize::MAX)?;
+    take(input, length)
+}
