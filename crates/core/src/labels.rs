@@ -45,14 +45,21 @@ impl Labels {
     /// Appends one label to a packed form. The caller keeps the names in order.
     #[inline]
     pub fn pack(packed: &mut String, name: &str, value: &str) {
+        // SAFETY: only ASCII bytes and whole strings are appended.
+        Self::pack_bytes(unsafe { packed.as_mut_vec() }, name.as_bytes(), value.as_bytes());
+    }
+
+    /// Like [`Self::pack`], for unchecked text. The result is UTF-8 only if every piece was.
+    #[inline]
+    pub fn pack_bytes(packed: &mut Vec<u8>, name: &[u8], value: &[u8]) {
         for text in [name, value] {
             let mut length = text.len();
             while length >= 0x40 {
-                packed.push(char::from(0x40 | (length & 0x3f) as u8));
+                packed.push(0x40 | (length & 0x3f) as u8);
                 length >>= 6;
             }
-            packed.push(char::from(length as u8));
-            packed.push_str(text);
+            packed.push(length as u8);
+            packed.extend_from_slice(text);
         }
     }
 

@@ -4,6 +4,7 @@
 //! [`Batch`] and a [`Table`], and keeps lists of [`FileMeta`]. The query languages know nothing
 //! of nodes: they hand a task to a [`Backend`], which runs it on each [`Shard`].
 
+pub mod annex;
 mod cache;
 mod error;
 mod file;
