@@ -1,0 +1,104 @@
+//! Names every part of a span. Attributes and intrinsics are stored and searched alike.
+
+use serde::{Deserialize, Serialize};
+
+pub type TraceId = [u8; 16];
+
+macro_rules! places {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Where in a span a value stands. The order is part of the storage format.
+        #[derive(
+            Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        pub enum Place {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Place {
+            pub(crate) fn from_stored(number: u8) -> Option<Self> {
+                [$(Self::$name,)*].get(usize::from(number)).copied()
+            }
+        }
+    };
+}
+
+places! {
+    ResourceAttribute,
+    ResourceDroppedAttributes,
+    ResourceEntity,
+    ResourceSchemaUrl,
+    /// A string that every span has, like `ScopeVersion`.
+    ScopeName,
+    ScopeVersion,
+    ScopeAttribute,
+    ScopeDroppedAttributes,
+    ScopeSchemaUrl,
+    /// A string that every span has.
+    Name,
+    /// OTLP's number, which every span has.
+    Kind,
+    /// OTLP's number (0 unset, 1 ok, 2 error), which every span has.
+    StatusCode,
+    /// A string, which is absent where it is empty.
+    StatusMessage,
+    TraceState,
+    Flags,
+    SpanAttribute,
+    DroppedAttributes,
+    DroppedEvents,
+    DroppedLinks,
+    /// Nanoseconds since the span's start. Each event begins with one.
+    EventOffset,
+    /// A string that every event has.
+    EventName,
+    EventAttribute,
+    EventDroppedAttributes,
+    /// Bytes. Each link begins with one.
+    LinkTraceId,
+    /// Bytes, which every link has.
+    LinkSpanId,
+    LinkTraceState,
+    LinkFlags,
+    LinkAttribute,
+    LinkDroppedAttributes,
+}
+
+impl Place {
+    /// Whether it belongs to the resource or scope, which many spans share.
+    pub(crate) fn in_origin(self) -> bool {
+        self < Self::Name
+    }
+
+    pub fn is_attribute(self) -> bool {
+        use Place::*;
+        matches!(
+            self,
+            ResourceAttribute | ScopeAttribute | SpanAttribute | EventAttribute | LinkAttribute
+        )
+    }
+}
+
+/// An attribute, or an intrinsic, whose key is empty.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Field {
+    pub place: Place,
+    pub key: String,
+}
+
+impl Field {
+    pub fn new(place: Place, key: impl Into<String>) -> Self {
+        Self { place, key: key.into() }
+    }
+
+    pub fn service() -> Self {
+        Self::new(Place::ResourceAttribute, SERVICE_KEY)
+    }
+}
+
+pub(crate) const SERVICE_KEY: &str = "service.name";
+
+impl From<Place> for Field {
+    fn from(place: Place) -> Self {
+        Self::new(place, "")
+    }
+}

@@ -1,0 +1,61 @@
+//! The prefilter of a search. It may pass spans that the query rejects, never the reverse.
+
+use serde::{Deserialize, Serialize};
+use treering_core::Matcher;
+
+use crate::{Field, Value};
+
+/// A condition on one span.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub enum Filter {
+    #[default]
+    All,
+    And(Vec<Filter>),
+    /// With no branches, nothing passes.
+    Or(Vec<Filter>),
+    /// The span has the field, and one of its values (in any event or link) passes.
+    Field(Field, Test),
+    /// End minus start, or 0 if that is negative, lies within these bounds, both included.
+    Duration {
+        min_nanos: u64,
+        max_nanos: u64,
+    },
+    /// The span has no parent id.
+    Root,
+}
+
+/// A condition on one value. An array passes if any element does.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Test {
+    Present,
+    /// A string that the matcher accepts. Its name is not used.
+    Text(Matcher),
+    /// An integer or double within these bounds, both included, when compared as a double.
+    Number {
+        min: f64,
+        max: f64,
+    },
+    Bool(bool),
+}
+
+impl Test {
+    pub(crate) fn passes(&self, value: Value) -> bool {
+        match value {
+            Value::Array(mut elements) if !matches!(self, Self::Present) => {
+                elements.any(|element| self.passes_scalar(element))
+            }
+            _ => self.passes_scalar(value),
+        }
+    }
+
+    fn passes_scalar(&self, value: Value) -> bool {
+        match (self, value) {
+            (Self::Present, _) => true,
+            (Self::Text(matcher), Value::Str(text)) => matcher.matches(text),
+            (Self::Number { min, max }, Value::Int(n)) => (*min..=*max).contains(&(n as f64)),
+            (Self::Number { min, max }, Value::Double(n)) => (*min..=*max).contains(&n),
+            (Self::Bool(wanted), Value::Bool(truth)) => *wanted == truth,
+            _ => false,
+        }
+    }
+}
