@@ -1,0 +1,67 @@
+//! What an operator may set on a node. The protocol's own timers are in [`crate::timers`].
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The kinds of work that a node takes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub gateway: bool,
+    pub writer: bool,
+    pub querier: bool,
+    pub compactor: bool,
+    /// May be elected to write the map. A cluster needs at least one such node.
+    pub coordinator: bool,
+}
+
+impl Roles {
+    pub const ALL: Self =
+        Self { gateway: true, writer: true, querier: true, compactor: true, coordinator: true };
+}
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
+    pub address: String,
+    pub roles: Roles,
+    /// Written to the map while this node coordinates. `None` keeps the map's: at first 30 days.
+    pub retention: Option<Duration>,
+    /// How far ahead a record may lie, set like `retention`: at first 2 minutes.
+    pub max_future: Option<Duration>,
+    /// A database with data to write starts one log PUT each time this passes.
+    pub log_interval: Duration,
+    /// A table is flushed once it has this much in the log, which bounds a successor's replay.
+    pub flush_bytes: u64,
+    /// A table is also flushed once its oldest unflushed record has waited this long.
+    pub flush_interval: Duration,
+    /// What this node's tables and log queues may hold before writes are refused.
+    pub memory_bytes: u64,
+    /// How many compactions this node computes at once.
+    pub compactions: usize,
+    /// How long a file outlives its manifest entry. Longer than any query may run.
+    pub delete_after: Duration,
+    /// How long a database of an ended epoch must go without writes to be closed.
+    pub quiet_after: Duration,
+    /// The usual load for one writer, in bytes of parts, which sets the wanted number of writers.
+    pub writer_bytes_per_second: u64,
+}
+
+impl Config {
+    pub fn new(address: impl Into<String>) -> Self {
+        Self {
+            address: address.into(),
+            roles: Roles::ALL,
+            retention: None,
+            max_future: None,
+            log_interval: Duration::from_millis(250),
+            flush_bytes: 128 << 20,
+            flush_interval: Duration::from_secs(120),
+            memory_bytes: 2 << 30,
+            compactions: 2,
+            delete_after: Duration::from_secs(150),
+            quiet_after: Duration::from_secs(120),
+            writer_bytes_per_second: 16 << 20,
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The map: the one object that says where every record belongs and who owns each database.
+//!
+//! Nothing here reads a clock. Any two maps that can route a record route it alike.
+
+use std::{collections::BTreeMap, fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp};
+
+use crate::{
+    Roles,
+    safeguard::{self, Safeguard},
+};
+
+/// The most ranges that an epoch may have.
+pub const MAX_RANGES: u32 = 4096;
+
+/// One run of one process. A restarted process is a new member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct MemberId(pub u64);
+
+impl fmt::Display for MemberId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{:016x}", self.0)
+    }
+}
+
+/// A fence token: the generation of the map that granted a lease.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Token(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: String,
+    pub roles: Roles,
+    /// It is shutting down, and should be given no new work.
+    pub leaving: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lease {
+    pub member: MemberId,
+    pub token: Token,
+}
+
+/// A database that nobody owns, whose manifest lists all of its records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dormant {
+    /// Zero if it has never been opened, and so has no manifest.
+    pub manifest_version: u64,
+    /// The floor at which retention can drop its first file.
+    pub expires: Option<Timestamp>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Holding {
+    Dormant(Dormant),
+    /// It needs an owner, and no writer can take it.
+    Vacant,
+    /// During a planned handoff the owner serves until its `successor` asks it to stop.
+    Owned {
+        lease: Lease,
+        successor: Option<Lease>,
+    },
+}
+
+impl Holding {
+    /// The owner's lease, then its successor's.
+    pub fn leases(self) -> impl Iterator<Item = Lease> {
+        let leases = match self {
+            Self::Owned { lease, successor } => [Some(lease), successor],
+            Self::Dormant(_) | Self::Vacant => [None, None],
+        };
+        leases.into_iter().flatten()
+    }
+
+    pub fn owner(self) -> Option<MemberId> {
+        self.leases().next().map(|lease| lease.member)
+    }
+}
+
+/// A split of the key space, in force from `start` until the next epoch's start.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: u32,
+    pub start: Timestamp,
+    /// The first key of each range, rising from zero.
+    pub firsts: Vec<Key>,
+    /// The state of each range's database: the only part of an epoch that ever changes.
+    pub holdings: Vec<Holding>,
+}
+
+impl Epoch {
+    pub fn keys(&self, range: usize) -> KeyRange {
+        let last = self.firsts.get(range + 1).map_or(u64::MAX, |next| next.0 - 1);
+        KeyRange::new(self.firsts[range], Key(last))
+    }
+
+    #[inline]
+    pub fn range_of(&self, key: Key) -> usize {
+        self.firsts.partition_point(|&first| first <= key) - 1
+    }
+}
+
+/// Who decides the number of ranges.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Scaling {
+    /// One range for each writer.
+    Automatic,
+    Fixed(u32),
+}
+
+/// The key with which nodes authenticate each other.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Secret(pub [u8; 32]);
+
+impl fmt::Debug for Secret {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("(hidden)")
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Map {
+    pub generation: u64,
+    /// Tells a writer whose reply was lost whether this version is its own.
+    pub(crate) nonce: u64,
+    pub(crate) secret: Secret,
+    /// Cluster time when this version was written. It never falls.
+    pub time: Timestamp,
+    /// Routing is final for times below this, and no record at or past it is accepted.
+    pub horizon: Timestamp,
+    /// Records below this are refused, hidden and in time deleted.
+    pub floor: Timestamp,
+    pub retention: Duration,
+    pub max_future: Duration,
+    pub scaling: Scaling,
+    /// The number of writers that the present load calls for.
+    pub wanted_writers: u32,
+    /// The coordinator, with the generation that elected it.
+    pub coordinator: Option<Lease>,
+    pub members: BTreeMap<MemberId, Member>,
+    /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
+    pub epochs: Vec<Epoch>,
+}
+
+/// What a map says of one database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Placement {
+    pub id: DatabaseId,
+    /// Its keys, and its epoch's times, whatever the floor and horizon.
+    pub bounds: Bounds,
+    pub holding: Holding,
+}
+
+impl Map {
+    /// The times of the epoch at `index`. The newest has no end yet.
+    pub fn epoch_time(&self, index: usize) -> TimeRange {
+        let end = self.epochs.get(index + 1).map_or(Timestamp::MAX, |next| next.start);
+        TimeRange::new(self.epochs[index].start, end)
+    }
+
+    /// The index of the epoch in force at `time`.
+    pub fn epoch_at(&self, time: Timestamp) -> Option<usize> {
+        self.epochs.partition_point(|epoch| epoch.start <= time).checked_sub(1)
+    }
+
+    /// The times of the records that may be written on this map.
+    pub fn writable(&self) -> TimeRange {
+        let end = if safeguard::holds(Safeguard::Horizon) { self.horizon } else { Timestamp::MAX };
+        TimeRange::new(self.floor, end)
+    }
+
+    pub fn database(&self, id: DatabaseId) -> Option<Placement> {
+        let index = id.epoch.checked_sub(self.epochs.first()?.id)? as usize;
+        let range = id.range as usize;
+        (range < self.epochs.get(index)?.firsts.len()).then(|| self.placement(index, range))
+    }
+
+    /// Every database, oldest epoch first.
+    pub fn databases(&self) -> impl Iterator<Item = Placement> + '_ {
+        (0..self.epochs.len()).flat_map(|index| self.databases_of(index))
+    }
+
+    /// The databases of the epoch at `index`, in key order.
+    pub fn databases_of(&self, index: usize) -> impl Iterator<Item = Placement> + '_ {
+        (0..self.epochs[index].firsts.len()).map(move |range| self.placement(index, range))
+    }
+
+    /// The databases that can hold records of these keys and times, oldest epoch first.
+    pub fn overlapping<'a>(
+        &'a self,
+        keys: &'a KeySet,
+        time: TimeRange,
+    ) -> impl Iterator<Item = Placement> + 'a {
+        let time = time.intersect(TimeRange::new(self.floor, Timestamp::MAX));
+        (0..self.epochs.len())
+            .filter(move |&index| self.epoch_time(index).overlaps(time))
+            .flat_map(|index| self.databases_of(index))
+            .filter(|database| keys.overlaps(database.bounds.keys))
+    }
+
+    pub fn address(&self, member: MemberId) -> Option<&str> {
+        self.members.get(&member).map(|member| member.address.as_str())
+    }
+
+    pub(crate) fn placement(&self, index: usize, range: usize) -> Placement {
+        let epoch = &self.epochs[index];
+        Placement {
+            id: DatabaseId { epoch: epoch.id, range: range as u32 },
+            bounds: Bounds { keys: epoch.keys(range), time: self.epoch_time(index) },
+            holding: epoch.holdings[range],
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! What a node tells operators: the cluster's status and its own counters.
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Key, Timestamp};
+
+use crate::{Roles, Scaling};
+
+/// Nodes are named by address. Arrays of three are by signal: metrics, logs, traces.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub generation: u64,
+    pub time: Timestamp,
+    pub horizon: Timestamp,
+    pub floor: Timestamp,
+    pub scaling: Scaling,
+    pub wanted_writers: u32,
+    pub coordinator: Option<String>,
+    pub members: Vec<MemberStatus>,
+    pub epochs: Vec<EpochStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub id: String,
+    pub address: String,
+    pub roles: Roles,
+    pub leaving: bool,
+    /// `None` if it did not answer.
+    pub counters: Option<Counters>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EpochStatus {
+    pub id: u32,
+    /// `None` for the first, which reaches back for ever.
+    pub start: Option<Timestamp>,
+    pub end: Option<Timestamp>,
+    pub databases: Vec<DatabaseStatus>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DatabaseState {
+    Dormant,
+    Vacant,
+    Opening,
+    Serving,
+    HandingOver,
+    /// Its owner did not answer.
+    Unreachable,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DatabaseStatus {
+    /// `<epoch>-<range>`.
+    pub id: String,
+    pub first_key: Key,
+    pub last_key: Key,
+    pub state: DatabaseState,
+    pub owner: Option<String>,
+    pub token: Option<u64>,
+    /// `None` if neither its owner nor its manifest could say.
+    pub usage: Option<Usage>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// In files, as are `records`.
+    pub bytes: [u64; 3],
+    pub records: [u64; 3],
+    pub files: [u64; 3],
+    pub unflushed_bytes: u64,
+    pub load_bytes_per_second: u64,
+    pub compaction_backlog_bytes: u64,
+    pub last_flush: Option<Timestamp>,
+}
+
+/// One node's totals since it started, then its gauges.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub elections_won: u64,
+    pub map_writes: u64,
+    pub map_polls: u64,
+    /// Databases opened without a direct handoff: new, woken or taken from a lost owner.
+    pub takeovers: u64,
+    pub handoffs: u64,
+    /// Databases given up because of a fence or a failure.
+    pub databases_failed: u64,
+    pub reroutes: u64,
+    /// Parts sent again because their database lacked what they left out.
+    pub incomplete_parts: u64,
+    pub overload_refusals: u64,
+    pub log_slots: u64,
+    pub log_bytes: u64,
+    pub hedges: u64,
+    pub store_retries: u64,
+    pub flushes: u64,
+    pub flush_failures: u64,
+    pub flushed_bytes: u64,
+    pub compactions: u64,
+    pub compaction_failures: u64,
+    pub compacted_bytes: u64,
+    pub objects_deleted: u64,
+
+    pub generation: u64,
+    pub map_age_millis: u64,
+    pub is_coordinator: bool,
+    pub wanted_writers: u32,
+    pub databases_owned: u64,
+    pub memory_bytes: [u64; 3],
+    pub unflushed_bytes: u64,
+    pub compaction_backlog_bytes: u64,
+}

@@ -1,0 +1,35 @@
+//! Lets the simulation remove one safeguard at a time, to show that its checks can fail.
+//!
+//! Outside this crate's own tests every safeguard holds, and no switch is compiled.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Safeguard {
+    /// A successor seals its predecessor's log.
+    Seal,
+    /// An owner gives up when the manifest names a higher token.
+    ManifestToken,
+    /// No record at or past the horizon is routed.
+    Horizon,
+    /// A new owner acknowledges nothing until every older map has gone stale.
+    Wait,
+    /// A slot is acknowledged only when all before it are stored.
+    StoredPrefix,
+    /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
+    #[cfg(test)]
+    Deduplication,
+}
+
+#[cfg(not(test))]
+pub(crate) const fn holds(_: Safeguard) -> bool {
+    true
+}
+
+#[cfg(test)]
+thread_local! {
+    pub(crate) static REMOVED: std::cell::Cell<Option<Safeguard>> = const { std::cell::Cell::new(None) };
+}
+
+#[cfg(test)]
+pub(crate) fn holds(safeguard: Safeguard) -> bool {
+    REMOVED.get() != Some(safeguard)
+}
