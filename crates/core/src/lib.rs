@@ -16,6 +16,7 @@ pub mod local;
 mod matcher;
 pub mod proto;
 mod query;
+pub mod re2;
 mod shard;
 mod table;
 mod tenant;

@@ -5,7 +5,7 @@ use std::fmt;
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, LabelsRef, Result};
+use crate::{Error, LabelsRef, Result, re2};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MatchOp {
@@ -31,9 +31,8 @@ impl Matcher {
     pub fn new(name: impl Into<String>, op: MatchOp, value: impl Into<String>) -> Result<Self> {
         let (name, value) = (name.into(), value.into());
         let regex = matches!(op, MatchOp::Regex | MatchOp::NotRegex)
-            .then(|| Regex::new(&format!("^(?s:{value})$")))
-            .transpose()
-            .map_err(|error| Error::Invalid(format!("error parsing regexp: {error}")))?;
+            .then(|| re2::compile_anchored(&value))
+            .transpose()?;
         Ok(Self { name, op, value, regex })
     }
 

@@ -1,1 +1,31 @@
-//! The evaluation core that the query languages share.
+//! The evaluation core that PromQL, LogQL and TraceQL share.
+//!
+//! A query is evaluated a series at a time, not a step at a time: each [`Series`] is one column
+//! with a slot for every step of a [`Grid`]. Labels are matched and grouped once per series, and
+//! aggregations are partial states that shards compute apart and a querier merges.
+
+mod accumulator;
+mod aggregate;
+mod binary;
+mod grid;
+mod grouping;
+pub mod http;
+mod join;
+pub mod json;
+pub mod math;
+mod over_time;
+mod rank;
+mod relabel;
+mod series;
+pub mod text;
+
+pub use accumulator::{Accumulator, Aggregation};
+pub use aggregate::Aggregator;
+pub use binary::BinaryOp;
+pub use grid::{Grid, MAX_STEPS};
+pub use grouping::{Grouping, Groups};
+pub use join::{Cardinality, Matching, SetOp};
+pub use over_time::OverTime;
+pub use rank::{Order, sort_by_value, top_k};
+pub use relabel::LabelReplace;
+pub use series::{ABSENT, Column, Series, is_absent, merge_duplicates};

@@ -1,0 +1,136 @@
+//! One group's partial aggregate, for every step.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ABSENT, is_absent,
+    math::{Mean, Sum, Variance},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Aggregation {
+    Sum,
+    Avg,
+    Min,
+    Max,
+    Count,
+    Group,
+    Stddev,
+    Stdvar,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Accumulator {
+    aggregation: Aggregation,
+    counts: Vec<u64>,
+    cells: Cells,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Cells {
+    None,
+    Sums(Vec<Sum>),
+    Means(Vec<Mean>),
+    /// These start as NaN, which any number replaces.
+    Extremes(Vec<f64>),
+    Variances(Vec<Variance>),
+}
+
+impl Accumulator {
+    /// The most memory that one step takes.
+    pub const STEP_BYTES: usize = size_of::<u64>() + size_of::<Mean>();
+
+    pub fn new(aggregation: Aggregation, steps: usize) -> Self {
+        use Aggregation as A;
+        let cells = match aggregation {
+            A::Count | A::Group => Cells::None,
+            A::Sum => Cells::Sums(vec![Sum::default(); steps]),
+            A::Avg => Cells::Means(vec![Mean::default(); steps]),
+            A::Min | A::Max => Cells::Extremes(vec![f64::NAN; steps]),
+            A::Stddev | A::Stdvar => Cells::Variances(vec![Variance::default(); steps]),
+        };
+        Self { aggregation, counts: vec![0; steps], cells }
+    }
+
+    /// Adds a series' column.
+    pub fn add(&mut self, values: &[f64]) {
+        self.add_from(0, values);
+    }
+
+    /// Adds one value to one step.
+    #[inline]
+    pub fn add_at(&mut self, step: usize, value: f64) {
+        self.add_from(step, &[value]);
+    }
+
+    #[inline(always)]
+    fn add_from(&mut self, first: usize, values: &[f64]) {
+        #[inline(always)]
+        fn each<T>(cells: &mut [T], values: &[f64], add: impl Fn(&mut T, f64)) {
+            for (cell, &value) in cells.iter_mut().zip(values) {
+                if !is_absent(value) {
+                    add(cell, value);
+                }
+            }
+        }
+        for (count, &value) in self.counts[first..].iter_mut().zip(values) {
+            *count += u64::from(!is_absent(value));
+        }
+        let aggregation = self.aggregation;
+        match &mut self.cells {
+            Cells::None => {}
+            Cells::Sums(sums) => {
+                // Adding zero for a gap keeps the loop free of branches, so it vectorises.
+                for (sum, &value) in sums[first..].iter_mut().zip(values) {
+                    sum.add(if is_absent(value) { 0.0 } else { value });
+                }
+            }
+            Cells::Means(means) => each(&mut means[first..], values, Mean::add),
+            Cells::Variances(cells) => each(&mut cells[first..], values, Variance::add),
+            Cells::Extremes(cells) => {
+                each(&mut cells[first..], values, |cell, value| keep(aggregation, cell, value));
+            }
+        }
+    }
+
+    /// Adds a partial aggregate of the same kind and steps.
+    pub fn merge(&mut self, other: Self) {
+        fn each<T>(own: &mut [T], other: Vec<T>, merge: impl Fn(&mut T, T)) {
+            own.iter_mut().zip(other).for_each(|(own, other)| merge(own, other));
+        }
+        each(&mut self.counts, other.counts, |own, other| *own += other);
+        let aggregation = self.aggregation;
+        match (&mut self.cells, other.cells) {
+            (Cells::Sums(own), Cells::Sums(other)) => each(own, other, Sum::merge),
+            (Cells::Means(own), Cells::Means(other)) => each(own, other, Mean::merge),
+            (Cells::Variances(own), Cells::Variances(other)) => each(own, other, Variance::merge),
+            (Cells::Extremes(own), Cells::Extremes(other)) => {
+                each(own, other, |own, other| keep(aggregation, own, other));
+            }
+            _ => {}
+        }
+    }
+
+    /// The group's column.
+    pub fn finish(&self) -> Vec<f64> {
+        let value = |(step, &count): (usize, &u64)| match (&self.cells, self.aggregation) {
+            _ if count == 0 => ABSENT,
+            (Cells::None, Aggregation::Group) => 1.0,
+            (Cells::None, _) => count as f64,
+            (Cells::Sums(sums), _) => sums[step].total(),
+            (Cells::Means(means), _) => means[step].value(),
+            (Cells::Extremes(extremes), _) => extremes[step],
+            (Cells::Variances(cells), Aggregation::Stddev) => cells[step].value().sqrt(),
+            (Cells::Variances(cells), _) => cells[step].value(),
+        };
+        self.counts.iter().enumerate().map(value).collect()
+    }
+}
+
+#[inline]
+fn keep(aggregation: Aggregation, extreme: &mut f64, value: f64) {
+    let better = if aggregation == Aggregation::Min { value < *extreme } else { value > *extreme };
+    if better || extreme.is_nan() {
+        *extreme = value;
+    }
+}

@@ -1,0 +1,104 @@
+//! The evenly spaced times at which a query is evaluated.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Error, Result};
+
+/// The most steps after the first that a range query may have, as in Prometheus and Loki.
+pub const MAX_STEPS: usize = 11_000;
+
+/// `len` times, `step` apart, in the language's own unit: milliseconds or nanoseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grid {
+    pub start: i64,
+    /// Always positive.
+    pub step: i64,
+    pub len: usize,
+}
+
+impl Grid {
+    pub fn instant(time: i64) -> Self {
+        Self { start: time, step: 1, len: 1 }
+    }
+
+    /// The steps from `start` up to and including `end`.
+    pub fn new(start: i64, end: i64, step: i64) -> Result<Self> {
+        let refusal = if end < start {
+            "end timestamp must not be before start time"
+        } else if step <= 0 {
+            "zero or negative query resolution step widths are not accepted. \
+             Try a positive integer"
+        } else if end.saturating_sub(start) / step > MAX_STEPS as i64 {
+            "exceeded maximum resolution of 11,000 points per timeseries. \
+             Try decreasing the query resolution (?step=XX)"
+        } else {
+            return Ok(Self { start, step, len: (end.saturating_sub(start) / step) as usize + 1 });
+        };
+        Err(Error::Invalid(refusal.into()))
+    }
+
+    #[inline]
+    pub fn time(&self, index: usize) -> i64 {
+        self.start.saturating_add(self.step.saturating_mul(index as i64))
+    }
+
+    /// The time of the last step.
+    pub fn end(&self) -> i64 {
+        self.time(self.len.saturating_sub(1))
+    }
+
+    pub fn times(self) -> impl ExactSizeIterator<Item = i64> {
+        (0..self.len).map(move |index| self.time(index))
+    }
+
+    /// The same steps, `offset` earlier.
+    #[must_use]
+    pub fn earlier(self, offset: i64) -> Self {
+        Self { start: self.start.saturating_sub(offset), ..self }
+    }
+
+    /// For each step `t`, the positions in the rising `times` that lie in `(t - width, t]`.
+    #[inline]
+    pub fn windows(self, times: &[i64], width: i64) -> impl Iterator<Item = Range<usize>> {
+        let after = |bound: i64| times.partition_point(|&time| time <= bound);
+        let (mut from, mut to) = (after(self.start.saturating_sub(width)), after(self.start));
+        self.times().map(move |end| {
+            let start = end.saturating_sub(width);
+            while times.get(from).is_some_and(|&time| time <= start) {
+                from += 1;
+            }
+            while times.get(to).is_some_and(|&time| time <= end) {
+                to += 1;
+            }
+            from.min(to)..to
+        })
+    }
+
+    /// The steps `t` whose window `(t - width, t]` holds `time`.
+    #[inline]
+    pub fn steps_covering(&self, time: i64, width: i64) -> Range<usize> {
+        let first_at_or_after = |time: i64| {
+            let ahead = time.saturating_sub(self.start).max(0) as u64;
+            ahead.div_ceil(self.step as u64).min(self.len as u64) as usize
+        };
+        first_at_or_after(time)..first_at_or_after(time.saturating_add(width))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn windows_are_open_on_the_left_from_either_side() {
+        let grid = Grid::new(10, 45, 10).unwrap();
+        let times = [0, 1, 10, 11, 30, 31, 50];
+        let windows: Vec<_> = grid.windows(&times, 20).collect();
+        assert_eq!(windows, [0..3, 1..4, 3..5, 4..6]);
+        for (position, &time) in times.iter().enumerate() {
+            let holding = (0..grid.len).filter(|&step| windows[step].contains(&position));
+            assert!(holding.eq(grid.steps_covering(time, 20)));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! The HTTP plumbing that the query APIs share.
+
+use std::{str::FromStr, time::SystemTime};
+
+use axum::{
+    body::Bytes,
+    extract::{FromRequest, Request, rejection::BytesRejection},
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use treering_core::{Error, Result, Timestamp};
+
+/// A request's parameters: those of a form body, then those of the query string.
+#[derive(Clone, Debug, Default)]
+pub struct Params(pub Vec<(String, String)>);
+
+impl<S: Send + Sync> FromRequest<S> for Params {
+    type Rejection = BytesRejection;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, BytesRejection> {
+        let uri = request.uri().clone();
+        let content_type = request.headers().get(CONTENT_TYPE).map(|value| value.as_bytes());
+        let is_form =
+            content_type.is_some_and(|t| t.starts_with(b"application/x-www-form-urlencoded"));
+        let form = if is_form { Bytes::from_request(request, state).await? } else { Bytes::new() };
+        let query = uri.query().unwrap_or_default().as_bytes();
+        let pairs = form_urlencoded::parse(&form).chain(form_urlencoded::parse(query));
+        Ok(Self(pairs.map(|(name, value)| (name.into_owned(), value.into_owned())).collect()))
+    }
+}
+
+impl Params {
+    /// Every value of a repeated parameter.
+    pub fn all<'a>(&'a self, name: &str) -> impl Iterator<Item = &'a str> {
+        self.0.iter().filter(move |pair| pair.0 == name).map(|pair| &*pair.1)
+    }
+
+    /// The first value. An empty one counts as missing, as it does in Go.
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.all(name).next().filter(|value| !value.is_empty())
+    }
+
+    /// Reads a parameter with a parser from [`crate::text`]. `kind` names it in the error.
+    pub fn read<T>(
+        &self,
+        name: &str,
+        kind: &str,
+        parse: impl FnOnce(&str) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let Some(text) = self.get(name) else { return Ok(None) };
+        parse(text).map(Some).ok_or_else(|| {
+            Error::Invalid(format!(
+                "invalid parameter {name:?}: cannot parse {text:?} to a valid {kind}"
+            ))
+        })
+    }
+
+    pub fn number<T: FromStr>(&self, name: &str) -> Result<Option<T>> {
+        self.read(name, "number", |text| text.parse().ok())
+    }
+
+    /// See [`crate::text::parse_time`].
+    pub fn time(&self, name: &str) -> Result<Option<Timestamp>> {
+        self.read(name, "timestamp", crate::text::parse_time)
+    }
+
+    /// Seconds or a duration with units, in nanoseconds.
+    pub fn duration_nanos(&self, name: &str) -> Result<Option<i64>> {
+        self.read(name, "duration", crate::text::parse_step)
+    }
+}
+
+/// The time of a query that names none.
+pub fn now() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64)
+}
+
+/// A 200 reply whose body is already JSON.
+pub fn json_reply(body: String) -> Response {
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+/// The status of a failed query.
+pub fn status(error: &Error) -> StatusCode {
+    match error {
+        Error::Invalid(_) => StatusCode::BAD_REQUEST,
+        Error::Execution(_) | Error::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
+        Error::Unavailable(_) | Error::Stale(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Error::Corrupt(_) => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}

@@ -1,0 +1,93 @@
+//! A series as one column, with a slot for each step.
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Error, Labels, Result};
+
+use crate::Groups;
+
+/// Marks a step without a value. It is Prometheus's stale marker: a signalling NaN, which
+/// arithmetic never produces. Test for it with [`is_absent`].
+pub const ABSENT: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
+
+#[inline]
+pub fn is_absent(value: f64) -> bool {
+    value.to_bits() == ABSENT.to_bits()
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Series<C = Vec<f64>> {
+    pub labels: Labels,
+    pub values: C,
+}
+
+/// A value or a gap for each step. Plain floats for most uses; PromQL adds histograms.
+pub trait Column: Clone {
+    type Value;
+
+    fn absent(len: usize) -> Self;
+    fn steps(&self) -> usize;
+    fn get(&self, step: usize) -> Option<Self::Value>;
+    fn set(&mut self, step: usize, value: Option<Self::Value>);
+    /// The value, if it is a float.
+    fn float(&self, step: usize) -> Option<f64>;
+    fn from_float(value: f64) -> Self::Value;
+
+    fn has(&self, step: usize) -> bool {
+        self.get(step).is_some()
+    }
+
+    fn has_any(&self) -> bool {
+        (0..self.steps()).any(|step| self.has(step))
+    }
+}
+
+impl Column for Vec<f64> {
+    type Value = f64;
+
+    fn absent(len: usize) -> Self {
+        vec![ABSENT; len]
+    }
+
+    fn steps(&self) -> usize {
+        self.len()
+    }
+
+    #[inline]
+    fn get(&self, step: usize) -> Option<f64> {
+        self.float(step)
+    }
+
+    #[inline]
+    fn set(&mut self, step: usize, value: Option<f64>) {
+        self[step] = value.unwrap_or(ABSENT);
+    }
+
+    #[inline]
+    fn float(&self, step: usize) -> Option<f64> {
+        Some(self[step]).filter(|&value| !is_absent(value))
+    }
+
+    fn from_float(value: f64) -> f64 {
+        value
+    }
+}
+
+/// Drops empty series and joins those with equal labels, which must not share a step.
+pub fn merge_duplicates<C: Column>(series: Vec<Series<C>>) -> Result<Vec<Series<C>>> {
+    let mut merged = Groups::<Option<C>>::default();
+    for Series { labels, values } in series.into_iter().filter(|series| series.values.has_any()) {
+        match merged.entry(&labels, || None) {
+            Some(kept) => {
+                for step in (0..values.steps()).filter(|&step| values.has(step)) {
+                    if kept.has(step) {
+                        let cause = "vector cannot contain metrics with the same labelset";
+                        return Err(Error::Execution(cause.into()));
+                    }
+                    kept.set(step, values.get(step));
+                }
+            }
+            vacant => *vacant = Some(values),
+        }
+    }
+    Ok(merged.into_iter().filter_map(|(labels, c)| Some(Series { labels, values: c? })).collect())
+}
