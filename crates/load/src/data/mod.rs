@@ -1,0 +1,33 @@
+//! Seeded, random-access telemetry of an invented company, Larkspur.
+//!
+//! Every record is a pure function of the [`Spec`] and its own number, so an answer can be checked by recomputing the
+//! records instead of storing them. Samples and lines come from pod *slots*, whose pods are replaced now and then.
+//! Traces come from *lanes*, each a steady flow of requests into one service.
+
+mod cadence;
+mod logs;
+mod metrics;
+mod random;
+mod spans;
+mod traces;
+mod words;
+mod world;
+
+pub use cadence::Cadence;
+pub use logs::Line;
+pub use metrics::{BUCKET_BOUNDS, Kind, SERIES_PER_POD, Scrape, Series};
+pub use random::Random;
+pub use spans::Value;
+pub use traces::{Operation, Span};
+pub use world::{Pod, Service, Spec, Surge, World};
+
+pub const MILLISECOND_NS: i64 = 1_000_000;
+pub const SECOND_NS: i64 = 1_000_000_000;
+
+/// Appends formatted text to a `String`, which cannot fail.
+macro_rules! put {
+    ($text:expr, $($format:tt)*) => {{
+        let _ = std::fmt::Write::write_fmt(&mut *$text, format_args!($($format)*));
+    }};
+}
+pub(crate) use put;

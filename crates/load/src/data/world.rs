@@ -1,0 +1,274 @@
+//! The company's services and pods, and how busy each one is.
+
+use std::ops::Range;
+
+use super::words::{METHODS, NOUNS, REGIONS, ROLES, address};
+use super::{Cadence, Random, SECOND_NS, SERIES_PER_POD, put};
+
+pub(super) const ROUTES_PER_SERVICE: usize = 6;
+const PODS_PER_SERVICE: usize = 15;
+const PODS_PER_NODE: usize = 30;
+const PODS_PER_CLUSTER: usize = 2250;
+const TRACES_PER_LANE_PER_SECOND: f64 = 40.0;
+
+/// Everything that the data depends on.
+#[derive(Clone, Debug)]
+pub struct Spec {
+    pub seed: u64,
+    /// No record is earlier than this.
+    pub start_ns: i64,
+    /// Each pod has [`SERIES_PER_POD`] series and one log stream.
+    pub pods: usize,
+    pub scrape_interval_ns: i64,
+    pub lines_per_second: f64,
+    pub spans_per_second: f64,
+    /// The typical time until a pod is replaced by one with a new name.
+    pub pod_lifetime_ns: i64,
+    pub surge: Option<Surge>,
+}
+
+/// New pods and lanes join at an even pace, until there are `factor` times as many.
+#[derive(Clone, Debug)]
+pub struct Surge {
+    pub ramp_ns: Range<i64>,
+    pub factor: usize,
+}
+
+impl Spec {
+    /// At a `scale` of 1: 18M series, and 3M samples, 250k lines and 400k spans a second.
+    pub fn larkspur(scale: f64, start_ns: i64) -> Self {
+        Self {
+            seed: 1,
+            start_ns,
+            pods: ((18e6 * scale / SERIES_PER_POD as f64).round() as usize).max(1),
+            scrape_interval_ns: 6 * SECOND_NS,
+            lines_per_second: 250e3 * scale,
+            spans_per_second: 400e3 * scale,
+            pod_lifetime_ns: 4 * 3600 * SECOND_NS,
+            surge: None,
+        }
+    }
+
+    /// When each of the `usual` pods or lanes starts, and then each that the surge adds.
+    fn starts_ns(&self, usual: usize) -> impl Iterator<Item = i64> {
+        let surge = self.surge.iter().flat_map(move |Surge { ramp_ns, factor }| {
+            let added = usual * factor.saturating_sub(1);
+            (0..added).map(move |index| {
+                ramp_ns.start + (ramp_ns.end - ramp_ns.start) / added as i64 * index as i64
+            })
+        });
+        std::iter::repeat_n(self.start_ns, usual).chain(surge)
+    }
+}
+
+pub struct Service {
+    pub name: String,
+    pub namespace: String,
+    /// The slots that run it, in the order in which they start.
+    pub slots: Vec<usize>,
+    pub(super) noun: &'static str,
+    pub(super) job: String,
+    /// Method and path template.
+    pub(super) routes: [(&'static str, String); ROUTES_PER_SERVICE],
+    pub(super) own_metrics: Vec<String>,
+    pub(super) lanes: Vec<usize>,
+    pub(super) random: Random,
+    lifetime_ns: i64,
+}
+
+impl Service {
+    fn new(index: usize, spec: &Spec, mut random: Random) -> Self {
+        let noun = NOUNS[index % NOUNS.len()];
+        let round = index / NOUNS.len();
+        let role = ROLES[(round + index % NOUNS.len()) % ROLES.len()];
+        let name = match round / ROLES.len() {
+            0 => format!("{noun}-{role}"),
+            variant => format!("{noun}-{}-{role}", NOUNS[(index + variant) % NOUNS.len()]),
+        };
+        let name = if round / ROLES.len() < NOUNS.len() { name } else { format!("{name}-{index}") };
+        let namespace = format!("team-{noun}");
+        let (version, first_noun) =
+            (1 + random.below(3), random.below(NOUNS.len() as u64) as usize);
+        let routes = std::array::from_fn(|route| {
+            let other = NOUNS[(first_noun + route) % NOUNS.len()];
+            let path = match route % 3 {
+                0 => format!("/api/v{version}/{other}s/{{id}}"),
+                1 => format!("/api/v{version}/{noun}s/{{id}}/{other}s"),
+                _ => format!("/api/v{version}/{noun}/{other}s"),
+            };
+            (random.pick(METHODS), path)
+        });
+        Self {
+            job: format!("{namespace}/{name}"),
+            own_metrics: super::metrics::own_metric_names(noun, role),
+            lifetime_ns: ((spec.pod_lifetime_ns as f64 * random.spread(0.7)) as i64)
+                .max(spec.scrape_interval_ns),
+            slots: Vec::new(),
+            lanes: Vec::new(),
+            name,
+            namespace,
+            noun,
+            routes,
+            random,
+        }
+    }
+}
+
+pub(super) struct Slot {
+    pub service: usize,
+    pub lines: Cadence,
+    pub start_ns: i64,
+}
+
+pub(super) struct Lane {
+    pub service: usize,
+    pub traces: Cadence,
+}
+
+/// The pod that fills a slot for a while. It is reused as a buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Pod {
+    pub service: usize,
+    pub name: String,
+    pub instance: String,
+    pub node: String,
+    pub cluster: String,
+    pub region: &'static str,
+    pub life_ns: Range<i64>,
+    pub(crate) seed: u64,
+}
+
+pub struct World {
+    pub spec: Spec,
+    /// The busiest come first.
+    pub services: Vec<Service>,
+    pub(super) slots: Vec<Slot>,
+    pub(super) lanes: Vec<Lane>,
+    usual_lanes: usize,
+    pub(super) random: Random,
+}
+
+impl World {
+    pub fn new(spec: Spec) -> Self {
+        let random = Random::new(spec.seed);
+        let service_count = (spec.pods / PODS_PER_SERVICE).max(8).min(spec.pods);
+        let services = (0..service_count)
+            .map(|index| Service::new(index, &spec, random.at(1).at(index as u64)));
+        let services = services.collect();
+        let usual_lanes = ((spec.spans_per_second / 10.0 / TRACES_PER_LANE_PER_SECOND) as usize)
+            .max(service_count / 8)
+            .max(4);
+        let mut world =
+            Self { spec, services, slots: Vec::new(), lanes: Vec::new(), usual_lanes, random };
+        world.add_slots();
+        world.add_lanes();
+        world
+    }
+
+    fn add_slots(&mut self) {
+        let (usual, service_count) = (self.spec.pods, self.services.len());
+        // Every service gets one pod, and the rest go mostly to a few. A surge repeats the pattern.
+        let service_of = |slot: usize| match slot % usual {
+            slot if slot < service_count => slot,
+            slot => self.random.at(2).at(slot as u64).skewed(service_count as u64) as usize,
+        };
+        let chattiness = |slot: usize| {
+            self.random.at(3).at(service_of(slot) as u64).spread(1.0)
+                * self.random.at(4).at((slot % usual) as u64).spread(0.3)
+        };
+        let total: f64 = (0..usual).map(chattiness).sum();
+        let slots = self.spec.starts_ns(usual).enumerate().map(|(slot, start_ns)| {
+            let rate = self.spec.lines_per_second * chattiness(slot) / total;
+            let lines = Cadence::new(start_ns, rate, self.random.at(5).at(slot as u64));
+            Slot { service: service_of(slot), lines, start_ns }
+        });
+        self.slots = slots.collect();
+        for (index, slot) in self.slots.iter().enumerate() {
+            self.services[slot.service].slots.push(index);
+        }
+    }
+
+    fn add_lanes(&mut self) {
+        for (lane, start_ns) in self.spec.starts_ns(self.usual_lanes).enumerate() {
+            let service = self
+                .random
+                .at(6)
+                .at((lane % self.usual_lanes) as u64)
+                .skewed(self.services.len() as u64) as usize;
+            self.lanes.push(Lane {
+                service,
+                traces: Cadence::new(start_ns, 1.0, self.random.at(7).at(lane as u64)),
+            });
+            if lane < self.usual_lanes {
+                self.services[service].lanes.push(lane);
+            }
+        }
+        // Call trees differ in size, so the rate of traces that gives the wanted spans comes from a sample.
+        let (sample, mut spans) = (self.usual_lanes * (4000 / self.usual_lanes).max(4), Vec::new());
+        for index in 0..sample {
+            self.trace(index % self.usual_lanes, (index / self.usual_lanes) as u64, &mut spans);
+        }
+        let rate = self.spec.spans_per_second * sample as f64
+            / spans.len() as f64
+            / self.usual_lanes as f64;
+        for Lane { traces, .. } in &mut self.lanes {
+            *traces = Cadence::new(traces.start_ns, rate, traces.random);
+        }
+    }
+
+    /// Includes the slots that a surge adds.
+    pub fn slot_count(&self) -> usize {
+        self.slots.len()
+    }
+
+    /// Includes the lanes that a surge adds.
+    pub fn lane_count(&self) -> usize {
+        self.lanes.len()
+    }
+
+    /// The lanes that run from the start.
+    pub fn usual_lane_count(&self) -> usize {
+        self.usual_lanes
+    }
+
+    pub fn service_of(&self, slot: usize) -> &Service {
+        &self.services[self.slots[slot].service]
+    }
+
+    /// The life of the pod that fills a slot at some time. First pods were started before the data begins.
+    pub fn pod_life_ns(&self, slot: usize, time_ns: i64) -> Range<i64> {
+        let lifetime_ns = self.service_of(slot).lifetime_ns;
+        let head_start_ns = self.random.at(8).at(slot as u64).below(lifetime_ns as u64) as i64;
+        let born_ns =
+            time_ns - (time_ns - self.spec.start_ns + head_start_ns).rem_euclid(lifetime_ns);
+        born_ns..born_ns + lifetime_ns
+    }
+
+    /// Describes the pod that fills a slot at some time.
+    pub fn pod(&self, slot: usize, time_ns: i64, pod: &mut Pod) {
+        const NAME_LETTERS: &[u8] = b"bcdfghjklmnpqrstvwxz2456789";
+        let service = self.service_of(slot);
+        pod.service = self.slots[slot].service;
+        pod.life_ns = self.pod_life_ns(slot, time_ns);
+        let age_ns = pod.life_ns.start - self.spec.start_ns;
+        let mut random = self.random.at(9).at(slot as u64).at(age_ns as u64);
+        pod.seed = random.bits();
+        let mut release = service.random.at(1).at(age_ns.div_euclid(service.lifetime_ns) as u64);
+        for text in [&mut pod.name, &mut pod.instance, &mut pod.node, &mut pod.cluster] {
+            text.clear();
+        }
+        pod.name.extend([&service.name, "-"]);
+        pod.name.extend((0..10).map(|_| char::from(release.pick(NAME_LETTERS))));
+        pod.name.push('-');
+        pod.name.extend((0..5).map(|_| char::from(random.pick(NAME_LETTERS))));
+        put!(&mut pod.instance, "{}:8080", address(10 << 24 | random.below(1 << 24)));
+
+        let clusters = (self.spec.pods / PODS_PER_CLUSTER).clamp(3, 40) as u64;
+        let cluster = self.random.at(10).at(slot as u64).below(clusters);
+        pod.region = REGIONS[cluster as usize % REGIONS.len()];
+        put!(&mut pod.cluster, "prod-{}-{cluster:02}", pod.region);
+        let node = random.below((self.spec.pods / PODS_PER_NODE) as u64 / clusters + 1);
+        let [low, middle, ..] = self.random.at(11).at(cluster).at(node).bits().to_le_bytes();
+        put!(&mut pod.node, "ip-10-{cluster}-{middle}-{low}.{}.compute.internal", pod.region);
+    }
+}
