@@ -1,0 +1,210 @@
+//! The objects and their index. A condition and its write are one step, because both happen under the key's lock.
+//!
+//! Objects are named `BUCKET/KEY`. The methods block on the disk.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io::{self, Read, Seek, SeekFrom};
+use std::ops::{Bound, Range};
+use std::path::Path;
+use std::time::SystemTime;
+
+use anyhow::Context;
+use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use s3s::{S3Error, S3Result, s3_error};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::disk::Disk;
+
+const KEY_LOCKS: usize = 1024;
+/// As on S3, equal small objects have equal ETags. A larger one's comes from its size and time, so that neither a
+/// write nor a restart has to hash it.
+const LARGEST_HASHED_BYTES: u64 = 256 << 10;
+
+#[derive(Clone)]
+pub struct Object {
+    pub size: u64,
+    pub modified: SystemTime,
+    tag: u128,
+    /// Absent when the bytes are on disk.
+    bytes: Option<Bytes>,
+}
+
+impl Object {
+    fn new(
+        size: u64,
+        modified: SystemTime,
+        content: impl FnOnce() -> io::Result<Bytes>,
+    ) -> io::Result<Self> {
+        let tag = match size {
+            ..=LARGEST_HASHED_BYTES => xxh3_128(&content()?),
+            _ => xxh3_128(format!("{size} {modified:?}").as_bytes()),
+        };
+        Ok(Self { size, modified, tag, bytes: None })
+    }
+
+    pub fn etag(&self) -> String {
+        format!("{:032x}", self.tag)
+    }
+}
+
+pub enum Listed {
+    Object(String, Object),
+    Prefix(String),
+}
+
+pub struct Objects {
+    index: RwLock<BTreeMap<String, Object>>,
+    key_locks: Vec<Mutex<()>>,
+    disk: Option<Disk>,
+}
+
+fn disk_error(error: io::Error) -> S3Error {
+    match error.kind() {
+        io::ErrorKind::InvalidFilename => {
+            s3_error!(KeyTooLongError, "a part of the key is too long for a file name")
+        }
+        io::ErrorKind::NotFound => s3_error!(NoSuchKey),
+        _ => s3_error!(InternalError, "the store's disk failed: {error}"),
+    }
+}
+
+impl Objects {
+    pub fn open(directory: Option<&Path>) -> anyhow::Result<Self> {
+        let disk = directory.map(Disk::open).transpose()?;
+        let mut index = BTreeMap::new();
+        if let Some(disk) = &disk {
+            for name in disk.names()? {
+                let path = disk.path(&name);
+                let object = fs::metadata(&path).and_then(|file| {
+                    Object::new(file.len(), file.modified()?, || fs::read(&path).map(Bytes::from))
+                });
+                index.insert(name, object.with_context(|| format!("reading {}", path.display()))?);
+            }
+        }
+        Ok(Self {
+            index: RwLock::new(index),
+            key_locks: (0..KEY_LOCKS).map(|_| Mutex::new(())).collect(),
+            disk,
+        })
+    }
+
+    fn lock(&self, name: &str) -> MutexGuard<'_, ()> {
+        self.key_locks[xxh3_128(name.as_bytes()) as usize % KEY_LOCKS].lock()
+    }
+
+    pub fn head(&self, name: &str) -> Option<Object> {
+        self.index.read().get(name).cloned()
+    }
+
+    /// Stores the bytes if `allow` accepts the object that they would replace.
+    pub fn put(
+        &self,
+        name: String,
+        bytes: Bytes,
+        allow: impl FnOnce(Option<&Object>) -> S3Result,
+    ) -> S3Result<Object> {
+        let mut object = Object::new(bytes.len() as u64, SystemTime::now(), || Ok(bytes.clone()))
+            .map_err(disk_error)?;
+        let incoming = self.disk.as_ref().map(|disk| disk.receive(&bytes, object.modified));
+        let incoming = incoming.transpose().map_err(disk_error)?;
+        let _key = self.lock(&name);
+        allow(self.head(&name).as_ref())?;
+        match self.disk.as_ref().zip(incoming.as_ref()) {
+            Some((disk, incoming)) => disk.commit(incoming, &name).map_err(disk_error)?,
+            // A small body is a slice of the connection's whole buffer, which it would keep alive.
+            None if object.size <= LARGEST_HASHED_BYTES => {
+                object.bytes = Some(Bytes::copy_from_slice(&bytes))
+            }
+            None => object.bytes = Some(bytes),
+        }
+        self.index.write().insert(name, object.clone());
+        Ok(object)
+    }
+
+    /// Reads the range that `choose` picks of one version of the object.
+    pub fn get(
+        &self,
+        name: &str,
+        choose: impl FnOnce(&Object) -> S3Result<Range<u64>>,
+    ) -> S3Result<(Object, Range<u64>, Bytes)> {
+        let key = self.lock(name);
+        let object = self.head(name).ok_or_else(|| s3_error!(NoSuchKey))?;
+        let range = choose(&object)?;
+        let file = self
+            .disk
+            .as_ref()
+            .map(|disk| File::open(disk.path(name)))
+            .transpose()
+            .map_err(disk_error)?;
+        drop(key);
+        let bytes = match file {
+            Some(file) => read(file, &range).map_err(disk_error)?,
+            None => object
+                .bytes
+                .clone()
+                .unwrap_or_default()
+                .slice(range.start as usize..range.end as usize),
+        };
+        Ok((object, range, bytes))
+    }
+
+    pub fn delete(&self, name: &str) -> S3Result {
+        let _key = self.lock(name);
+        if let Some(Err(error)) = self.disk.as_ref().map(|disk| fs::remove_file(disk.path(name)))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            return Err(disk_error(error));
+        }
+        self.index.write().remove(name);
+        Ok(())
+    }
+
+    /// Up to `limit` objects and common prefixes under `prefix` that sort after `after`.
+    pub fn list(
+        &self,
+        prefix: &str,
+        delimiter: Option<&str>,
+        after: &str,
+        limit: usize,
+    ) -> Vec<Listed> {
+        let index = self.index.read();
+        let mut from = if after < prefix {
+            Bound::Included(prefix.to_owned())
+        } else {
+            Bound::Excluded(after.to_owned())
+        };
+        let mut listed = Vec::new();
+        while listed.len() < limit
+            && let Some((name, object)) = index.range((from, Bound::Unbounded)).next()
+            && let Some(rest) = name.strip_prefix(prefix)
+        {
+            let common = delimiter
+                .and_then(|delimiter| Some(prefix.len() + rest.find(delimiter)? + delimiter.len()));
+            from = Bound::Excluded(
+                common.map_or_else(|| name.clone(), |end| format!("{}{}", &name[..end], char::MAX)),
+            );
+            match common {
+                Some(end) if name[..end] == *after => {}
+                Some(end) => listed.push(Listed::Prefix(name[..end].to_owned())),
+                None => listed.push(Listed::Object(name.clone(), object.clone())),
+            }
+        }
+        listed
+    }
+
+    /// The number and total size of the objects whose names contain `part`.
+    pub fn usage(&self, part: &str) -> (u64, u64) {
+        let index = self.index.read();
+        let matching = index.iter().filter(|(name, _)| name.contains(part));
+        matching.fold((0, 0), |(count, bytes), (_, object)| (count + 1, bytes + object.size))
+    }
+}
+
+fn read(mut file: File, range: &Range<u64>) -> io::Result<Bytes> {
+    let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
+    file.seek(SeekFrom::Start(range.start))?;
+    file.take(range.end - range.start).read_to_end(&mut bytes)?;
+    Ok(bytes.into())
+}

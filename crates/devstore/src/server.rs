@@ -1,0 +1,233 @@
+//! The HTTP front: counts each request, gives it its fate, and answers `/_stats` and `/_faults`.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use http::{HeaderValue, Method, Request, Response, StatusCode};
+use hyper::body::Body as _;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use s3s::service::S3Service;
+use s3s::{Body, S3Error, S3ErrorCode};
+use serde::{Deserialize, Serialize};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+
+use crate::faults::{Call, Delay, Fate, Fault, Faults, Injector, Operation};
+use crate::objects::Objects;
+
+/// S3's limit on one PUT.
+const LARGEST_OBJECT_BYTES: usize = 5 << 30;
+const LARGEST_FAULTS_BYTES: usize = 1 << 20;
+const BLACK_HOLE_CHECK: Duration = Duration::from_millis(200);
+
+/// The reply to `GET /_stats`. Requests count as they arrive, failed ones too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stats {
+    pub get: u64,
+    pub head: u64,
+    pub put: u64,
+    pub list: u64,
+    pub delete: u64,
+    pub bytes_stored: u64,
+    pub objects: u64,
+    pub bytes_read: u64,
+    pub bytes_written: u64,
+}
+
+struct Server {
+    s3: S3Service,
+    objects: Arc<Objects>,
+    stats: Mutex<Stats>,
+    injector: Mutex<Injector>,
+}
+
+/// An error closes the connection without a reply.
+type Reply = io::Result<Response<Body>>;
+
+pub async fn serve(listener: TcpListener, objects: Objects, latency: Delay) {
+    let objects = Arc::new(objects);
+    let injector = Mutex::new(Injector::new(latency, Faults::default()));
+    let server = Arc::new(Server {
+        s3: crate::s3::service(objects.clone()),
+        objects,
+        stats: Mutex::default(),
+        injector,
+    });
+    let mut connections = JoinSet::new();
+    loop {
+        while connections.try_join_next().is_some() {}
+        match listener
+            .accept()
+            .await
+            .and_then(|(socket, _)| socket.set_nodelay(true).map(|()| socket))
+        {
+            Ok(socket) => {
+                let server = server.clone();
+                let service = service_fn(move |request: Request<_>| {
+                    server.clone().answer(request.map(Body::from))
+                });
+                connections
+                    .spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "the store could not accept a connection");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+impl Server {
+    async fn answer(self: Arc<Self>, mut request: Request<Body>) -> Reply {
+        match (request.method(), request.uri().path()) {
+            (&Method::GET, "/_stats") => {
+                let (objects, bytes_stored) =
+                    self.objects.usage(&parameter(&request, "key_contains").unwrap_or_default());
+                json(&Stats { objects, bytes_stored, ..*self.stats.lock() })
+            }
+            (&Method::GET, "/_faults") => json(&self.injector.lock().faults),
+            (&Method::DELETE, "/_faults") => self.set_faults(Faults::default()),
+            (&Method::PUT, "/_faults") => {
+                let body = request.body_mut().store_all_limited(LARGEST_FAULTS_BYTES).await;
+                match body.and_then(|body| Faults::parse(&body)) {
+                    Ok(faults) => self.set_faults(faults),
+                    Err(error) => Ok(reply(
+                        StatusCode::BAD_REQUEST,
+                        "text/plain",
+                        format!("invalid faults: {error}\n"),
+                    )),
+                }
+            }
+            _ => self.answer_s3(request).await,
+        }
+    }
+
+    fn set_faults(&self, faults: Faults) -> Reply {
+        let mut injector = self.injector.lock();
+        *injector = Injector::new(injector.usual_latency, faults);
+        json(&injector.faults)
+    }
+
+    async fn answer_s3(self: Arc<Self>, mut request: Request<Body>) -> Reply {
+        if request.body().size_hint().lower() > LARGEST_OBJECT_BYTES as u64 {
+            return s3_error(S3ErrorCode::EntityTooLarge);
+        }
+        // With the whole request in hand, it can take effect after its client has gone.
+        let body = request
+            .body_mut()
+            .store_all_limited(LARGEST_OBJECT_BYTES)
+            .await
+            .map_err(io::Error::other)?;
+        *request.body_mut() = Body::from(body.clone());
+        let call = describe(&request);
+        self.count(call.operation, body.len() as u64);
+
+        let Fate { latency, fault, lateness } = self.injector.lock().decide(&call);
+        let answer_at = tokio::time::Instant::now() + latency;
+        let effect =
+            |request| tokio::spawn(self.clone().take_effect(request, latency / 2 + lateness));
+        let hung_up = || Err(io::ErrorKind::ConnectionAborted.into());
+        let reply = match fault {
+            None | Some(Fault::Latency(_)) => effect(request).await?,
+            Some(Fault::SlowDown | Fault::RateLimit(_)) => s3_error(S3ErrorCode::SlowDown),
+            Some(Fault::InternalError) => s3_error(S3ErrorCode::InternalError),
+            Some(Fault::Conflict) => s3_error(S3ErrorCode::ConditionalRequestConflict),
+            Some(Fault::DropConnection) => hung_up(),
+            Some(Fault::BlackHole) => {
+                while self.injector.lock().swallows(&call) {
+                    tokio::time::sleep(BLACK_HOLE_CHECK).await;
+                }
+                hung_up()
+            }
+            Some(Fault::LoseReply) => effect(request).await?.and(hung_up()),
+            Some(Fault::ErrorAfterEffect) => {
+                effect(request).await?.and(s3_error(S3ErrorCode::InternalError))
+            }
+            Some(Fault::LateWrite(_)) => {
+                effect(request);
+                hung_up()
+            }
+        };
+        if !latency.is_zero() {
+            tokio::time::sleep_until(answer_at).await;
+        }
+        if let (Operation::Get, Ok(response)) = (call.operation, &reply)
+            && response.status().is_success()
+        {
+            self.stats.lock().bytes_read += response.body().size_hint().lower();
+        }
+        reply
+    }
+
+    async fn take_effect(self: Arc<Self>, request: Request<Body>, wait: Duration) -> Reply {
+        // Even a sleep of zero waits for the timer's next millisecond.
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        self.s3.call(request).await.map_err(|error| io::Error::other(format!("{error:?}")))
+    }
+
+    fn count(&self, operation: Operation, body_bytes: u64) {
+        let stats = &mut *self.stats.lock();
+        match operation {
+            Operation::Get => stats.get += 1,
+            Operation::Head => stats.head += 1,
+            Operation::List => stats.list += 1,
+            Operation::Delete => stats.delete += 1,
+            Operation::Put => {
+                stats.put += 1;
+                stats.bytes_written += body_bytes;
+            }
+        }
+    }
+}
+
+fn parameter(request: &Request<Body>, name: &str) -> Option<String> {
+    let mut pairs = form_urlencoded::parse(request.uri().query()?.as_bytes());
+    pairs.find(|(key, _)| key == name).map(|(_, value)| value.into_owned())
+}
+
+fn describe(request: &Request<Body>) -> Call {
+    let authorization = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let key_id =
+        authorization.and_then(|value| value.split_once("Credential=")?.1.split('/').next());
+    let path = percent_encoding::percent_decode_str(request.uri().path()).decode_utf8_lossy();
+    let mut key = path.splitn(3, '/').nth(2).unwrap_or_default().to_owned();
+    let operation = match *request.method() {
+        Method::GET if key.is_empty() => Operation::List,
+        Method::GET => Operation::Get,
+        Method::HEAD => Operation::Head,
+        Method::DELETE => Operation::Delete,
+        Method::POST if parameter(request, "delete").is_some() => Operation::Delete,
+        _ => Operation::Put,
+    };
+    match operation {
+        Operation::List => key = parameter(request, "prefix").unwrap_or_default(),
+        // A bulk deletion names its keys in its body.
+        Operation::Delete if key.is_empty() => {
+            key = String::from_utf8_lossy(&request.body().bytes().unwrap_or_default()).into_owned()
+        }
+        _ => {}
+    }
+    Call { key_id: key_id.unwrap_or_default().to_owned(), operation, key }
+}
+
+fn reply(status: StatusCode, content_type: &'static str, text: String) -> Response<Body> {
+    let mut response = Response::new(Body::from(text));
+    *response.status_mut() = status;
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response
+}
+
+fn json(value: &impl Serialize) -> Reply {
+    Ok(reply(StatusCode::OK, "application/json", serde_json::to_string(value)?))
+}
+
+fn s3_error(code: S3ErrorCode) -> Reply {
+    S3Error::new(code).to_http_response().map_err(io::Error::other)
+}
