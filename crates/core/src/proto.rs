@@ -15,6 +15,70 @@ pub enum Value<'a> {
 pub struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
+    /// Each occurrence of a message, string or bytes field.
+    #[inline]
+    pub fn repeated(&self, number: u32) -> impl Iterator<Item = Result<&'a [u8], Malformed>> + use<'a> {
+        self.clone().filter_map(move |field| match field {
+            Ok((found, Value::Bytes(bytes))) if found == number => Some(Ok(bytes)),
+            Ok(_) => None,
+            Err(error) => Some(Err(error)),
+        })
+    }
+
+    /// A message, string or bytes field, which is empty if absent.
+    #[inline]
+    pub fn bytes(&self, number: u32) -> Result<&'a [u8], Malformed> {
+        self.repeated(number).try_fold(&[][..], |_, bytes| bytes)
+    }
+
+    /// The bits of a numeric field, which are zero if it is absent.
+    #[inline]
+    pub fn number(&self, number: u32) -> Result<u64, Malformed> {
+        self.clone().try_fold(0, |bits, field| match field? {
+            (found, Value::Varint(bits) | Value::Fixed64(bits)) if found == number => Ok(bits),
+            _ => Ok(bits),
+        })
+    }
+
+    /// Fields 1 and 2 as bytes: the name and value of a label or attribute.
+    #[inline(always)]
+    pub fn pair(&self) -> Result<(&'a [u8], &'a [u8]), Malformed> {
+        if let [0x0a, length @ ..0x80, rest @ ..] = self.0
+            && let Some((name, [0x12, length @ ..0x80, value @ ..])) = rest.split_at_checked(usize::from(*length))
+            && value.len() == usize::from(*length)
+        {
+            return Ok((name, value));
+        }
+        Ok((self.bytes(1)?, self.bytes(2)?))
+    }
+
+    /// A repeated varint field, packed or not.
+    pub fn varints(&self, number: u32) -> Result<Vec<u64>, Malformed> {
+        self.numbers(number, varint)
+    }
+
+    /// A repeated 64-bit field, packed or not.
+    pub fn fixed64s(&self, number: u32) -> Result<Vec<u64>, Malformed> {
+        self.numbers(number, |bytes| Some(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?)))
+    }
+
+    fn numbers(&self, number: u32, take: impl Fn(&mut &[u8]) -> Option<u64>) -> Result<Vec<u64>, Malformed> {
+        let mut numbers = Vec::new();
+        for field in self.clone() {
+            match field? {
+                (found, _) if found != number => {}
+                (_, Value::Varint(bits) | Value::Fixed64(bits)) => numbers.push(bits),
+                (_, Value::Bytes(mut packed)) => {
+                    while !packed.is_empty() {
+                        numbers.push(take(&mut packed).ok_or(Malformed)?);
+                    }
+                }
+                (_, Value::Fixed32(_)) => return Err(Malformed),
+            }
+        }
+        Ok(numbers)
+    }
+
     #[inline(always)]
     fn field(&mut self) -> Option<(u32, Value<'a>)> {
         let tag = varint(&mut self.0)?;
@@ -64,6 +128,12 @@ pub fn varint(bytes: &mut &[u8]) -> Option<u64> {
         }
         _ => prost::encoding::decode_varint(bytes).ok(),
     }
+}
+
+/// The value of an `sint32` or `sint64` field's varint.
+#[inline]
+pub fn zigzag(varint: u64) -> i64 {
+    (varint >> 1) as i64 ^ -((varint & 1) as i64)
 }
 
 /// The bytes are not a protobuf message.
