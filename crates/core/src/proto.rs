@@ -17,7 +17,10 @@ pub struct Fields<'a>(pub &'a [u8]);
 impl<'a> Fields<'a> {
     /// Each occurrence of a message, string or bytes field.
     #[inline]
-    pub fn repeated(&self, number: u32) -> impl Iterator<Item = Result<&'a [u8], Malformed>> + use<'a> {
+    pub fn repeated(
+        &self,
+        number: u32,
+    ) -> impl Iterator<Item = Result<&'a [u8], Malformed>> + use<'a> {
         self.clone().filter_map(move |field| match field {
             Ok((found, Value::Bytes(bytes))) if found == number => Some(Ok(bytes)),
             Ok(_) => None,
@@ -44,7 +47,8 @@ impl<'a> Fields<'a> {
     #[inline(always)]
     pub fn pair(&self) -> Result<(&'a [u8], &'a [u8]), Malformed> {
         if let [0x0a, length @ ..0x80, rest @ ..] = self.0
-            && let Some((name, [0x12, length @ ..0x80, value @ ..])) = rest.split_at_checked(usize::from(*length))
+            && let Some((name, [0x12, length @ ..0x80, value @ ..])) =
+                rest.split_at_checked(usize::from(*length))
             && value.len() == usize::from(*length)
         {
             return Ok((name, value));
@@ -59,10 +63,16 @@ impl<'a> Fields<'a> {
 
     /// A repeated 64-bit field, packed or not.
     pub fn fixed64s(&self, number: u32) -> Result<Vec<u64>, Malformed> {
-        self.numbers(number, |bytes| Some(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?)))
+        self.numbers(number, |bytes| {
+            Some(u64::from_le_bytes(bytes.split_off(..8)?.try_into().ok()?))
+        })
     }
 
-    fn numbers(&self, number: u32, take: impl Fn(&mut &[u8]) -> Option<u64>) -> Result<Vec<u64>, Malformed> {
+    fn numbers(
+        &self,
+        number: u32,
+        take: impl Fn(&mut &[u8]) -> Option<u64>,
+    ) -> Result<Vec<u64>, Malformed> {
         let mut numbers = Vec::new();
         for field in self.clone() {
             match field? {

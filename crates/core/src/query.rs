@@ -72,12 +72,45 @@ pub struct Query {
 #[derive(Debug, Default)]
 struct Usage {
     held_bytes: AtomicU64,
+    pool: Option<Arc<MemoryPool>>,
     stats: Mutex<Stats>,
+}
+
+impl Drop for Usage {
+    fn drop(&mut self) {
+        if let Some(pool) = &self.pool {
+            pool.held_bytes.fetch_sub(*self.held_bytes.get_mut(), Ordering::Relaxed);
+        }
+    }
+}
+
+/// The memory that all queries on a node share.
+#[derive(Debug)]
+pub struct MemoryPool {
+    held_bytes: AtomicU64,
+    limit_bytes: u64,
+}
+
+impl MemoryPool {
+    pub fn new(limit_bytes: u64) -> Arc<Self> {
+        Arc::new(Self { held_bytes: AtomicU64::new(0), limit_bytes })
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.held_bytes.load(Ordering::Relaxed)
+    }
 }
 
 impl Query {
     pub fn new(tenant: Tenant, limits: QueryLimits) -> Self {
         Self { tenant, limits, usage: Arc::default() }
+    }
+
+    /// A query whose memory also counts against `pool`.
+    pub fn pooled(tenant: Tenant, limits: QueryLimits, pool: Arc<MemoryPool>) -> Self {
+        let usage =
+            Usage { held_bytes: AtomicU64::new(0), pool: Some(pool), stats: Mutex::default() };
+        Self { tenant, limits, usage: Arc::new(usage) }
     }
 
     /// The same query, reading one of its tenant's annexes.
@@ -96,19 +129,32 @@ impl Query {
 
     /// Counts memory that the query is about to hold, until `release` or the query's end.
     pub fn charge(&self, bytes: usize) -> Result<()> {
-        let held = self.usage.held_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
-        if held.saturating_add(bytes as u64) <= self.limits.memory_bytes {
-            return Ok(());
+        let add = |held: &AtomicU64| {
+            held.fetch_add(bytes as u64, Ordering::Relaxed).saturating_add(bytes as u64)
+        };
+        let own = add(&self.usage.held_bytes);
+        let crowded =
+            self.usage.pool.as_ref().is_some_and(|pool| add(&pool.held_bytes) > pool.limit_bytes);
+        if own > self.limits.memory_bytes {
+            return Err(Error::Limit(format!(
+                "the query needs more than {} MiB on one node (--query-memory): \
+                 narrow its selector or time range",
+                self.limits.memory_bytes >> 20
+            )));
         }
-        Err(Error::Limit(format!(
-            "the query needs more than {} MiB on one node (--query-memory): \
-             narrow its selector or time range",
-            self.limits.memory_bytes >> 20
-        )))
+        if crowded {
+            return Err(Error::Unavailable(
+                "overloaded: other queries hold this node's memory for queries".into(),
+            ));
+        }
+        Ok(())
     }
 
     pub fn release(&self, bytes: usize) {
         self.usage.held_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
+        if let Some(pool) = &self.usage.pool {
+            pool.held_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
+        }
     }
 
     pub fn record(&self, change: impl FnOnce(&mut Stats)) {

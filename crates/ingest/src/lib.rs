@@ -1,1 +1,21 @@
-//! The write protocols: remote write, OTLP and Loki push.
+//! The write protocols: Prometheus remote write, OTLP over HTTP and gRPC, and Loki push.
+//!
+//! A request is admitted against a memory budget, decoded into batches, and handed to a
+//! [`Sink`]. The reply waits until every record is durable or refused for good.
+
+mod admission;
+mod body;
+mod decoded;
+mod grpc;
+mod http;
+mod label_set;
+mod level;
+mod lines;
+mod loki;
+mod native;
+mod otlp;
+mod remote_write;
+mod samples;
+mod service;
+
+pub use service::{Config, Ingest};

@@ -1,0 +1,62 @@
+//! What decoding a request needs, and what it gives.
+
+use std::sync::Arc;
+
+use treering_core::{Batch, Refusals, Tenant, Timestamp};
+
+/// The metadata that this gateway stored lately, as hashes.
+pub(crate) type SeenMetadata = quick_cache::sync::Cache<u64, ()>;
+
+pub(crate) struct Context<'a> {
+    pub tenant: &'a Tenant,
+    /// Dates metric metadata, which has no time of its own. No record is ever given it.
+    pub now: Timestamp,
+    pub seen_metadata: &'a SeenMetadata,
+    pub otlp_suffixes: bool,
+    /// The most that a request may grow to, where its records repeat shared labels.
+    pub max_expanded_bytes: usize,
+}
+
+/// How many of each kind a metrics request held.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Counts {
+    pub samples: u64,
+    pub histograms: u64,
+    pub exemplars: u64,
+}
+
+pub(crate) struct Decoded {
+    pub records: Arc<dyn Batch>,
+    pub exemplars: Option<Arc<dyn Batch>>,
+    /// With the hashes to remember once it is stored.
+    pub metadata: Option<(Arc<dyn Batch>, Vec<u64>)>,
+    pub refusals: Refusals,
+    pub counts: Counts,
+    /// The bytes of labels and text that the batches copied.
+    pub expanded_bytes: usize,
+}
+
+impl Decoded {
+    pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
+        let (records, counts) = (Arc::new(records), Counts::default());
+        Self { records, exemplars: None, metadata: None, refusals, counts, expanded_bytes }
+    }
+}
+
+impl Context<'_> {
+    pub fn check_expansion(&self, expanded_bytes: usize) -> treering_core::Result<()> {
+        if expanded_bytes <= self.max_expanded_bytes {
+            return Ok(());
+        }
+        Err(treering_core::Error::Limit(format!(
+            "the request's records come to more than {} bytes with their shared labels written \
+             out (4 times --max-request-size): send smaller batches",
+            self.max_expanded_bytes
+        )))
+    }
+}
+
+/// The start of a user's text, for a message.
+pub(crate) fn excerpt(text: &str) -> &str {
+    &text[..text.floor_char_boundary(200)]
+}

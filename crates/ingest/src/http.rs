@@ -1,0 +1,178 @@
+//! The HTTP write endpoints: which format a request has, and which reply its sender expects.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    body::Body,
+    extract::State,
+    http::{HeaderMap, HeaderName, StatusCode, header},
+    response::{AppendHeaders, IntoResponse, Response},
+    routing::post,
+};
+use prost::Message;
+use treering_core::{Error, Result, Signal, Tenant};
+
+use crate::{
+    Ingest,
+    body::{self, Encoding},
+    grpc, otlp,
+    service::{Format, Stored, count_failure},
+};
+
+const PROTOBUF: &str = "application/x-protobuf";
+const JSON: &str = "application/json";
+
+type Shared = State<Arc<Ingest>>;
+
+pub(crate) fn routes() -> Router<Arc<Ingest>> {
+    let mut router = Router::new()
+        .route("/api/v1/write", post(remote_write))
+        .route("/api/v1/push", post(remote_write))
+        .route("/loki/api/v1/push", post(loki_push));
+    for prefix in ["", "/otlp", "/api/v1/otlp"] {
+        for signal in Signal::ALL {
+            let handler = move |ingest, tenant, headers, body| {
+                otlp_export(signal, ingest, tenant, headers, body)
+            };
+            router = router.route(&format!("{prefix}/v1/{}", signal.as_str()), post(handler));
+        }
+    }
+    router
+}
+
+async fn remote_write(
+    State(ingest): Shared,
+    Extension(tenant): Extension<Tenant>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let content_type = text(&headers, header::CONTENT_TYPE);
+    let message = content_type.split(';').find_map(|part| part.trim().strip_prefix("proto="));
+    let format = match message.map(|name| name.trim_matches('"')) {
+        None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
+        Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
+        Some(_) => return unsupported(&headers, header::CONTENT_TYPE),
+    };
+    let encoding = match text(&headers, header::CONTENT_ENCODING) {
+        "" => Some(Encoding::Snappy),
+        name => Encoding::named(name),
+    };
+    let Some(encoding) = encoding else { return unsupported(&headers, header::CONTENT_ENCODING) };
+    let stored = receive(ingest, tenant, Signal::Metrics, format, vec![encoding], body).await;
+    let counts = stored.as_ref().map(|stored| stored.counts).unwrap_or_default();
+    let written = AppendHeaders([
+        ("x-prometheus-remote-write-samples-written", counts.samples),
+        ("x-prometheus-remote-write-histograms-written", counts.histograms),
+        ("x-prometheus-remote-write-exemplars-written", counts.exemplars),
+    ]);
+    (written, plain_reply(stored)).into_response()
+}
+
+async fn loki_push(
+    State(ingest): Shared,
+    Extension(tenant): Extension<Tenant>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let outer = match Encoding::named(text(&headers, header::CONTENT_ENCODING)) {
+        // Loki's "deflate" has no zlib wrapper, and its protobuf is snappy with or without saying so.
+        Some(Encoding::Zlib) => Encoding::RawDeflate,
+        Some(Encoding::Snappy) => Encoding::Identity,
+        Some(encoding) => encoding,
+        None => return unsupported(&headers, header::CONTENT_ENCODING),
+    };
+    let (format, encodings) = match media_type(&headers).as_str() {
+        JSON => (Format::LokiJson, vec![outer]),
+        "" | PROTOBUF | "application/protobuf" | "application/octet-stream" => {
+            (Format::LokiProtobuf, vec![outer, Encoding::Snappy])
+        }
+        _ => return unsupported(&headers, header::CONTENT_TYPE),
+    };
+    plain_reply(receive(ingest, tenant, Signal::Logs, format, encodings, body).await)
+}
+
+async fn otlp_export(
+    signal: Signal,
+    State(ingest): Shared,
+    Extension(tenant): Extension<Tenant>,
+    headers: HeaderMap,
+    body: Body,
+) -> Response {
+    let format = match media_type(&headers).as_str() {
+        JSON => Format::OtlpJson,
+        PROTOBUF | "application/protobuf" => Format::OtlpProtobuf,
+        _ => return unsupported(&headers, header::CONTENT_TYPE),
+    };
+    let Some(encoding) = Encoding::named(text(&headers, header::CONTENT_ENCODING)) else {
+        return unsupported(&headers, header::CONTENT_ENCODING);
+    };
+    let protobuf = [(header::CONTENT_TYPE, PROTOBUF)];
+    match (receive(ingest, tenant, signal, format, vec![encoding], body).await, format) {
+        (Ok(stored), Format::OtlpJson) => {
+            Json(otlp::reply_json(signal, &stored.refusals)).into_response()
+        }
+        (Ok(stored), _) => (protobuf, otlp::reply_protobuf(&stored.refusals)).into_response(),
+        (Err(error), _) => {
+            let status =
+                otlp::Status { code: grpc::code(&error).into(), message: error.to_string() };
+            match format {
+                Format::OtlpJson => failure(&error, Json(status)),
+                _ => failure(&error, (protobuf, status.encode_to_vec())),
+            }
+        }
+    }
+}
+
+async fn receive(
+    ingest: Arc<Ingest>,
+    tenant: Tenant,
+    signal: Signal,
+    format: Format,
+    encodings: Vec<Encoding>,
+    body: Body,
+) -> Result<Stored> {
+    let stored = async {
+        let mut permit = ingest.permit(tenant, signal);
+        let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
+        let shared = ingest.clone();
+        ingest.offload(async move { shared.store(format, &encodings, body, permit).await }).await
+    };
+    stored.await.inspect_err(|error| count_failure(signal, error))
+}
+
+fn plain_reply(stored: Result<Stored>) -> Response {
+    match stored {
+        Ok(stored) if stored.refusals.is_empty() => StatusCode::NO_CONTENT.into_response(),
+        Ok(stored) => (StatusCode::BAD_REQUEST, format!("{}\n", stored.refusals)).into_response(),
+        Err(error) => failure(&error, format!("{error}\n")),
+    }
+}
+
+/// Senders drop data on 429 and 500, so every transient failure is 503.
+fn failure(error: &Error, body: impl IntoResponse) -> Response {
+    match error {
+        Error::Invalid(_) => (StatusCode::BAD_REQUEST, body).into_response(),
+        Error::Limit(_) => (StatusCode::PAYLOAD_TOO_LARGE, body).into_response(),
+        _ => (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")], body).into_response(),
+    }
+}
+
+fn unsupported(headers: &HeaderMap, name: HeaderName) -> Response {
+    let expected = if name == header::CONTENT_TYPE {
+        "application/x-protobuf, or application/json for OTLP and Loki"
+    } else {
+        "snappy, gzip, deflate, zstd or lz4"
+    };
+    let message = format!("unsupported {name} {:?}: use {expected}\n", text(headers, name.clone()));
+    (StatusCode::UNSUPPORTED_MEDIA_TYPE, message).into_response()
+}
+
+fn text(headers: &HeaderMap, name: HeaderName) -> &str {
+    headers.get(name).map_or("", |value| value.to_str().unwrap_or("?"))
+}
+
+fn media_type(headers: &HeaderMap) -> String {
+    let content_type = text(headers, header::CONTENT_TYPE);
+    content_type.split(';').next().unwrap_or_default().trim().to_ascii_lowercase()
+}

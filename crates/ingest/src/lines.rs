@@ -1,0 +1,129 @@
+//! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
+
+use treering_core::{LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
+use treering_logs::LogBatchBuilder;
+
+use crate::{
+    decoded::{Context, Decoded, excerpt},
+    label_set::{Clash, LabelSet},
+    level,
+    samples::check_label_limits,
+};
+
+/// A line and its structured metadata together.
+const MAX_ENTRY_BYTES: usize = 1 << 20;
+
+/// Where a stream without `service_name` gets it from, best first.
+const SERVICE_LABELS: [&str; 13] = [
+    "service",
+    "app",
+    "application",
+    "app_name",
+    "name",
+    "app_kubernetes_io_name",
+    "container",
+    "container_name",
+    "k8s_container_name",
+    "component",
+    "workload",
+    "job",
+    "k8s_job_name",
+];
+
+pub(crate) struct Lines<'a> {
+    context: &'a Context<'a>,
+    batch: LogBatchBuilder,
+    refusals: Refusals,
+    expanded_bytes: usize,
+    /// The level that the current stream's labels give, or why its lines are refused.
+    stream: Result<Option<String>, (Reason, String)>,
+}
+
+impl<'a> Lines<'a> {
+    pub fn new(context: &'a Context<'a>) -> Self {
+        let batch = LogBatchBuilder::new(context.tenant);
+        Self { context, batch, refusals: Refusals::default(), expanded_bytes: 0, stream: Ok(None) }
+    }
+
+    /// Starts the stream that the next lines belong to.
+    pub fn stream(&mut self, labels: &mut LabelSet) {
+        if labels.get(SERVICE_NAME).is_none() {
+            let service = SERVICE_LABELS.iter().find_map(|name| labels.get(name));
+            let service = service.unwrap_or("unknown_service").to_owned();
+            labels.push(SERVICE_NAME, &service);
+        }
+        let level = level::FIELDS.iter().find_map(|name| labels.get(name));
+        let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
+        let packed = labels.pack(Clash::LastWins);
+        self.expanded_bytes += packed.packed().len();
+        self.stream = check_label_limits(&packed, packed.clone().count()).map(|()| level);
+        if self.stream.is_ok() {
+            self.batch.stream(packed);
+        }
+    }
+
+    /// Refuses the next lines, up to the next stream.
+    pub fn malformed_stream(&mut self, cause: String) {
+        self.stream = Err((Reason::Malformed, cause));
+    }
+
+    pub fn malformed_line(&mut self, cause: impl FnOnce() -> String) {
+        self.refusals.add(Reason::Malformed, 1, cause);
+    }
+
+    /// Adds a line. `metadata` is left as it was given.
+    pub fn push(&mut self, time: Timestamp, line: &str, metadata: &mut LabelSet) -> Result<()> {
+        let stream_level = match &self.stream {
+            Ok(level) => level.as_deref(),
+            Err((reason, cause)) => {
+                self.refusals.add(*reason, 1, || cause.clone());
+                return Ok(());
+            }
+        };
+        let given = metadata.len();
+        if metadata.get(level::LABEL).is_none() {
+            add_level(metadata, stream_level, line);
+        }
+        let packed: LabelsRef<'_> = metadata.pack(Clash::LastWins);
+        let bytes = line.len() + packed.packed().len();
+        if time.0 == 0 {
+            let example = || format!("the line {:?} has no timestamp", excerpt(line));
+            self.refusals.add(Reason::NoTimestamp, 1, example);
+        } else if bytes > MAX_ENTRY_BYTES {
+            self.refusals.add(Reason::TooLarge, 1, || {
+                format!("a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has {bytes}", excerpt(line))
+            });
+        } else {
+            self.batch.push(time, line, packed);
+        }
+        metadata.truncate(given);
+        self.expanded_bytes += bytes;
+        self.context.check_expansion(self.expanded_bytes)
+    }
+
+    pub fn finish(self) -> Decoded {
+        Decoded::new(self.batch.finish(), self.refusals, self.expanded_bytes)
+    }
+}
+
+fn add_level(metadata: &mut LabelSet, stream_level: Option<&str>, line: &str) {
+    if let Some(level) = stream_level {
+        return metadata.push(level::LABEL, level);
+    }
+    let level = match level::FIELDS.iter().find_map(|name| metadata.get(name)) {
+        Some(given) => level::known(given).ok_or_else(|| given.to_owned()),
+        None => Ok(metadata
+            .get("severity_number")
+            .map_or_else(|| level::of_line(line), level::of_severity_number)),
+    };
+    match level {
+        Ok(known) => metadata.push(level::LABEL, known),
+        Err(other) => metadata.push(level::LABEL, &other),
+    }
+}
+
+/// Text that a sender cut in mid-character, or never encoded, is kept with U+FFFD in its gaps.
+#[inline]
+pub(crate) fn text(bytes: &[u8]) -> std::borrow::Cow<'_, str> {
+    simdutf8::basic::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Into::into)
+}

@@ -1,0 +1,58 @@
+//! What a native histogram must satisfy before it is stored, so that queries can rely on it.
+
+use std::ops::RangeInclusive;
+
+use treering_metrics::{CUSTOM_BUCKETS_SCHEMA, Histogram, Span};
+
+pub(crate) const SCHEMAS: RangeInclusive<i32> = -4..=8;
+/// Past the index of any bucket of finite numbers, at the finest schema.
+const MAX_BUCKET_INDEX: i64 = 1 << 19;
+
+/// Returns the end of a sentence that starts "a native histogram".
+pub(crate) fn validate(histogram: &Histogram) -> Result<(), String> {
+    let Histogram { schema, custom_values: bounds, .. } = histogram;
+    let mut indexes = -MAX_BUCKET_INDEX..=MAX_BUCKET_INDEX;
+    if *schema == CUSTOM_BUCKETS_SCHEMA {
+        if !bounds.is_sorted_by(|a, b| a < b)
+            || bounds.iter().any(|b| b.is_nan() || *b == f64::INFINITY)
+        {
+            return Err("has custom bounds that do not rise, or end in +Inf".into());
+        }
+        if !histogram.negative_spans.is_empty() || histogram.zero_count != 0.0 {
+            return Err("with custom bounds has a zero or negative bucket".into());
+        }
+        indexes = 0..=bounds.len() as i64;
+    } else if !SCHEMAS.contains(schema) {
+        return Err(format!("has schema {schema}, which is neither -4 to 8 nor -53"));
+    }
+    if histogram.count < 0.0 || histogram.zero_count < 0.0 || histogram.zero_threshold < 0.0 {
+        return Err("has a negative count or zero threshold".into());
+    }
+    validate_side(&histogram.positive_spans, &histogram.positive_buckets, &indexes)?;
+    validate_side(&histogram.negative_spans, &histogram.negative_buckets, &indexes)
+}
+
+fn validate_side(
+    spans: &[Span],
+    buckets: &[f64],
+    indexes: &RangeInclusive<i64>,
+) -> Result<(), String> {
+    let (mut next, mut covered) = (0, 0);
+    for (position, span) in spans.iter().enumerate() {
+        let first = next + i64::from(span.offset);
+        next = first + i64::from(span.length);
+        covered += span.length as usize;
+        if position > 0 && span.offset < 0 || first < *indexes.start() || next > indexes.end() + 1 {
+            return Err(format!(
+                "has a span at bucket {first} that is out of order or out of range"
+            ));
+        }
+    }
+    if covered != buckets.len() {
+        return Err(format!("has spans for {covered} buckets, but {} buckets", buckets.len()));
+    }
+    if buckets.iter().any(|&count| count < 0.0) {
+        return Err("has a bucket with a negative count".into());
+    }
+    Ok(())
+}

@@ -1,0 +1,114 @@
+//! OTLP logs as Loki streams, with Loki's default choice of labels.
+
+use treering_core::{
+    Result,
+    proto::{Fields, Value},
+};
+
+use super::value::{push_attribute, push_flattened, push_id, timestamp, write_text};
+use crate::{
+    decoded::{Context, Decoded},
+    label_set::LabelSet,
+    lines::{Lines, text},
+};
+
+/// The resource attributes that become stream labels. All else is structured metadata.
+const STREAM_ATTRIBUTES: [&str; 18] = [
+    "service.name",
+    "service.namespace",
+    "service.instance.id",
+    "deployment.environment",
+    "deployment.environment.name",
+    "cloud.region",
+    "cloud.availability_zone",
+    "container.name",
+    "k8s.cluster.name",
+    "k8s.namespace.name",
+    "k8s.pod.name",
+    "k8s.container.name",
+    "k8s.replicaset.name",
+    "k8s.deployment.name",
+    "k8s.statefulset.name",
+    "k8s.daemonset.name",
+    "k8s.cronjob.name",
+    "k8s.job.name",
+];
+
+pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
+    let mut lines = Lines::new(context);
+    let (mut labels, mut metadata, mut line) =
+        (LabelSet::default(), LabelSet::default(), String::new());
+    for resource_logs in Fields(body).repeated(1) {
+        let resource_logs = Fields(resource_logs?);
+        labels.clear();
+        metadata.clear();
+        for attribute in Fields(resource_logs.bytes(1)?).repeated(1) {
+            let attribute = attribute?;
+            let (key, _) = Fields(attribute).pair()?;
+            if STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key) {
+                push_attribute(&mut labels, attribute)?;
+            } else {
+                push_flattened(&mut metadata, "", attribute, 0)?;
+            }
+        }
+        lines.stream(&mut labels);
+
+        let of_resource = metadata.len();
+        for scope_logs in resource_logs.repeated(2) {
+            let scope_logs = Fields(scope_logs?);
+            metadata.truncate(of_resource);
+            push_scope(&mut metadata, Fields(scope_logs.bytes(1)?))?;
+            let of_scope = metadata.len();
+            for record in scope_logs.repeated(2) {
+                metadata.truncate(of_scope);
+                line.clear();
+                let nanos = read_record(record?, &mut line, &mut metadata)?;
+                lines.push(timestamp(nanos), &line, &mut metadata)?;
+            }
+        }
+    }
+    Ok(lines.finish())
+}
+
+fn push_scope(metadata: &mut LabelSet, scope: Fields<'_>) -> Result<()> {
+    for field in scope {
+        match field? {
+            (1, Value::Bytes(name)) => metadata.push("scope_name", &text(name)),
+            (2, Value::Bytes(version)) => metadata.push("scope_version", &text(version)),
+            (3, Value::Bytes(attribute)) => push_flattened(metadata, "", attribute, 0)?,
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// Reads a `LogRecord`, and returns its time, or else the time at which it was observed.
+fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Result<u64> {
+    let (mut time, mut observed) = (0, 0);
+    let push_number = |metadata: &mut LabelSet, name, number: u64| {
+        if number != 0 {
+            metadata.push(name, itoa::Buffer::new().format(number));
+        }
+    };
+    for field in Fields(record) {
+        match field? {
+            (1, Value::Fixed64(nanos)) => time = nanos,
+            (2, Value::Varint(number)) => push_number(metadata, "severity_number", number),
+            (3, Value::Bytes(severity)) => metadata.push("severity_text", &text(severity)),
+            (5, Value::Bytes(body)) => write_text(line, body)?,
+            (6, Value::Bytes(attribute)) => push_flattened(metadata, "", attribute, 0)?,
+            (7, Value::Varint(count)) => push_number(metadata, "dropped_attributes_count", count),
+            (8, Value::Fixed32(flags)) => push_number(metadata, "flags", flags.into()),
+            (9, Value::Bytes(id)) => push_id(metadata, "trace_id", id),
+            (10, Value::Bytes(id)) => push_id(metadata, "span_id", id),
+            (11, Value::Fixed64(nanos)) => observed = nanos,
+            (12, Value::Bytes(name)) => metadata.push("event_name", &text(name)),
+            _ => {}
+        }
+    }
+    if time == 0 {
+        return Ok(observed);
+    }
+    push_number(metadata, "observed_timestamp", observed);
+    Ok(time)
+}

@@ -1,0 +1,118 @@
+//! OTLP metrics as Prometheus series.
+//!
+//! Delta points are stored as they are, for `sum_over_time`. Adding them up on the way in would
+//! count a retry twice.
+
+use treering_core::{
+    METRIC_NAME, Result,
+    annex::Metadata,
+    proto::{Fields, Value},
+};
+
+use super::{
+    names,
+    point::{Points, Shape},
+    value::{push_value, write_text},
+};
+use crate::{
+    decoded::{Context, Decoded},
+    label_set::{Clash, LabelSet},
+    lines::text,
+    samples::Samples,
+};
+
+const DELTA: u64 = 1;
+
+pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
+    let mut points = Points::new(Samples::new(context));
+    let mut target = LabelSet::default();
+    for resource_metrics in Fields(body).repeated(1) {
+        let resource_metrics = Fields(resource_metrics?);
+        (points.job, points.instance) = read_resource(resource_metrics.bytes(1)?, &mut target)?;
+        points.times.clear();
+        for scope_metrics in resource_metrics.repeated(2) {
+            for metric in Fields(scope_metrics?).repeated(2) {
+                push_metric(&mut points, metric?, context.otlp_suffixes)?;
+            }
+        }
+        if target.len() > 0 && !(points.job.is_empty() && points.instance.is_empty()) {
+            push_target_info(&mut points, &mut target)?;
+        }
+    }
+    Ok(points.samples.finish())
+}
+
+/// Returns a resource's job and instance, and leaves its other attributes in `others`.
+fn read_resource(resource: &[u8], others: &mut LabelSet) -> Result<(String, String)> {
+    let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
+    others.clear();
+    for attribute in Fields(resource).repeated(1) {
+        match Fields(attribute?).pair()? {
+            (b"service.namespace", value) => write_text(&mut namespace, value)?,
+            (b"service.name", value) => write_text(&mut service, value)?,
+            (b"service.instance.id", value) => write_text(&mut instance, value)?,
+            (key, value) => push_value(others, &text(key), value)?,
+        }
+    }
+    if !namespace.is_empty() && !service.is_empty() {
+        service = format!("{namespace}/{service}");
+    }
+    Ok((service, instance))
+}
+
+fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result<()> {
+    let [mut name, mut help, mut unit] = [&[][..]; 3];
+    let mut data = None;
+    for field in Fields(metric) {
+        match field? {
+            (1, Value::Bytes(bytes)) => name = bytes,
+            (2, Value::Bytes(bytes)) => help = bytes,
+            (3, Value::Bytes(bytes)) => unit = bytes,
+            (number @ (5 | 7 | 9 | 10 | 11), Value::Bytes(bytes)) => {
+                data = Some((number, Fields(bytes)))
+            }
+            _ => {}
+        }
+    }
+    let Some((number, data)) = data else { return Ok(()) };
+    let (shape, kind) = match number {
+        7 if data.number(3)? != 0 => (Shape::Number, "counter"),
+        5 | 7 => (Shape::Number, "gauge"),
+        9 => (Shape::Histogram, "histogram"),
+        10 => (Shape::Exponential, "histogram"),
+        _ => (Shape::Summary, "summary"),
+    };
+    let delta = data.number(2)? == DELTA;
+    let kind = if delta { "unknown" } else { kind };
+    let unit = text(unit);
+    let name = names::metric(&text(name), &unit, kind, suffixes);
+    if !name.is_empty() {
+        points.samples.describe(Metadata {
+            metric: &name,
+            kind,
+            help: &text(help),
+            unit: &names::unit(&unit),
+        });
+    }
+    data.repeated(1).try_for_each(|point| points.push(&name, shape, delta, Fields(point?)))
+}
+
+/// Writes `target_info` at each time that the resource has a point, so that it does not depend
+/// on how the points were batched.
+fn push_target_info(points: &mut Points<'_>, labels: &mut LabelSet) -> Result<()> {
+    let mut target = LabelSet::default();
+    labels.pack(Clash::Join).for_each(|(name, value)| target.push(name, value));
+    target.push(METRIC_NAME, "target_info");
+    target.push("job", &points.job);
+    target.push("instance", &points.instance);
+    let count = target.len();
+    points.samples.series(&target.pack(Clash::LastWins), count)?;
+    points.times.sort_unstable();
+    points.times.dedup();
+    points
+        .times
+        .iter()
+        .filter(|&&millis| millis != 0)
+        .for_each(|&millis| points.samples.float(millis, 1.0));
+    Ok(())
+}

@@ -1,0 +1,62 @@
+//! OTLP requests and replies, whichever transport carries them.
+
+mod json;
+mod logs;
+mod metrics;
+mod names;
+mod point;
+mod value;
+
+use bytes::Bytes;
+use prost::Message;
+use treering_core::{Refusals, Result, Signal};
+use treering_traces::SpanBatch;
+
+pub(crate) use self::json::to_protobuf;
+use crate::decoded::{Context, Decoded};
+
+/// Decodes an `Export…ServiceRequest` in protobuf.
+pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Result<Decoded> {
+    match signal {
+        Signal::Metrics => metrics::decode(context, &body),
+        Signal::Logs => logs::decode(context, &body),
+        Signal::Traces => {
+            let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
+            Ok(Decoded::new(spans, refusals, 0))
+        }
+    }
+}
+
+/// An `Export…ServiceResponse`. The three signals' differ only in the names of their fields.
+pub(crate) fn reply_protobuf(refusals: &Refusals) -> Bytes {
+    use opentelemetry_proto::tonic::collector::trace::v1 as service;
+    let partial_success = (!refusals.is_empty()).then(|| service::ExportTracePartialSuccess {
+        rejected_spans: refusals.count() as i64,
+        error_message: refusals.to_string(),
+    });
+    service::ExportTraceServiceResponse { partial_success }.encode_to_vec().into()
+}
+
+pub(crate) fn reply_json(signal: Signal, refusals: &Refusals) -> serde_json::Value {
+    if refusals.is_empty() {
+        return serde_json::json!({});
+    }
+    let rejected = match signal {
+        Signal::Metrics => "rejectedDataPoints",
+        Signal::Logs => "rejectedLogRecords",
+        Signal::Traces => "rejectedSpans",
+    };
+    serde_json::json!({"partialSuccess": {
+        rejected: refusals.count().to_string(),
+        "errorMessage": refusals.to_string(),
+    }})
+}
+
+/// `google.rpc.Status`, the body of an OTLP/HTTP error.
+#[derive(Message, serde::Serialize)]
+pub(crate) struct Status {
+    #[prost(int32, tag = "1")]
+    pub code: i32,
+    #[prost(string, tag = "2")]
+    pub message: String,
+}

@@ -1,0 +1,277 @@
+//! One OTLP data point as the samples of one or more series.
+
+use std::fmt::Write;
+
+use treering_core::{
+    METRIC_NAME, Reason, Result,
+    proto::{Fields, Malformed, Value, zigzag},
+};
+use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, Span};
+
+use super::value::{push_attribute, push_id, timestamp};
+use crate::{
+    label_set::{Clash, LabelSet},
+    native::SCHEMAS,
+    samples::{Refused, Samples},
+};
+
+const NO_RECORDED_VALUE: u64 = 1;
+/// Prometheus's own width for the zero bucket, where OTLP states none.
+const DEFAULT_ZERO_THRESHOLD: f64 = 1e-128;
+
+#[derive(Clone, Copy)]
+pub(super) enum Shape {
+    Number,
+    Histogram,
+    Exponential,
+    Summary,
+}
+
+impl Shape {
+    /// The field numbers of the attributes, the flags and the exemplars. No field is number 0.
+    fn fields(self) -> (u32, u32, u32) {
+        match self {
+            Self::Number => (7, 8, 5),
+            Self::Histogram => (9, 10, 8),
+            Self::Exponential => (1, 10, 11),
+            Self::Summary => (7, 8, 0),
+        }
+    }
+}
+
+pub(super) struct Points<'a> {
+    pub samples: Samples<'a>,
+    pub job: String,
+    pub instance: String,
+    /// The milliseconds of the current resource's points.
+    pub times: Vec<i64>,
+    attributes: LabelSet,
+    labels: LabelSet,
+    millis: i64,
+    stale: bool,
+    exemplars: Vec<(i64, f64, LabelSet)>,
+}
+
+impl<'a> Points<'a> {
+    pub fn new(samples: Samples<'a>) -> Self {
+        Self {
+            samples,
+            job: String::new(),
+            instance: String::new(),
+            times: Vec::new(),
+            attributes: LabelSet::default(),
+            labels: LabelSet::default(),
+            millis: 0,
+            stale: false,
+            exemplars: Vec::new(),
+        }
+    }
+
+    pub fn push(&mut self, name: &str, shape: Shape, delta: bool, point: Fields<'_>) -> Result<()> {
+        self.read_common(shape, point.clone())?;
+        match shape {
+            Shape::Number => match number(point, 4, 6)? {
+                None if !self.stale => {
+                    self.samples
+                        .refuse((Reason::Malformed, format!("a point of {name} has no value")));
+                }
+                value => self.float(name, "", None, value.unwrap_or_default(), f64::INFINITY)?,
+            },
+            Shape::Histogram => self.push_buckets(name, &point)?,
+            Shape::Exponential => match exponential(&point, delta, self.stale)? {
+                Ok(histogram) => {
+                    self.start_series(name, "", None, f64::INFINITY)?;
+                    self.samples.histogram(self.millis, &histogram);
+                }
+                Err(refused) => self.samples.refuse(refused),
+            },
+            Shape::Summary => {
+                self.push_totals(name, &point)?;
+                for quantile in point.repeated(6) {
+                    let quantile = Fields(quantile?);
+                    let [rank, value] =
+                        [quantile.number(1)?, quantile.number(2)?].map(f64::from_bits);
+                    self.float(name, "", Some(("quantile", rank)), value, f64::NAN)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<()> {
+        let (attributes, flags, exemplars) = shape.fields();
+        (self.millis, self.stale) = (0, false);
+        self.attributes.clear();
+        self.exemplars.clear();
+        for field in point {
+            match field? {
+                (3, Value::Fixed64(nanos)) => self.millis = timestamp(nanos).millis(),
+                (n, Value::Varint(bits)) if n == flags => {
+                    self.stale = bits & NO_RECORDED_VALUE != 0
+                }
+                (n, Value::Bytes(pair)) if n == attributes => {
+                    push_attribute(&mut self.attributes, pair)?
+                }
+                (n, Value::Bytes(message)) if n == exemplars => {
+                    self.exemplars.push(exemplar(Fields(message))?)
+                }
+                _ => {}
+            }
+        }
+        if self.times.last() != Some(&self.millis) {
+            self.times.push(self.millis);
+        }
+        self.labels.clear();
+        self.attributes.pack(Clash::Join).for_each(|(name, value)| self.labels.push(name, value));
+        for (name, value) in [("job", &self.job), ("instance", &self.instance)] {
+            if !value.is_empty() {
+                self.labels.push(name, value);
+            }
+        }
+        Ok(())
+    }
+
+    fn push_totals(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
+        self.float(name, "_count", None, point.number(4)? as f64, f64::NAN)?;
+        match number(point.clone(), 5, 0)? {
+            Some(sum) => self.float(name, "_sum", None, sum, f64::NAN),
+            None => Ok(()),
+        }
+    }
+
+    fn push_buckets(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
+        self.push_totals(name, point)?;
+        let mut below = 0.0;
+        for (count, bound) in point.fixed64s(6)?.into_iter().zip(point.fixed64s(7)?) {
+            let bound = f64::from_bits(bound);
+            below += count as f64;
+            if bound != f64::INFINITY {
+                self.float(name, "_bucket", Some(("le", bound)), below, bound)?;
+            }
+        }
+        let all = point.number(4)? as f64;
+        self.float(name, "_bucket", Some(("le", f64::INFINITY)), all, f64::INFINITY)
+    }
+
+    fn float(
+        &mut self,
+        name: &str,
+        suffix: &str,
+        extra: Option<(&str, f64)>,
+        value: f64,
+        exemplars_up_to: f64,
+    ) -> Result<()> {
+        self.start_series(name, suffix, extra, exemplars_up_to)?;
+        self.samples.float(self.millis, if self.stale { STALE_NAN } else { value });
+        Ok(())
+    }
+
+    /// Starts one of the point's series, and gives it the exemplars up to a bound. NaN gives none.
+    fn start_series(
+        &mut self,
+        name: &str,
+        suffix: &str,
+        extra: Option<(&str, f64)>,
+        exemplars_up_to: f64,
+    ) -> Result<()> {
+        let common = self.labels.len();
+        if !name.is_empty() {
+            self.labels
+                .push_with(|out| out.push_str(METRIC_NAME), |out| out.extend([name, suffix]));
+        }
+        match extra {
+            Some((label, f64::INFINITY)) => self.labels.push(label, "+Inf"),
+            Some((label, number)) => {
+                self.labels.push_with(|out| out.push_str(label), |out| _ = write!(out, "{number}"))
+            }
+            None => {}
+        }
+        let count = self.labels.len();
+        let series = self.labels.pack(Clash::LastWins);
+        self.samples.series(&series, count)?;
+        let belongs = |value: f64| value <= exemplars_up_to || exemplars_up_to == f64::INFINITY;
+        for (millis, value, mut labels) in
+            self.exemplars.extract_if(.., |(_, value, _)| belongs(*value))
+        {
+            let millis = if millis == 0 { self.millis } else { millis };
+            self.samples.exemplar(&series, millis, value, &labels.pack(Clash::LastWins))?;
+        }
+        self.labels.truncate(common);
+        Ok(())
+    }
+}
+
+/// The value that a message holds in one of two fields, as a double or as an integer.
+fn number(message: Fields<'_>, as_double: u32, as_integer: u32) -> Result<Option<f64>, Malformed> {
+    let mut number = None;
+    for field in message {
+        match field? {
+            (n, Value::Fixed64(bits)) if n == as_double => number = Some(f64::from_bits(bits)),
+            (n, Value::Fixed64(bits)) if n == as_integer => number = Some(bits as i64 as f64),
+            _ => {}
+        }
+    }
+    Ok(number)
+}
+
+fn exemplar(message: Fields<'_>) -> Result<(i64, f64, LabelSet)> {
+    let mut labels = LabelSet::default();
+    message.repeated(7).try_for_each(|attribute| push_attribute(&mut labels, attribute?))?;
+    push_id(&mut labels, "span_id", message.bytes(4)?);
+    push_id(&mut labels, "trace_id", message.bytes(5)?);
+    let millis = timestamp(message.number(2)?).millis();
+    Ok((millis, number(message, 3, 6)?.unwrap_or_default(), labels))
+}
+
+fn exponential(point: &Fields<'_>, delta: bool, stale: bool) -> Result<Result<Histogram, Refused>> {
+    if stale {
+        return Ok(Ok(Histogram { sum: STALE_NAN, ..Histogram::default() }));
+    }
+    let scale = zigzag(point.number(6)?) as i32;
+    if scale < *SCHEMAS.start() {
+        let cause = format!("an exponential histogram's scale is {scale}, and the least is -4");
+        return Ok(Err((Reason::Unsupported, cause)));
+    }
+    let schema = scale.min(*SCHEMAS.end());
+    let halvings = (scale - schema).min(63) as u32;
+    let (positive_spans, positive_buckets) = buckets(Fields(point.bytes(8)?), halvings)?;
+    let (negative_spans, negative_buckets) = buckets(Fields(point.bytes(9)?), halvings)?;
+    let zero_threshold = f64::from_bits(point.number(14)?);
+    Ok(Ok(Histogram {
+        counter_reset_hint: if delta { CounterResetHint::Gauge } else { CounterResetHint::Unknown },
+        schema,
+        count: point.number(4)? as f64,
+        sum: f64::from_bits(point.number(5)?),
+        zero_count: point.number(7)? as f64,
+        zero_threshold: if zero_threshold == 0.0 { DEFAULT_ZERO_THRESHOLD } else { zero_threshold },
+        positive_spans,
+        positive_buckets,
+        negative_spans,
+        negative_buckets,
+        custom_values: Vec::new(),
+    }))
+}
+
+/// One side's buckets, merged in pairs `halvings` times, without the empty ones.
+fn buckets(side: Fields<'_>, halvings: u32) -> Result<(Vec<Span>, Vec<f64>)> {
+    let (mut spans, mut counts) = (Vec::<Span>::new(), Vec::new());
+    let mut next = 0;
+    let first = i64::from(zigzag(side.number(1)?) as i32);
+    for (position, count) in (first..).zip(side.varints(2)?).filter(|(_, count)| *count > 0) {
+        // OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
+        let index = (position >> halvings) + 1;
+        match (spans.last_mut(), counts.last_mut()) {
+            (_, Some(last)) if index < next => *last += count as f64,
+            (Some(span), _) if index == next => {
+                span.length += 1;
+                counts.push(count as f64);
+            }
+            _ => {
+                spans.push(Span { offset: (index - next) as i32, length: 1 });
+                counts.push(count as f64);
+            }
+        }
+        next = index + 1;
+    }
+    Ok((spans, counts))
+}

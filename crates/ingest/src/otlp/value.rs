@@ -1,0 +1,114 @@
+//! OTLP attribute values as text.
+
+use std::fmt::Write;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use treering_core::{
+    Error, Result,
+    proto::{Fields, Value},
+};
+
+use crate::{
+    label_set::{LabelSet, push_sanitized},
+    lines::text,
+};
+
+const MAX_NESTING: usize = 64;
+
+/// Adds a `KeyValue` as one label.
+#[inline]
+pub(super) fn push_attribute(labels: &mut LabelSet, attribute: &[u8]) -> Result<()> {
+    let (key, value) = Fields(attribute).pair()?;
+    push_value(labels, &text(key), value)
+}
+
+#[inline]
+pub(super) fn push_value(labels: &mut LabelSet, key: &str, value: &[u8]) -> Result<()> {
+    let mut written = Ok(());
+    if !key.is_empty() {
+        labels.push_with(|name| push_sanitized(name, key), |out| written = write_text(out, value));
+    }
+    written
+}
+
+/// Adds a `KeyValue`, with each entry of a nested map as a label of its own.
+pub(super) fn push_flattened(
+    labels: &mut LabelSet,
+    prefix: &str,
+    attribute: &[u8],
+    depth: usize,
+) -> Result<()> {
+    let (key, value) = Fields(attribute).pair()?;
+    let mut key = text(key);
+    if !prefix.is_empty() {
+        key = format!("{}_{key}", crate::decoded::excerpt(prefix)).into();
+    }
+    match Fields(value).next().transpose()? {
+        Some((6, Value::Bytes(map))) => {
+            check_depth(depth)?;
+            Fields(map)
+                .repeated(1)
+                .try_for_each(|entry| push_flattened(labels, &key, entry?, depth + 1))
+        }
+        _ => push_value(labels, &key, value),
+    }
+}
+
+/// Appends an `AnyValue`: a string as it is, and a list or map as JSON.
+#[inline]
+pub(super) fn write_text(out: &mut String, value: &[u8]) -> Result<()> {
+    match Fields(value).next().transpose()? {
+        Some((1, Value::Bytes(string))) => out.push_str(&text(string)),
+        Some((3, Value::Varint(number))) => out.push_str(itoa::Buffer::new().format(number as i64)),
+        Some((4, Value::Fixed64(bits))) => _ = write!(out, "{}", f64::from_bits(bits)),
+        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode_string(bytes, out),
+        Some((2 | 5 | 6, _)) => _ = write!(out, "{}", to_json(value, 0)?),
+        _ => {}
+    }
+    Ok(())
+}
+
+fn to_json(value: &[u8], depth: usize) -> Result<serde_json::Value> {
+    check_depth(depth)?;
+    Ok(match Fields(value).next().transpose()? {
+        Some((1, Value::Bytes(string))) => text(string).into(),
+        Some((2, Value::Varint(flag))) => (flag != 0).into(),
+        Some((3, Value::Varint(number))) => (number as i64).into(),
+        Some((4, Value::Fixed64(bits))) => f64::from_bits(bits).into(),
+        Some((5, Value::Bytes(list))) => {
+            Fields(list).repeated(1).map(|item| to_json(item?, depth + 1)).collect::<Result<_>>()?
+        }
+        Some((6, Value::Bytes(map))) => {
+            let entries = Fields(map).repeated(1).map(|entry| {
+                let (key, value) = Fields(entry?).pair()?;
+                Ok((text(key), to_json(value, depth + 1)?))
+            });
+            entries.collect::<Result<_>>()?
+        }
+        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode(bytes).into(),
+        _ => serde_json::Value::Null,
+    })
+}
+
+fn check_depth(depth: usize) -> Result<()> {
+    if depth < MAX_NESTING {
+        return Ok(());
+    }
+    Err(Error::Invalid(format!("a value is nested more than {MAX_NESTING} deep")))
+}
+
+/// Adds a trace or span id in hex, unless it is absent or all zero.
+pub(super) fn push_id(labels: &mut LabelSet, name: &str, id: &[u8]) {
+    let mut digits = [0; 32];
+    let Some(digits) = digits.get_mut(..id.len() * 2) else {
+        return labels.push(name, &hex::encode(id));
+    };
+    if id.iter().any(|&byte| byte != 0) && hex::encode_to_slice(id, digits).is_ok() {
+        labels.push(name, &text(digits));
+    }
+}
+
+/// OTLP's times are unsigned. One too large for ours is refused later, as too new.
+pub(super) fn timestamp(nanos: u64) -> treering_core::Timestamp {
+    treering_core::Timestamp(nanos.try_into().unwrap_or(i64::MAX))
+}

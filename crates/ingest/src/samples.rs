@@ -1,0 +1,184 @@
+//! Checks series and samples from any protocol, and batches them with their exemplars and
+//! metadata.
+
+use std::{hash::BuildHasher, sync::Arc};
+
+use foldhash::{HashSet, fast::FixedState};
+use treering_core::{
+    Batch, Labels, LabelsRef, METRIC_NAME, Reason, Refusals, Result, Timestamp,
+    annex::{self, Exemplar, Metadata},
+};
+use treering_logs::LogBatchBuilder;
+use treering_metrics::{Histogram, SampleBatch};
+
+use crate::{
+    decoded::{Context, Counts, Decoded, excerpt},
+    native,
+};
+
+const MAX_LABELS: usize = 128;
+/// All names and values of one series or stream.
+const MAX_LABELS_BYTES: usize = 32 << 10;
+
+pub(crate) type Refused = (Reason, String);
+
+pub(crate) struct Samples<'a> {
+    context: &'a Context<'a>,
+    batch: SampleBatch,
+    exemplars: LogBatchBuilder,
+    metadata: LogBatchBuilder,
+    described: HashSet<u64>,
+    new_metadata: Vec<u64>,
+    refusals: Refusals,
+    counts: Counts,
+    expanded_bytes: usize,
+    /// Why the current series' samples are refused.
+    refused: Option<Refused>,
+}
+
+impl<'a> Samples<'a> {
+    pub fn new(context: &'a Context<'a>) -> Self {
+        let mut metadata = LogBatchBuilder::new(&context.tenant.annex(annex::METADATA));
+        metadata.stream(Metadata::stream().iter());
+        Self {
+            context,
+            batch: SampleBatch::new(context.tenant),
+            exemplars: LogBatchBuilder::new(&context.tenant.annex(annex::EXEMPLARS)),
+            metadata,
+            described: HashSet::default(),
+            new_metadata: Vec::new(),
+            refusals: Refusals::default(),
+            counts: Counts::default(),
+            expanded_bytes: 0,
+            refused: None,
+        }
+    }
+
+    /// Starts the series that the next samples belong to. It has at most `count` labels.
+    #[inline]
+    pub fn series(&mut self, labels: &LabelsRef<'_>, count: usize) -> Result<()> {
+        let name = labels.get(METRIC_NAME).ok_or_else(|| {
+            (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
+        });
+        match check_label_limits(labels, count).and(name) {
+            Ok(_) => {
+                self.refused = None;
+                self.batch.series(labels.clone());
+            }
+            Err(refused) => self.refused = Some(refused),
+        }
+        self.expanded_bytes += labels.packed().len();
+        self.context.check_expansion(self.expanded_bytes)
+    }
+
+    /// Refuses the next samples, up to the next series.
+    pub fn refuse_series(&mut self, refused: Refused) {
+        self.refused = Some(refused);
+    }
+
+    pub fn refuse(&mut self, (reason, example): Refused) {
+        self.refusals.add(reason, 1, || example);
+    }
+
+    #[inline]
+    pub fn float(&mut self, millis: i64, value: f64) {
+        if self.accepts(millis) {
+            self.counts.samples += 1;
+            self.batch.float(millis, value);
+        }
+    }
+
+    pub fn histogram(&mut self, millis: i64, histogram: &Histogram) {
+        if !self.accepts(millis) {
+            return;
+        }
+        match native::validate(histogram) {
+            Ok(()) => {
+                self.counts.histograms += 1;
+                self.batch.histogram(millis, histogram);
+            }
+            Err(cause) => self.refuse((Reason::Malformed, format!("a native histogram {cause}"))),
+        }
+    }
+
+    pub fn exemplar(
+        &mut self,
+        series: &LabelsRef<'_>,
+        millis: i64,
+        value: f64,
+        labels: &LabelsRef<'_>,
+    ) -> Result<()> {
+        if let Err(refused) = check_label_limits(labels, labels.clone().count()) {
+            self.refuse(refused);
+        } else if self.accepts(millis) {
+            let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
+            let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
+            let (stream, line) = (exemplar.stream(), exemplar.line());
+            self.exemplars.stream(stream.iter());
+            self.exemplars.push(
+                Timestamp::from_millis(millis),
+                line.packed(),
+                LabelsRef::default(),
+            );
+            self.counts.exemplars += 1;
+            self.expanded_bytes += stream.packed().len() + line.packed().len();
+        }
+        self.context.check_expansion(self.expanded_bytes)
+    }
+
+    /// Stores a metric's metadata, unless this gateway did so lately.
+    pub fn describe(&mut self, metadata: Metadata<'_>) {
+        let Context { tenant, now, seen_metadata, .. } = self.context;
+        let help = &metadata.help[..metadata.help.floor_char_boundary(MAX_LABELS_BYTES)];
+        if metadata.metric.len() + metadata.unit.len() > MAX_LABELS_BYTES {
+            return;
+        }
+        let metadata = Metadata { help, ..metadata };
+        let period = now.millis() / annex::METADATA_PERIOD.as_millis() as i64;
+        let hash = FixedState::default().hash_one((tenant, period, metadata));
+        if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {
+            let line = metadata.line();
+            self.expanded_bytes += line.packed().len();
+            self.metadata.push(*now, line.packed(), LabelsRef::default());
+            self.new_metadata.push(hash);
+        }
+    }
+
+    #[inline]
+    fn accepts(&mut self, millis: i64) -> bool {
+        if let Some((reason, example)) = &self.refused {
+            self.refusals.add(*reason, 1, || example.clone());
+        } else if millis == 0 {
+            self.refusals.add(Reason::NoTimestamp, 1, || "a sample has no timestamp".into());
+        }
+        self.refused.is_none() && millis != 0
+    }
+
+    pub fn finish(self) -> Decoded {
+        let shared = |lines: LogBatchBuilder| Arc::new(lines.finish()) as Arc<dyn Batch>;
+        Decoded {
+            exemplars: (self.counts.exemplars > 0).then(|| shared(self.exemplars)),
+            metadata: (!self.new_metadata.is_empty())
+                .then(|| (shared(self.metadata), self.new_metadata)),
+            counts: self.counts,
+            ..Decoded::new(self.batch, self.refusals, self.expanded_bytes)
+        }
+    }
+}
+
+#[inline]
+pub(crate) fn check_label_limits(labels: &LabelsRef<'_>, count: usize) -> Result<(), Refused> {
+    let bytes = labels.packed().len();
+    if count <= MAX_LABELS && bytes <= MAX_LABELS_BYTES {
+        return Ok(());
+    }
+    let limit = format!("the limit is {MAX_LABELS} labels of {MAX_LABELS_BYTES} bytes in all");
+    Err((
+        Reason::TooLarge,
+        format!("{limit}, and there are {count} of {bytes} in {}", describe(labels)),
+    ))
+}
+
+fn describe(labels: &LabelsRef<'_>) -> String {
+    excerpt(&Labels::from_packed(labels.packed()).to_string()).to_owned()
+}

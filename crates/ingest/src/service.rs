@@ -1,0 +1,187 @@
+//! The path that every write takes: admit, decode, store, count.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::Router;
+use bytes::Bytes;
+use metrics::{counter, histogram};
+use tokio::runtime::Handle;
+use treering_core::{Batch, Error, Refusals, Result, Signal, Sink, Tenant, Timestamp};
+
+use crate::{
+    admission::{Admission, Permit},
+    body::Encoding,
+    decoded::{Context, Counts, Decoded, SeenMetadata},
+    grpc, http, loki, otlp, remote_write,
+};
+
+/// A request that waited this long for a core is refused, so that the work that is done is for
+/// senders that are still waiting.
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
+const MAX_EXPANSION: usize = 4;
+/// Parsed JSON takes about this many times its text.
+const JSON_MEMORY_FACTOR: usize = 6;
+const METADATA_ENTRIES: usize = 1 << 18;
+
+#[derive(Clone)]
+pub struct Config {
+    /// After decompression.
+    pub max_request_bytes: usize,
+    /// For all requests in flight.
+    pub memory_bytes: usize,
+    /// For each tenant and signal, on this node.
+    pub tenant_records_per_sec: u64,
+    /// Whether OTLP metric names gain their unit and `_total`.
+    pub otlp_suffixes: bool,
+    /// Where requests are decoded, apart from the threads that serve sockets and leases.
+    pub runtime: Handle,
+    pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
+}
+
+/// The write endpoints of one node.
+pub struct Ingest {
+    sink: Arc<dyn Sink>,
+    pub(crate) config: Config,
+    admission: Arc<Admission>,
+    seen_metadata: SeenMetadata,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Format {
+    RemoteWrite1,
+    RemoteWrite2,
+    LokiProtobuf,
+    LokiJson,
+    OtlpProtobuf,
+    OtlpJson,
+}
+
+/// What a request came to, once all of it is durable or refused for good.
+pub(crate) struct Stored {
+    pub refusals: Refusals,
+    pub counts: Counts,
+}
+
+impl Ingest {
+    /// The routes, which expect a [`Tenant`] among each request's extensions.
+    pub fn router(sink: Arc<dyn Sink>, config: Config) -> Router {
+        let admission = Admission::new(config.memory_bytes, config.tenant_records_per_sec);
+        let seen_metadata = SeenMetadata::new(METADATA_ENTRIES);
+        let ingest = Arc::new(Self { sink, config, admission, seen_metadata });
+        http::routes().merge(grpc::routes()).with_state(ingest)
+    }
+
+    pub(crate) fn permit(&self, tenant: Tenant, signal: Signal) -> Permit {
+        self.admission.permit(tenant, signal)
+    }
+
+    /// Runs the CPU-heavy part of a request on the gateway's threads.
+    pub(crate) async fn offload<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T>> + Send + 'static,
+    ) -> Result<T> {
+        let queued = Instant::now();
+        let task = self.config.runtime.spawn(async move {
+            if queued.elapsed() > MAX_QUEUE_TIME {
+                return Err(Error::Unavailable("overloaded: this node's cores are busy".into()));
+            }
+            work.await
+        });
+        task.await?
+    }
+
+    pub(crate) async fn store(
+        &self,
+        format: Format,
+        encodings: &[Encoding],
+        body: Bytes,
+        mut permit: Permit,
+    ) -> Result<Stored> {
+        let (started, signal) = (Instant::now(), permit.signal().as_str());
+        let decoded = self.decode(format, encodings, body, &mut permit)?;
+        let Decoded { records, exemplars, metadata, mut refusals, mut counts, expanded_bytes } =
+            decoded;
+        let rows = records.places().len();
+        permit.grow(expanded_bytes)?;
+        permit.spend(rows, started)?;
+
+        let (metadata, described) = metadata.unzip();
+        let (of_records, of_exemplars, _) = tokio::try_join!(
+            self.write(Some(records)),
+            self.write(exemplars),
+            self.write(metadata)
+        )?;
+        described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
+
+        let refused = of_records.count();
+        counts.histograms =
+            counts.histograms.saturating_sub(refused.saturating_sub(counts.samples));
+        counts.samples = counts.samples.saturating_sub(refused);
+        counts.exemplars = counts.exemplars.saturating_sub(of_exemplars.count());
+        refusals.merge(of_records);
+        refusals.merge(of_exemplars);
+        counter!("treering_records_total", "signal" => signal)
+            .increment((rows as u64).saturating_sub(refused));
+        for refusal in refusals.iter() {
+            let reason = refusal.reason.as_str();
+            counter!("treering_refused_records_total", "signal" => signal, "reason" => reason)
+                .increment(refusal.count);
+        }
+        histogram!("treering_write_duration_seconds", "signal" => signal).record(started.elapsed());
+        Ok(Stored { refusals, counts })
+    }
+
+    fn decode(
+        &self,
+        format: Format,
+        encodings: &[Encoding],
+        mut body: Bytes,
+        permit: &mut Permit,
+    ) -> Result<Decoded> {
+        for encoding in encodings {
+            body = encoding.decompress(body, self.config.max_request_bytes, permit)?;
+        }
+        if matches!(format, Format::LokiJson | Format::OtlpJson) {
+            permit.grow(body.len() * JSON_MEMORY_FACTOR)?;
+        }
+        let context = Context {
+            tenant: permit.tenant(),
+            now: (self.config.now)(),
+            seen_metadata: &self.seen_metadata,
+            otlp_suffixes: self.config.otlp_suffixes,
+            max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
+        };
+        let signal = permit.signal();
+        match format {
+            Format::RemoteWrite1 => remote_write::decode_v1(&context, &body),
+            Format::RemoteWrite2 => remote_write::decode_v2(&context, &body),
+            Format::LokiProtobuf => loki::decode_protobuf(&context, &body),
+            Format::LokiJson => loki::decode_json(&context, &body),
+            Format::OtlpProtobuf => otlp::decode(&context, signal, body),
+            Format::OtlpJson => otlp::decode(&context, signal, otlp::to_protobuf(signal, &body)?),
+        }
+    }
+
+    async fn write(&self, batch: Option<Arc<dyn Batch>>) -> Result<Refusals> {
+        let Some(batch) = batch.filter(|batch| !batch.places().is_empty()) else {
+            return Ok(Refusals::default());
+        };
+        // Whatever went wrong past decoding is not the sender's fault, so it must try again.
+        self.sink.write(batch).await.map_err(|error| Error::Unavailable(error.to_string()))
+    }
+}
+
+/// Counts a request that failed as a whole.
+pub(crate) fn count_failure(signal: Signal, error: &Error) {
+    let cause = match error {
+        Error::Invalid(_) => "malformed",
+        Error::Limit(_) => "too_large",
+        _ => "unavailable",
+    };
+    counter!("treering_failed_writes_total", "signal" => signal.as_str(), "cause" => cause)
+        .increment(1);
+    tracing::debug!(signal = signal.as_str(), %error, "a write failed");
+}
