@@ -1,26 +1,102 @@
-//! One tenant's samples from one request.
-use crate::Histogram;
+//! One tenant's samples from one request, as a wire decoder builds them and a gateway splits them.
+
+use std::ops::Range;
+
 use bytes::Bytes;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
-pub struct SampleBatch(Vec<(Key, Timestamp)>);
+use crate::{Histogram, identity::Hasher, part::PartWriter};
+
+pub struct SampleBatch {
+    tenant: Tenant,
+    hasher: Hasher,
+    labels: String,
+    series: Vec<Series>,
+    rows: Vec<Row>,
+    places: Vec<(Key, Timestamp)>,
+    /// Where each histogram lies in `flat_histograms`.
+    histograms: Vec<Range<usize>>,
+    flat_histograms: Vec<f64>,
+}
+
+struct Series {
+    hash: u128,
+    key: Key,
+    labels_end: usize,
+}
+
+struct Row {
+    series: u32,
+    /// A position in `histograms`, or `FLOAT`.
+    histogram: u32,
+    value: f64,
+}
+
+const FLOAT: u32 = u32::MAX;
 
 impl SampleBatch {
-    pub fn new(_tenant: &Tenant) -> Self {
-        Self(Vec::new())
+    pub fn new(tenant: &Tenant) -> Self {
+        Self {
+            tenant: tenant.clone(),
+            hasher: Hasher::new(tenant.as_str()),
+            labels: String::new(),
+            series: Vec::new(),
+            rows: Vec::new(),
+            places: Vec::new(),
+            histograms: Vec::new(),
+            flat_histograms: Vec::new(),
+        }
     }
+
     /// Makes room for this many more rows and bytes of packed labels.
-    pub fn reserve(&mut self, _rows: usize, _label_bytes: usize) {}
-    /// Starts a series. The labels include `__name__`, in name order, unique, with no empty value.
-    pub fn series(&mut self, _labels: LabelsRef<'_>) {}
-    /// Adds a sample to the series last started.
-    pub fn float(&mut self, _time_ms: i64, _value: f64) {}
-    pub fn histogram(&mut self, _time_ms: i64, _value: &Histogram) {}
-    pub fn len(&self) -> usize {
-        self.0.len()
+    pub fn reserve(&mut self, rows: usize, label_bytes: usize) {
+        self.labels.reserve(label_bytes);
+        self.series.reserve(rows);
+        self.rows.reserve(rows);
+        self.places.reserve(rows);
     }
+
+    /// Starts a series. The labels include `__name__`, in name order, unique, with no empty value.
+    #[inline]
+    pub fn series(&mut self, labels: LabelsRef<'_>) {
+        let identity = self.hasher.identify(labels.packed());
+        self.labels.push_str(labels.packed());
+        let labels_end = self.labels.len();
+        self.series.push(Series { hash: identity.hash, key: identity.key, labels_end });
+    }
+
+    /// Adds a sample to the series last started.
+    #[inline]
+    pub fn float(&mut self, time_ms: i64, value: f64) {
+        self.push(time_ms, FLOAT, value);
+    }
+
+    /// Adds a histogram to the series last started.
+    pub fn histogram(&mut self, time_ms: i64, value: &Histogram) {
+        self.push(time_ms, self.histograms.len() as u32, 0.0);
+        let start = self.flat_histograms.len();
+        value.flatten(&mut self.flat_histograms);
+        self.histograms.push(start..self.flat_histograms.len());
+    }
+
+    pub fn len(&self) -> usize {
+        self.rows.len()
+    }
+
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.rows.is_empty()
+    }
+
+    #[inline]
+    fn push(&mut self, time_ms: i64, histogram: u32, value: f64) {
+        let key = self.series.last().expect("a series is started before its samples").key;
+        self.places.push((key, Timestamp::from_millis(time_ms)));
+        self.rows.push(Row { series: self.series.len() as u32 - 1, histogram, value });
+    }
+
+    fn labels_of(&self, series: usize) -> &str {
+        let start = series.checked_sub(1).map_or(0, |before| self.series[before].labels_end);
+        &self.labels[start..self.series[series].labels_end]
     }
 }
 
@@ -28,10 +104,31 @@ impl Batch for SampleBatch {
     fn signal(&self) -> Signal {
         Signal::Metrics
     }
+
     fn places(&self) -> &[(Key, Timestamp)] {
-        &self.0
+        &self.places
     }
-    fn encode(&self, _: &[u32], _: &[u32]) -> Bytes {
-        Bytes::new()
+
+    fn encode(&self, rows: &[u32], mut complete: &[u32]) -> Bytes {
+        let mut part = PartWriter::new(&self.tenant, rows.len());
+        let mut current = None;
+        for (position, &index) in rows.iter().enumerate() {
+            let row = &self.rows[index as usize];
+            let series = row.series as usize;
+            let wants_labels = complete.first() == Some(&(position as u32));
+            if wants_labels {
+                complete = &complete[1..];
+                part.labels(self.labels_of(series));
+            } else if current != Some(series) {
+                part.hash(self.series[series].hash);
+            }
+            current = Some(series);
+            let time_ms = self.places[index as usize].1.millis();
+            match self.histograms.get(row.histogram as usize) {
+                Some(range) => part.histogram(time_ms, &self.flat_histograms[range.clone()]),
+                None => part.float(time_ms, row.value),
+            }
+        }
+        part.finish()
     }
 }

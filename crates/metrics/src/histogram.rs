@@ -1,6 +1,11 @@
 //! Native histograms, with absolute float counts as in Prometheus's `FloatHistogram`.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
+
+/// A histogram as storage sees it: every field in one list of numbers.
+pub(crate) type Flat = Arc<[f64]>;
 
 /// The schema of a histogram whose bucket bounds are in `custom_values`.
 pub const CUSTOM_BUCKETS_SCHEMA: i32 = -53;
@@ -42,5 +47,47 @@ impl Histogram {
     /// Whether this is a stale marker, which a histogram carries in its sum.
     pub fn is_stale(&self) -> bool {
         crate::is_stale(self.sum)
+    }
+
+    /// Appends the flat form: the scalars, then each list behind its length.
+    pub(crate) fn flatten(&self, out: &mut Vec<f64>) {
+        let hint = f64::from(self.counter_reset_hint as u8);
+        out.extend([hint, self.schema.into(), self.zero_threshold]);
+        out.extend([self.zero_count, self.count, self.sum]);
+        for spans in [&self.positive_spans, &self.negative_spans] {
+            out.push(2.0 * spans.len() as f64);
+            out.extend(spans.iter().flat_map(|span| [f64::from(span.offset), span.length.into()]));
+        }
+        for list in [&self.custom_values, &self.negative_buckets, &self.positive_buckets] {
+            out.push(list.len() as f64);
+            out.extend(list);
+        }
+    }
+
+    pub(crate) fn from_flat(flat: &[f64]) -> Option<Self> {
+        use CounterResetHint::{Gauge, NotReset, Reset, Unknown};
+        let (&[hint, schema, zero_threshold, zero_count, count, sum], mut rest) =
+            flat.split_first_chunk()?;
+        let mut list = || {
+            let length = *rest.split_off_first()? as usize;
+            rest.split_off(..length)
+        };
+        let spans = |pairs: &[f64]| {
+            let span = |pair: &[f64]| Span { offset: pair[0] as i32, length: pair[1] as u32 };
+            pairs.chunks_exact(2).map(span).collect()
+        };
+        Some(Self {
+            counter_reset_hint: *[Unknown, Reset, NotReset, Gauge].get(hint as usize)?,
+            schema: schema as i32,
+            zero_threshold,
+            zero_count,
+            count,
+            sum,
+            positive_spans: spans(list()?),
+            negative_spans: spans(list()?),
+            custom_values: list()?.to_vec(),
+            negative_buckets: list()?.to_vec(),
+            positive_buckets: list()?.to_vec(),
+        })
     }
 }

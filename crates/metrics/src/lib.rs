@@ -1,10 +1,25 @@
 //! Storage for samples.
+//!
+//! A gateway splits a [`SampleBatch`] into parts that name series by hash. A database's table
+//! gives each series an id, drops repeats, refuses conflicts and logs the rest, so no sample is
+//! ever stored twice. A flush writes new series' labels, floats and histograms as three kinds of
+//! segment, which share one layout, one merge and one reader. `docs/format/metrics.md` has the
+//! bytes.
 
 mod batch;
+mod codec;
+mod compact;
+mod engine;
 mod histogram;
+mod identity;
+mod part;
 mod read;
+mod samples;
+mod segment;
+mod table;
 
 pub use batch::SampleBatch;
+pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use read::{
     Part, Series, SeriesBatch, label_names, label_values, select, selector_keys, series,
@@ -21,6 +36,3 @@ pub const STALE_NAN: f64 = f64::from_bits(STALE_NAN_BITS);
 pub fn is_stale(value: f64) -> bool {
     value.to_bits() == STALE_NAN_BITS
 }
-
-#[derive(Default)]
-pub struct MetricsEngine;

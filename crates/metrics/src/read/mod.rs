@@ -1,68 +1,52 @@
-//! Reads series from a shard.
-use crate::Histogram;
-use futures::stream::BoxStream;
-use treering_core::*;
+//! Reads series from a shard: whole, across epochs, files and unflushed data, each sample once.
 
-fn pending<T>() -> Result<T> {
-    Err(Error::Unavailable("the reader is not built yet".into()))
-}
+mod labels;
+mod part;
+mod plan;
+mod replicas;
+mod source;
+
+use std::sync::Arc;
+
+use futures::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
+use tokio::task::JoinSet;
+use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange};
+
+pub use labels::{label_names, label_values, series};
+pub use part::{Part, Series, SeriesBatch};
+use plan::Plan;
+
+const PARALLEL_SLICES: usize = 8;
 
 /// The keys that a selector can match.
 pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
     KeySet::matching(tenant, METRIC_NAME, matchers)
 }
+
 /// The matching series, in parts that can be read in parallel. Each series is whole in one part.
+///
+/// The replicas of an HA pair come as one series without `__replica__`, unless a matcher names
+/// that label.
 pub async fn select(
-    _: &Shard,
-    _: &[Matcher],
-    _: TimeRange,
+    shard: &Shard,
+    matchers: &[Matcher],
+    time: TimeRange,
 ) -> Result<BoxStream<'static, Result<Part>>> {
-    pending()
-}
-/// The matching series that have a sample in the range, sorted.
-pub async fn series(_: &Shard, _: &[Matcher], _: TimeRange) -> Result<Vec<Labels>> {
-    pending()
-}
-pub async fn label_names(_: &Shard, _: &[Matcher], _: TimeRange) -> Result<Vec<String>> {
-    pending()
-}
-pub async fn label_values(
-    _: &Shard,
-    _name: &str,
-    _: &[Matcher],
-    _: TimeRange,
-) -> Result<Vec<String>> {
-    pending()
+    let plan = Arc::new(Plan::new(shard, matchers, time, false).await?);
+    let slices = stream::iter(plan.slices()).map(move |ids| plan_slice(plan.clone(), ids));
+    let parts = slices.buffered(PARALLEL_SLICES).map_ok(|parts| stream::iter(parts).map(Ok));
+    Ok(parts.try_flatten().boxed())
 }
 
-/// Some series, not yet fetched or decoded.
-pub struct Part;
-impl Part {
-    pub async fn read(self) -> Result<SeriesBatch> {
-        pending()
-    }
-}
-
-/// Whole series, in no order. Each has a sample in the range.
-pub struct SeriesBatch;
-impl SeriesBatch {
-    pub fn len(&self) -> usize {
-        0
-    }
-    pub fn is_empty(&self) -> bool {
-        true
-    }
-    pub fn iter(&self) -> impl Iterator<Item = Series<'_>> {
-        std::iter::empty()
-    }
-}
-
-/// Times are rising milliseconds, and none is in both lists. Stale markers are included.
-#[derive(Clone, Debug)]
-pub struct Series<'a> {
-    pub labels: LabelsRef<'a>,
-    pub times: &'a [i64],
-    pub values: &'a [f64],
-    pub histogram_times: &'a [i64],
-    pub histograms: &'a [Histogram],
+async fn plan_slice(plan: Arc<Plan>, ids: KeySet) -> Result<Vec<Part>> {
+    // A set aborts its task when the query is dropped.
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let slice = plan.find(&ids).await?;
+        Ok(part::parts(plan, slice))
+    });
+    task.join_next().await.expect("a task was spawned")?
 }

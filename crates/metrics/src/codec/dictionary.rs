@@ -1,0 +1,293 @@
+//! Blocks of series' labels, by column, and matching against them.
+//!
+//! A matcher is tested once for each distinct value in a block, and a series then costs one
+//! addition for each of its labels. So no postings are stored.
+
+use std::ops::Range;
+
+use foldhash::{HashMap, HashMapExt};
+use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh};
+
+use super::{
+    Effort, Value,
+    cursor::{Cursor, Put, unzigzag, zigzag},
+    damaged, deflate, inflate,
+};
+use crate::samples::{Gather, Run, Wanted};
+
+/// The column of the nameless first label. No matcher can reach it, whatever it names.
+const TENANT_COLUMN: usize = 0;
+const NEW_VALUE: u64 = 0;
+
+/// A series' stored form (see [`crate::identity::pack_stored`]), at time 0.
+impl Value for Labels {
+    const KIND: u8 = 1;
+
+    fn block_weight(_: Effort) -> usize {
+        128 << 10
+    }
+
+    fn weight(values: &[Self]) -> usize {
+        values.iter().map(|labels| labels.packed().len() / 8 + 4).sum()
+    }
+
+    fn same(&self, other: &Self) -> bool {
+        self == other
+    }
+
+    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
+        let mut writer = Writer::default();
+        runs.iter().for_each(|run| writer.push(run.id, run.values[0].iter()));
+        deflate(&writer.finish(runs.len()), effort, out);
+    }
+
+    fn decode(block: &[u8], mut wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
+        let (dictionary, mut stored) = (Dictionary::decode(block)?, String::new());
+        for (row, &id) in dictionary.ids.iter().enumerate() {
+            if let Some(slot) = wanted.slot(id) {
+                stored.clear();
+                stored.extend(dictionary.row(row).iter().map(|&pair| dictionary.packed(pair)));
+                out.times.push(0);
+                out.values.push(Self::from_packed(&stored));
+                out.close(slot);
+            }
+        }
+        Ok(())
+    }
+}
+
+#[derive(Default)]
+struct ColumnWriter<'a> {
+    name: &'a str,
+    numbers: HashMap<&'a str, i64>,
+    last: Option<(&'a str, i64)>,
+    values: Vec<u8>,
+    codes: Vec<u8>,
+}
+
+impl<'a> ColumnWriter<'a> {
+    #[inline]
+    fn push(&mut self, value: &'a str) {
+        let known = self.numbers.len() as i64;
+        let number = match self.last {
+            Some((last, number)) if last == value => number,
+            _ => *self.numbers.entry(value).or_insert(known),
+        };
+        if number == known {
+            self.values.put_bytes(value.as_bytes());
+            self.codes.put_varint(NEW_VALUE);
+        } else {
+            self.codes.put_varint(1 + zigzag(number - self.last.map_or(0, |last| last.1)));
+        }
+        self.last = Some((value, number));
+    }
+}
+
+#[derive(Default)]
+struct Writer<'a> {
+    columns: Vec<ColumnWriter<'a>>,
+    column_numbers: HashMap<&'a str, usize>,
+    /// A shape is the list of columns that a series has.
+    shape_numbers: HashMap<Vec<usize>, u64>,
+    shape: Vec<usize>,
+    shape_number: u64,
+    shapes: Vec<u8>,
+    last_id: u64,
+    rows: Vec<u8>,
+}
+
+impl<'a> Writer<'a> {
+    fn push(&mut self, id: u64, labels: LabelsRef<'a>) {
+        let mut width = 0;
+        let mut changed = self.shape_numbers.is_empty();
+        for (name, value) in labels {
+            if self.shape.get(width).is_none_or(|&column| self.columns[column].name != name) {
+                let fresh = self.columns.len();
+                let column = match width {
+                    0 => TENANT_COLUMN,
+                    _ => *self.column_numbers.entry(name).or_insert(fresh),
+                };
+                if column == fresh {
+                    let numbers = HashMap::with_capacity(64);
+                    self.columns.push(ColumnWriter { name, numbers, ..ColumnWriter::default() });
+                }
+                self.shape.truncate(width);
+                self.shape.push(column);
+                changed = true;
+            }
+            self.columns[self.shape[width]].push(value);
+            width += 1;
+        }
+        if changed || width < self.shape.len() {
+            self.shape.truncate(width);
+            self.shape_number = self.number_shape();
+        }
+        self.rows.put_varint(id - self.last_id);
+        self.rows.put_varint(self.shape_number);
+        self.last_id = id;
+    }
+
+    fn number_shape(&mut self) -> u64 {
+        self.shape_numbers.get(&self.shape).copied().unwrap_or_else(|| {
+            self.shapes.put_varint(self.shape.len() as u64);
+            self.shape.iter().for_each(|&column| self.shapes.put_varint(column as u64));
+            let number = self.shape_numbers.len() as u64;
+            self.shape_numbers.insert(self.shape.clone(), number);
+            number
+        })
+    }
+
+    fn finish(self, rows: usize) -> Vec<u8> {
+        let mut plain = Vec::new();
+        plain.put_varint(self.columns.len() as u64);
+        for column in &self.columns {
+            plain.put_bytes(column.name.as_bytes());
+            plain.put_bytes(&column.values);
+        }
+        self.columns.iter().for_each(|column| plain.put_bytes(&column.codes));
+        plain.put_bytes(&self.shapes);
+        plain.put_varint(rows as u64);
+        plain.extend(self.rows);
+        plain
+    }
+}
+
+/// A decoded block. A pair is a distinct name and value, numbered column by column.
+#[derive(Default)]
+pub struct Dictionary {
+    pub ids: Vec<u64>,
+    /// Each row's pairs, the tenant first.
+    pairs: Vec<u32>,
+    row_starts: Vec<u32>,
+    /// Every pair in packed form.
+    text: String,
+    pair_starts: Vec<usize>,
+    columns: Vec<(String, Range<u32>)>,
+}
+
+impl Weigh for Dictionary {
+    fn weight_bytes(&self) -> usize {
+        let words = self.ids.capacity() + self.pair_starts.capacity() + 8 * self.columns.len();
+        8 * words + 4 * (self.pairs.capacity() + self.row_starts.capacity()) + self.text.capacity()
+    }
+}
+
+impl Dictionary {
+    pub fn decode(block: &[u8]) -> Result<Self> {
+        let bad = || damaged("a bad dictionary");
+        let plain = inflate(block)?;
+        let mut cursor = Cursor(&plain);
+        let mut this = Self { row_starts: vec![0], pair_starts: vec![0], ..Self::default() };
+        for _ in 0..cursor.count()? {
+            let (name, mut values) = (cursor.text()?, Cursor(cursor.bytes()?));
+            let first = this.pair_count() as u32;
+            while !values.0.is_empty() {
+                Labels::pack(&mut this.text, name, values.text()?);
+                this.pair_starts.push(this.text.len());
+            }
+            this.columns.push((name.to_owned(), first..this.pair_count() as u32));
+        }
+        // Each column's codes, its last pair, and its next unused pair.
+        let mut readers = Vec::new();
+        for (_, pairs) in &this.columns {
+            readers.push((Cursor(cursor.bytes()?), pairs.start, pairs.start));
+        }
+        this.pairs.reserve(readers.iter().map(|reader| reader.0.0.len()).sum());
+        let (mut shapes, mut encoded) = (Vec::new(), Cursor(cursor.bytes()?));
+        while !encoded.0.is_empty() {
+            let columns = (0..encoded.count()?).map(|_| encoded.varint());
+            let shape = columns.collect::<Result<Vec<_>>>()?;
+            if shape.first() != Some(&(TENANT_COLUMN as u64)) {
+                return Err(bad());
+            }
+            shapes.push(shape);
+        }
+        let (rows, mut id) = (cursor.count()?, 0u64);
+        this.ids.reserve(rows);
+        this.row_starts.reserve(rows);
+        for _ in 0..rows {
+            id = id.checked_add(cursor.varint()?).ok_or_else(bad)?;
+            this.ids.push(id);
+            for &column in shapes.get(cursor.varint()? as usize).ok_or_else(bad)? {
+                let (codes, last, unused) = readers.get_mut(column as usize).ok_or_else(bad)?;
+                *last = match codes.varint()? {
+                    NEW_VALUE => std::mem::replace(unused, *unused + 1),
+                    code => last.wrapping_add(unzigzag(code - 1) as u32),
+                };
+                if !this.columns[column as usize].1.contains(last) {
+                    return Err(bad());
+                }
+                this.pairs.push(*last);
+            }
+            this.row_starts.push(this.pairs.len() as u32);
+        }
+        Ok(this)
+    }
+
+    /// The rows of one tenant's series that have one of `ids` and pass every matcher.
+    pub fn matching(&self, tenant: &Tenant, matchers: &[Matcher], ids: &KeySet) -> Vec<u32> {
+        // A pair scores 1 if it satisfies a test that an absent label fails, and is fatal if it
+        // fails a test that an absent label passes.
+        const FATAL: i64 = i32::MIN as i64;
+        let mut scores = vec![0i64; self.pair_count()];
+        let mut needed = 0;
+        let mut apply = |pairs: Range<u32>, test: &dyn Fn(&str) -> bool| {
+            let (absent_passes, mut possible) = (test(""), false);
+            for pair in pairs {
+                let passes = test(self.label(pair).1);
+                possible |= passes;
+                if passes != absent_passes {
+                    let score = &mut scores[pair as usize];
+                    *score = (*score + if passes { 1 } else { FATAL }).max(FATAL);
+                }
+            }
+            needed += i64::from(!absent_passes);
+            absent_passes || possible
+        };
+        let tenants = self.columns.get(TENANT_COLUMN).map_or(0..0, |column| column.1.clone());
+        if !apply(tenants, &|value| value == tenant.as_str())
+            || !matchers.iter().all(|m| apply(self.column(m.name()), &|value| m.matches(value)))
+        {
+            return Vec::new();
+        }
+        let mut rows = Vec::new();
+        for range in ids.ranges() {
+            let start = self.ids.partition_point(|&id| id < range.first.0);
+            let end = self.ids.partition_point(|&id| id <= range.last.0);
+            let score = |row| self.row(row).iter().map(|&pair| scores[pair as usize]).sum::<i64>();
+            rows.extend((start..end).filter(|&row| score(row) == needed).map(|row| row as u32));
+        }
+        rows
+    }
+
+    /// The pairs that have this name.
+    pub fn column(&self, name: &str) -> Range<u32> {
+        let mut named = self.columns.iter().skip(TENANT_COLUMN + 1);
+        named.find(|column| column.0 == name).map_or(0..0, |column| column.1.clone())
+    }
+
+    /// A row's pairs, without the tenant.
+    #[inline]
+    pub fn labels(&self, row: u32) -> &[u32] {
+        &self.row(row as usize)[1..]
+    }
+
+    #[inline]
+    pub fn packed(&self, pair: u32) -> &str {
+        &self.text[self.pair_starts[pair as usize]..self.pair_starts[pair as usize + 1]]
+    }
+
+    #[inline]
+    pub fn label(&self, pair: u32) -> (&str, &str) {
+        LabelsRef::from_packed(self.packed(pair)).next().unwrap_or_default()
+    }
+
+    pub fn pair_count(&self) -> usize {
+        self.pair_starts.len() - 1
+    }
+
+    #[inline]
+    fn row(&self, row: usize) -> &[u32] {
+        &self.pairs[self.row_starts[row] as usize..self.row_starts[row + 1] as usize]
+    }
+}

@@ -1,0 +1,159 @@
+//! The dense encoding of floats, which compaction writes.
+//!
+//! Series that were scraped together share one column of times. Values become integers by a
+//! decimal scale, as they were in the text that the scraper parsed. Where that is not exact (a
+//! stale marker, a sum that gathered rounding errors) a correction to the bits makes it so.
+
+use foldhash::{HashMap, HashMapExt};
+use treering_core::Result;
+
+use super::{
+    cursor::Cursor,
+    damaged,
+    sequence::{SequenceReader, SequenceWriter},
+    streams::{StreamReader, StreamWriter},
+};
+use crate::samples::{Gather, Run, Wanted};
+
+const ID: usize = 0;
+/// 0 for a new column of times, else how many columns back the series' own is.
+const COLUMN: usize = 1;
+/// Twice the number of decimal digits, plus one if the series has corrections.
+const SCALE: usize = 2;
+const CORRECTION: usize = 3;
+const STREAMS: usize = 4;
+
+const POWERS_OF_TEN: [f64; 19] = [
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
+    1e17, 1e18,
+];
+/// In place of a number of digits: the integers are the floats' bits.
+const BITS: usize = POWERS_OF_TEN.len();
+/// A value this many steps of `f64` from a decimal counts as that decimal...
+const NEAR_STEPS: u64 = 64;
+/// ...where decimals lie far enough apart for that to mean something.
+const MAX_NEAR_INTEGER: u64 = 1 << 42;
+const MAX_INTEGER: u64 = 1 << 53;
+
+#[inline]
+fn unscale(integer: i64, digits: usize) -> f64 {
+    integer as f64 / POWERS_OF_TEN[digits]
+}
+
+#[inline]
+fn correction(value: f64, integer: i64, digits: usize) -> i64 {
+    value.to_bits().wrapping_sub(unscale(integer, digits).to_bits()) as i64
+}
+
+/// The integer of a value that has so many decimal digits, and whether it is exact.
+#[inline]
+fn scale(value: f64, digits: usize) -> Option<(i64, bool)> {
+    let integer = (value * POWERS_OF_TEN[digits] + 0.5f64.copysign(value)) as i64;
+    let (steps, size) = (correction(value, integer, digits).unsigned_abs(), integer.unsigned_abs());
+    let fits =
+        (steps == 0 && size < MAX_INTEGER) || (steps <= NEAR_STEPS && size < MAX_NEAR_INTEGER);
+    fits.then_some((integer, steps == 0))
+}
+
+/// Fills `integers`, and returns the number of digits and whether all values are exact.
+fn to_integers(values: &[f64], integers: &mut Vec<i64>) -> (usize, bool) {
+    integers.clear();
+    let whole = |value: &f64| (*value as i64 as f64).to_bits() == value.to_bits();
+    if values.iter().all(whole) {
+        integers.extend(values.iter().map(|&value| value as i64));
+        return (0, true);
+    }
+    let (mut digits, mut exact, mut misfits) = (0, true, 0);
+    while let Some(&value) = values.get(integers.len()) {
+        if let Some((integer, is_exact)) = scale(value, digits) {
+            integers.push(integer);
+            exact &= is_exact;
+        } else if let Some(more) = (digits + 1..BITS).find(|&more| scale(value, more).is_some()) {
+            (digits, exact, misfits) = (more, true, 0);
+            integers.clear();
+        } else if misfits <= integers.len() / 8 && values.len() > 1 {
+            integers.push(integers.last().copied().unwrap_or(0));
+            (exact, misfits) = (false, misfits + 1);
+        } else {
+            integers.clear();
+            integers.extend(values.iter().map(|value| value.to_bits() as i64));
+            return (BITS, true);
+        }
+    }
+    (digits, exact)
+}
+
+pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
+    let mut streams = StreamWriter::new(STREAMS);
+    let (mut times, mut values) = (SequenceWriter::new(true), SequenceWriter::new(false));
+    let mut columns = HashMap::<&[i64], usize>::with_capacity(runs.len());
+    let (mut last_id, mut integers) = (0, Vec::new());
+    for run in runs {
+        streams.push(ID, (run.id - last_id) as i64);
+        last_id = run.id;
+        let known = columns.len();
+        let column = *columns.entry(run.times).or_insert(known);
+        streams.push(COLUMN, (known - column) as i64);
+        if column == known {
+            times.push(run.times);
+        }
+        let (digits, exact) = to_integers(run.values, &mut integers);
+        streams.push(SCALE, 2 * digits as i64 + i64::from(!exact));
+        values.push(&integers);
+        if !exact {
+            let pairs = run.values.iter().zip(&integers);
+            streams.0[CORRECTION].extend(pairs.map(|(&value, &n)| correction(value, n, digits)));
+        }
+    }
+    streams.finish(out);
+    times.finish(out);
+    values.finish(out);
+}
+
+pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
+    let streams = StreamReader::new(&mut block, STREAMS)?;
+    let times = SequenceReader::new(&mut block, None)?;
+    let ids = streams.all(ID)?;
+    let scales = streams.slice(SCALE, 0, ids.len())?;
+
+    let (mut columns, mut counts) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
+    let mut known = 0usize;
+    for &back in streams.slice(COLUMN, 0, ids.len())? {
+        let column = known.wrapping_sub(back as usize);
+        known += usize::from(back == 0);
+        counts.push(times.count(column).ok_or_else(|| damaged("a bad column of times"))? as i64);
+        columns.push(column);
+    }
+    let values = SequenceReader::new(&mut block, Some(&counts))?;
+
+    let (mut id, mut corrections_end, mut integers) = (0u64, 0, Vec::new());
+    let (mut column_times, mut column_decoded) = (Vec::new(), None);
+    for (series, (&id_step, &scale)) in ids.iter().zip(scales).enumerate() {
+        id = id.wrapping_add(id_step as u64);
+        let corrected = if scale & 1 == 1 { counts[series] as usize } else { 0 };
+        corrections_end += corrected;
+        let Some(slot) = wanted.slot(id) else { continue };
+
+        if column_decoded.replace(columns[series]) != Some(columns[series]) {
+            column_times.clear();
+            times.append(columns[series], &mut column_times)?;
+        }
+        out.times.extend_from_slice(&column_times);
+        integers.clear();
+        values.append(series, &mut integers)?;
+        let start = out.values.len();
+        match scale as usize / 2 {
+            0 => out.values.extend(integers.iter().map(|&integer| integer as f64)),
+            digits @ ..BITS => out.values.extend(integers.iter().map(|&n| unscale(n, digits))),
+            _ => out.values.extend(integers.iter().map(|&bits| f64::from_bits(bits as u64))),
+        }
+        if corrected > 0 {
+            let steps = streams.slice(CORRECTION, corrections_end - corrected, corrected)?;
+            for (value, &steps) in out.values[start..].iter_mut().zip(steps) {
+                *value = f64::from_bits(value.to_bits().wrapping_add(steps as u64));
+            }
+        }
+        out.close(slot);
+    }
+    Ok(())
+}

@@ -1,0 +1,132 @@
+//! The numbers that stand for a series: its hash between nodes, its key in the map, its id in a
+//! database, and a signature that lets a writer filter series without keeping their labels.
+
+use treering_core::{
+    Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, MatchOp, Matcher, Tenant,
+};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
+
+use crate::REPLICA_LABEL;
+
+const ORDINAL_MASK: u64 = u32::MAX as u64;
+
+/// A series' id is its family (the high half of its key, which a metric name fixes but for two
+/// bits), then its ordinal: how many series of that family the database had seen before it.
+/// So ids sort a name's series together, and a new series never renumbers another.
+#[inline]
+pub fn series_id(family: u32, ordinal: u32) -> u64 {
+    u64::from(family) << 32 | u64::from(ordinal)
+}
+
+#[inline]
+pub fn family_of(id_or_key: u64) -> u32 {
+    (id_or_key >> 32) as u32
+}
+
+/// Every key, and equally every id, of the families from that of `first` to that of `last`.
+pub fn whole_families(first: u64, last: u64) -> KeyRange {
+    KeyRange::new(Key(first & !ORDINAL_MASK), Key(last | ORDINAL_MASK))
+}
+
+/// The ids that series with these keys can have.
+pub fn ids_of(keys: &KeySet) -> KeySet {
+    keys.ranges().iter().map(|range| whole_families(range.first.0, range.last.0)).collect()
+}
+
+pub struct Identity {
+    pub hash: u128,
+    /// Leaves out the replica label, so that the members of an HA pair meet in one shard.
+    pub key: Key,
+}
+
+/// Hashes one tenant's series.
+pub struct Hasher {
+    seed: u64,
+    /// XXH3 derives a new secret on each seeded call with a long input, so the tenant is mixed
+    /// in afterwards.
+    tenant_hash: u128,
+    scratch: String,
+}
+
+impl Hasher {
+    pub fn new(tenant: &str) -> Self {
+        let seed = Tenant::from_stored(tenant).seed();
+        Self { seed, tenant_hash: xxh3_128(tenant.as_bytes()), scratch: String::new() }
+    }
+
+    #[inline]
+    pub fn identify(&mut self, packed: &str) -> Identity {
+        let hash = xxh3_128(packed.as_bytes()) ^ self.tenant_hash;
+        let (mut name, mut merged_hash) = ("", hash);
+        let mut rest = LabelsRef::from_packed(packed);
+        loop {
+            let start = packed.len() - rest.packed().len();
+            match rest.next() {
+                Some((METRIC_NAME, value)) => name = value,
+                Some((REPLICA_LABEL, _)) => {
+                    self.scratch.clear();
+                    self.scratch.extend([&packed[..start], rest.packed()]);
+                    merged_hash = xxh3_128(self.scratch.as_bytes()) ^ self.tenant_hash;
+                }
+                // Names are sorted, and both of those begin with an underscore.
+                Some((other, _)) if other.as_bytes().first() <= Some(&b'_') => {}
+                _ => break,
+            }
+        }
+        Identity { hash, key: Key::named(self.seed, name, merged_hash as u64) }
+    }
+}
+
+/// Appends the stored form of a series: its tenant as a nameless first label, then its labels.
+pub fn pack_stored(out: &mut String, tenant: &str, packed: &str) {
+    Labels::pack(out, "", tenant);
+    out.push_str(packed);
+}
+
+/// Splits the stored form into tenant and packed labels.
+pub fn unpack_stored(stored: &str) -> (&str, &str) {
+    let mut labels = LabelsRef::from_packed(stored);
+    (labels.next().unwrap_or_default().1, labels.packed())
+}
+
+/// A Bloom filter of the labels in a stored form. It is never stored.
+pub fn signature(stored: &str) -> u128 {
+    LabelsRef::from_packed(stored).fold(0, |bits, (name, value)| bits | label_bits(name, value))
+}
+
+fn label_bits(name: &str, value: &str) -> u128 {
+    let hash = xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()));
+    (0..3).fold(0, |bits, probe| bits | 1 << (hash >> (7 * probe) & 127))
+}
+
+/// What the signature of a matching series must hold: for each list, all bits of some entry.
+#[derive(serde::Serialize, serde::Deserialize)]
+pub struct SignatureFilter(Vec<Vec<u128>>);
+
+impl SignatureFilter {
+    /// Longer lists pass most series anyway, and are slow to test.
+    const MAX_ALTERNATIVES: usize = 16;
+
+    pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {
+        let mut lists = vec![vec![label_bits("", tenant.as_str())]];
+        for matcher in matchers {
+            if matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
+                && let Some(values) = matcher.literals()
+                && values.len() <= Self::MAX_ALTERNATIVES
+                && !values.contains(&"")
+            {
+                let list: Vec<_> = values.iter().map(|v| label_bits(matcher.name(), v)).collect();
+                match list[..] {
+                    [only] => lists[0][0] |= only,
+                    _ => lists.push(list),
+                }
+            }
+        }
+        Self(lists)
+    }
+
+    #[inline]
+    pub fn may_match(&self, signature: u128) -> bool {
+        self.0.iter().all(|list| list.iter().any(|bits| bits & !signature == 0))
+    }
+}

@@ -1,0 +1,265 @@
+//! Splits matched series into parts of bounded size, and reads each into a batch.
+
+use std::{ops::Range, sync::Arc};
+
+use treering_core::{LabelsRef, Query, Result};
+
+use super::{
+    plan::{Hit, Page, Plan, Slice},
+    replicas::{self, Point},
+    source::Source,
+};
+use crate::{
+    Histogram,
+    codec::{Value, damaged},
+    histogram::Flat,
+    is_stale,
+    samples::{Gather, Millis, Samples, Wanted},
+    segment::{Scan, Segment},
+};
+
+/// Small enough to stay near the processor's cache and to give every core a part.
+const PART_WEIGHT: f64 = (256 << 10) as f64;
+/// Epochs and replicas number their series differently, so each part of a joined slice opens many
+/// of the same blocks. Fewer, larger parts do that less often.
+const JOINED_PART_WEIGHT: f64 = (2 << 20) as f64;
+/// Long series share blocks 64 at a time.
+const MIN_PART_SERIES: usize = 64;
+/// A time and a value, gathered and then sorted.
+const BYTES_PER_WEIGHT: usize = 32;
+
+/// Memory counted against a query until this is dropped.
+struct Charge {
+    query: Query,
+    bytes: usize,
+}
+
+impl Charge {
+    fn add(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.query.charge(bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.query.release(self.bytes);
+    }
+}
+
+/// Some series, not yet fetched or decoded.
+pub struct Part {
+    plan: Arc<Plan>,
+    slice: Arc<Slice>,
+    hits: Range<usize>,
+}
+
+/// Cuts a slice into parts.
+pub fn parts(plan: Arc<Plan>, mut slice: Slice) -> Vec<Part> {
+    let budget = if slice.join() { JOINED_PART_WEIGHT } else { PART_WEIGHT };
+    let weights = estimate_weights(&plan, &slice.hits);
+    let slice = Arc::new(slice);
+    let (mut parts, mut start, mut end, mut weight, mut count) = (Vec::new(), 0, 0, 0.0, 0);
+    for series in slice.hits.chunk_by(|a, b| a.series == b.series) {
+        weight += weights[end..end + series.len()].iter().sum::<f64>();
+        (end, count) = (end + series.len(), count + 1);
+        let full = weight >= if count < MIN_PART_SERIES { JOINED_PART_WEIGHT } else { budget };
+        if full || end == slice.hits.len() {
+            if weight > 0.0 {
+                parts.push(Part { plan: plan.clone(), slice: slice.clone(), hits: start..end });
+            }
+            (start, weight, count) = (end, 0.0, 0);
+        }
+    }
+    parts
+}
+
+/// For each source, the rising ids of its hits, each with the number that `slot` gives its hit.
+pub fn ids_by_source(
+    plan: &Plan,
+    hits: &[Hit],
+    mut slot: impl FnMut(usize) -> u64,
+) -> Vec<Vec<(u64, u64)>> {
+    let mut lists = vec![Vec::new(); plan.sources.len()];
+    for (index, hit) in hits.iter().enumerate() {
+        lists[hit.source as usize].push((hit.id, slot(index)));
+    }
+    lists.iter_mut().for_each(|list| list.sort_unstable());
+    lists
+}
+
+/// Guesses each hit's weight from the blocks that may hold it. It is 0 only if there are none.
+fn estimate_weights(plan: &Plan, hits: &[Hit]) -> Vec<f64> {
+    let mut weights = vec![0.0; hits.len()];
+    for (source, ids) in plan.sources.iter().zip(ids_by_source(plan, hits, |index| index as u64)) {
+        for segment in source.floats.iter().chain(&source.histograms) {
+            for (block, wanted) in segment.blocks(Wanted::Listed(&ids), source.window) {
+                let Wanted::Listed(wanted) = wanted else { continue };
+                let length = |first: i64, last: i64| last as f64 - first as f64 + 1.0;
+                let (time, window) = (block.time, source.window);
+                let share = length(time.first.max(window.first), time.last.min(window.last))
+                    / length(time.first, time.last);
+                let each = 1.0 + share * f64::from(block.weight) / f64::from(block.series.max(1));
+                wanted.iter().for_each(|&(_, index)| weights[index as usize] += each);
+            }
+        }
+    }
+    weights
+}
+
+impl Part {
+    pub async fn read(self) -> Result<SeriesBatch> {
+        let (plan, pages, hits) = (&*self.plan, &self.slice.pages, &self.slice.hits[self.hits]);
+        // A slot is one replica of one series.
+        let replica = |hit: &Hit| (hit.series, pages[hit.page as usize].replica(hit.row));
+        let mut slots = Vec::with_capacity(hits.len());
+        for (slot, members) in (0u64..).zip(hits.chunk_by(|a, b| replica(a) == replica(b))) {
+            slots.extend(members.iter().map(|_| slot));
+        }
+        let ids = ids_by_source(plan, hits, |index| slots[index]);
+
+        let mut charge = Charge { query: plan.query.clone(), bytes: 0 };
+        let floats = gather::<f64>(plan, &ids, |source| &source.floats, &mut charge).await?;
+        let flat = gather::<Flat>(plan, &ids, |source| &source.histograms, &mut charge).await?;
+        let scanned = floats.times.len() + flat.times.len();
+        plan.query.record(|stats| stats.records_scanned += scanned as u64);
+
+        let mut spans = vec![Spans::default(); slots.last().map_or(0, |last| *last as usize + 1)];
+        (floats.ids.iter().enumerate())
+            .for_each(|(i, &s)| spans[s as usize].floats = floats.span(i));
+        (flat.ids.iter().enumerate())
+            .for_each(|(i, &s)| spans[s as usize].histograms = flat.span(i));
+        let histograms = flat.values.iter().map(|flat| Histogram::from_flat(flat));
+        let mut batch = SeriesBatch {
+            labels: String::new(),
+            series: Vec::with_capacity(spans.len()),
+            times: floats.times,
+            values: floats.values,
+            histograms: histograms
+                .collect::<Option<_>>()
+                .ok_or_else(|| damaged("a bad histogram"))?,
+            histogram_times: flat.times,
+            _charge: charge,
+        };
+        let mut slots = slots.as_slice();
+        for series in hits.chunk_by(|a, b| a.series == b.series) {
+            let replicas = slots[0] as usize..=slots[series.len() - 1] as usize;
+            slots = &slots[series.len()..];
+            batch.push(&pages[series[0].page as usize], series[0].row, &spans[replicas]);
+        }
+        Ok(batch)
+    }
+}
+
+async fn gather<V: Value>(
+    plan: &Plan,
+    ids: &[Vec<(u64, u64)>],
+    segments: fn(&Source) -> &Vec<Segment>,
+    charge: &mut Charge,
+) -> Result<Samples<V>> {
+    let mut scan = Scan::default();
+    for (source, ids) in plan.sources.iter().zip(ids) {
+        scan.add(segments(source), Wanted::Listed(ids), source.window);
+    }
+    let (mut gather, mut charged) = (Gather::<V>::new(Millis::ALL), 0);
+    scan.run(&mut gather, |gather| {
+        let added = &gather.values[std::mem::replace(&mut charged, gather.values.len())..];
+        charge.add(V::weight(added) * BYTES_PER_WEIGHT)
+    })
+    .await?;
+    Ok(gather.finish())
+}
+
+#[derive(Clone, Default)]
+struct Spans {
+    floats: Range<usize>,
+    histograms: Range<usize>,
+}
+
+impl Spans {
+    fn is_empty(&self) -> bool {
+        self.floats.is_empty() && self.histograms.is_empty()
+    }
+}
+
+/// Whole series, in no order. Each has a sample in the range.
+pub struct SeriesBatch {
+    labels: String,
+    series: Vec<(Range<usize>, Spans)>,
+    times: Vec<i64>,
+    values: Vec<f64>,
+    histogram_times: Vec<i64>,
+    histograms: Vec<Histogram>,
+    _charge: Charge,
+}
+
+/// Times are rising milliseconds, and none is in both lists. Stale markers are included.
+#[derive(Clone, Debug)]
+pub struct Series<'a> {
+    pub labels: LabelsRef<'a>,
+    pub times: &'a [i64],
+    pub values: &'a [f64],
+    pub histogram_times: &'a [i64],
+    pub histograms: &'a [Histogram],
+}
+
+impl SeriesBatch {
+    pub fn len(&self) -> usize {
+        self.series.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.series.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Series<'_>> {
+        self.series.iter().map(|(labels, spans)| Series {
+            labels: LabelsRef::from_packed(&self.labels[labels.clone()]),
+            times: &self.times[spans.floats.clone()],
+            values: &self.values[spans.floats.clone()],
+            histogram_times: &self.histogram_times[spans.histograms.clone()],
+            histograms: &self.histograms[spans.histograms.clone()],
+        })
+    }
+
+    fn push(&mut self, page: &Page, row: u32, replicas: &[Spans]) {
+        let mut filled = replicas.iter().filter(|spans| !spans.is_empty());
+        let spans = match (filled.next(), filled.next()) {
+            (None, _) => return,
+            (Some(only), None) => only.clone(),
+            _ => self.merge(replicas),
+        };
+        let start = self.labels.len();
+        page.append_labels(row, &mut self.labels);
+        self.series.push((start..self.labels.len(), spans));
+    }
+
+    /// Appends the one series that several replicas make.
+    fn merge(&mut self, replicas: &[Spans]) -> Spans {
+        let points = |spans: &Spans| {
+            let floats = spans.floats.clone().map(|index| {
+                let (time_ms, is_stale) = (self.times[index], is_stale(self.values[index]));
+                Point { time_ms, is_stale, is_histogram: false, index }
+            });
+            let histograms = spans.histograms.clone().map(|index| {
+                let is_stale = self.histograms[index].is_stale();
+                Point { time_ms: self.histogram_times[index], is_stale, is_histogram: true, index }
+            });
+            let mut points: Vec<_> = floats.chain(histograms).collect();
+            points.sort_by_key(|point| point.time_ms);
+            points
+        };
+        let replicas: Vec<_> = replicas.iter().map(points).collect();
+        let starts = (self.times.len(), self.histograms.len());
+        for Point { time_ms, is_histogram, index, .. } in replicas::merge(&replicas) {
+            if is_histogram {
+                self.histogram_times.push(time_ms);
+                self.histograms.extend_from_within(index..=index);
+            } else {
+                self.times.push(time_ms);
+                self.values.push(self.values[index]);
+            }
+        }
+        Spans { floats: starts.0..self.times.len(), histograms: starts.1..self.histograms.len() }
+    }
+}

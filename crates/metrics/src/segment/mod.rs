@@ -1,0 +1,157 @@
+//! A segment is blocks of one kind of value, sorted by series id, with an index. It is a file, or
+//! a writer's unflushed data in a message. Queries, duplicate checks and compaction all read here.
+
+pub mod index;
+pub mod write;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use treering_core::{Error, Extent, FileMeta, Files, Result};
+
+use crate::{
+    codec::{Value, cursor::Cursor, damaged, dictionary::Dictionary},
+    samples::{Gather, Millis, Wanted},
+};
+use index::{Block, Index};
+
+const INLINE_INDEX: u8 = 0;
+const STORED_INDEX: u8 = 1;
+/// Their product bounds the encoded bytes that one scan holds.
+const FETCH_BYTES: u64 = 4 << 20;
+const PARALLEL_FETCHES: usize = 48;
+
+enum Origin {
+    File(Files, FileMeta),
+    Message(Bytes),
+}
+
+pub struct Segment {
+    pub index: Arc<Index>,
+    origin: Origin,
+}
+
+impl Segment {
+    /// Opens the files of one kind, oldest first.
+    pub fn open_all<'a, V: Value>(
+        files: &Files,
+        list: impl IntoIterator<Item = &'a FileMeta>,
+    ) -> BoxFuture<'static, Result<Vec<Self>>> {
+        let mut list: Vec<_> = list.into_iter().filter(|f| f.kind == V::KIND).cloned().collect();
+        list.sort_by_key(|file| file.sequence);
+        let opens: Vec<_> = list.into_iter().map(|file| Self::open(files.clone(), file)).collect();
+        stream::iter(opens).buffered(PARALLEL_FETCHES).try_collect().boxed()
+    }
+
+    async fn open(files: Files, file: FileMeta) -> Result<Self> {
+        let blame = |error| files.blame(&file, error);
+        let mut summary = Cursor(&file.summary);
+        let index = if summary.byte().map_err(blame)? == INLINE_INDEX {
+            Arc::new(Index::decode(&mut summary).map_err(blame)?)
+        } else {
+            let offset = summary.varint().map_err(blame)? as u32;
+            let extent = Extent { offset, length: summary.varint().map_err(blame)? as u32 };
+            files.decoded(&file, extent, |block| Index::decode(&mut Cursor(&block))).await?
+        };
+        Ok(Self { index, origin: Origin::File(files, file) })
+    }
+
+    /// Takes what a [`write::MessageWriter`] wrote from the front of `cursor`, in `message`.
+    pub fn from_message(message: &Bytes, cursor: &mut Cursor<'_>) -> Result<Self> {
+        let index = Arc::new(Index::decode(cursor)?);
+        Ok(Self { index, origin: Origin::Message(message.slice_ref(cursor.bytes()?)) })
+    }
+
+    pub fn blame(&self, error: Error) -> Error {
+        match &self.origin {
+            Origin::File(files, file) => files.blame(file, error),
+            Origin::Message(_) => error,
+        }
+    }
+
+    /// The blocks that may hold wanted samples, each with the part of `wanted` that it covers.
+    pub fn blocks<'a>(
+        &'a self,
+        wanted: Wanted<'a>,
+        window: Millis,
+    ) -> impl Iterator<Item = (&'a Block, Wanted<'a>)> {
+        let blocks = match wanted {
+            Wanted::Between(first, last) => self.index.between(first, last),
+            Wanted::Listed([]) => &[],
+            Wanted::Listed(list) => self.index.between(list[0].0, list[list.len() - 1].0),
+        };
+        (blocks.iter().filter(move |block| block.time.overlaps(window)))
+            .filter_map(move |block| Some((block, wanted.clip(block.first_id, block.last_id)?)))
+    }
+
+    pub async fn fetch(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
+        match &self.origin {
+            Origin::File(files, file) => files.blocks(file, extents).await,
+            Origin::Message(bytes) => (extents.iter().map(|extent| extent.range()))
+                .map(|range| bytes.get(range.start as usize..range.end as usize))
+                .map(|block| Ok(bytes.slice_ref(block.ok_or_else(|| damaged("a bad extent"))?)))
+                .collect(),
+        }
+    }
+
+    /// Decodes blocks of labels, through the cache.
+    pub async fn dictionaries(&self, extents: &[Extent]) -> Result<Vec<Arc<Dictionary>>> {
+        if let Origin::File(files, file) = &self.origin {
+            return files.decoded_many(file, extents, |_, block| Dictionary::decode(&block)).await;
+        }
+        let blocks = self.fetch(extents).await?;
+        blocks.iter().map(|block| Dictionary::decode(block).map(Arc::new)).collect()
+    }
+}
+
+/// Blocks of one segment that are fetched together.
+struct Fetch<'a> {
+    segment: &'a Segment,
+    window: Millis,
+    extents: Vec<Extent>,
+    wanted: Vec<Wanted<'a>>,
+    bytes: u64,
+}
+
+/// A read of blocks from any number of segments, with its requests in parallel.
+#[derive(Default)]
+pub struct Scan<'a>(Vec<Fetch<'a>>);
+
+impl<'a> Scan<'a> {
+    pub fn add(&mut self, segments: &'a [Segment], wanted: Wanted<'a>, window: Millis) {
+        for segment in segments {
+            let mut is_first = true;
+            for (block, wanted) in segment.blocks(wanted, window) {
+                if std::mem::take(&mut is_first) || self.0[self.0.len() - 1].bytes >= FETCH_BYTES {
+                    let (extents, wanted) = Default::default();
+                    self.0.push(Fetch { segment, window, extents, wanted, bytes: 0 });
+                }
+                let fetch = self.0.last_mut().expect("one was pushed for the first block");
+                fetch.extents.push(block.extent);
+                fetch.wanted.push(wanted);
+                fetch.bytes += u64::from(block.extent.length);
+            }
+        }
+    }
+
+    /// Decodes into `out`, and calls `after_block` on it after each block.
+    pub async fn run<V: Value>(
+        self,
+        out: &mut Gather<V>,
+        mut after_block: impl FnMut(&mut Gather<V>) -> Result<()>,
+    ) -> Result<()> {
+        let requests: Vec<_> = self.0.iter().map(|f| f.segment.fetch(&f.extents).boxed()).collect();
+        let mut replies = stream::iter(requests).buffered(PARALLEL_FETCHES);
+        for fetch in &self.0 {
+            let blocks = replies.try_next().await?.expect("each request has a reply");
+            out.window = fetch.window;
+            for (block, &wanted) in blocks.iter().zip(&fetch.wanted) {
+                V::decode(block, wanted, out).map_err(|error| fetch.segment.blame(error))?;
+                after_block(out).map_err(|error| fetch.segment.blame(error))?;
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(())
+    }
+}

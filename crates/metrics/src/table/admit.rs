@@ -1,0 +1,250 @@
+//! Decides which rows of a part are new, which are repeats and which conflict.
+//!
+//! A row later than its series' newest time is new. Any other is doubtful, and is compared with
+//! the files, with memory and with the part's other rows. Files are read outside the lock, so the
+//! decision is made only once every file in the current list has been read.
+
+use foldhash::HashMap;
+use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
+
+use super::{State, record::RecordWriter};
+use crate::{
+    codec::Value,
+    histogram::Flat,
+    identity::{pack_stored, signature},
+    part::{ParsedPart, Row, Sample},
+    samples::{Gather, Millis, Samples, Wanted},
+    segment::{Scan, Segment},
+};
+
+/// Few enough that their entries are still in the first-level cache when they are probed.
+const WARM_AT_ONCE: usize = 64;
+
+/// What is known of a part's series and rows, under one hold of the lock.
+pub struct Survey {
+    /// Each series' position in the map, if it has one.
+    positions: Vec<Option<usize>>,
+    /// Rows of unknown series that came without labels.
+    pub incomplete: Vec<u32>,
+    pub doubts: Vec<Doubt>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Doubt {
+    id: u64,
+    time_ms: i64,
+    row: u32,
+}
+
+/// What the files read so far say about a part's rows.
+#[derive(Default)]
+pub struct Findings {
+    read: Vec<String>,
+    /// By row: whether the stored sample has the same value.
+    stored: HashMap<u32, bool>,
+}
+
+impl Findings {
+    /// The files that may hold a doubtful row and have not been read.
+    pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
+        let may_hold = |file: &FileMeta| {
+            doubts.iter().any(|doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms)))
+        };
+        let unread = list.iter().filter(|file| file.kind != Labels::KIND && may_hold(file));
+        unread.filter(|file| !self.read.contains(&file.name)).cloned().collect()
+    }
+
+    /// Looks doubts up in files. A row that becomes doubtful later is not in these files: it was
+    /// later than all that its series had when they were listed.
+    pub async fn read(
+        &mut self,
+        files: &Files,
+        list: Vec<FileMeta>,
+        doubts: &[Doubt],
+        rows: &[Row],
+    ) -> Result<()> {
+        let mut ids: Vec<_> = doubts.iter().map(|doubt| (doubt.id, doubt.id)).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let window = doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms));
+        let floats = load::<f64>(files, &list, &ids, window).await?;
+        let histograms = load::<Flat>(files, &list, &ids, window).await?;
+        for &Doubt { id, time_ms, row } in doubts {
+            let float = floats.find(id, time_ms).map(|&value| Sample::Float(value));
+            let histogram = || histograms.find(id, time_ms).cloned().map(Sample::Histogram);
+            if let Some(stored) = float.or_else(histogram) {
+                self.stored.insert(row, same(&stored, &rows[row as usize].sample));
+            }
+        }
+        self.read.extend(list.into_iter().map(|file| file.name));
+        Ok(())
+    }
+}
+
+async fn load<V: Value>(
+    files: &Files,
+    list: &[FileMeta],
+    ids: &[(u64, u64)],
+    window: Millis,
+) -> Result<Samples<V>> {
+    let segments = Segment::open_all::<V>(files, list).await?;
+    let (mut scan, mut gather) = (Scan::default(), Gather::new(window));
+    scan.add(&segments, Wanted::Listed(ids), window);
+    scan.run(&mut gather, |_| Ok(())).await?;
+    Ok(gather.finish())
+}
+
+fn same(a: &Sample, b: &Sample) -> bool {
+    match (a, b) {
+        (Sample::Float(a), Sample::Float(b)) => a.same(b),
+        (Sample::Histogram(a), Sample::Histogram(b)) => a.same(b),
+        _ => false,
+    }
+}
+
+/// A part's effect on the table.
+pub struct Admission {
+    pub record: RecordWriter,
+    pub refusals: Refusals,
+    /// Some row was judged against a sample in memory, which may not be durable yet.
+    pub met_unflushed: bool,
+}
+
+impl State {
+    /// Changes nothing that a reader or another write can see.
+    pub fn survey(&mut self, part: &ParsedPart<'_>) -> Survey {
+        let registry = &mut self.registry;
+        registry.map.reserve(part.series.iter().filter(|series| series.labels.is_some()).count());
+        let mut positions = Vec::with_capacity(part.series.len());
+        for chunk in part.series.chunks(WARM_AT_ONCE) {
+            registry.map.warm(chunk.iter().map(|series| series.hash));
+            positions.extend(chunk.iter().map(|series| registry.map.find(series.hash)));
+        }
+        let (mut incomplete, mut doubts) = (Vec::new(), Vec::new());
+        for (row, &Row { series, time_ms, .. }) in (0..).zip(&part.rows) {
+            let named = &part.series[series as usize];
+            match positions[series as usize] {
+                Some(position) if time_ms <= registry.newest_ms(position) => {
+                    doubts.push(Doubt { id: registry.map.at(position).id, time_ms, row });
+                }
+                None if named.labels.is_none() && named.first_row == row => incomplete.push(row),
+                _ => {}
+            }
+        }
+        Survey { positions, incomplete, doubts }
+    }
+
+    /// Adds a part's new rows under the next record number. The lock must have been held since
+    /// the survey, which found nothing incomplete and no file unread.
+    pub fn admit(
+        &mut self,
+        part: &ParsedPart<'_>,
+        survey: Survey,
+        findings: &Findings,
+    ) -> Admission {
+        let record = RecordWriter::new(part.rows.len());
+        let mut out = Admission { record, refusals: Refusals::default(), met_unflushed: false };
+        let (mut positions, mut doubts, mut scratch) =
+            (survey.positions, Vec::new(), String::new());
+        for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
+            let (position, time_ms) = (&mut positions[*series as usize], *time_ms);
+            if position.is_none() {
+                *position = self.register(part, *series, time_ms, &mut scratch, &mut out);
+            }
+            let Some(position) = *position else { continue };
+            let entry = self.registry.map.at(position);
+            let id = entry.id;
+            if time_ms > entry.newest_ms {
+                entry.newest_ms = time_ms;
+                out.record.sample(id, time_ms, sample);
+                self.push(id, time_ms, sample.clone());
+            } else {
+                doubts.push(Doubt { id, time_ms, row });
+            }
+        }
+        doubts.sort_unstable();
+        for series in doubts.chunk_by(|a, b| a.id == b.id) {
+            self.settle(series, &part.rows, findings, &mut out);
+        }
+        out
+    }
+
+    /// Adds a series, or refuses a row of it.
+    fn register(
+        &mut self,
+        part: &ParsedPart<'_>,
+        series: u32,
+        time_ms: i64,
+        stored: &mut String,
+        out: &mut Admission,
+    ) -> Option<usize> {
+        let (hash, labels) =
+            (part.series[series as usize].hash, part.series[series as usize].labels);
+        // The part may name it twice.
+        if let Some(position) = self.registry.map.find(hash) {
+            return Some(position);
+        }
+        let (family, packed) = labels.expect("the survey found no series incomplete");
+        let (tenant, limit) = (self.registry.tenant_number(part.tenant), self.series_limit);
+        if !self.registry.has_room(tenant, limit, time_ms) {
+            out.refusals.add(Reason::SeriesLimit, 1, || {
+                let (tenant, labels) = (part.tenant, Labels::from_packed(packed));
+                format!(
+                    "tenant {tenant} is at its limit of {limit} active series in one range, \
+                         so {labels} cannot be added"
+                )
+            });
+            return None;
+        }
+        stored.clear();
+        pack_stored(stored, part.tenant, packed);
+        let id = self.registry.add(tenant, family, signature(stored));
+        let labels = Labels::from_packed(stored);
+        out.record.series(id, &labels);
+        self.labels.push(id, self.staged.next(), 0, labels);
+        Some(self.registry.map.insert(hash, id, i64::MIN))
+    }
+
+    /// Judges one series' doubts, which are in order of time and then of arrival.
+    fn settle(&mut self, doubts: &[Doubt], rows: &[Row], findings: &Findings, out: &mut Admission) {
+        let id = doubts[0].id;
+        let mut held = std::mem::take(&mut self.held);
+        let doubted = |ms: i64| doubts.binary_search_by_key(&ms, |doubt| doubt.time_ms).is_ok();
+        self.floats.visit_series(id, |row| {
+            held.extend(doubted(row.time_ms).then_some((row.time_ms, Sample::Float(row.value))));
+        });
+        self.histograms.visit_series(id, |row| {
+            let histogram = || (row.time_ms, Sample::Histogram(row.value.clone()));
+            held.extend(doubted(row.time_ms).then(histogram));
+        });
+        held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
+        out.met_unflushed |= !held.is_empty();
+
+        for rivals in doubts.chunk_by(|a, b| a.time_ms == b.time_ms) {
+            let time_ms = rivals[0].time_ms;
+            let found = held.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms);
+            let mut first = found.ok().map(|index| &held[index].1);
+            for doubt in rivals {
+                let sample = &rows[doubt.row as usize].sample;
+                let stored = findings.stored.get(&doubt.row).copied();
+                match stored.or_else(|| first.map(|first| same(first, sample))) {
+                    Some(true) => {}
+                    Some(false) => out.refusals.add(Reason::Conflict, 1, || {
+                        let value = match sample {
+                            Sample::Float(value) => format!("the value {value}"),
+                            Sample::Histogram(_) => "a histogram".into(),
+                        };
+                        format!("{value} at {time_ms} ms differs from its series' stored sample")
+                    }),
+                    None => {
+                        out.record.sample(id, time_ms, sample);
+                        self.push(id, time_ms, sample.clone());
+                        first = Some(sample);
+                    }
+                }
+            }
+        }
+        held.clear();
+        self.held = held;
+    }
+}

@@ -1,0 +1,186 @@
+//! Unflushed values of one kind: for each family, a list that is only appended to.
+//!
+//! A row enters when its log record is made, so that the next write can see it, and is hidden
+//! from readers and flushes until that record is durable.
+
+use std::{mem, sync::Arc};
+
+use foldhash::HashMap;
+use treering_core::{Key, KeySet};
+
+use crate::{
+    codec::Value,
+    identity::{family_of, series_id},
+    samples::Samples,
+};
+
+const NO_ROW: u32 = u32::MAX;
+
+/// Counts a table's log records. It wraps, and is compared only with recent ones.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RecordNumber(pub u32);
+
+impl RecordNumber {
+    pub fn next(self) -> Self {
+        Self(self.0.wrapping_add(1))
+    }
+
+    #[inline]
+    pub fn is_after(self, other: Self) -> bool {
+        self.0.wrapping_sub(other.0) as i32 > 0
+    }
+}
+
+#[derive(Clone)]
+pub struct Row<V> {
+    pub ordinal: u32,
+    pub record: RecordNumber,
+    pub time_ms: i64,
+    pub value: V,
+}
+
+/// Links each series' rows, newest first. It is built only when a look-up needs it.
+#[derive(Default)]
+struct Chain {
+    last: Vec<u32>,
+    previous: Vec<u32>,
+}
+
+impl Chain {
+    fn visit<V>(&mut self, rows: &[Row<V>], ordinal: u32, visit: &mut impl FnMut(&Row<V>)) {
+        for (index, row) in rows.iter().enumerate().skip(self.previous.len()) {
+            if self.last.len() <= row.ordinal as usize {
+                self.last.resize(row.ordinal as usize + 1, NO_ROW);
+            }
+            self.previous.push(mem::replace(&mut self.last[row.ordinal as usize], index as u32));
+        }
+        let mut index = self.last.get(ordinal as usize).copied().unwrap_or(NO_ROW);
+        while index != NO_ROW {
+            visit(&rows[index as usize]);
+            index = self.previous[index as usize];
+        }
+    }
+}
+
+struct Family<V> {
+    active: Vec<Row<V>>,
+    frozen: Option<Arc<Vec<Row<V>>>>,
+    /// Of the frozen rows and of the active ones.
+    chains: Option<Box<[Chain; 2]>>,
+}
+
+pub struct Head<V> {
+    families: HashMap<u32, Family<V>>,
+    /// What active and frozen values hold outside their rows.
+    heap_bytes: [usize; 2],
+}
+
+impl<V> Default for Head<V> {
+    fn default() -> Self {
+        Self { families: HashMap::default(), heap_bytes: [0; 2] }
+    }
+}
+
+impl<V: Value> Head<V> {
+    #[inline]
+    pub fn push(&mut self, id: u64, record: RecordNumber, time_ms: i64, value: V) {
+        self.heap_bytes[0] += 8 * (V::weight(std::slice::from_ref(&value)) - 1);
+        let empty = || Family { active: Vec::new(), frozen: None, chains: None };
+        let rows = &mut self.families.entry(family_of(id)).or_insert_with(empty).active;
+        rows.push(Row { ordinal: id as u32, record, time_ms, value });
+    }
+
+    /// Visits every row of one series, durable or not.
+    pub fn visit_series(&mut self, id: u64, mut visit: impl FnMut(&Row<V>)) {
+        let Some(family) = self.families.get_mut(&family_of(id)) else { return };
+        let [frozen_chain, active_chain] = &mut **family.chains.get_or_insert_default();
+        if let Some(frozen) = &family.frozen {
+            frozen_chain.visit(frozen, id as u32, &mut visit);
+        }
+        active_chain.visit(&family.active, id as u32, &mut visit);
+    }
+
+    /// The families among `ids`, in order.
+    pub fn families(&self, ids: &KeySet) -> Vec<u32> {
+        let wanted = |family: &u32| ids.contains(Key(series_id(*family, 0)));
+        let mut families: Vec<_> = self.families.keys().copied().filter(wanted).collect();
+        families.sort_unstable();
+        families
+    }
+
+    /// A family's frozen rows, and its active rows up to a record.
+    pub fn rows(&self, family: u32, durable: RecordNumber) -> [&[Row<V>]; 2] {
+        let Some(Family { active, frozen, .. }) = self.families.get(&family) else {
+            return [&[], &[]];
+        };
+        let end = active.partition_point(|row| !row.record.is_after(durable));
+        [frozen.as_ref().map_or(&[], |rows| rows), &active[..end]]
+    }
+
+    /// Freezes the rows up to a record.
+    pub fn freeze(&mut self, durable: RecordNumber) {
+        self.families.retain(|_, family| {
+            let end = family.active.partition_point(|row| !row.record.is_after(durable));
+            // The next flush will be about as large, and growing would copy the rows.
+            let mut later = Vec::with_capacity(family.active.len() * 9 / 8);
+            later.extend(family.active.drain(end..));
+            let frozen = mem::replace(&mut family.active, later);
+            family.frozen = (end > 0).then(|| Arc::new(frozen));
+            family.chains = None;
+            end > 0 || !family.active.is_empty()
+        });
+        self.heap_bytes.swap(0, 1);
+    }
+
+    /// Each family's frozen rows, in order of family.
+    pub fn frozen(&self) -> Vec<(u32, Arc<Vec<Row<V>>>)> {
+        let families = self.families.iter();
+        let mut frozen: Vec<_> =
+            families.filter_map(|(&n, family)| Some((n, family.frozen.clone()?))).collect();
+        frozen.sort_unstable_by_key(|(family, _)| *family);
+        frozen
+    }
+
+    pub fn drop_frozen(&mut self) {
+        self.families.retain(|_, family| {
+            (family.frozen, family.chains) = (None, None);
+            !family.active.is_empty()
+        });
+        self.heap_bytes[1] = 0;
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let rows = |family: &Family<V>| {
+            family.active.capacity() + family.frozen.as_ref().map_or(0, |rows| rows.len())
+        };
+        let rows: usize = self.families.values().map(rows).sum();
+        rows * size_of::<Row<V>>() + self.heap_bytes.iter().sum::<usize>()
+    }
+}
+
+/// Appends one family's rows to `out` as sorted series.
+pub fn sort_into<V: Value>(family: u32, rows: &[Row<V>], out: &mut Samples<V>) {
+    let ordinals = || rows.iter().map(|row| row.ordinal as usize);
+    let (low, high) = ordinals().fold((usize::MAX, 0), |(low, high), n| (low.min(n), high.max(n)));
+    let mut order: Vec<u32> = (0..rows.len() as u32).collect();
+    if high.saturating_sub(low) < 8 * rows.len() {
+        // Ordinals are dense, so counting sorts them in two passes.
+        let mut starts = vec![0u32; high - low + 2];
+        ordinals().for_each(|ordinal| starts[ordinal - low + 1] += 1);
+        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
+        for (index, ordinal) in ordinals().enumerate() {
+            order[starts[ordinal - low] as usize] = index as u32;
+            starts[ordinal - low] += 1;
+        }
+    } else {
+        order.sort_by_key(|&index| rows[index as usize].ordinal);
+    }
+    let ordinal = |index: &u32| rows[*index as usize].ordinal;
+    for series in order.chunk_by(|a, b| ordinal(a) == ordinal(b)) {
+        for &index in series {
+            out.times.push(rows[index as usize].time_ms);
+            out.values.push(rows[index as usize].value.clone());
+        }
+        out.close(series_id(family, ordinal(&series[0])));
+    }
+}

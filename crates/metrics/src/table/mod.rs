@@ -1,0 +1,244 @@
+//! One database's unflushed samples, and the series that it knows.
+
+mod admit;
+mod head;
+mod record;
+mod recover;
+mod registry;
+mod series_map;
+
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    Bounds, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Result, Selection,
+    Table, wire,
+};
+
+use crate::{
+    codec::{Effort, Value},
+    engine::LIVE_INLINE_INDEX_BYTES,
+    histogram::Flat,
+    identity::{SignatureFilter, ids_of},
+    part::{ParsedPart, Sample},
+    samples::{Millis, Samples},
+    segment::write::{MessageWriter, SegmentWriter},
+};
+use admit::Findings;
+use head::{Head, RecordNumber, Row, sort_into};
+use registry::Registry;
+
+/// Families are sorted and encoded this many rows at a time, to stay in the processor's cache.
+const ENCODE_ROWS: usize = 32 << 10;
+
+/// A reader's message to [`Table::unflushed`].
+#[derive(Serialize, Deserialize)]
+pub struct Filter {
+    pub signatures: SignatureFilter,
+    /// One sample of each series is enough.
+    pub presence_only: bool,
+}
+
+struct State {
+    registry: Registry,
+    series_limit: usize,
+    labels: Head<Labels>,
+    floats: Head<f64>,
+    histograms: Head<Flat>,
+    /// The last record whose rows are in the heads.
+    staged: RecordNumber,
+    list: FileList,
+    /// Room for the samples that one series' doubts are compared with.
+    held: Vec<(i64, Sample)>,
+}
+
+impl State {
+    /// Adds a row of the record after `staged`.
+    #[inline]
+    fn push(&mut self, id: u64, time_ms: i64, sample: Sample) {
+        match sample {
+            Sample::Float(value) => self.floats.push(id, self.staged.next(), time_ms, value),
+            Sample::Histogram(flat) => self.histograms.push(id, self.staged.next(), time_ms, flat),
+        }
+    }
+}
+
+pub struct SampleTable {
+    files: Files,
+    /// Held by a write until its record has its place in the log, so that the log has records in
+    /// the order they were staged. `state` cannot do this, because a log may call `freeze` or
+    /// `apply` under a lock that `append` takes.
+    appending: Mutex<()>,
+    state: Mutex<State>,
+    /// Copies of [`State::staged`], and the last record that is durable.
+    staged: AtomicU32,
+    durable: AtomicU32,
+}
+
+impl SampleTable {
+    pub async fn open(files: Files, list: FileList, series_limit: usize) -> Result<Self> {
+        let registry = recover::registry(&files.passing(), &list).await?;
+        let (labels, floats, histograms, staged, held) = Default::default();
+        let state =
+            State { registry, series_limit, labels, floats, histograms, staged, list, held };
+        let (appending, staged, durable) = Default::default();
+        Ok(Self { files, appending, state: Mutex::new(state), staged, durable })
+    }
+
+    fn durable(&self) -> RecordNumber {
+        RecordNumber(self.durable.load(Ordering::Acquire))
+    }
+
+    async fn flush_kind<V: Value>(
+        &self,
+        head: fn(&State) -> &Head<V>,
+        sequence: u64,
+        out: &FileWriter,
+    ) -> Result<Vec<FileMeta>> {
+        let frozen = head(&self.state.lock()).frozen();
+        let template = FileMeta { kind: V::KIND, sequence, ..FileMeta::default() };
+        let mut writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
+        let mut samples = Samples::default();
+        for (family, rows) in frozen {
+            sort_into(family, &rows, &mut samples);
+            if samples.times.len() >= ENCODE_ROWS {
+                writer.push(&samples).await?;
+                samples.clear();
+            }
+        }
+        writer.push(&samples).await?;
+        writer.finish().await
+    }
+
+    /// Appends a segment of the rows that may match, holding the lock for one family at a time.
+    fn unflushed_kind<V: Value>(
+        &self,
+        head: fn(&State) -> &Head<V>,
+        (ids, filter, durable): (&KeySet, &Filter, RecordNumber),
+        window: Millis,
+        out: &mut Vec<u8>,
+    ) {
+        let families = head(&self.state.lock()).families(ids);
+        let (mut writer, mut samples) = (MessageWriter::default(), Samples::default());
+        let (mut rows, mut passes) = (Vec::<Row<V>>::new(), Vec::new());
+        for family in families {
+            let state = self.state.lock();
+            let signatures = state.registry.signatures(family);
+            passes.clear();
+            passes.extend(signatures.iter().map(|&bits| filter.signatures.may_match(bits)));
+            rows.clear();
+            for row in head(&state).rows(family, durable).into_iter().flatten() {
+                if passes[row.ordinal as usize] && window.contains(row.time_ms) {
+                    passes[row.ordinal as usize] = !filter.presence_only;
+                    rows.push(row.clone());
+                }
+            }
+            drop(state);
+            sort_into(family, &rows, &mut samples);
+            if samples.times.len() >= ENCODE_ROWS {
+                writer.push(&samples);
+                samples.clear();
+            }
+        }
+        writer.push(&samples);
+        writer.finish(out);
+    }
+}
+
+#[async_trait]
+impl Table for SampleTable {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        let part = ParsedPart::parse(&part, bounds)?;
+        let mut findings = Findings::default();
+        let (refusals, appended) = loop {
+            let (unread, doubts) = {
+                let _appending = self.appending.lock();
+                let mut state = self.state.lock();
+                let survey = state.survey(&part);
+                if !survey.incomplete.is_empty() {
+                    return Ok(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
+                }
+                let unread = findings.unread(&state.list, &survey.doubts);
+                if unread.is_empty() {
+                    let admitted = state.admit(&part, survey, &findings);
+                    // An empty record is how a repeat waits for its original.
+                    let must_wait = admitted.met_unflushed && state.staged != self.durable();
+                    if admitted.record.is_empty() && !must_wait {
+                        break (admitted.refusals, None);
+                    }
+                    state.staged = state.staged.next();
+                    self.staged.store(state.staged.0, Ordering::Release);
+                    drop(state);
+                    break (admitted.refusals, Some(log.append(admitted.record.finish())));
+                }
+                (unread, survey.doubts)
+            };
+            findings.read(&self.files, unread, &doubts, &part.rows).await?;
+        };
+        drop(part);
+        if let Some(appended) = appended {
+            appended.await?;
+        }
+        Ok(Outcome { refusals, incomplete: Vec::new() })
+    }
+
+    fn apply(&self, record: Bytes) -> Result<Bytes> {
+        let number = self.durable().next();
+        if number.is_after(RecordNumber(self.staged.load(Ordering::Acquire))) {
+            self.state.lock().replay(&record)?;
+            self.staged.store(number.0, Ordering::Release);
+        }
+        self.durable.store(number.0, Ordering::Release);
+        Ok(Bytes::new())
+    }
+
+    fn freeze(&self) {
+        let (mut state, durable) = (self.state.lock(), self.durable());
+        state.labels.freeze(durable);
+        state.floats.freeze(durable);
+        state.histograms.freeze(durable);
+        state.registry.allow_recounts();
+    }
+
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let (labels, floats, histograms) = futures::try_join!(
+            self.flush_kind(|state| &state.labels, sequence, out),
+            self.flush_kind(|state| &state.floats, sequence, out),
+            self.flush_kind(|state| &state.histograms, sequence, out),
+        )?;
+        Ok([labels, floats, histograms].concat())
+    }
+
+    fn committed(&self, list: FileList, flushed: bool) {
+        let mut state = self.state.lock();
+        state.list = list;
+        if flushed {
+            // Freed after the lock is released.
+            let frozen = (state.labels.frozen(), state.floats.frozen(), state.histograms.frozen());
+            state.labels.drop_frozen();
+            state.floats.drop_frozen();
+            state.histograms.drop_frozen();
+            drop(state);
+            drop(frozen);
+        }
+    }
+
+    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+        let (ids, filter) = (ids_of(&selection.keys), wire::decode(&selection.filter)?);
+        let (wanted, window) = ((&ids, &filter, self.durable()), Millis::within(selection.time));
+        let mut out = Vec::new();
+        self.unflushed_kind(|state| &state.labels, wanted, Millis::ALL, &mut out);
+        self.unflushed_kind(|state| &state.floats, wanted, window, &mut out);
+        self.unflushed_kind(|state| &state.histograms, wanted, window, &mut out);
+        Ok(out.into())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let state = self.state.lock();
+        let samples = state.floats.memory_bytes() + state.histograms.memory_bytes();
+        state.registry.memory_bytes() + state.labels.memory_bytes() + samples
+    }
+}

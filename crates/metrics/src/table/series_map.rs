@@ -1,0 +1,112 @@
+//! From a series' hash to its id and newest time: the one random memory access of a write.
+//!
+//! A general hash map cannot be prefetched, nor put on huge pages, and a miss in both the TLB and
+//! the cache costs more than all the other work on a sample.
+
+use bytemuck::{Pod, Zeroable};
+use memmap2::MmapMut;
+
+const FIRST_CAPACITY: usize = 128;
+
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct Entry {
+    /// Has its lowest bit set, unless the entry is empty.
+    tag: u128,
+    pub id: u64,
+    /// The series has no later sample.
+    pub newest_ms: i64,
+}
+
+/// Open addressing with linear probing, at most three quarters full. Nothing is ever removed.
+pub struct SeriesMap {
+    memory: MmapMut,
+    length: usize,
+}
+
+impl Default for SeriesMap {
+    fn default() -> Self {
+        Self::with_capacity(FIRST_CAPACITY)
+    }
+}
+
+impl SeriesMap {
+    fn with_capacity(capacity: usize) -> Self {
+        let memory = MmapMut::map_anon(capacity * size_of::<Entry>()).expect("out of memory");
+        // Only a hint: a kernel without huge pages refuses it.
+        #[cfg(target_os = "linux")]
+        let _ = memory.advise(memmap2::Advice::HugePage);
+        Self { memory, length: 0 }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.memory.len()
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = &Entry> {
+        self.slots().iter().filter(|entry| entry.tag != 0)
+    }
+
+    /// Makes room for more entries. Positions stay valid until the next call.
+    pub fn reserve(&mut self, more: usize) {
+        let needed = (self.length + more) * 4 / 3 + 1;
+        if needed > self.slots().len() {
+            let mut grown = Self::with_capacity(needed.next_power_of_two());
+            self.entries().for_each(|entry| _ = grown.insert(entry.tag, entry.id, entry.newest_ms));
+            *self = grown;
+        }
+    }
+
+    /// Adds a hash that is absent and has been reserved for, and returns its position.
+    pub fn insert(&mut self, hash: u128, id: u64, newest_ms: i64) -> usize {
+        let (Ok(position) | Err(position)) = self.probe(hash);
+        *self.at(position) = Entry { tag: hash | 1, id, newest_ms };
+        self.length += 1;
+        position
+    }
+
+    #[inline]
+    pub fn find(&self, hash: u128) -> Option<usize> {
+        self.probe(hash).ok()
+    }
+
+    #[inline]
+    pub fn at(&mut self, position: usize) -> &mut Entry {
+        &mut bytemuck::cast_slice_mut(&mut self.memory)[position]
+    }
+
+    /// Loads the entries of these hashes. No load waits for another, so their misses overlap.
+    #[inline]
+    pub fn warm(&self, hashes: impl Iterator<Item = u128>) {
+        let slots = self.slots();
+        let ids = hashes.map(|hash| self.home(hash)).map(|home| {
+            // A probe often runs into the next cache line.
+            slots[home].id ^ slots[(home + 1) & (slots.len() - 1)].id
+        });
+        std::hint::black_box(ids.fold(0, |all, id| all ^ id));
+    }
+
+    #[inline]
+    fn slots(&self) -> &[Entry] {
+        bytemuck::cast_slice(&self.memory)
+    }
+
+    /// Uses the top bits, so that growing walks both tables in order. The low half of the hash
+    /// is not evenly spread within one database, since it chose the database.
+    #[inline]
+    fn home(&self, hash: u128) -> usize {
+        ((hash >> 64) as u64 >> (64 - self.slots().len().trailing_zeros())) as usize
+    }
+
+    #[inline]
+    fn probe(&self, hash: u128) -> Result<usize, usize> {
+        let (slots, mut position) = (self.slots(), self.home(hash));
+        loop {
+            match slots[position].tag {
+                tag if tag == hash | 1 => return Ok(position),
+                0 => return Err(position),
+                _ => position = (position + 1) & (slots.len() - 1),
+            }
+        }
+    }
+}

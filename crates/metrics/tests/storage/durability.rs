@@ -1,0 +1,181 @@
+//! What a table shows and answers while records wait for the log.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, channel::oneshot, future::BoxFuture};
+use object_store::memory::InMemory;
+use parking_lot::Mutex;
+use treering_core::{
+    Batch, Bounds, Cache, DatabaseId, Databases, Engine, Error, FileList, Files, Key, KeyRange,
+    KeySet, Log, Outcome, Query, Result, Selection, Shard, Snapshot, Table, Tenant, TimeRange,
+};
+use treering_metrics::MetricsEngine;
+
+use crate::{Answer, Row, batch, float, labels, millis, read};
+
+/// One database whose records become durable only when the test says so.
+pub struct Stepped {
+    pub table: Arc<dyn Table>,
+    pub files: Files,
+    pub list: Mutex<FileList>,
+    pub waiting: Mutex<VecDeque<(Bytes, oneshot::Sender<Result<Bytes>>)>>,
+    bounds: Mutex<Bounds>,
+}
+
+impl Log for Stepped {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let (sender, receiver) = oneshot::channel();
+        self.waiting.lock().push_back((record, sender));
+        receiver.map(|reply| reply.unwrap_or(Err(Error::Unavailable("fenced".into())))).boxed()
+    }
+}
+
+#[async_trait::async_trait]
+impl Databases for Stepped {
+    async fn snapshots(&self, _: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        Ok(vec![Snapshot {
+            database: DatabaseId { epoch: 0, range: 0 },
+            bounds: *self.bounds.lock(),
+            files: self.files.clone(),
+            unflushed: self.table.unflushed(&selection)?,
+            list: self.list.lock().clone(),
+        }])
+    }
+}
+
+pub fn part(rows: &[Row]) -> Bytes {
+    let all: Vec<_> = (0..rows.len() as u32).collect();
+    batch(&Tenant::default(), rows).encode(&all, &all)
+}
+
+impl Stepped {
+    pub async fn new() -> Arc<Self> {
+        let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 28), "db".into());
+        let table =
+            MetricsEngine::default().open(files.clone(), FileList::default()).await.unwrap();
+        let (list, waiting) = Default::default();
+        Arc::new(Self { table, files, list, waiting, bounds: Mutex::new(Bounds::ALL) })
+    }
+
+    /// Starts a write, which must then be waiting for the log.
+    pub fn start(&self, rows: &[Row]) -> BoxFuture<'_, Result<Outcome>> {
+        let mut write = self.table.write(part(rows), Bounds::ALL, self);
+        assert!((&mut write).now_or_never().is_none());
+        write
+    }
+
+    pub fn store_next(&self) {
+        let (record, sender) = self.waiting.lock().pop_front().unwrap();
+        let _ = sender.send(self.table.apply(record));
+    }
+
+    /// Writes the frozen records and shows them to readers, but does not yet tell the table.
+    async fn list_flush(&self, sequence: u64) -> FileList {
+        let added = self.table.flush(sequence, &self.files.writer(sequence.to_string())).await;
+        let mut list = self.list.lock();
+        *list = list.iter().cloned().chain(added.unwrap()).collect();
+        list.clone()
+    }
+
+    pub async fn read(self: &Arc<Self>) -> Result<Answer> {
+        let shard = Shard { query: Query::default(), keys: KeySet::all(), databases: self.clone() };
+        read(&shard, &[], TimeRange::ALL).await
+    }
+
+    async fn count(self: &Arc<Self>) -> usize {
+        self.read().await.unwrap().values().map(|samples| samples.len()).sum()
+    }
+}
+
+fn row(series: &str, time_ms: i64, value: f64) -> [Row; 1] {
+    [(labels(series), time_ms, float(value))]
+}
+
+#[tokio::test]
+async fn repeats_and_conflicts_are_answered_only_once_the_original_is_durable() {
+    let database = Stepped::new().await;
+    let writes = [1.0, 1.0, 2.0].map(|value| database.start(&row("up", 5, value)));
+    assert_eq!(database.count().await, 0);
+    (0..3).for_each(|_| database.store_next());
+    let outcomes = futures::future::try_join_all(writes).await.unwrap();
+    assert!(outcomes.iter().map(|outcome| outcome.refusals.count()).eq([0, 0, 1]));
+    assert_eq!(database.read().await.unwrap()[&labels("up")][&5], float(1.0));
+}
+
+#[tokio::test]
+async fn a_repeat_fails_if_its_original_is_never_stored() {
+    let database = Stepped::new().await;
+    let writes = [1.0, 1.0].map(|value| database.start(&row("up", 5, value)));
+    database.waiting.lock().clear();
+    assert!(futures::future::join_all(writes).await.iter().all(Result::is_err));
+    assert_eq!(database.count().await, 0);
+}
+
+#[tokio::test]
+async fn a_flush_takes_only_durable_records_and_readers_see_each_once_throughout() {
+    let database = Stepped::new().await;
+    let rows = [row("up", 1, 1.0), row("up", 2, 1.0), row("down", 2, 1.0)];
+    let _writes = rows.each_ref().map(|rows| database.start(rows));
+    database.store_next();
+    database.table.freeze();
+    assert_eq!(database.count().await, 1);
+    database.store_next();
+    let list = database.list_flush(1).await;
+    assert_eq!(list.iter().map(|file| file.records).sum::<u64>(), 1);
+    assert_eq!(database.count().await, 2);
+    database.table.committed(list, true);
+    database.store_next();
+    assert_eq!(database.count().await, 3);
+
+    database.bounds.lock().time = millis(2, 100);
+    assert_eq!(database.count().await, 2, "what lies below the floor is hidden");
+}
+
+#[tokio::test]
+async fn a_part_outside_the_bounds_stores_nothing() {
+    let database = Stepped::new().await;
+    let rows = [row("up", 1, 1.0), row("up", 9, 1.0)].concat();
+    let other_keys = Bounds { keys: KeyRange::new(Key(0), Key(1)), ..Bounds::ALL };
+    for bounds in [other_keys, Bounds { time: millis(0, 5), ..Bounds::ALL }] {
+        let outcome = database.table.write(part(&rows), bounds, &*database).await;
+        assert!(matches!(outcome, Err(Error::Stale(_))));
+    }
+    assert!(database.waiting.lock().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn racing_writers_agree_on_one_value_while_flushes_and_compactions_run() {
+    const SERIES: i64 = 20;
+    const TICKS: i64 = 400;
+    let local = crate::local().await;
+    let writers = (0..3).map(|writer| {
+        let local = local.clone();
+        tokio::spawn(async move {
+            let mut accepted = 0;
+            for tick in 0..TICKS {
+                // Each writer takes the times in its own order.
+                let time_ms = tick * [1, 3, 7][writer] % TICKS;
+                let rows = (0..SERIES).flat_map(|n| row(&format!("m{n}"), time_ms, writer as f64));
+                accepted +=
+                    SERIES as u64 - crate::write(&local, &Vec::from_iter(rows)).await.count();
+                tokio::task::yield_now().await;
+            }
+            accepted
+        })
+    });
+    let writers: Vec<_> = writers.collect();
+    while !writers.iter().all(|writer| writer.is_finished()) {
+        local.flush().await.unwrap();
+        local.compact(treering_core::Phase::Live).await.unwrap();
+    }
+    let answer = crate::read_all(&local).await;
+    let mut total = 0;
+    for (writer, task) in writers.into_iter().enumerate() {
+        let values = answer.values().flat_map(|samples| samples.values());
+        let stored = values.filter(|&value| *value == float(writer as f64)).count() as u64;
+        assert_eq!(task.await.unwrap(), stored);
+        total += stored;
+    }
+    assert_eq!(total, (SERIES * TICKS) as u64);
+}

@@ -1,0 +1,98 @@
+//! Tests of sample storage through its public interface.
+
+mod damage;
+mod durability;
+mod model;
+mod reading;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::TryStreamExt;
+use treering_core::{
+    Labels, Matcher, Query, QueryLimits, Refusals, Result, Shard, Sink, Tenant, TimeRange,
+    Timestamp, local::Local, wire,
+};
+use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
+
+/// A sample's value, compared bit for bit.
+#[derive(Clone, Debug, PartialEq, Eq)]
+enum Value {
+    Float(u64),
+    Histogram(bytes::Bytes),
+}
+
+type Row = (Labels, i64, Value);
+type Answer = BTreeMap<Labels, BTreeMap<i64, Value>>;
+
+fn float(value: f64) -> Value {
+    Value::Float(value.to_bits())
+}
+
+fn histogram(sum: f64, buckets: &[f64]) -> Value {
+    Value::Histogram(wire::encode(&Histogram {
+        schema: -53,
+        sum,
+        count: buckets.iter().sum(),
+        positive_spans: vec![Span { offset: -3, length: buckets.len() as u32 }],
+        positive_buckets: buckets.to_vec(),
+        custom_values: vec![0.1, 2.5, f64::INFINITY],
+        ..Histogram::default()
+    }))
+}
+
+/// Parses `name,a=1,b=2`.
+fn labels(text: &str) -> Labels {
+    Labels::from_pairs(text.split(',').map(|l| l.split_once('=').unwrap_or(("__name__", l))))
+}
+
+fn millis(first: i64, last: i64) -> TimeRange {
+    TimeRange::inclusive(Timestamp::from_millis(first), Timestamp::from_millis(last))
+}
+
+fn batch(tenant: &Tenant, rows: &[Row]) -> SampleBatch {
+    let mut batch = SampleBatch::new(tenant);
+    for series in rows.chunk_by(|a, b| a.0 == b.0) {
+        batch.series(series[0].0.iter());
+        for (_, time_ms, value) in series {
+            match value {
+                Value::Float(bits) => batch.float(*time_ms, f64::from_bits(*bits)),
+                Value::Histogram(bytes) => batch.histogram(*time_ms, &wire::decode(bytes).unwrap()),
+            }
+        }
+    }
+    batch
+}
+
+async fn local() -> Local {
+    Local::new(Arc::new(MetricsEngine::default())).await.unwrap()
+}
+
+async fn write(local: &Local, rows: &[Row]) -> Refusals {
+    local.write(Arc::new(batch(&Tenant::default(), rows))).await.unwrap()
+}
+
+fn shard(local: &Local, tenant: &Tenant) -> Shard {
+    local.shard(&Query::new(tenant.clone(), QueryLimits::default()))
+}
+
+/// Reads a selection, and checks that each series comes once, in order and not empty.
+async fn read(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Answer> {
+    let (mut parts, mut answer) = (select(shard, matchers, time).await?, Answer::new());
+    while let Some(part) = parts.try_next().await? {
+        for series in part.read().await?.iter() {
+            assert!(series.times.is_sorted() && series.histogram_times.is_sorted());
+            let floats = series.times.iter().zip(series.values).map(|(&t, &v)| (t, float(v)));
+            let histograms = series.histogram_times.iter().zip(series.histograms);
+            let histograms = histograms.map(|(&t, h)| (t, Value::Histogram(wire::encode(h))));
+            let samples: BTreeMap<_, _> = floats.chain(histograms).collect();
+            assert_eq!(samples.len(), series.times.len() + series.histogram_times.len());
+            assert!(!samples.is_empty());
+            assert!(answer.insert(Labels::from_packed(series.labels.packed()), samples).is_none());
+        }
+    }
+    Ok(answer)
+}
+
+async fn read_all(local: &Local) -> Answer {
+    read(&shard(local, &Tenant::default()), &[], TimeRange::ALL).await.unwrap()
+}

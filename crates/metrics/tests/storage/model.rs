@@ -1,0 +1,210 @@
+//! Seeded histories, checked against a map in which the first value of each identity stays.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use treering_core::{
+    Key, KeyRange, KeySet, Labels, MatchOp, Matcher, Phase, Reason, Sink, Tenant, Timestamp,
+    local::Local,
+};
+use treering_metrics::{STALE_NAN, label_names, label_values, selector_keys, series};
+
+use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, read, shard};
+
+const STEP_MS: i64 = 15_000;
+
+/// Values of every kind that the codecs tell apart, with awkward ones mixed in.
+fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
+    let awkward =
+        [STALE_NAN, f64::NAN, -0.0, f64::INFINITY, f64::MIN, 5e-324, 9.3e18, -9.3e18, 0.1 + 0.2];
+    if style % 3 == 0 && random.random_ratio(1, 25) {
+        return float(*awkward.choose(random).unwrap());
+    }
+    let (tick, noise) = (tick as f64, f64::from(random.random_range(0..50)));
+    match style % 11 {
+        0 => float(1.0),
+        1 => float(tick * 100.0 + noise),
+        2 => float(noise * 4096.0),
+        3 => float((tick * 37.0 + noise) / 100.0),
+        4 => float(tick * 0.1 + noise * 0.001),
+        5 => float(random.random()),
+        6 => Value::Float(random.random()),
+        7 => float(f64::from(random.random::<f32>())),
+        8 => float(tick * tick - 1e6),
+        9 if noise < 25.0 => float(noise),
+        _ => histogram(tick / 7.0, &[tick, noise, 0.5][..random.random_range(0..4)]),
+    }
+}
+
+struct History {
+    random: StdRng,
+    local: Local,
+    tenants: [Tenant; 2],
+    models: [Answer; 2],
+    sent: Vec<(usize, Vec<Row>)>,
+    pods: usize,
+    tick: i64,
+}
+
+impl History {
+    fn series(&mut self) -> (Labels, usize) {
+        let (name, pod) = (self.random.random_range(0..4), self.random.random_range(0..self.pods));
+        let extra = ["", ",zone=a", ",zone=b,Émile=é", ",=nameless"][pod % 4];
+        (labels(&format!("m{name},pod=p{pod}{extra}")), name + pod)
+    }
+
+    async fn send(&mut self, tenant: usize, rows: Vec<Row>) {
+        let mut conflicts = 0;
+        for (labels, time_ms, value) in &rows {
+            let samples = self.models[tenant].entry(labels.clone()).or_default();
+            conflicts += u64::from(samples.entry(*time_ms).or_insert(value.clone()) != value);
+        }
+        let refusals = self.local.write(Arc::new(batch(&self.tenants[tenant], &rows))).await;
+        let refusals = refusals.unwrap();
+        assert_eq!(refusals.count(), conflicts);
+        assert!(refusals.iter().all(|refusal| refusal.reason == Reason::Conflict));
+        self.sent.push((tenant, rows));
+    }
+
+    /// Writes some series from `first_tick` on, not always in order.
+    async fn write(&mut self, first_tick: i64, series: usize, ticks: i64) {
+        let mut rows = Vec::new();
+        for _ in 0..series {
+            let (labels, style) = self.series();
+            for tick in first_tick..first_tick + ticks {
+                let jitter = if style % 2 == 0 { 0 } else { self.random.random_range(0..3) };
+                let value = value(&mut self.random, style, tick);
+                rows.push((labels.clone(), tick * STEP_MS + jitter, value));
+            }
+        }
+        if self.random.random_ratio(1, 4) {
+            rows.reverse();
+        }
+        self.tick = self.tick.max(first_tick + ticks);
+        let tenant = self.random.random_range(0..2);
+        self.send(tenant, rows).await;
+    }
+
+    async fn retry(&mut self) {
+        let Some((tenant, rows)) = self.sent.choose(&mut self.random).cloned() else { return };
+        let rows = rows.into_iter().filter(|_| self.random.random_ratio(3, 4)).collect();
+        self.send(tenant, rows).await;
+    }
+
+    async fn check(&mut self) {
+        let choices = [
+            ("__name__", MatchOp::Equal, "m1"),
+            ("__name__", MatchOp::Regex, "m0|m1|absent"),
+            ("pod", MatchOp::Regex, "p1.*"),
+            ("pod", MatchOp::Regex, "p1|p2|p5"),
+            ("pod", MatchOp::NotEqual, "p2"),
+            ("zone", MatchOp::Equal, ""),
+            ("zone", MatchOp::Equal, "a"),
+            ("zone", MatchOp::Regex, "b|"),
+            ("zone", MatchOp::NotRegex, "a|"),
+            ("", MatchOp::Equal, "nameless"),
+        ];
+        let random = &mut self.random;
+        let count = random.random_range(0..3);
+        let matchers = choices.choose_multiple(random, count);
+        let matchers: Vec<_> =
+            matchers.map(|&(n, op, v)| Matcher::new(n, op, v).unwrap()).collect();
+        let first = random.random_range(-60..=self.tick) * STEP_MS + random.random_range(0..3);
+        let last = first + random.random_range(0..=self.tick + 60) * STEP_MS;
+        let (tenant, time) = (random.random_range(0..2), millis(first, last));
+
+        let mut expected = self.models[tenant].clone();
+        expected.retain(|labels, samples| {
+            samples.retain(|time_ms, _| (first..=last).contains(time_ms));
+            !samples.is_empty() && matchers.iter().all(|m| m.matches_labels(&labels.iter()))
+        });
+        let local = if random.random() { self.local.cold() } else { self.local.clone() };
+        let whole = shard(&local, &self.tenants[tenant]);
+
+        // Two shards that part in the middle of a family have each series once between them.
+        let name = selector_keys(&self.tenants[tenant], &[Matcher::equal("__name__", "m1")]);
+        let edge =
+            name.ranges().choose(random).unwrap().first.0 + u64::from(random.random::<u32>());
+        let mut found = BTreeMap::new();
+        for (first, last) in [(0, edge), (edge + 1, u64::MAX)] {
+            let keys = KeySet::from_iter([KeyRange::new(Key(first), Key(last))]);
+            for (labels, samples) in read(&whole.within(&keys), &matchers, time).await.unwrap() {
+                assert!(found.insert(labels, samples).is_none());
+            }
+        }
+        assert!(found == expected, "{matchers:?} from {first} to {last}");
+
+        assert!(series(&whole, &matchers, time).await.unwrap().iter().eq(expected.keys()));
+        let names: BTreeSet<_> = expected.keys().flat_map(Labels::iter).map(|l| l.0).collect();
+        assert!(label_names(&whole, &matchers, time).await.unwrap().iter().eq(names));
+        let pods: BTreeSet<_> = expected.keys().filter_map(|labels| labels.get("pod")).collect();
+        assert!(label_values(&whole, "pod", &matchers, time).await.unwrap().iter().eq(pods));
+    }
+}
+
+async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64) {
+    println!("seed {seed}");
+    let mut history = History {
+        random: StdRng::seed_from_u64(seed),
+        local: local().await,
+        tenants: [Tenant::default(), Tenant::new("other").unwrap()],
+        models: Default::default(),
+        sent: Vec::new(),
+        pods,
+        tick: 0,
+    };
+    for _ in 0..steps {
+        let (local, now) = (history.local.clone(), history.tick);
+        let random = &mut history.random;
+        let (series, ticks) = (random.random_range(1..=series), random.random_range(1..=ticks));
+        match random.random_range(0..40) {
+            0..12 => history.write(now, series, ticks).await,
+            12..16 => {
+                let late = random.random_range(-50..=now);
+                history.write(late, series, ticks).await;
+            }
+            16..21 => history.retry().await,
+            21..29 => local.flush().await.unwrap(),
+            29 => local.compact(Phase::Live).await.unwrap(),
+            30 => local.compact(Phase::Closed).await.unwrap(),
+            31..34 => local.reopen().await.unwrap(),
+            34 => {
+                let start = Timestamp::from_millis(now * STEP_MS);
+                local.scale(start, random.random_range(1..5)).await.unwrap();
+            }
+            _ => history.check().await,
+        }
+    }
+    history.local.flush().await.unwrap();
+    history.local.compact(Phase::Closed).await.unwrap();
+    let stored = history.models.iter().flat_map(Answer::values).map(|samples| samples.len() as u64);
+    assert_eq!(history.local.verify().await.unwrap(), stored.sum::<u64>());
+    for (tenant, model) in history.tenants.iter().zip(&history.models) {
+        let all = read(&shard(&history.local, tenant), &[], millis(-1 << 40, 1 << 40)).await;
+        assert!(all.unwrap() == *model);
+    }
+}
+
+#[tokio::test]
+async fn short_histories_match_the_model() {
+    for seed in 0..60 {
+        run(seed, 150, 12, 20, 6).await;
+    }
+}
+
+#[tokio::test]
+async fn histories_of_long_series_match_the_model() {
+    for seed in 100..103 {
+        run(seed, 50, 11, 30, 2500).await;
+    }
+}
+
+#[tokio::test]
+async fn histories_of_many_series_match_the_model() {
+    for seed in 200..202 {
+        run(seed, 50, 20_000, 15_000, 2).await;
+    }
+}

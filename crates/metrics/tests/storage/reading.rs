@@ -1,0 +1,114 @@
+//! What readers see of HA pairs, limits and cold databases.
+
+use std::sync::Arc;
+
+use treering_core::{
+    MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Sink, Tenant, TimeRange, Timestamp,
+    local::Local,
+};
+use treering_metrics::{MetricsEngine, STALE_NAN, label_names, label_values};
+
+use crate::{Row, batch, float, labels, local, read, read_all, shard, write};
+
+/// A counter that equals the time, scraped every 10 s.
+fn scrapes(replica: &str, offset_ms: i64, ticks: impl IntoIterator<Item = i64>) -> Vec<Row> {
+    let series = labels(&format!("requests,__replica__={replica},job=api"));
+    let times = ticks.into_iter().map(|tick| tick * 10_000 + offset_ms);
+    times.map(|time_ms| (series.clone(), time_ms, float(time_ms as f64))).collect()
+}
+
+fn stale(replica: &str, offset_ms: i64, tick: i64) -> Vec<Row> {
+    let (series, time_ms, _) = scrapes(replica, offset_ms, [tick]).remove(0);
+    vec![(series, time_ms, float(STALE_NAN))]
+}
+
+async fn merged_times(rows: &[Vec<Row>]) -> Vec<i64> {
+    let local = local().await;
+    local.scale(Timestamp::from_millis(25_000), 7).await.unwrap();
+    write(&local, &rows.concat()).await;
+    let answer = read_all(&local).await;
+    assert!(answer.keys().eq([&labels("requests,job=api")]));
+    answer.into_values().flat_map(|samples| samples.into_keys()).collect()
+}
+
+#[tokio::test]
+async fn a_healthy_pair_reads_as_its_first_replica() {
+    let times = merged_times(&[scrapes("b", 0, 0..4), scrapes("a", 3000, 0..4)]).await;
+    assert_eq!(times, [3000, 13_000, 23_000, 33_000]);
+}
+
+#[tokio::test]
+async fn a_gap_moves_the_series_to_the_other_replica_for_good() {
+    let times = merged_times(&[scrapes("a", 0, [0, 1, 4, 5]), scrapes("b", 3000, 0..6)]).await;
+    assert_eq!(times, [0, 10_000, 23_000, 33_000, 43_000, 53_000]);
+}
+
+#[tokio::test]
+async fn one_replicas_stale_marker_does_not_end_a_series_that_the_other_carries_on() {
+    let times = merged_times(&[scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..4)]);
+    assert_eq!(times.await, [0, 10_000, 23_000, 33_000]);
+}
+
+#[tokio::test]
+async fn a_series_that_both_replicas_end_has_one_stale_marker() {
+    let rows =
+        [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..2), stale("b", 3000, 2)];
+    assert_eq!(merged_times(&rows).await, [0, 10_000, 20_000]);
+}
+
+#[tokio::test]
+async fn naming_the_replica_label_shows_both_replicas() {
+    let local = local().await;
+    write(&local, &[scrapes("a", 0, 0..3), scrapes("b", 3000, 0..3)].concat()).await;
+    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+    let named = [Matcher::new("__replica__", MatchOp::Regex, ".+").unwrap()];
+    let answer = read(&shard, &named, all).await.unwrap();
+    assert_eq!(answer.values().map(|samples| samples.len()).collect::<Vec<_>>(), [3, 3]);
+    assert_eq!(label_names(&shard, &[], all).await.unwrap(), ["__name__", "job"]);
+    assert_eq!(label_values(&shard, "__replica__", &[], all).await.unwrap(), ["a", "b"]);
+}
+
+fn pods(range: std::ops::Range<usize>, time_ms: i64) -> Vec<Row> {
+    range.map(|pod| (labels(&format!("up,pod={pod}")), time_ms, float(1.0))).collect()
+}
+
+#[tokio::test]
+async fn the_series_limit_counts_one_tenants_active_series() {
+    let local = Local::new(Arc::new(MetricsEngine { max_series_per_tenant: 10 })).await.unwrap();
+    let refusals = write(&local, &pods(0..13, 0)).await;
+    assert!(refusals.iter().map(|r| (r.reason, r.count)).eq([(Reason::SeriesLimit, 3)]));
+    assert_eq!(read_all(&local).await.len(), 10);
+    assert!(write(&local, &pods(0..4, 7_000_000)).await.is_empty());
+    let other = batch(&Tenant::new("other").unwrap(), &pods(0..10, 0));
+    assert!(local.write(Arc::new(other)).await.unwrap().is_empty());
+
+    // Six series have been idle for two hours, which leaves room for six more.
+    local.flush().await.unwrap();
+    local.reopen().await.unwrap();
+    assert_eq!(write(&local, &pods(20..30, 7_200_000)).await.count(), 4);
+}
+
+#[tokio::test]
+async fn a_read_past_the_memory_limit_fails_clearly() {
+    let local = local().await;
+    write(&local, &scrapes("a", 0, 0..100_000)).await;
+    let limits = QueryLimits { memory_bytes: 1 << 20, ..QueryLimits::default() };
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let error = read(&shard, &[], TimeRange::ALL).await.unwrap_err();
+    assert!(error.to_string().contains("--query-memory"));
+}
+
+#[tokio::test]
+async fn one_name_in_a_closed_database_costs_two_requests() {
+    let local = local().await;
+    for tick in 0..20 {
+        let series = (0..5000).map(|n| labels(&format!("m{},pod={n}", n % 50)));
+        let rows: Vec<_> = series.map(|series| (series, tick, float(tick as f64))).collect();
+        write(&local, &rows).await;
+        local.flush().await.unwrap();
+    }
+    local.compact(Phase::Closed).await.unwrap();
+    let shard = shard(&local.cold(), &Tenant::default());
+    let answer = read(&shard, &[Matcher::equal("__name__", "m7")], TimeRange::ALL).await.unwrap();
+    assert_eq!((answer.len(), shard.query.stats().requests), (100, 2));
+}
