@@ -45,8 +45,8 @@ async fn a_gap_moves_the_series_to_the_other_replica_for_good() {
 
 #[tokio::test]
 async fn one_replicas_stale_marker_does_not_end_a_series_that_the_other_carries_on() {
-    let times = merged_times(&[scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..4)]);
-    assert_eq!(times.await, [0, 10_000, 23_000, 33_000]);
+    let rows = [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..4)];
+    assert_eq!(merged_times(&rows).await, [0, 10_000, 23_000, 33_000]);
 }
 
 #[tokio::test]
