@@ -1,9 +1,15 @@
 //! A set of hashes that may claim a stranger, 1 time in 256, but never denies a member.
 
 use treering_core::Result;
-use xorf::{BinaryFuse8, BinaryFuse8Ref, DmaSerializable, Filter as _, FilterRef};
+use xorf::{BinaryFuse8, BinaryFuse8Ref, DmaSerializable, Filter as _, FilterRef, Xor8};
 
-use crate::cursor::{damaged, put_bytes, take_bytes};
+use crate::cursor::{damaged, put_bytes, take, take_byte, take_bytes};
+
+const EMPTY: u8 = 0;
+const XOR: u8 = 1;
+const FUSE: u8 = 2;
+/// A binary fuse filter is the smaller one only for large sets.
+const FUSE_FROM_MEMBERS: usize = 20_000;
 
 /// The hash by which a token enters a filter. Part of the storage format.
 #[inline]
@@ -11,14 +17,13 @@ pub fn token_hash(token: &[u8], seed: u64) -> u64 {
     xxhash_rust::xxh3::xxh3_64_with_seed(token, seed)
 }
 
-/// A binary fuse filter, read in place: 9 to 11 bits a member.
+/// An xor or binary fuse filter: 9 to 10 bits a member.
 pub struct Filter<'a>(Members<'a>);
 
 enum Members<'a> {
     None,
-    Some(BinaryFuse8Ref<'a>),
-    /// Construction is randomised, and in theory can fail.
-    Unknown,
+    Few(Xor8),
+    Many(BinaryFuse8Ref<'a>),
 }
 
 impl<'a> Filter<'a> {
@@ -27,22 +32,43 @@ impl<'a> Filter<'a> {
         hashes.sort_unstable();
         hashes.dedup();
         if hashes.is_empty() {
-            return put_bytes(out, &[]);
+            return out.push(EMPTY);
         }
-        let Ok(filter) = BinaryFuse8::try_from(&*hashes) else { return put_bytes(out, &[0]) };
-        let mut stored = vec![0; BinaryFuse8::DESCRIPTOR_LEN];
-        filter.dma_copy_descriptor_to(&mut stored);
-        stored.extend_from_slice(filter.dma_fingerprints());
-        put_bytes(out, &stored);
+        let fuse = (hashes.len() >= FUSE_FROM_MEMBERS).then(|| BinaryFuse8::try_from(&*hashes));
+        if let Some(Ok(filter)) = fuse {
+            let mut descriptor = [0; BinaryFuse8::DESCRIPTOR_LEN];
+            filter.dma_copy_descriptor_to(&mut descriptor);
+            out.push(FUSE);
+            out.extend(descriptor);
+            put_bytes(out, filter.dma_fingerprints());
+        } else {
+            let filter = Xor8::from(&*hashes);
+            out.push(XOR);
+            out.extend(filter.seed.to_le_bytes());
+            put_bytes(out, &filter.fingerprints);
+        }
     }
 
     /// Takes a filter from the front of `input`.
     pub fn decode(input: &mut &'a [u8]) -> Result<Self> {
-        let stored = take_bytes(input)?;
-        let Some((descriptor, prints)) = stored.split_at_checked(BinaryFuse8::DESCRIPTOR_LEN)
-        else {
-            return Ok(Self(if stored.is_empty() { Members::None } else { Members::Unknown }));
-        };
+        match take_byte(input)? {
+            EMPTY => Ok(Self(Members::None)),
+            XOR => {
+                let seed = u64::from_le_bytes(take(input, 8)?.try_into().expect("eight bytes"));
+                let fingerprints: Box<[u8]> = take_bytes(input)?.into();
+                match fingerprints.len() / 3 {
+                    0 => Err(damaged("a filter")),
+                    block_length => {
+                        Ok(Self(Members::Few(Xor8 { seed, block_length, fingerprints })))
+                    }
+                }
+            }
+            FUSE => Self::fuse(take(input, BinaryFuse8::DESCRIPTOR_LEN)?, take_bytes(input)?),
+            _ => Err(damaged("a filter")),
+        }
+    }
+
+    fn fuse(descriptor: &'a [u8], prints: &'a [u8]) -> Result<Self> {
         // The library indexes by these three without checking them.
         let [length, mask, span] = [8, 12, 16].map(|at| {
             u64::from(u32::from_le_bytes(descriptor[at..at + 4].try_into().expect("four bytes")))
@@ -51,15 +77,15 @@ impl<'a> Filter<'a> {
         if !sound || span.max(length) + 2 * length > prints.len() as u64 {
             return Err(damaged("a filter"));
         }
-        Ok(Self(Members::Some(BinaryFuse8Ref::from_dma(descriptor, prints))))
+        Ok(Self(Members::Many(BinaryFuse8Ref::from_dma(descriptor, prints))))
     }
 
     #[inline]
     pub fn may_contain(&self, hash: u64) -> bool {
         match &self.0 {
             Members::None => false,
-            Members::Some(filter) => filter.contains(&hash),
-            Members::Unknown => true,
+            Members::Few(filter) => filter.contains(&hash),
+            Members::Many(filter) => filter.contains(&hash),
         }
     }
 }

@@ -1,0 +1,104 @@
+//! A substring to search for, with the parts of it that templates can vouch for.
+
+use memchr::memmem::Finder;
+
+/// More words than this add little.
+const MAX_WORDS: usize = 8;
+
+/// What is known of a test without reading the text. `min` is "and", and `max` is "or".
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Verdict {
+    No,
+    Maybe,
+    Yes,
+}
+
+impl From<bool> for Verdict {
+    fn from(passes: bool) -> Self {
+        if passes { Self::Yes } else { Self::No }
+    }
+}
+
+impl std::ops::Not for Verdict {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        match self {
+            Self::No => Self::Yes,
+            Self::Maybe => Self::Maybe,
+            Self::Yes => Self::No,
+        }
+    }
+}
+
+pub struct Needle {
+    pub(crate) finder: Finder<'static>,
+    stop: Option<u8>,
+    /// Parts that can only lie in fixed text or in a word variable.
+    pub(crate) words: Vec<Finder<'static>>,
+    /// Parts that can only lie in a word variable or a hex id.
+    pub(crate) mixed_runs: Vec<Finder<'static>>,
+}
+
+impl Needle {
+    /// With a `stop`, which must not be ASCII, only the text before a row's first such byte counts.
+    pub fn new(text: &[u8], stop: Option<u8>) -> Self {
+        let longest = |mut runs: Vec<&[u8]>| {
+            runs.sort_by_key(|run| std::cmp::Reverse(run.len()));
+            runs.into_iter().take(MAX_WORDS).map(|run| Finder::new(run).into_owned()).collect()
+        };
+        let mixed_runs =
+            text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|run| is_mixed(run));
+        let words =
+            text.chunk_by(|&a, &b| word_class(a) == word_class(b)).filter(|run| is_word(run));
+        Self {
+            finder: Finder::new(text).into_owned(),
+            stop,
+            words: longest(words.collect()),
+            mixed_runs: longest(mixed_runs.collect()),
+        }
+    }
+
+    #[inline]
+    pub fn is_in(&self, row: &[u8]) -> bool {
+        self.finder.find(row).is_some_and(|at| !self.scope(&row[..at]).1)
+    }
+
+    /// The part of `text` before the stop, and whether there is one.
+    #[inline]
+    pub(crate) fn scope<'a>(&self, text: &'a [u8]) -> (&'a [u8], bool) {
+        match self.stop.and_then(|stop| memchr::memchr(stop, text)) {
+            Some(at) => (&text[..at], true),
+            None => (text, false),
+        }
+    }
+}
+
+/// Letters are one class of word byte, and all that is not ASCII is another.
+#[inline]
+fn word_class(byte: u8) -> u8 {
+    u8::from(byte.is_ascii_alphabetic()) + 2 * (byte >> 7)
+}
+
+/// Whether `run` is of one class of word byte, and cannot be part of a hex id.
+#[inline]
+pub(crate) fn is_word(run: &[u8]) -> bool {
+    run.iter().all(|&byte| word_class(byte) != 0 && word_class(byte) == word_class(run[0]))
+        && !run.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Whether `run` is letters and digits, has a letter between two digits, and cannot span the
+/// `T` of a timestamp.
+#[inline]
+pub(crate) fn is_mixed(run: &[u8]) -> bool {
+    let Some(first) = run.iter().position(u8::is_ascii_digit) else { return false };
+    let last = run.iter().rposition(u8::is_ascii_digit).unwrap_or(first);
+    run.iter().all(u8::is_ascii_alphanumeric)
+        && run[first..last].iter().any(u8::is_ascii_alphabetic)
+        && !run.get(first..).is_some_and(starts_like_a_day)
+}
+
+/// A date's variable ends after at most two digits of a run, and only before a `T`.
+fn starts_like_a_day(from_digit: &[u8]) -> bool {
+    from_digit.iter().skip(1).take(2).any(|&byte| byte == b'T')
+}

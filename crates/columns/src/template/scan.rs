@@ -1,0 +1,224 @@
+//! Finds the variables in a row. Each has a digit, so fixed text is skipped a word at a time.
+//!
+//! Searches rely on two rules:
+//! 1. A run of letters is never split between fixed text and a variable.
+//! 2. A run of letters and digits in which a letter lies between two digits is all in one pooled
+//!    variable, except that a date ends before a `T`.
+
+use super::variable::{Kind, MAX_CLOCK_SCALE, MAX_DIGITS, POWERS, UUID_BYTES, UUID_DASHES};
+
+const MIN_HEX_DIGITS: usize = 8;
+/// A shorter run of hex digits is more likely a number and its unit.
+const MIN_HEX_WORD: usize = 4;
+const MAX_UNIT_LETTERS: usize = 3;
+
+const DIGIT: u8 = 1;
+const LOWER_HEX: u8 = 2;
+const UPPER_HEX: u8 = 4;
+const OTHER_LETTER: u8 = 8;
+
+static CLASSES: [u8; 256] = {
+    let (mut classes, mut byte) = ([0; 256], 0);
+    while byte < 256 {
+        classes[byte] = match byte as u8 {
+            b'0'..=b'9' => DIGIT,
+            b'a'..=b'f' => LOWER_HEX,
+            b'A'..=b'F' => UPPER_HEX,
+            b'g'..=b'z' | b'G'..=b'Z' => OTHER_LETTER,
+            _ => 0,
+        };
+        byte += 1;
+    }
+    classes
+};
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Variable {
+    pub start: usize,
+    pub end: usize,
+    pub kind: Kind,
+    /// Zero for a pooled kind.
+    pub value: u64,
+}
+
+/// The first variable that starts at or after `from`.
+#[inline]
+pub(super) fn next_variable(row: &[u8], from: usize) -> Option<Variable> {
+    let digit = next_digit(row, from)?;
+    let (mut start, mut classes) = (digit, 0);
+    while start > from && class(row, start - 1) != 0 {
+        start -= 1;
+        classes |= class(row, start);
+    }
+    let (digits_end, value) = digits(row, digit);
+    let (mut end, mut after) = (digits_end, 0);
+    while class(row, end) != 0 {
+        after |= class(row, end);
+        end += 1;
+    }
+    classes |= after;
+
+    let length = end - start;
+    let hex =
+        classes & OTHER_LETTER == 0 && classes & (LOWER_HEX | UPPER_HEX) != LOWER_HEX | UPPER_HEX;
+    let pooled = |end, kind| Some(Variable { start, end, kind, value: 0 });
+    if hex
+        && length == UUID_DASHES[0]
+        && let Some(upper) = uuid_case(&row[start..])
+    {
+        return pooled(start + UUID_BYTES, Kind::Uuid { upper });
+    }
+    if digits_end - digit == 4
+        && let Some(date) = date(row, digit, value)
+        && start == digit
+    {
+        return Some(date);
+    }
+    let has_unit = start == digit && after & DIGIT == 0 && end - digits_end <= MAX_UNIT_LETTERS;
+    let hex_word = hex && classes != 0 && length >= MIN_HEX_WORD;
+    if (digits_end == end || has_unit) && !hex_word && digits_end - digit <= MAX_DIGITS {
+        return Some(numeric(row, digit, digits_end, value));
+    }
+    match u8::try_from(length) {
+        Ok(digits) if hex && length >= MIN_HEX_DIGITS => {
+            pooled(end, Kind::Hex { digits, upper: classes & UPPER_HEX != 0 })
+        }
+        _ => pooled(end, Kind::Word),
+    }
+}
+
+#[inline(always)]
+fn class(row: &[u8], at: usize) -> u8 {
+    row.get(at).map_or(0, |&byte| CLASSES[usize::from(byte)])
+}
+
+#[inline(always)]
+fn next_digit(row: &[u8], mut at: usize) -> Option<usize> {
+    const ONES: u64 = u64::MAX / 255;
+    while let Some(chunk) = row[at..].first_chunk() {
+        // Digits become 0 to 9, the only bytes whose top bit stays clear.
+        let word = u64::from_le_bytes(*chunk) ^ (ONES * u64::from(b'0'));
+        let found = !(((word & (ONES * 0x7f)) + ONES * 0x76) | word) & (ONES * 0x80);
+        if found != 0 {
+            return Some(at + found.trailing_zeros() as usize / 8);
+        }
+        at += 8;
+    }
+    Some(at + row[at..].iter().position(u8::is_ascii_digit)?)
+}
+
+/// Where the digits at `at` end, and their value if they are few enough.
+#[inline(always)]
+fn digits(row: &[u8], mut at: usize) -> (usize, u64) {
+    let mut value = 0u64;
+    while let Some(digit @ ..10) = row.get(at).map(|byte| byte.wrapping_sub(b'0')) {
+        value = value.wrapping_mul(10).wrapping_add(digit.into());
+        at += 1;
+    }
+    (at, value)
+}
+
+/// The end and value of the digits after `separator`, if that is the byte at `at`.
+#[inline(always)]
+fn group(row: &[u8], at: usize, separator: u8) -> Option<(usize, u64)> {
+    if row.get(at) != Some(&separator) {
+        return None;
+    }
+    Some(digits(row, at + 1)).filter(|&(end, _)| end > at + 1)
+}
+
+/// Whether a variable may end at `at` without splitting a run that rule 2 keeps whole.
+#[inline]
+fn ends_cleanly(row: &[u8], mut at: usize) -> bool {
+    while class(row, at) > DIGIT {
+        at += 1;
+    }
+    class(row, at) == 0
+}
+
+fn uuid_case(text: &[u8]) -> Option<bool> {
+    let id = text.first_chunk::<UUID_BYTES>()?;
+    if UUID_DASHES.iter().any(|&at| id[at] != b'-') || class(text, UUID_BYTES) != 0 {
+        return None;
+    }
+    let (mut classes, mut others) = (0, 0);
+    for class in id.map(|byte| CLASSES[usize::from(byte)]) {
+        classes |= class;
+        others += usize::from(class == 0);
+    }
+    let upper = classes & UPPER_HEX != 0;
+    let allowed = DIGIT | if upper { UPPER_HEX } else { LOWER_HEX };
+    (others == UUID_DASHES.len() && classes & !allowed == 0).then_some(upper)
+}
+
+#[inline]
+fn date(row: &[u8], start: usize, year: u64) -> Option<Variable> {
+    let (_, month) = group(row, start + 4, b'-').filter(|&(end, _)| end == start + 7)?;
+    let (end, day) = group(row, start + 7, b'-').filter(|&(end, _)| end == start + 10)?;
+    let value = year * 10_000 + month * 100 + day;
+    (class(row, end) == 0 || row[end] == b'T').then_some(Variable {
+        start,
+        end,
+        kind: Kind::Date,
+        value,
+    })
+}
+
+/// The longest typed variable that begins with the digits from `start` to `end`.
+#[inline]
+fn numeric(row: &[u8], start: usize, end: usize, value: u64) -> Variable {
+    let length = end - start;
+    let width = if row[start] == b'0' && length > 1 { length as u8 } else { 0 };
+    if length == 2
+        && let Some(clock) = clock(row, start, value)
+    {
+        return clock;
+    }
+    if let Some((fraction_end, fraction)) = group(row, end, b'.') {
+        if row.get(fraction_end) == Some(&b'.')
+            && let Some(address) = ipv4(row, start)
+        {
+            return address;
+        }
+        let scale = fraction_end - end - 1;
+        if length + scale <= MAX_DIGITS && ends_cleanly(row, fraction_end) {
+            let kind = Kind::Number { width, scale: scale as u8 };
+            return Variable {
+                start,
+                end: fraction_end,
+                kind,
+                value: value * POWERS[scale] + fraction,
+            };
+        }
+    }
+    Variable { start, end, kind: Kind::Number { width, scale: 0 }, value }
+}
+
+#[inline]
+fn clock(row: &[u8], start: usize, hours: u64) -> Option<Variable> {
+    let field = |at| group(row, at, b':').filter(|&(end, value)| end == at + 3 && value < 60);
+    let (minutes, (mut end, seconds)) = (field(start + 2)?.1, field(start + 5)?);
+    let (mut value, mut kind) =
+        (hours * 3600 + minutes * 60 + seconds, Kind::Clock { scale: 0, comma: false });
+    let comma = row.get(end) == Some(&b',');
+    if let Some((fraction_end, fraction)) = group(row, end, if comma { b',' } else { b'.' })
+        && let scale @ ..=MAX_CLOCK_SCALE = fraction_end - end - 1
+    {
+        kind = Kind::Clock { scale: scale as u8, comma };
+        (end, value) = (fraction_end, value * POWERS[scale] + fraction);
+    }
+    ends_cleanly(row, end).then_some(Variable { start, end, kind, value })
+}
+
+fn ipv4(row: &[u8], start: usize) -> Option<Variable> {
+    let (mut at, mut value) = (start, 0);
+    for index in 0..4 {
+        let (end, octet) = digits(row, at);
+        let canonical = end == at + 1 || (at + 2..=at + 3).contains(&end) && row[at] != b'0';
+        if !canonical || octet > 255 || index < 3 && row.get(end) != Some(&b'.') {
+            return None;
+        }
+        (at, value) = (end + 1, value << 8 | octet);
+    }
+    ends_cleanly(row, at - 1).then_some(Variable { start, end: at - 1, kind: Kind::Ipv4, value })
+}

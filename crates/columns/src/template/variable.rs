@@ -1,0 +1,160 @@
+//! The kinds of variable, and how each is written back exactly as it was read.
+
+use treering_core::Result;
+
+use crate::cursor::damaged;
+
+pub(super) const MAX_DIGITS: usize = 19;
+pub(super) const MAX_CLOCK_SCALE: usize = 9;
+pub(super) const UUID_BYTES: usize = 36;
+pub(super) const UUID_DASHES: [usize; 4] = [8, 13, 18, 23];
+const DAY_SECONDS: u64 = 86_400;
+
+pub(super) const POWERS: [u64; MAX_DIGITS + 1] = {
+    let (mut powers, mut i) = ([1; MAX_DIGITS + 1], 1);
+    while i <= MAX_DIGITS {
+        powers[i] = powers[i - 1] * 10;
+        i += 1;
+    }
+    powers
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Kind {
+    /// No variable: the row ends.
+    End,
+    /// Digits, padded with zeros to `width`, with a point before the last `scale` of them.
+    Number {
+        width: u8,
+        scale: u8,
+    },
+    /// `12:34:56`, then `scale` digits after a point or comma.
+    Clock {
+        scale: u8,
+        comma: bool,
+    },
+    /// `2027-01-05`.
+    Date,
+    Ipv4,
+    Hex {
+        digits: u8,
+        upper: bool,
+    },
+    Uuid {
+        upper: bool,
+    },
+    /// Any other run of letters and digits.
+    Word,
+}
+
+impl Kind {
+    #[inline]
+    pub fn to_bytes(self) -> [u8; 3] {
+        match self {
+            Self::End => [0, 0, 0],
+            Self::Number { width, scale } => [1, width, scale],
+            Self::Clock { scale, comma } => [2, scale, comma.into()],
+            Self::Date => [3, 0, 0],
+            Self::Ipv4 => [4, 0, 0],
+            Self::Hex { digits, upper } => [5, digits, upper.into()],
+            Self::Uuid { upper } => [6, 0, upper.into()],
+            Self::Word => [7, 0, 0],
+        }
+    }
+
+    pub fn from_bytes(bytes: [u8; 3]) -> Result<Self> {
+        Ok(match bytes {
+            [0, ..] => Self::End,
+            [1, width @ ..20, scale @ ..19] => Self::Number { width, scale },
+            [2, scale @ ..10, comma] => Self::Clock { scale, comma: comma != 0 },
+            [3, ..] => Self::Date,
+            [4, ..] => Self::Ipv4,
+            [5, digits @ 1..=255, upper] => Self::Hex { digits, upper: upper != 0 },
+            [6, _, upper] => Self::Uuid { upper: upper != 0 },
+            [7, ..] => Self::Word,
+            _ => return Err(damaged("a kind of variable")),
+        })
+    }
+
+    /// Whether values are text, kept once in the pool that all such columns share.
+    #[inline]
+    pub fn is_pooled(self) -> bool {
+        matches!(self, Self::Hex { .. } | Self::Uuid { .. } | Self::Word)
+    }
+
+    /// How many hex digits each value has, and their case.
+    pub fn hex_digits(self) -> Option<(usize, bool)> {
+        match self {
+            Self::Hex { digits, upper } => Some((digits.into(), upper)),
+            Self::Uuid { upper } => Some((UUID_BYTES - UUID_DASHES.len(), upper)),
+            _ => None,
+        }
+    }
+
+    /// The value that a variable would have if it were the row's own time, with `dropped` of the
+    /// nanosecond's digits left off.
+    #[inline]
+    pub fn predict(self, nanos: i64, dropped: usize) -> i64 {
+        let ticks = nanos as u64 / POWERS[dropped];
+        match self {
+            Self::Clock { scale, .. } => {
+                (ticks % (DAY_SECONDS * POWERS[usize::from(scale)])) as i64
+            }
+            _ => ticks as i64,
+        }
+    }
+
+    /// Appends a value that is not pooled.
+    #[inline]
+    pub fn write(self, value: u64, out: &mut Vec<u8>) {
+        match self {
+            Self::Number { width, scale: 0 } => put_digits(value, width.into(), out),
+            Self::Number { width, scale } => {
+                let unit = POWERS[usize::from(scale)];
+                put_digits(value / unit, width.into(), out);
+                out.push(b'.');
+                put_digits(value % unit, scale.into(), out);
+            }
+            Self::Clock { scale, comma } => {
+                let unit = POWERS[usize::from(scale)];
+                let seconds = value / unit;
+                let [h, m, s] = [seconds / 3600, seconds / 60 % 60, seconds % 60].map(two_digits);
+                out.extend_from_slice(&[h[0], h[1], b':', m[0], m[1], b':', s[0], s[1]]);
+                if scale > 0 {
+                    out.push(if comma { b',' } else { b'.' });
+                    put_digits(value % unit, scale.into(), out);
+                }
+            }
+            Self::Date => {
+                let [c, y, m, d] = [1_000_000, 10_000, 100, 1].map(|unit| two_digits(value / unit));
+                out.extend_from_slice(&[
+                    c[0], c[1], y[0], y[1], b'-', m[0], m[1], b'-', d[0], d[1],
+                ]);
+            }
+            Self::Ipv4 => {
+                for octet in (value as u32).to_be_bytes() {
+                    put_digits(octet.into(), 0, out);
+                    out.push(b'.');
+                }
+                out.pop();
+            }
+            Self::End | Self::Hex { .. } | Self::Uuid { .. } | Self::Word => {}
+        }
+    }
+}
+
+#[inline]
+fn two_digits(value: u64) -> [u8; 2] {
+    let value = (value % 100) as u8;
+    [b'0' + value / 10, b'0' + value % 10]
+}
+
+#[inline]
+fn put_digits(value: u64, width: usize, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(value).as_bytes();
+    if width > digits.len() {
+        out.resize(out.len() + width - digits.len(), b'0');
+    }
+    out.extend_from_slice(digits);
+}
