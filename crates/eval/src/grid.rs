@@ -12,7 +12,7 @@ pub const MAX_STEPS: usize = 11_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grid {
     pub start: i64,
-    /// Always positive.
+    /// Positive, or zero where every step looks at the same time.
     pub step: i64,
     pub len: usize,
 }
@@ -75,7 +75,7 @@ impl Grid {
         })
     }
 
-    /// The steps `t` whose window `(t - width, t]` holds `time`.
+    /// The steps `t` whose window `(t - width, t]` holds `time`. The step must be positive.
     #[inline]
     pub fn steps_covering(&self, time: i64, width: i64) -> Range<usize> {
         let first_at_or_after = |time: i64| {

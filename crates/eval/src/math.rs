@@ -30,11 +30,6 @@ impl Sum {
     pub fn total(self) -> f64 {
         if self.lost.is_finite() { self.rounded + self.lost } else { self.rounded }
     }
-
-    #[must_use]
-    pub fn times(self, factor: f64) -> Self {
-        Self { rounded: self.rounded * factor, lost: self.lost * factor }
-    }
 }
 
 impl FromIterator<f64> for Sum {
@@ -46,32 +41,62 @@ impl FromIterator<f64> for Sum {
     }
 }
 
-/// A mean that survives a sum beyond the largest float.
+/// A sum that may pass the largest float, as long as it is divided before it is read.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Mean {
+pub struct WideSum {
     small: Sum,
     /// The terms above `HUGE`, divided by it. A power of two scales without rounding.
     huge: Sum,
-    count: f64,
 }
 
 const HUGE: f64 = f64::from_bits((1023 + 900) << 52);
 
-impl Mean {
+impl WideSum {
     #[inline]
     pub fn add(&mut self, term: f64) {
-        self.count += 1.0;
         if term.abs() < HUGE { self.small.add(term) } else { self.huge.add(term / HUGE) }
     }
 
+    #[inline]
     pub fn merge(&mut self, other: Self) {
         self.small.merge(other.small);
         self.huge.merge(other.huge);
+    }
+
+    pub fn divided_by(self, divisor: f64) -> f64 {
+        self.small.total() / divisor + self.huge.total() / divisor * HUGE
+    }
+}
+
+impl From<f64> for WideSum {
+    #[inline]
+    fn from(term: f64) -> Self {
+        let mut sum = Self::default();
+        sum.add(term);
+        sum
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Mean {
+    sum: WideSum,
+    count: f64,
+}
+
+impl Mean {
+    #[inline]
+    pub fn add(&mut self, term: f64) {
+        self.sum.add(term);
+        self.count += 1.0;
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.sum.merge(other.sum);
         self.count += other.count;
     }
 
     pub fn value(self) -> f64 {
-        self.small.total() / self.count + self.huge.total() / self.count * HUGE
+        self.sum.divided_by(self.count)
     }
 }
 
@@ -115,13 +140,18 @@ pub fn nan_first(a: &f64, b: &f64) -> Ordering {
     a.partial_cmp(b).unwrap_or_else(|| b.is_nan().cmp(&a.is_nan()))
 }
 
+/// What a quantile outside 0 to 1 stands for, whatever the data.
+pub fn quantile_out_of_range(quantile: f64) -> Option<f64> {
+    (!(0.0..=1.0).contains(&quantile)).then_some(quantile * f64::INFINITY)
+}
+
 /// The quantile of `values`, interpolated between neighbours. Reorders them.
 pub fn quantile(quantile: f64, values: &mut [f64]) -> f64 {
-    if values.is_empty() || quantile.is_nan() {
+    if values.is_empty() {
         return f64::NAN;
     }
-    if !(0.0..=1.0).contains(&quantile) {
-        return f64::INFINITY.copysign(quantile);
+    if let Some(value) = quantile_out_of_range(quantile) {
+        return value;
     }
     let rank = quantile * (values.len() - 1) as f64;
     let (_, &mut lower, above) = values.select_nth_unstable_by(rank as usize, nan_first);

@@ -62,7 +62,9 @@ pub fn top_k<C: Column>(
             }
         }
         members.retain(|series| series.values.has_any());
-        sort_by_value(&mut members, order);
+        if steps == 1 {
+            sort_by_value(&mut members, order);
+        }
         kept.append(&mut members);
     }
     kept
