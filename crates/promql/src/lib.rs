@@ -1,1 +1,23 @@
 //! PromQL and the Prometheus query API.
+//!
+//! The querier parses a query (`syntax`) and walks it (`engine`). It gathers whatever can be done
+//! to one series at a time into a scan, which ends in a partial aggregate if it can. Shards run
+//! scans beside the data (`scan`), and the querier merges their replies and does the rest.
+
+mod api;
+mod engine;
+mod functions;
+mod histogram;
+mod notes;
+mod operator;
+mod scan;
+mod syntax;
+mod timing;
+mod values;
+
+pub use api::router;
+pub use engine::{Answer, Data, Points, evaluate};
+pub use histogram::Histogram;
+pub use scan::work;
+pub use timing::Timing;
+pub use values::Value;

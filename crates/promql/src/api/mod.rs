@@ -1,0 +1,102 @@
+//! The Prometheus query API.
+
+mod lookup;
+mod query;
+mod reply;
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    extract::{FromRequest, FromRequestParts, Request},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use serde_json::json;
+use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
+use treering_eval::{http::Params, text::parse_rfc3339};
+
+use self::reply::Reply;
+use crate::Timing;
+
+/// Grafana turns features on by the version of Prometheus that a server reports.
+const COMPATIBLE_VERSION: &str = "3.14.0";
+/// What Prometheus's client libraries send for "always", which RFC 3339 cannot say.
+const ALWAYS: [&str; 2] = ["-292273086-05-16T16:47:06Z", "292277025-08-18T07:12:54.999999999Z"];
+
+/// Serves `/api/v1/…`. Each request must carry a [`Query`] as an extension.
+pub fn router(backend: Arc<dyn Backend>) -> Router {
+    let fixed = |data: serde_json::Value| get(move || async move { Reply::of(&data) });
+    let build = json!({
+        "application": "Treering",
+        "version": COMPATIBLE_VERSION,
+        "revision": env!("CARGO_PKG_VERSION"),
+        "branch": "", "buildUser": "", "buildDate": "", "goVersion": "",
+    });
+    Router::new()
+        .route("/api/v1/query", get(query::instant).post(query::instant))
+        .route("/api/v1/query_range", get(query::range).post(query::range))
+        .route("/api/v1/format_query", get(query::format).post(query::format))
+        .route("/api/v1/series", get(lookup::series).post(lookup::series))
+        .route("/api/v1/labels", get(lookup::names).post(lookup::names))
+        .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
+        // Treering evaluates no rules, so these lists are truly empty.
+        .route("/api/v1/rules", fixed(json!({ "groups": [] })))
+        .route("/api/v1/alerts", fixed(json!({ "alerts": [] })))
+        .route("/api/v1/status/buildinfo", fixed(build))
+        .with_state(backend)
+}
+
+/// What every handler is given.
+struct Call {
+    backend: Arc<dyn Backend>,
+    query: Query,
+    params: Params,
+}
+
+impl FromRequest<Arc<dyn Backend>> for Call {
+    type Rejection = Response;
+
+    async fn from_request(request: Request, backend: &Arc<dyn Backend>) -> Result<Self, Response> {
+        let (mut parts, body) = request.into_parts();
+        let query = Extension::<Query>::from_request_parts(&mut parts, &()).await;
+        let Extension(query) = query.map_err(IntoResponse::into_response)?;
+        let params = Params::from_request(Request::from_parts(parts, body), &()).await;
+        Ok(Self {
+            backend: backend.clone(),
+            query,
+            params: params.map_err(IntoResponse::into_response)?,
+        })
+    }
+}
+
+impl Call {
+    /// A time in seconds or RFC 3339, as milliseconds.
+    fn time(&self, name: &str) -> Result<Option<i64>> {
+        self.params.read(name, "timestamp", |text| match text.parse::<f64>() {
+            Ok(seconds) => Timing::millis(seconds.clamp(-1e15, 1e15)),
+            Err(_) if text == ALWAYS[0] => Some(Timestamp::MIN.millis()),
+            Err(_) if text == ALWAYS[1] => Some(Timestamp::MAX.millis()),
+            Err(_) => parse_rfc3339(text).map(Timestamp::millis),
+        })
+    }
+
+    /// From `start` to `end`, both included and either optional.
+    fn time_range(&self) -> Result<TimeRange> {
+        let start = self.time("start")?.map_or(Timestamp::MIN, Timestamp::from_millis);
+        let end = self.time("end")?.map_or(Timestamp::MAX, Timestamp::from_millis);
+        if end < start {
+            return Err(invalid("end", "end timestamp must not be before start time"));
+        }
+        Ok(TimeRange::inclusive(start, end))
+    }
+
+    /// The most items to return. Zero is no limit.
+    fn limit(&self) -> Result<usize> {
+        Ok(self.params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(usize::MAX))
+    }
+}
+
+fn invalid(parameter: &str, cause: impl std::fmt::Display) -> Error {
+    Error::Invalid(format!("invalid parameter {parameter:?}: {cause}"))
+}

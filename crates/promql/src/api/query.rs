@@ -1,0 +1,156 @@
+//! Instant and range queries, and their results as JSON.
+
+use std::time::Duration;
+
+use treering_core::Result;
+use treering_eval::{
+    http::now,
+    json::{open_series, push_list, push_point, push_string, push_time},
+    text::push_float,
+};
+
+use super::{
+    Call, invalid,
+    reply::{Failure, Reply},
+};
+use crate::{Answer, Data, Histogram, Points, Timing, Value, evaluate, syntax};
+
+/// About what one point takes as JSON.
+const POINT_BYTES: usize = 32;
+
+pub(super) async fn instant(call: Call) -> Result<Reply, Failure> {
+    let time = call.time("time")?.unwrap_or_else(|| now().millis());
+    run(call, Timing::instant(time)).await
+}
+
+pub(super) async fn range(call: Call) -> Result<Reply, Failure> {
+    let required = |name, value: Option<i64>| value.ok_or_else(|| invalid(name, "it is required"));
+    let (start, end) =
+        (required("start", call.time("start")?)?, required("end", call.time("end")?)?);
+    let step = required("step", call.millis("step")?)?;
+    run(call, Timing::range(start, end, step)).await
+}
+
+pub(super) async fn format(call: Call) -> Result<Reply, Failure> {
+    Ok(Reply::of(&call.expression()?.pretty()))
+}
+
+impl Call {
+    fn millis(&self, name: &str) -> Result<Option<i64>> {
+        Ok(self.params.duration_nanos(name)?.map(|nanos| nanos / 1_000_000))
+    }
+
+    fn text(&self) -> &str {
+        self.params.get("query").unwrap_or_default()
+    }
+
+    /// The query, where only its form matters. Any timing will do that keeps durations positive.
+    pub(super) fn expression(&self) -> Result<syntax::Expr> {
+        let timing = Timing::range(0, 3_600_000, 60_000);
+        syntax::parse(self.text(), timing, self.query.limits())
+            .map_err(|error| invalid("query", error))
+    }
+}
+
+async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
+    timing.lookback =
+        call.millis("lookback_delta")?.filter(|&millis| millis > 0).unwrap_or(timing.lookback);
+    let limit = call.limit()?;
+    let timeout = call.millis("timeout")?.map(|millis| Duration::from_millis(millis.max(0) as u64));
+    let answer = evaluate(&*call.backend, &call.query, call.text(), timing);
+    let answer = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), answer).await;
+    let Answer { mut data, warnings, infos } = answer.map_err(|_| Failure::TimedOut)??;
+
+    let mut reply = Reply { warnings, infos, ..Reply::new() };
+    let kind = match &mut data {
+        Data::Scalar(_) => "scalar",
+        Data::String(_) => "string",
+        Data::Vector(all) => {
+            reply.truncate(all, limit);
+            "vector"
+        }
+        Data::Matrix(all) => {
+            reply.truncate(all, limit);
+            let bytes = all.iter().map(|series| series.points.len() * POINT_BYTES).sum();
+            call.query.charge(bytes)?;
+            reply.body.reserve(bytes);
+            "matrix"
+        }
+    };
+    reply.body.extend(["{\"resultType\":\"", kind, "\",\"result\":"]);
+    push_result(&mut reply.body, data, timing.start);
+    reply.body.push('}');
+    Ok(reply)
+}
+
+fn push_result(out: &mut String, data: Data, time: i64) {
+    match data {
+        Data::Scalar(value) => push_point(out, time, value),
+        Data::String(text) => push_timed(out, time, |out| push_string(out, &text)),
+        Data::Vector(all) => push_list(out, ["[", "]"], all, |out, (labels, value)| {
+            open_series(out, &labels);
+            out.push_str(if matches!(value, Value::Float(_)) {
+                ",\"value\":"
+            } else {
+                ",\"histogram\":"
+            });
+            push_value(out, &(time, value));
+            out.push('}');
+        }),
+        Data::Matrix(all) => push_list(out, ["[", "]"], all, |out, Points { labels, points }| {
+            open_series(out, &labels);
+            for (opening, floats) in [(",\"values\":[", true), (",\"histograms\":[", false)] {
+                let of_kind =
+                    points.iter().filter(|point| matches!(point.1, Value::Float(_)) == floats);
+                if of_kind.clone().next().is_some() {
+                    push_list(out, [opening, "]"], of_kind, push_value);
+                }
+            }
+            out.push('}');
+        }),
+    }
+}
+
+fn push_timed(out: &mut String, time: i64, push: impl FnOnce(&mut String)) {
+    out.push('[');
+    push_time(out, time);
+    out.push(',');
+    push(out);
+    out.push(']');
+}
+
+fn push_value(out: &mut String, (time, value): &(i64, Value)) {
+    match value {
+        Value::Float(value) => push_point(out, *time, *value),
+        Value::Histogram(histogram) => push_timed(out, *time, |out| push_histogram(out, histogram)),
+    }
+}
+
+fn push_histogram(out: &mut String, histogram: &Histogram) {
+    out.push_str("{\"count\":\"");
+    push_float(out, histogram.count);
+    out.push_str("\",\"sum\":\"");
+    push_float(out, histogram.sum);
+    out.push('"');
+    if histogram.buckets().next().is_some() {
+        push_list(out, [",\"buckets\":[", "]"], histogram.buckets(), |out, bucket| {
+            let opening = match histogram.includes_bounds(bucket) {
+                (false, true) => "[0,",
+                (true, false) => "[1,",
+                (false, false) => "[2,",
+                (true, true) => "[3,",
+            };
+            push_list(
+                out,
+                [opening, "]"],
+                [bucket.lower, bucket.upper, bucket.count],
+                |out, number| {
+                    out.push('"');
+                    push_float(out, number);
+                    out.push('"');
+                },
+            );
+        });
+    }
+    out.push('}');
+}

@@ -1,0 +1,166 @@
+//! Aggregation operators. Those with a mergeable state run on the shards.
+
+use treering_core::{Error, Result};
+use treering_eval::{ABSENT, Column, Grouping, Groups, math::quantile, text};
+use xxhash_rust::xxh64::xxh64;
+
+use super::{Engine, Flow, Frame, label_name};
+use crate::{
+    notes::Note,
+    scan::{Fold, Reduce, Top},
+    syntax::{Expr, Reduction},
+    values::{Series, Value, Values},
+};
+
+impl Engine<'_> {
+    pub(super) async fn aggregate(
+        &self,
+        reduction: Reduction,
+        grouping: &Grouping,
+        arguments: &[Expr],
+        frame: Frame,
+    ) -> Result<Flow> {
+        let (first, input) = (&arguments[0], &arguments[arguments.len() - 1]);
+        let parameter = self.scalars(arguments, frame).await?.pop().unwrap_or_default();
+        let grouping = grouping.clone();
+        let all = match reduction {
+            Reduction::Fold(aggregation) => {
+                let reduce = Reduce::fold(input.position, Fold { aggregation, grouping });
+                self.reduce(self.flow(input, frame).await?, reduce).await?
+            }
+            Reduction::Top(order) => {
+                check_counts(&parameter)?;
+                let reduce =
+                    Reduce::top(input.position, Top { order, grouping, counts: parameter });
+                self.reduce(self.flow(input, frame).await?, reduce).await?
+            }
+            Reduction::Quantile => {
+                let all = self.vector(input, frame).await?;
+                let mut notes = self.notes.lock();
+                extremes(&parameter).for_each(|q| notes.at(first.position).check_quantile(q));
+                if all.iter().any(|series| series.values.has_histograms()) {
+                    notes.at(input.position).add(Note::IgnoredInAggregation("quantile"));
+                }
+                quantiles(all, &grouping, &parameter)
+            }
+            Reduction::CountValues => {
+                let label = label_name(first, "label name")?;
+                self.count_values(self.vector(input, frame.with_buckets()).await?, grouping, label)?
+            }
+            Reduction::LimitK => {
+                check_counts(&parameter)?;
+                limit_count(self.vector(input, frame).await?, &grouping, &parameter)
+            }
+            Reduction::LimitRatio => {
+                if parameter.iter().any(|ratio| ratio.is_nan()) {
+                    return Err(Error::Execution("Ratio value is NaN".into()));
+                }
+                for ratio in extremes(&parameter).filter(|ratio| ratio.abs() > 1.0) {
+                    self.notes.lock().at(first.position).add(Note::BadRatio(ratio));
+                }
+                limit_ratio(self.vector(input, frame).await?, &parameter)
+            }
+        };
+        Ok(Flow::Vector(all))
+    }
+
+    fn count_values(
+        &self,
+        all: Vec<Series>,
+        mut grouping: Grouping,
+        label: &str,
+    ) -> Result<Vec<Series>> {
+        if let Grouping::By(names) = &mut grouping {
+            names.push(label.into());
+        }
+        let mut groups = Groups::<Vec<f64>>::default();
+        for Series { labels, values } in all {
+            let (mut text, mut group) = (String::new(), labels.clone());
+            for step in 0..values.steps() {
+                let next = match values.get(step) {
+                    None => continue,
+                    Some(Value::Float(value)) => text::decimal(value),
+                    Some(Value::Histogram(histogram)) => histogram.to_string(),
+                };
+                if next != text {
+                    (group, text) = (grouping.apply(&labels.with(label, &next)), next);
+                }
+                let counts = groups.entry(&group, Vec::new);
+                if counts.is_empty() {
+                    self.query.charge(group.packed().len() + values.steps() * size_of::<f64>())?;
+                    *counts = Column::absent(values.steps());
+                }
+                counts[step] = counts.float(step).unwrap_or_default() + 1.0;
+            }
+        }
+        Ok(groups
+            .into_iter()
+            .map(|(labels, counts)| Series { labels, values: counts.into() })
+            .collect())
+    }
+}
+
+/// The least and the greatest value, and a NaN if there is one.
+fn extremes(values: &[f64]) -> impl Iterator<Item = f64> {
+    let each = || values.iter().copied();
+    [each().reduce(f64::min), each().reduce(f64::max), each().find(|value| value.is_nan())]
+        .into_iter()
+        .flatten()
+}
+
+fn check_counts(counts: &[f64]) -> Result<()> {
+    match extremes(counts).find(|count| count.is_nan() || *count >= i64::MAX as f64) {
+        None => Ok(()),
+        Some(count) if count.is_nan() => Err(Error::Execution("Parameter value is NaN".into())),
+        Some(count) => {
+            Err(Error::Execution(format!("Scalar value {} overflows int64", text::general(count))))
+        }
+    }
+}
+
+fn quantiles(all: Vec<Series>, grouping: &Grouping, ranks: &[f64]) -> Vec<Series> {
+    let mut groups = Groups::<Vec<Values>>::default();
+    for Series { labels, values } in all {
+        groups.group(grouping, labels.iter(), Vec::new).push(values);
+    }
+    let mut present = Vec::new();
+    let series = groups.into_iter().map(|(labels, members)| {
+        let floats = ranks.iter().enumerate().map(|(step, &rank)| {
+            present.clear();
+            present.extend(members.iter().filter_map(|member| member.float(step)));
+            if present.is_empty() { ABSENT } else { quantile(rank, &mut present) }
+        });
+        let drops_name = members.iter().any(|member| member.drops_name);
+        Series { labels, values: Values { drops_name, ..floats.collect::<Vec<_>>().into() } }
+    });
+    series.collect()
+}
+
+/// Keeps the first series of each group in label order, which does not depend on the shards.
+fn limit_count(mut all: Vec<Series>, grouping: &Grouping, counts: &[f64]) -> Vec<Series> {
+    all.sort_unstable_by(|a, b| a.labels.cmp(&b.labels));
+    let mut room = Groups::<Vec<f64>>::default();
+    for Series { labels, values } in &mut all {
+        let room = room.group(grouping, labels.iter(), || counts.to_vec());
+        for (step, room) in room.iter_mut().enumerate() {
+            if *room < 1.0 {
+                values.set(step, None);
+            }
+            *room -= f64::from(values.has(step));
+        }
+    }
+    all
+}
+
+/// Keeps a share of the series by the hash of their labels. A negative ratio keeps the others.
+fn limit_ratio(mut all: Vec<Series>, ratios: &[f64]) -> Vec<Series> {
+    for Series { labels, values } in &mut all {
+        let place = xxh64(labels.packed().as_bytes(), 0) as f64 / u64::MAX as f64;
+        for (step, &ratio) in ratios.iter().enumerate() {
+            if if ratio < 0.0 { place < 1.0 + ratio } else { place >= ratio } {
+                values.set(step, None);
+            }
+        }
+    }
+    all
+}

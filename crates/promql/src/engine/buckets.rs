@@ -1,0 +1,133 @@
+//! `histogram_quantile` and its kin, which take native histograms and classic `le` series alike.
+
+use treering_core::Result;
+use treering_eval::{Column, Groups, text::general};
+
+use super::{Engine, label_name};
+use crate::{
+    functions::{Evaluation, Function, arguments_at},
+    histogram::classic::Classic,
+    notes::{Note, Notes},
+    syntax::{Expr, Position, Type},
+    values::{Series, Values, metric_name},
+};
+
+const BUCKET_LABEL: &str = "le";
+
+/// The series with the same labels, apart from the `le` of floats.
+#[derive(Default)]
+struct Family<'a> {
+    buckets: Vec<(f64, &'a Values)>,
+    native: Option<&'a Values>,
+}
+
+impl Engine<'_> {
+    pub(super) fn of_buckets(
+        &self,
+        function: Function,
+        arguments: &[Expr],
+        scalars: &[Vec<f64>],
+        all: Vec<Series>,
+        position: Position,
+    ) -> Result<Vec<Series>> {
+        let notes = &mut *self.notes.lock();
+        if let Evaluation::HistogramFraction = function.evaluation {
+            return Ok(estimate(&all, scalars, notes.at(position)));
+        }
+        let written = arguments.iter().filter(|argument| argument.returns == Type::Scalar);
+        let mut results = Vec::new();
+        for (quantiles, argument) in scalars.chunks(1).zip(written) {
+            quantiles[0].iter().for_each(|&q| notes.at(argument.position).check_quantile(q));
+            let estimates = estimate(&all, quantiles, notes.at(position));
+            if let Evaluation::HistogramQuantile = function.evaluation {
+                return Ok(estimates);
+            }
+            let label = label_name(&arguments[1], "label name")?;
+            for series in estimates {
+                self.label_by_quantile(series, label, &quantiles[0], &mut results)?;
+            }
+        }
+        treering_eval::merge_duplicates(results)
+    }
+
+    /// Splits a series by the quantile of each step, which may vary, and labels the parts with it.
+    fn label_by_quantile(
+        &self,
+        series: Series,
+        label: &str,
+        quantiles: &[f64],
+        out: &mut Vec<Series>,
+    ) -> Result<()> {
+        let mut first = 0;
+        for run in quantiles.chunk_by(|a, b| a.to_bits() == b.to_bits()) {
+            let mut values = Values { drops_name: true, ..Values::absent(quantiles.len()) };
+            self.query.charge(values.memory_bytes())?;
+            let steps = first..first + run.len();
+            values.floats[steps.clone()].copy_from_slice(&series.values.floats[steps]);
+            let mut text = general(run[0] + 0.0);
+            if run[0].is_finite() && !text.contains(['.', 'e']) {
+                text.push_str(".0");
+            }
+            out.push(Series { labels: series.labels.with(label, &text), values });
+            first += run.len();
+        }
+        Ok(())
+    }
+}
+
+/// The quantile of each histogram if there is one scalar, or the fraction between two.
+fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Vec<Series> {
+    let (steps, is_fraction) = (scalars[0].len(), scalars.len() == 2);
+    let mut classic = Classic::default();
+    let estimates =
+        families(all, notes).into_iter().map(|(labels, Family { mut buckets, native })| {
+            let metric = metric_name(&labels.iter());
+            buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
+            let mut values = Values { drops_name: true, ..Values::absent(steps) };
+            for (step, out) in values.floats.iter_mut().enumerate() {
+                classic.fill(
+                    buckets
+                        .iter()
+                        .filter_map(|(bound, values)| Some((*bound, values.float(step)?))),
+                );
+                let arguments = arguments_at(scalars, step);
+                *out = match (native.and_then(|native| native.histogram(step)), classic.is_empty())
+                {
+                    (None, true) => continue,
+                    (None, false) if is_fraction => classic.fraction(arguments),
+                    (None, false) => classic.quantile(arguments[0], metric, notes),
+                    (Some(native), true) if is_fraction => {
+                        native.fraction(arguments, metric, notes)
+                    }
+                    (Some(native), true) => native.quantile(arguments[0], metric, notes),
+                    (Some(_), false) => {
+                        notes.add(Note::MixedClassicAndNative(metric));
+                        continue;
+                    }
+                };
+            }
+            Series { labels, values }
+        });
+    estimates.collect()
+}
+
+fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>> {
+    let mut families = Groups::<Family>::default();
+    for Series { labels, values } in all {
+        if values.has_histograms() {
+            families.entry(labels, Family::default).native = Some(values);
+        }
+        if !values.floats.has_any() {
+            continue;
+        }
+        let bound = labels.get(BUCKET_LABEL).unwrap_or_default();
+        match bound.parse() {
+            Ok(bound) => {
+                let labels = labels.retain(|name| name != BUCKET_LABEL);
+                families.entry(&labels, Family::default).buckets.push((bound, values));
+            }
+            Err(_) => notes.add(Note::BadBucketLabel(bound, metric_name(&labels.iter()))),
+        }
+    }
+    families
+}

@@ -1,0 +1,115 @@
+//! Binary operators. The vectors that they join are read at the same time.
+
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use treering_core::Result;
+use treering_eval::merge_duplicates;
+
+use super::{Engine, Flow, Frame};
+use crate::{
+    notes::Notes,
+    operator::Operation,
+    scan::{Reduce, Step},
+    syntax::{Expr, Link, Operator, Position, Type},
+    values::{Series, describes_metric, drop_names},
+};
+
+const OPERANDS_IN_FLIGHT: usize = 16;
+
+impl Engine<'_> {
+    pub(super) async fn chain(&self, first: &Expr, links: &[Link], frame: Frame) -> Result<Flow> {
+        let needs_buckets = |link: &Link| {
+            link.operator.is_comparison()
+                || matches!(link.operator, Operator::KeepAbove | Operator::KeepBelow)
+        };
+        let frame = if links.iter().any(needs_buckets) { frame.with_buckets() } else { frame };
+        // Up to its second vector, a chain works on one series at a time, and can stay pending.
+        let mut vectors = usize::from(first.returns == Type::Vector);
+        let first_join = links.iter().position(|link| {
+            vectors += usize::from(link.operand.returns == Type::Vector);
+            vectors == 2
+        });
+        let (simple, rest) = links.split_at(first_join.unwrap_or(links.len()));
+        let start = async {
+            let mut flow = self.flow(first, frame).await?;
+            for link in simple {
+                flow =
+                    self.link(flow, link, self.flow(&link.operand, frame).await?, first.position)?;
+            }
+            Ok(flow)
+        };
+        if rest.is_empty() {
+            return start.await;
+        }
+        let operands = rest.iter().map(|link| self.flow(&link.operand, frame));
+        let mut reads = Vec::new();
+        for operand in [start.boxed()].into_iter().chain(operands) {
+            reads.push(async move {
+                match operand.await? {
+                    Flow::Scalar(values) => Ok(Flow::Scalar(values)),
+                    vector => self.reduce(vector, Reduce::default()).await.map(Flow::Vector),
+                }
+            });
+        }
+        let operands: Vec<_> =
+            stream::iter(reads).buffered(OPERANDS_IN_FLIGHT).try_collect().await?;
+        let mut operands = operands.into_iter();
+        let mut flow = operands.next().expect("the start is the first operand");
+        for (link, operand) in rest.iter().zip(operands) {
+            flow = self.link(flow, link, operand, first.position)?;
+            tokio::task::yield_now().await;
+        }
+        Ok(flow)
+    }
+
+    fn link(&self, left: Flow, link: &Link, right: Flow, position: Position) -> Result<Flow> {
+        let operation = Operation { operator: link.operator, return_bool: link.return_bool };
+        match (left, right) {
+            (Flow::Vector(left), Flow::Vector(right)) => {
+                let joined = match link.operator {
+                    Operator::Set(op) => link.matching.set(op, left, right),
+                    _ => self.join([left, right], link, operation, position)?,
+                };
+                merge_duplicates(joined).map(Flow::Vector)
+            }
+            (left, right) => self.with_scalar(left, operation, right, position),
+        }
+    }
+
+    fn join(
+        &self,
+        mut sides: [Vec<Series>; 2],
+        link: &Link,
+        operation: Operation,
+        position: Position,
+    ) -> Result<Vec<Series>> {
+        sides.iter_mut().for_each(|side| drop_names(side));
+        let mut notes = Notes::default();
+        notes.at(position);
+        let keeps = |label: &str| !(operation.drops_name() && describes_metric(label));
+        let combine = |left, right| operation.apply(left, right, &mut notes);
+        let joined = link.matching.join(self.query, [&sides[0], &sides[1]], keeps, combine)?;
+        self.notes.lock().merge(notes);
+        Ok(joined)
+    }
+
+    /// An operator with a scalar on at least one side.
+    pub(super) fn with_scalar(
+        &self,
+        left: Flow,
+        operation: Operation,
+        right: Flow,
+        position: Position,
+    ) -> Result<Flow> {
+        let (vector, scalar, scalar_first) = match (left, operation.operator, right) {
+            (Flow::Scalar(left), Operator::Value(op), Flow::Scalar(right)) => {
+                let results =
+                    left.into_iter().zip(right).map(|(left, right)| op.apply(left, right));
+                return Ok(Flow::Scalar(results.collect()));
+            }
+            (Flow::Scalar(scalar), _, vector) => (vector, scalar, true),
+            (vector, _, Flow::Scalar(scalar)) => (vector, scalar, false),
+            _ => unreachable!("vectors are read before they are joined"),
+        };
+        self.then(vector, position, Step::Scalar { operation, scalar, scalar_first })
+    }
+}

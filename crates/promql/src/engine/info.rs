@@ -1,0 +1,142 @@
+//! `info`, which adds the labels of info series with the same `instance` and `job`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use itertools::Itertools;
+use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
+use treering_eval::{Column, Grid, Grouping, Groups, merge_duplicates};
+
+use super::{Engine, Flow, Frame};
+use crate::{
+    scan::{Extent, Read, Reduce, Scan, Source},
+    syntax::{Edges, Expr, Kind},
+    values::{Series, Values, metric_name},
+};
+
+const IDENTIFYING_LABELS: [&str; 2] = ["instance", "job"];
+
+impl Engine<'_> {
+    pub(super) async fn info(
+        &self,
+        all: Vec<Series>,
+        arguments: &[Expr],
+        frame: Frame,
+    ) -> Result<Vec<Series>> {
+        let given =
+            arguments.get(1).and_then(Expr::selector).map(|selector| selector.matchers.clone());
+        let (mut names, wanted): (Vec<_>, Vec<_>) =
+            given.into_iter().flatten().partition(|matcher| matcher.name() == METRIC_NAME);
+        if names.is_empty() {
+            names.push(Matcher::equal(METRIC_NAME, "target_info"));
+        } else if names
+            .iter()
+            .all(|name| matches!(name.op(), MatchOp::NotEqual | MatchOp::NotRegex))
+        {
+            names.push(Matcher::new(METRIC_NAME, MatchOp::Regex, ".+_info")?);
+        }
+        let is_info =
+            |series: &Series| names.iter().all(|name| name.matches_labels(&series.labels.iter()));
+        let (mut results, bases): (Vec<_>, Vec<_>) = all.into_iter().partition(is_info);
+
+        let matchers = names.iter().chain(&wanted).cloned().collect();
+        let ends = self.first_selector_times(&arguments[0], frame.grid).unwrap_or(frame.grid);
+        let infos = self.info_series(&bases, matchers, ends).await?;
+        let identity = Grouping::By(IDENTIFYING_LABELS.map(String::from).into());
+        let mut by_identity = Groups::<Vec<&Series>>::default();
+        for info in &infos {
+            by_identity.group(&identity, info.labels.iter(), Vec::new).push(info);
+        }
+        let optional = wanted.iter().all(|matcher| matcher.matches(""));
+        for base in bases {
+            let candidates = by_identity.group(&identity, base.labels.iter(), Vec::new);
+            let mut last_sources = None;
+            for step in (0..frame.grid.len).filter(|&step| base.values.has(step)) {
+                let sources = newest_of_each_metric(candidates, step)?;
+                if sources.is_empty() && !optional {
+                    continue;
+                }
+                if last_sources.as_ref() != Some(&sources) {
+                    let values = Values {
+                        drops_name: base.values.drops_name,
+                        ..Values::absent(frame.grid.len)
+                    };
+                    self.query.charge(values.memory_bytes())?;
+                    results
+                        .push(Series { labels: enrich(&base.labels, &sources, &wanted)?, values });
+                    last_sources = Some(sources);
+                }
+                results.last_mut().expect("one was pushed").values.set(step, base.values.get(step));
+            }
+        }
+        merge_duplicates(results)
+    }
+
+    /// The times that an expression's first selector looks at.
+    fn first_selector_times(&self, expr: &Expr, grid: Grid) -> Option<Grid> {
+        let grid = match &expr.kind {
+            Kind::Selector(selector) => return Some(self.timing.shifted(grid, &selector.shift)),
+            Kind::Subquery(subquery) => self.timing.shifted(grid, &subquery.shift),
+            _ => grid,
+        };
+        expr.children().into_iter().find_map(|child| self.first_selector_times(child, grid))
+    }
+
+    /// The info series that may concern `bases`, with the times of their samples as values.
+    async fn info_series(
+        &self,
+        bases: &[Series],
+        matchers: Vec<Matcher>,
+        ends: Grid,
+    ) -> Result<Vec<Series>> {
+        let mut identities = Vec::new();
+        for name in IDENTIFYING_LABELS {
+            let values: BTreeSet<_> =
+                bases.iter().filter_map(|base| base.labels.get(name)).collect();
+            if !values.is_empty() {
+                let pattern = values.into_iter().map(regex::escape).join("|");
+                identities.push(Matcher::new(name, MatchOp::Regex, pattern)?);
+            }
+        }
+        if identities.is_empty() {
+            return Ok(Vec::new());
+        }
+        let extent = Extent { ends, width: self.timing.lookback, edges: Edges::Plain, lookback: 0 };
+        let (matchers, read) = ([matchers, identities].concat(), Read::LatestTime(extent));
+        let scan =
+            Scan { source: Source { matchers, read, totals_only: true }, stages: Vec::new() };
+        self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await
+    }
+}
+
+/// When an info series' labels change, the old and the new one overlap until the old goes stale.
+fn newest_of_each_metric<'a>(candidates: &[&'a Series], step: usize) -> Result<Vec<&'a Labels>> {
+    let present =
+        candidates.iter().filter_map(|info| Some((info.values.float(step)?, &info.labels)));
+    let mut newest = BTreeMap::<&str, (f64, &Labels)>::new();
+    for (time, labels) in present.sorted_by(|a, b| b.0.total_cmp(&a.0)) {
+        let kept = newest.entry(metric_name(&labels.iter())).or_insert((time, labels));
+        if kept.0 == time && kept.1 != labels {
+            let cause = format!(
+                "found duplicate series for info metric: existing {}, new {labels}",
+                kept.1
+            );
+            return Err(Error::Execution(cause));
+        }
+    }
+    Ok(newest.into_values().map(|(_, labels)| labels).collect())
+}
+
+fn enrich(base: &Labels, sources: &[&Labels], wanted: &[Matcher]) -> Result<Labels> {
+    let mut added = BTreeMap::new();
+    for (name, value) in sources.iter().flat_map(|source| source.iter()) {
+        let is_wanted = wanted.is_empty() || wanted.iter().any(|matcher| matcher.name() == name);
+        if is_wanted
+            && name != METRIC_NAME
+            && base.get(name).is_none()
+            && added.insert(name, value).is_some_and(|other| other != value)
+        {
+            return Err(Error::Execution(format!("conflicting label: {name}")));
+        }
+    }
+    Ok(Labels::from_pairs(base.iter().chain(added)))
+}

@@ -1,0 +1,82 @@
+//! The functions of labels: `label_replace`, `label_join` and `sort_by_label`.
+
+use std::cmp::Ordering;
+
+use itertools::Itertools;
+use treering_core::{Labels, METRIC_NAME, Query, Result};
+use treering_eval::{LabelReplace, Order, merge_duplicates};
+
+use super::{label_name, text};
+use crate::{syntax::Expr, values::Series};
+
+pub fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+    let target = label_name(&arguments[0], "destination label name in label_replace():")?;
+    let replacement = text(&arguments[1])?;
+    let replace =
+        LabelReplace::new(target, replacement, text(&arguments[2])?, text(&arguments[3])?)?;
+    relabel(query, all, target, replacement.matches('$').count(), |labels| replace.apply(labels))
+}
+
+pub fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+    let target = label_name(&arguments[0], "destination label name in label_join():")?;
+    let separator = text(&arguments[1])?;
+    let sources =
+        arguments[2..].iter().map(|name| label_name(name, "source label name in label_join():"));
+    let sources: Vec<_> = sources.try_collect()?;
+    query.charge(separator.len() * sources.len())?;
+    relabel(query, all, target, sources.len(), |labels| {
+        let joined =
+            sources.iter().map(|name| labels.get(name).unwrap_or_default()).join(separator);
+        Some(labels.with(target, &joined))
+    })
+}
+
+/// `copies` is how many times the new label may repeat an old one.
+fn relabel(
+    query: &Query,
+    mut all: Vec<Series>,
+    target: &str,
+    copies: usize,
+    change: impl Fn(&Labels) -> Option<Labels>,
+) -> Result<Vec<Series>> {
+    for Series { labels, values } in &mut all {
+        // Nested calls can square a label's length, so the worst case is charged before it is built.
+        let most = labels.packed().len().saturating_mul(copies);
+        query.charge(most)?;
+        let changed = change(labels);
+        query.release(most);
+        if let Some(changed) = changed {
+            query.charge(changed.packed().len())?;
+            *labels = changed;
+            values.drops_name &= target != METRIC_NAME;
+        }
+    }
+    merge_duplicates(all)
+}
+
+pub fn sort(mut all: Vec<Series>, names: &[Expr], order: Order) -> Result<Vec<Series>> {
+    let names: Vec<_> = names.iter().map(text).try_collect()?;
+    all.sort_by(|Series { labels: a, .. }, Series { labels: b, .. }| {
+        let by_name =
+            |name: &&str| natural(a.get(name).unwrap_or_default(), b.get(name).unwrap_or_default());
+        names.iter().map(by_name).find(|order| order.is_ne()).unwrap_or_else(|| a.cmp(b))
+    });
+    if order == Order::Descending {
+        all.reverse();
+    }
+    Ok(all)
+}
+
+/// Compares runs of digits by their value, so that `cpu2` comes before `cpu10`.
+fn natural(a: &str, b: &str) -> Ordering {
+    fn runs(text: &str) -> impl Iterator<Item = (u8, usize, &[u8])> {
+        text.as_bytes().chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()).map(|run| {
+            if !run[0].is_ascii_digit() {
+                return (run[0], 0, run);
+            }
+            let digits = &run[run.iter().take_while(|&&digit| digit == b'0').count()..];
+            (b'0', digits.len(), digits)
+        })
+    }
+    runs(a).cmp(runs(b)).then_with(|| a.cmp(b))
+}

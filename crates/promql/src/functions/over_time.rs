@@ -1,0 +1,76 @@
+//! The `*_over_time` functions, `changes` and `resets`.
+
+use itertools::Itertools;
+use treering_eval::OverTime;
+
+use super::{Window, seconds};
+use crate::{histogram::Total, syntax::Edges, values::Value};
+
+impl Window<'_> {
+    #[inline]
+    pub(super) fn of_floats(&mut self, function: OverTime) -> Option<Value> {
+        self.needs_floats(1)?;
+        Some(function.apply(self.samples.floats).into())
+    }
+
+    pub(super) fn quantile(&mut self) -> Option<Value> {
+        let value = self.of_floats(OverTime::Quantile(self.arguments[0]))?;
+        self.notes.check_quantile(self.arguments[0]);
+        Some(value)
+    }
+
+    /// The sum or the mean, of floats or of histograms.
+    #[inline]
+    pub(super) fn total(&mut self, function: OverTime) -> Option<Value> {
+        self.unmixed()?;
+        let [first, rest @ ..] = self.samples.histograms else { return self.of_floats(function) };
+        let mut total = Total::of(first);
+        rest.iter().for_each(|histogram| total.merge(&Total::of(histogram)));
+        total.finish(function == OverTime::Avg, self.metric, self.notes).map(Value::from)
+    }
+
+    /// The time of the last float that `beats` all before it.
+    pub(super) fn time_of(&mut self, beats: fn(f64, f64) -> bool) -> Option<Value> {
+        self.needs_floats(1)?;
+        let samples = self.samples.times.iter().zip(self.samples.floats);
+        let best =
+            samples.reduce(
+                |best, next| {
+                    if beats(*next.1, *best.1) || best.1.is_nan() { next } else { best }
+                },
+            );
+        best.map(|(&time, _)| seconds(time).into())
+    }
+
+    pub(super) fn changes(&mut self) -> Option<Value> {
+        self.count_pairs(|before, now| match (before, now) {
+            (Value::Float(a), Value::Float(b)) => a != b && !(a.is_nan() && b.is_nan()),
+            (Value::Histogram(a), Value::Histogram(b)) => a != b,
+            _ => true,
+        })
+    }
+
+    pub(super) fn resets(&mut self) -> Option<Value> {
+        self.count_pairs(|before, now| match (before, now) {
+            (Value::Float(before), Value::Float(now)) => now < before,
+            (Value::Histogram(before), Value::Histogram(now)) => now.is_reset_since(before),
+            _ => true,
+        })
+    }
+
+    #[inline]
+    fn count_pairs(&self, counts: impl Fn(&Value, &Value) -> bool) -> Option<Value> {
+        let mut samples = self.samples;
+        if self.edges == Edges::Anchored {
+            samples.last().filter(|last| last.0 > self.start)?;
+            let anchor = samples.between(i64::MIN, self.start).last();
+            samples = samples.between(anchor.map_or(self.start, |anchor| anchor.0 - 1), self.end);
+        }
+        let count = if samples.histograms.is_empty() {
+            samples.floats.array_windows().filter(|&&[a, b]| counts(&a.into(), &b.into())).count()
+        } else {
+            samples.iter().tuple_windows().filter(|(a, b)| counts(&a.1, &b.1)).count()
+        };
+        Some((count as f64).into())
+    }
+}

@@ -1,0 +1,297 @@
+//! How much a series changed: `rate`, `increase`, `delta` and their instant and exact-edged kin.
+
+use std::sync::Arc;
+
+use treering_eval::{ABSENT, Grid};
+
+use super::{Samples, Window, seconds};
+use crate::{
+    histogram::{Combined, Hint, Histogram, Incompatible},
+    notes::Note,
+    syntax::Edges,
+    values::Value,
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Change {
+    /// Of a gauge.
+    Delta,
+    /// Of a counter, across its resets.
+    Increase,
+    /// The increase a second.
+    Rate,
+}
+
+impl Change {
+    pub fn is_counter(self) -> bool {
+        self != Self::Delta
+    }
+
+    /// The whole column of a series of floats. Its resets are found once, not once a window.
+    pub fn column(self, samples: Samples<'_>, ends: Grid, width: i64, out: &mut [f64]) {
+        let Samples { times, floats, .. } = samples;
+        let falls = |&[before, now]: &[f64; 2]| now < before;
+        let mut resets = Vec::new();
+        if self.is_counter() && floats.array_windows().fold(false, |any, pair| any | falls(pair)) {
+            resets.extend(floats.array_windows().enumerate().filter(|x| falls(x.1)).map(|x| x.0));
+        }
+        let mut resets = resets.as_slice();
+        let mut reach = Reach::default();
+        for ((window, end), out) in ends.windows(times, width).zip(ends.times()).zip(out) {
+            if window.len() < 2 {
+                *out = ABSENT;
+                continue;
+            }
+            let (first, last) = (window.start, window.end - 1);
+            while let [reset, later @ ..] = resets
+                && *reset < first
+            {
+                resets = later;
+            }
+            let lost = resets.iter().take_while(|&&reset| reset < last);
+            let change = lost.fold(floats[last] - floats[first], |sum, &reset| sum + floats[reset]);
+            let shape = Shape::of(&times[window], end - width, end);
+            // With a steady scrape, one window is like the next, and the divisions can be kept.
+            if shape != reach.shape {
+                reach = Reach::new(self, shape);
+            }
+            *out = change * reach.factor(self, floats[first], change);
+        }
+    }
+}
+
+/// Where a window's samples lie in it, in milliseconds.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Shape {
+    before: i64,
+    sampled: i64,
+    after: i64,
+    gaps: usize,
+}
+
+impl Shape {
+    #[inline]
+    fn of(times: &[i64], start: i64, end: i64) -> Self {
+        let (first, gaps) = (times[0], times.len() - 1);
+        Self { before: first - start, sampled: times[gaps] - first, after: end - times[gaps], gaps }
+    }
+}
+
+/// How far a change is extrapolated, in seconds: to each edge of the window if the series seems
+/// to go on there, and otherwise by half a gap.
+#[derive(Default)]
+struct Reach {
+    shape: Shape,
+    before: f64,
+    sampled: f64,
+    after: f64,
+    /// The factor, unless a counter would have been negative.
+    whole: f64,
+}
+
+impl Reach {
+    #[inline]
+    fn new(kind: Change, shape: Shape) -> Self {
+        let sampled = seconds(shape.sampled);
+        let gap = sampled / shape.gaps as f64;
+        let reach = |edge: f64| if edge >= gap * 1.1 { gap / 2.0 } else { edge };
+        let (before, after) = (reach(seconds(shape.before)), reach(seconds(shape.after)));
+        let reach = Self { shape, before, sampled, after, whole: 0.0 };
+        Self { whole: reach.factor_from(kind, before), ..reach }
+    }
+
+    #[inline]
+    fn factor_from(&self, kind: Change, before: f64) -> f64 {
+        let factor = (self.sampled + before + self.after) / self.sampled;
+        let width = self.shape.before + self.shape.sampled + self.shape.after;
+        if kind == Change::Rate { factor / seconds(width) } else { factor }
+    }
+
+    /// What to multiply the sampled change by. A counter is not extrapolated back below zero.
+    #[inline]
+    fn factor(&self, kind: Change, first: f64, change: f64) -> f64 {
+        let near_zero = first * self.sampled < 2.0 * self.before * change;
+        if near_zero && kind.is_counter() && change > 0.0 && first >= 0.0 {
+            return self.factor_from(kind, self.before.min(self.sampled * (first / change)));
+        }
+        self.whole
+    }
+}
+
+impl Window<'_> {
+    pub fn change(&mut self, kind: Change) -> Option<Value> {
+        self.unmixed()?;
+        if self.edges != Edges::Plain {
+            return self.exact_change(kind);
+        }
+        let Samples { histogram_times: times, histograms, .. } = self.samples;
+        if histograms.is_empty() {
+            let mut out = [ABSENT];
+            kind.column(self.samples, Grid::instant(self.end), self.end - self.start, &mut out);
+            return Some(out[0].into());
+        }
+        let [first, second, ..] = histograms else { return None };
+        // What came before an early reset does not matter, whatever its buckets were.
+        let restarts = kind.is_counter() && second.is_reset_since(first);
+        self.check_hints(kind, histograms);
+        let counted = &histograms[usize::from(restarts)..];
+        let mut change = Histogram::clone(counted.last()?);
+        if kind.is_counter() {
+            self.same_kind(counted)?;
+            counted.iter().for_each(|histogram| change.reduce_schema(histogram.schema));
+        }
+        if !restarts {
+            self.combined(change.subtract(first), "subtraction")?;
+        }
+        for [before, now] in counted.array_windows().filter(|_| kind.is_counter()) {
+            if now.is_reset_since(before) {
+                self.combined(change.add(before), "addition")?;
+            }
+        }
+        let reach = Reach::new(kind, Shape::of(times, self.start, self.end));
+        let factor = reach.factor(kind, first.count, change.count);
+        Some(as_gauge(change.times(factor)))
+    }
+
+    /// The change between the last two samples.
+    pub(super) fn last_change(&mut self, kind: Change) -> Option<Value> {
+        let mut newest = self.samples.newest_first();
+        let ((end, now), (start, before)) = (newest.next()?, newest.next()?);
+        let divisor = if kind == Change::Rate { seconds(end - start) } else { 1.0 };
+        match (before, now) {
+            (Value::Float(before), Value::Float(now)) => {
+                let change = if kind.is_counter() && now < before { now } else { now - before };
+                Some((change / divisor).into())
+            }
+            (Value::Histogram(before), Value::Histogram(now)) => {
+                let mut change = Histogram::clone(&now);
+                let restarts = kind.is_counter() && now.is_reset_since(&before);
+                self.check_hints(kind, &[before.clone(), now]);
+                if !restarts {
+                    self.combined(change.subtract(&before), "subtraction")?;
+                }
+                Some(as_gauge(change.divided_by(divisor)))
+            }
+            _ => self.unmixed().and(None),
+        }
+    }
+
+    /// The change between the values at the window's very edges, with nothing extrapolated.
+    fn exact_change(&mut self, kind: Change) -> Option<Value> {
+        let points = self.points_to_edges(kind)?;
+        let divisor = if kind == Change::Rate { seconds(self.end - self.start) } else { 1.0 };
+        let (mut floats, mut histograms) = (Vec::new(), Vec::new());
+        for (_, value) in points {
+            match value {
+                Value::Float(value) => floats.push(value),
+                Value::Histogram(histogram) => histograms.push(histogram),
+            }
+        }
+        if let [first, .., last] = floats[..] {
+            let resets = floats.array_windows().filter(|[a, b]| kind.is_counter() && b < a);
+            let lost = resets.fold(0.0, |lost, [before, _]| lost + before);
+            return Some(((last - first + lost) / divisor).into());
+        }
+        self.check_hints(kind, &histograms);
+        let mut change = Histogram::clone(histograms.last()?);
+        self.combined(change.subtract(&histograms[0]), "subtraction")?;
+        for [before, now] in histograms.array_windows().filter(|_| kind.is_counter()) {
+            if !Arc::ptr_eq(before, now) && now.is_reset_since(before) {
+                self.combined(change.add(before), "addition")?;
+            }
+        }
+        Some(as_gauge(change.divided_by(divisor)))
+    }
+
+    /// The samples inside the window, between a point at its start and one at its end.
+    pub fn points_to_edges(&mut self, kind: Change) -> Option<Vec<(i64, Value)>> {
+        let (samples, start, end) = (self.samples, self.start, self.end);
+        let (first, last) = (samples.first()?.0, samples.last()?.0);
+        if last <= start || first > end {
+            return None;
+        }
+        let from = samples.between(i64::MIN, start).last().map_or(first, |sample| sample.0);
+        let to = samples.between(end - 1, i64::MAX).first().map_or(last, |sample| sample.0);
+        self.same_kind(samples.between(from - 1, to).histograms)?;
+        let mut points = vec![(start, self.value_at(start, kind)?)];
+        points.extend(samples.between(start, end - 1).iter());
+        points.push((end, self.value_at(end, kind)?));
+        // A reset across the start is already in the value interpolated there.
+        if let [_, (_, Value::Histogram(second)), ..] = &mut points[..]
+            && self.edges == Edges::Smoothed
+            && from < start
+        {
+            Arc::make_mut(second).hint =
+                if second.hint == Hint::Gauge { Hint::Gauge } else { Hint::NotReset };
+        }
+        Some(points)
+    }
+
+    /// The value at `time`: the last sample before it, or one interpolated if edges are smoothed.
+    pub fn value_at(&mut self, time: i64, kind: Change) -> Option<Value> {
+        let before = self.samples.between(i64::MIN, time).last();
+        let after = self.samples.between(time, i64::MAX).first();
+        let ((from, before), (to, after)) = match (before, after) {
+            (Some(a), Some(b)) if self.edges == Edges::Smoothed && a.0 < time => (a, b),
+            (before, after) => return before.or(after).map(|sample| sample.1),
+        };
+        let (passed, gap) = ((time - from) as f64, (to - from) as f64);
+        match (before, after) {
+            (Value::Float(before), Value::Float(after)) => {
+                let before = if kind.is_counter() && after < before { 0.0 } else { before };
+                Some((before + (after - before) * passed / gap).into())
+            }
+            (Value::Histogram(before), Value::Histogram(after)) => {
+                let mut value = Histogram::clone(&after);
+                self.same_kind(&[before.clone(), after.clone()])?;
+                if kind.is_counter() && after.is_reset_since(&before) {
+                    return Some(value.times(passed / gap).into());
+                }
+                self.combined(value.subtract(&before), "subtraction")?;
+                value = value.times(passed / gap);
+                self.combined(value.add(&before), "addition")?;
+                Some(value.into())
+            }
+            _ => None,
+        }
+    }
+
+    /// The value of a smoothed instant selector at the window's end.
+    pub fn smoothed_value(&mut self) -> Option<Value> {
+        self.unmixed()?;
+        self.samples.first().filter(|first| first.0 <= self.end)?;
+        let is_counter = self.samples.histograms.iter().any(|h| h.hint != Hint::Gauge);
+        self.value_at(self.end, if is_counter { Change::Increase } else { Change::Delta })
+    }
+
+    fn check_hints(&mut self, kind: Change, histograms: &[Arc<Histogram>]) {
+        let is_gauge = |histogram: &Arc<Histogram>| histogram.hint == Hint::Gauge;
+        let mut ends = histograms.first().into_iter().chain(histograms.last());
+        if kind.is_counter() && histograms.iter().any(is_gauge) {
+            self.notes.add(Note::NotCounter(self.metric));
+        } else if !kind.is_counter() && !ends.all(is_gauge) {
+            self.notes.add(Note::NotGauge(self.metric));
+        }
+    }
+
+    /// Nothing, with a warning, if some have custom buckets and others exponential ones.
+    fn same_kind(&mut self, histograms: &[Arc<Histogram>]) -> Option<()> {
+        if histograms.array_windows().any(|[a, b]| a.is_custom() != b.is_custom()) {
+            return self.combined(Err(Incompatible), "");
+        }
+        Some(())
+    }
+
+    fn combined(&mut self, outcome: Result<Combined, Incompatible>, operation: &str) -> Option<()> {
+        match outcome {
+            Ok(Combined { reconciled: false }) => {}
+            Ok(Combined { reconciled: true }) => self.notes.add(Note::Reconciled(operation)),
+            Err(Incompatible) => self.notes.add(Note::MixedSchemas(self.metric)),
+        }
+        outcome.ok().map(drop)
+    }
+}
+
+fn as_gauge(histogram: Histogram) -> Value {
+    Histogram { hint: Hint::Gauge, ..histogram.compact() }.into()
+}

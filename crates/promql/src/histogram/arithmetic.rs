@@ -1,0 +1,215 @@
+//! Adding, scaling and comparing histograms, whose buckets must first be made to line up.
+
+use std::{borrow::Cow, sync::Arc};
+
+use itertools::{EitherOrBoth, Itertools};
+
+use super::{Hint, Histogram};
+
+/// What a histogram counts in.
+pub trait Count: Copy + Default {
+    fn add(&mut self, other: Self);
+    fn is_zero(self) -> bool;
+}
+
+impl Count for f64 {
+    fn add(&mut self, other: Self) {
+        *self += other;
+    }
+
+    fn is_zero(self) -> bool {
+        self == 0.0
+    }
+}
+
+/// One histogram has custom buckets and the other exponential ones.
+#[derive(Clone, Copy, Debug)]
+pub struct Incompatible;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Combined {
+    /// Custom bounds differed, and only those in both were kept.
+    pub reconciled: bool,
+}
+
+impl<C: Count> Histogram<C> {
+    pub fn add(&mut self, other: &Self) -> Result<Combined, Incompatible> {
+        self.combine(other, C::add)
+    }
+
+    fn combine(
+        &mut self,
+        other: &Self,
+        apply: impl Fn(&mut C, C),
+    ) -> Result<Combined, Incompatible> {
+        if self.is_custom() != other.is_custom() {
+            return Err(Incompatible);
+        }
+        self.hint = match (self.hint, other.hint) {
+            (own, other) if own == other => own,
+            (Hint::Gauge, _) | (_, Hint::Gauge) => Hint::Gauge,
+            _ => Hint::Unknown,
+        };
+        let reconciled = self.bounds != other.bounds;
+        let mut other = Cow::Borrowed(other);
+        if reconciled {
+            self.share_bounds(other.to_mut());
+        }
+        // Each widening may take in a bucket that straddles the threshold, and so overshoot.
+        while !self.is_custom() && self.zero_threshold != other.zero_threshold {
+            if self.zero_threshold < other.zero_threshold {
+                self.widen_zero_bucket(other.zero_threshold);
+            } else {
+                other.to_mut().widen_zero_bucket(self.zero_threshold);
+            }
+        }
+        if other.schema > self.schema {
+            other.to_mut().reduce_schema(self.schema);
+        }
+        self.reduce_schema(other.schema);
+        apply(&mut self.zero_count, other.zero_count);
+        apply(&mut self.count, other.count);
+        apply(&mut self.sum, other.sum);
+        combine_side(&mut self.positive, &other.positive, &apply);
+        combine_side(&mut self.negative, &other.negative, &apply);
+        Ok(Combined { reconciled })
+    }
+
+    /// Lowers the resolution to `schema`, if it is higher.
+    pub fn reduce_schema(&mut self, schema: i32) {
+        if !self.is_custom()
+            && schema < self.schema
+            && schema >= *super::EXPONENTIAL_SCHEMAS.start()
+        {
+            let shift = std::mem::replace(&mut self.schema, schema) - schema;
+            for side in [&mut self.positive, &mut self.negative] {
+                renumber(side, |index| (index.saturating_sub(1) >> shift) + 1);
+            }
+        }
+    }
+
+    /// Moves both histograms to the custom bounds that they have in common.
+    fn share_bounds(&mut self, other: &mut Self) {
+        let [own, others] = [&*self, other].map(|h| h.bounds.as_deref().unwrap_or_default());
+        let both =
+            own.iter().merge_join_by(others, |a, b| a.total_cmp(b)).filter_map(|pair| pair.both());
+        let shared: Arc<[f64]> = both.map(|(&bound, _)| bound).collect();
+        for histogram in [self, other] {
+            let mut side = std::mem::take(&mut histogram.positive);
+            renumber(&mut side, |index| {
+                shared.partition_point(|&bound| bound < histogram.bound(index)) as i32
+            });
+            (histogram.positive, histogram.bounds) = (side, Some(shared.clone()));
+        }
+    }
+
+    /// Raises the zero threshold to `threshold`, or past it to the end of a bucket in use.
+    fn widen_zero_bucket(&mut self, mut threshold: f64) {
+        let below = |h: &Self, index: i32, threshold| h.bound(index.saturating_sub(1)) < threshold;
+        for &(index, count) in self.positive.iter().chain(&self.negative) {
+            if !count.is_zero() && below(self, index, threshold) {
+                threshold = threshold.max(self.bound(index));
+            }
+        }
+        let [positive, negative] = [&self.positive, &self.negative]
+            .map(|side| side.partition_point(|&(index, _)| below(self, index, threshold)));
+        for (_, count) in self.positive.drain(..positive).chain(self.negative.drain(..negative)) {
+            self.zero_count.add(count);
+        }
+        self.zero_threshold = threshold;
+    }
+}
+
+/// Gives buckets new indexes, in the same order, and joins those that get the same.
+fn renumber<C: Count>(side: &mut Vec<(i32, C)>, new_index: impl Fn(i32) -> i32) {
+    side.iter_mut().for_each(|(index, _)| *index = new_index(*index));
+    side.dedup_by(|next, kept| {
+        let same = next.0 == kept.0;
+        if same {
+            kept.1.add(next.1);
+        }
+        same
+    });
+}
+
+fn combine_side<C: Count>(own: &mut Vec<(i32, C)>, other: &[(i32, C)], apply: impl Fn(&mut C, C)) {
+    if own.iter().map(|entry| entry.0).eq(other.iter().map(|entry| entry.0)) {
+        return own.iter_mut().zip(other).for_each(|(own, other)| apply(&mut own.1, other.1));
+    }
+    let pairs = own.iter().copied().merge_join_by(other, |own, other| own.0.cmp(&other.0));
+    let combined = pairs.map(|pair| {
+        let (mut own, other) = match pair {
+            EitherOrBoth::Left(own) => return own,
+            EitherOrBoth::Right(other) => ((other.0, C::default()), other),
+            EitherOrBoth::Both(own, other) => (own, other),
+        };
+        apply(&mut own.1, other.1);
+        own
+    });
+    *own = combined.collect();
+}
+
+impl Histogram {
+    pub fn subtract(&mut self, other: &Self) -> Result<Combined, Incompatible> {
+        self.combine(other, |own, other| *own -= other)
+    }
+
+    #[must_use]
+    pub fn times(self, factor: f64) -> Self {
+        self.scale(factor, |count| count * factor)
+    }
+
+    /// Dividing by zero leaves no buckets.
+    #[must_use]
+    pub fn divided_by(mut self, divisor: f64) -> Self {
+        if divisor == 0.0 {
+            (self.positive, self.negative) = Default::default();
+        }
+        self.scale(divisor, |count| count / divisor)
+    }
+
+    fn scale(mut self, by: f64, scale: impl Fn(f64) -> f64) -> Self {
+        let buckets = self.positive.iter_mut().chain(&mut self.negative).map(|entry| &mut entry.1);
+        for count in buckets.chain([&mut self.zero_count, &mut self.count, &mut self.sum]) {
+            *count = scale(*count);
+        }
+        if by < 0.0 {
+            self.hint = Hint::Gauge;
+        }
+        self
+    }
+
+    /// Whether a counter must have started again between `before` and this.
+    pub fn is_reset_since(&self, before: &Self) -> bool {
+        match self.hint {
+            Hint::Reset => return true,
+            Hint::NotReset => return false,
+            Hint::Unknown | Hint::Gauge => {}
+        }
+        if self.count < before.count
+            || self.is_custom() != before.is_custom()
+            || self.schema > before.schema
+            || self.zero_threshold < before.zero_threshold
+        {
+            return true;
+        }
+        let (mut now, mut before) = (Cow::Borrowed(self), Cow::Borrowed(before));
+        if now.bounds != before.bounds {
+            now.to_mut().share_bounds(before.to_mut());
+        } else if (now.schema, now.zero_threshold) != (before.schema, before.zero_threshold) {
+            before.to_mut().widen_zero_bucket(now.zero_threshold);
+            before.to_mut().reduce_schema(now.schema);
+        }
+        let fell = |now: &[(i32, f64)], before: &[(i32, f64)]| {
+            now.iter().merge_join_by(before, |a, b| a.0.cmp(&b.0)).any(|pair| match pair {
+                EitherOrBoth::Left(_) => false,
+                EitherOrBoth::Right(before) => before.1 != 0.0,
+                EitherOrBoth::Both(now, before) => now.1 < before.1,
+            })
+        };
+        now.zero_threshold != before.zero_threshold
+            || now.zero_count < before.zero_count
+            || fell(&now.positive, &before.positive)
+            || fell(&now.negative, &before.negative)
+    }
+}

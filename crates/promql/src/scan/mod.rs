@@ -1,0 +1,183 @@
+//! The half of a query that runs beside the data, and the messages that reach it.
+
+mod reduce;
+mod source;
+mod stage;
+mod windows;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
+use itertools::Itertools;
+use parking_lot::Mutex;
+pub use reduce::{Fold, Reduce, Top};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+pub use source::{Read, Source};
+pub use stage::{Context, Stage, Step};
+use tokio_util::task::AbortOnDropHandle;
+use treering_core::{
+    Backend, KeySet, Labels, Matcher, Query, Result, Scope, Shard, Signal, TimeRange, wire,
+};
+use treering_metrics::{self as metrics, Part};
+pub use windows::{Extent, Windows};
+
+use crate::{Points, notes::Notes, values::Values};
+
+/// Enough parts to keep the cores busy while others wait for the store.
+const PARTS_IN_FLIGHT: usize = 16;
+/// How long a task computes before it lets others run, or itself be cancelled.
+const TIME_SLICE: Duration = Duration::from_millis(2);
+
+#[derive(Serialize, Deserialize)]
+pub enum Task {
+    /// Replies with a [`Reduce`] that has taken in every series, and [`Notes`].
+    Columns(Box<Scan>, Box<Reduce>),
+    /// Replies with each series' [`Points`] in one window.
+    Samples(Vec<Matcher>, Extent),
+    /// Replies with sorted [`Labels`].
+    Series(Lookup),
+    /// Replies with the sorted values of a label, or with label names if none is given.
+    Labels(Option<String>, Lookup),
+}
+
+/// A selector, and what is done to each of its series in turn.
+#[derive(Serialize, Deserialize)]
+pub struct Scan {
+    pub source: Source,
+    pub stages: Vec<Stage>,
+}
+
+/// A question about the series that match any of some selectors.
+#[derive(Serialize, Deserialize)]
+pub struct Lookup {
+    pub selectors: Vec<Vec<Matcher>>,
+    pub time: TimeRange,
+    /// The most items that a shard returns.
+    pub limit: usize,
+}
+
+impl Task {
+    /// Runs the task on every shard that it concerns.
+    pub async fn scatter<T: DeserializeOwned>(
+        &self,
+        backend: &dyn Backend,
+        query: &Query,
+    ) -> Result<Vec<T>> {
+        let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
+        let (keys, time) = match self {
+            Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
+            Self::Samples(matchers, extent) => (keys(matchers), extent.time()),
+            Self::Series(lookup) | Self::Labels(_, lookup) => {
+                let each = lookup.selectors.iter().map(keys);
+                (each.fold(KeySet::default(), |all, keys| all.union(&keys)), lookup.time)
+            }
+        };
+        let scope = Scope { signal: Signal::Metrics, keys, time };
+        let replies = backend.scatter(query, scope, wire::encode(self)).await?;
+        let decode = |reply: Bytes| query.charge(reply.len()).and_then(|()| wire::decode(&reply));
+        replies.into_iter().map(decode).collect()
+    }
+}
+
+/// The [`treering_core::Worker`] for metrics.
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    let reply = async move {
+        let shard = &shard;
+        Ok(match wire::decode(&task)? {
+            Task::Columns(scan, reduce) => columns(shard, *scan, *reduce).await?,
+            Task::Samples(matchers, extent) => {
+                wire::encode(&samples(shard, &matchers, extent).await?)
+            }
+            Task::Series(Lookup { selectors, time, limit }) => {
+                let found = selectors.iter().map(|matchers| metrics::series(shard, matchers, time));
+                wire::encode(&union::<Labels>(try_join_all(found).await?, limit))
+            }
+            Task::Labels(name, Lookup { selectors, time, limit }) => {
+                let found = selectors.iter().map(|matchers| match &name {
+                    Some(name) => metrics::label_values(shard, name, matchers, time).left_future(),
+                    None => metrics::label_names(shard, matchers, time).right_future(),
+                });
+                wire::encode(&union(try_join_all(found).await?, limit))
+            }
+        })
+    };
+    reply.boxed()
+}
+
+/// The first distinct items of some sorted lists.
+pub fn union<T: Ord>(lists: Vec<Vec<T>>, limit: usize) -> Vec<T> {
+    lists.into_iter().kmerge().dedup().take(limit).collect()
+}
+
+struct Job {
+    query: Query,
+    scan: Scan,
+    empty: Reduce,
+    deadline: Instant,
+    /// The partial results that no task is using. A task takes one only once its part is read, so
+    /// there are about as many as cores, however many parts there are.
+    idle: Mutex<Vec<(Reduce, Context)>>,
+}
+
+async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
+    let parts = metrics::select(shard, &scan.source.matchers, scan.source.time()).await?;
+    let (query, deadline) = (shard.query.clone(), Context::deadline(&shard.query));
+    let job = Arc::new(Job { query, scan, empty, deadline, idle: Mutex::default() });
+    let spawn =
+        |part| AbortOnDropHandle::new(tokio::spawn(job.clone().run(part))).map(|done| done?);
+    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, spawn).await?;
+
+    let (mut all, mut notes) = (job.empty.clone(), Notes::default());
+    for (reduce, context) in job.idle.lock().drain(..) {
+        all.merge(reduce);
+        notes.merge(context.notes);
+    }
+    all.shrink(&job.query);
+    let reply = wire::encode(&(&all, notes));
+    all.release(&job.query);
+    Ok(reply)
+}
+
+impl Job {
+    async fn run(self: Arc<Self>, part: Part) -> Result<()> {
+        let batch = part.read().await?;
+        let Self { query, scan, .. } = &*self;
+        let idle = self.idle.lock().pop();
+        let (mut reduce, mut context) =
+            idle.unwrap_or_else(|| (self.empty.clone(), Context::new(self.deadline)));
+        let (mut values, mut slice_start) = (Values::default(), Instant::now());
+        for series in batch.iter() {
+            scan.source.read(&series, &mut values, &mut context)?;
+            for stage in &scan.stages {
+                stage.apply(&series.labels, &mut values, &mut context)?;
+            }
+            reduce.add(query, series.labels, &mut values, &mut context.notes)?;
+            if slice_start.elapsed() > TIME_SLICE {
+                tokio::task::yield_now().await;
+                slice_start = Instant::now();
+            }
+        }
+        self.idle.lock().push((reduce, context));
+        Ok(())
+    }
+}
+
+async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<Points>> {
+    let parts = metrics::select(shard, matchers, extent.time()).await?;
+    let mut batches = parts.map_ok(Part::read).try_buffer_unordered(PARTS_IN_FLIGHT);
+    let mut context = Context::new(Context::deadline(&shard.query));
+    let mut all = Vec::new();
+    while let Some(batch) = batches.try_next().await? {
+        for series in batch.iter() {
+            let points = extent.points(context.buffer.live(&series, false)?)?;
+            shard.query.charge(series.labels.packed().len() + size_of_val(&*points))?;
+            all.push(Points { labels: Labels::from_packed(series.labels.packed()), points });
+        }
+    }
+    all.retain(|series| !series.points.is_empty());
+    Ok(all)
+}

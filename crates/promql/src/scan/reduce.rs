@@ -1,0 +1,193 @@
+//! What a scan keeps of its series: all of them, the best few, or an aggregate for each group.
+//! Each is a partial result that can be merged with another's.
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Labels, LabelsRef, Query, Result};
+use treering_eval::{Accumulator, Aggregation, Column, Grouping, Groups, Order, top_k};
+
+use crate::{
+    histogram::Total,
+    notes::{Note, Notes},
+    syntax::Position,
+    values::{Series, Values},
+};
+
+/// `topk` gathers at least this many series before it drops the beaten ones.
+const TOP_BATCH: usize = 512;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Reduce {
+    position: Position,
+    fold: Option<Fold>,
+    top: Option<Top>,
+    groups: Groups<Group>,
+    series: Vec<Series>,
+    /// How many series were left by the last `shrink`.
+    #[serde(skip)]
+    survivors: usize,
+    #[serde(skip)]
+    charged_bytes: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Fold {
+    pub aggregation: Aggregation,
+    pub grouping: Grouping,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Top {
+    pub order: Order,
+    pub grouping: Grouping,
+    /// How many to keep of each group, at each step.
+    pub counts: Vec<f64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Group {
+    floats: Accumulator,
+    /// Empty until the first histogram is added.
+    histograms: Vec<Option<Box<Total>>>,
+    drops_name: bool,
+}
+
+impl Reduce {
+    pub fn fold(position: Position, fold: Fold) -> Self {
+        Self { position, fold: Some(fold), ..Self::default() }
+    }
+
+    pub fn top(position: Position, top: Top) -> Self {
+        Self { position, top: Some(top), ..Self::default() }
+    }
+
+    pub fn keeps_all(&self) -> bool {
+        self.fold.is_none() && self.top.is_none()
+    }
+
+    /// Takes in one series. What is left in `values` is scrap.
+    pub fn add(
+        &mut self,
+        query: &Query,
+        labels: LabelsRef<'_>,
+        values: &mut Values,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        if !values.has_any() {
+            return Ok(());
+        }
+        let (notes, label_bytes) = (notes.at(self.position), labels.packed().len());
+        let mut bytes = 0;
+        if let Some(Fold { aggregation, grouping }) = &self.fold {
+            let group = self.groups.group(grouping, labels, || {
+                bytes = label_bytes + size_of::<Group>() + values.steps() * Accumulator::STEP_BYTES;
+                let floats = Accumulator::new(*aggregation, values.steps());
+                Group { floats, histograms: Vec::new(), drops_name: false }
+            });
+            bytes += group.add(*aggregation, values, notes);
+        } else {
+            if let Some(top) = self.top.as_ref().filter(|_| values.has_histograms()) {
+                let name = if top.order == Order::Descending { "topk" } else { "bottomk" };
+                notes.add(Note::IgnoredInAggregation(name));
+            }
+            bytes = label_bytes + values.memory_bytes();
+            let (labels, values) = (Labels::from_packed(labels.packed()), std::mem::take(values));
+            self.series.push(Series { labels, values });
+        }
+        if bytes > 0 {
+            self.charged_bytes += bytes;
+            query.charge(bytes)?;
+        }
+        if self.series.len() > 2 * self.survivors + TOP_BATCH {
+            self.shrink(query);
+        }
+        Ok(())
+    }
+
+    pub fn merge(&mut self, mut other: Self) {
+        self.groups.merge(other.groups, Group::merge);
+        self.series.append(&mut other.series);
+        self.charged_bytes += other.charged_bytes;
+    }
+
+    /// Drops the series that can no longer be among the best.
+    pub fn shrink(&mut self, query: &Query) {
+        let Some(Top { order, grouping, counts }) = &self.top else { return };
+        let all = std::mem::take(&mut self.series);
+        self.series = top_k(all, grouping, *order, |step| counts[step] as usize);
+        self.survivors = self.series.len();
+        let kept = self.series.iter().map(|s| s.labels.packed().len() + s.values.memory_bytes());
+        let freed = self.charged_bytes.saturating_sub(kept.sum());
+        self.charged_bytes -= freed;
+        query.release(freed);
+    }
+
+    pub fn release(self, query: &Query) {
+        query.release(self.charged_bytes);
+    }
+
+    pub fn finish(mut self, query: &Query, notes: &mut Notes) -> Vec<Series> {
+        self.shrink(query);
+        let Some(Fold { aggregation, .. }) = self.fold else { return self.series };
+        let notes = notes.at(self.position);
+        let groups = self.groups.into_iter();
+        let all = groups
+            .map(|(labels, group)| Series { labels, values: group.finish(aggregation, notes) });
+        all.filter(|series| series.values.has_any()).collect()
+    }
+}
+
+impl Group {
+    /// Returns how much more memory the group now holds.
+    fn add(&mut self, aggregation: Aggregation, values: &Values, notes: &mut Notes) -> usize {
+        self.drops_name |= values.drops_name;
+        self.floats.add(&values.floats);
+        let mut bytes = 0;
+        for (step, histogram) in values.histograms.iter().enumerate() {
+            let Some(histogram) = histogram else { continue };
+            match aggregation {
+                Aggregation::Count | Aggregation::Group => self.floats.add_at(step, 1.0),
+                Aggregation::Sum | Aggregation::Avg => {
+                    self.histograms.resize(values.steps(), None);
+                    bytes += add_total(&mut self.histograms[step], Total::of(histogram));
+                }
+                other => {
+                    notes.add(Note::IgnoredInAggregation(&format!("{other:?}").to_lowercase()));
+                    break;
+                }
+            }
+        }
+        bytes
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.drops_name |= other.drops_name;
+        self.floats.merge(other.floats);
+        self.histograms.resize(self.histograms.len().max(other.histograms.len()), None);
+        for (own, other) in self.histograms.iter_mut().zip(other.histograms) {
+            other.map(|other| add_total(own, *other));
+        }
+    }
+
+    fn finish(self, aggregation: Aggregation, notes: &mut Notes) -> Values {
+        let mut values = Values { drops_name: self.drops_name, ..self.floats.finish().into() };
+        for (step, total) in self.histograms.into_iter().enumerate() {
+            let Some(total) = total else { continue };
+            let histogram = if values.has(step) {
+                notes.add(Note::MixedTypesInAggregation);
+                None
+            } else {
+                total.finish(aggregation == Aggregation::Avg, "", notes)
+            };
+            values.set(step, histogram.map(Into::into));
+        }
+        values
+    }
+}
+
+/// Returns how much more memory the slot now holds.
+fn add_total(slot: &mut Option<Box<Total>>, term: Total) -> usize {
+    let Some(total) = slot else { return slot.insert(Box::new(term)).memory_bytes() };
+    let before = total.memory_bytes();
+    total.merge(&term);
+    total.memory_bytes().saturating_sub(before)
+}

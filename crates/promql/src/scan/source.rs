@@ -1,0 +1,174 @@
+//! Turns a stored series into a column.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Matcher, Result, TimeRange};
+use treering_eval::{ABSENT, Column, Grid, is_absent};
+use treering_metrics::{Series as Stored, is_stale};
+
+use super::{Context, Extent, Windows};
+use crate::{
+    functions::{Samples, seconds},
+    histogram::{Hint, Histogram},
+    values::{Value, Values},
+};
+
+#[derive(Serialize, Deserialize)]
+pub struct Source {
+    pub matchers: Vec<Matcher>,
+    pub read: Read,
+    /// Only the counts and sums of histograms will be looked at.
+    pub totals_only: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Read {
+    /// Each window's newest sample, unless that is a stale marker.
+    Latest(Extent),
+    /// The time of that sample.
+    LatestTime(Extent),
+    Windows(Windows),
+}
+
+impl Source {
+    pub fn time(&self) -> TimeRange {
+        match &self.read {
+            Read::Latest(extent) | Read::LatestTime(extent) => extent.time(),
+            Read::Windows(windows) => windows.extent.time(),
+        }
+    }
+
+    pub fn read(&self, series: &Stored<'_>, out: &mut Values, context: &mut Context) -> Result<()> {
+        out.drops_name = false;
+        let (Extent { ends, width, .. }, wants_time) = match &self.read {
+            Read::Latest(extent) => (*extent, false),
+            Read::LatestTime(extent) => (*extent, true),
+            Read::Windows(windows) => {
+                let samples = context.buffer.live(series, self.totals_only)?;
+                return windows.fill(
+                    &series.labels,
+                    samples,
+                    out,
+                    &mut context.notes,
+                    context.deadline,
+                );
+            }
+        };
+        out.drops_name = wants_time;
+        out.reset(ends.len);
+        for (window, out) in ends.windows(series.times, width).zip(&mut out.floats) {
+            if let Some(newest) = window.last() {
+                // A stale marker has the same bits as a gap.
+                let value = series.values[newest];
+                *out = if wants_time && !is_stale(value) {
+                    seconds(series.times[newest])
+                } else {
+                    value
+                };
+            }
+        }
+        if series.histograms.is_empty() {
+            return Ok(());
+        }
+        let live = context.buffer.live(series, self.totals_only)?;
+        let windows =
+            ends.windows(series.histogram_times, width).zip(ends.windows(series.times, width));
+        for (step, (histograms, floats)) in windows.enumerate() {
+            let Some(time) = histograms.last().map(|newest| series.histogram_times[newest]) else {
+                continue;
+            };
+            if floats.last().is_none_or(|newest| series.times[newest] < time) {
+                let value =
+                    live.histogram_times.binary_search(&time).ok().map(|found| match wants_time {
+                        true => Value::Float(seconds(time)),
+                        false => Value::Histogram(live.histograms[found].clone()),
+                    });
+                out.set(step, value);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Room for one series' samples, kept from one series to the next.
+#[derive(Default)]
+pub struct Buffer {
+    times: Vec<i64>,
+    floats: Vec<f64>,
+    histogram_times: Vec<i64>,
+    histograms: Vec<Arc<Histogram>>,
+}
+
+impl Buffer {
+    /// A stored series without its stale markers. Floats are copied only if they have one.
+    pub fn live<'a>(&'a mut self, series: &Stored<'a>, totals_only: bool) -> Result<Samples<'a>> {
+        self.clear();
+        let mut before: Option<Arc<Histogram>> = None;
+        for (&time, stored) in series.histogram_times.iter().zip(series.histograms) {
+            if stored.is_stale() {
+                continue;
+            }
+            let mut histogram = Histogram::from_stored(stored, before.as_deref())?;
+            // As in Prometheus, resets are found by comparing values, whatever the sender said.
+            // Finding them once here saves each window the comparison.
+            if histogram.hint != Hint::Gauge {
+                histogram.hint = Hint::Unknown;
+                histogram.hint = match before.map(|before| histogram.is_reset_since(&before)) {
+                    Some(false) => Hint::NotReset,
+                    Some(true) if totals_only => Hint::Reset,
+                    _ => Hint::Unknown,
+                };
+            }
+            let histogram = Arc::new(histogram);
+            self.histogram_times.push(time);
+            self.histograms.push(if totals_only {
+                histogram.totals().into()
+            } else {
+                histogram.clone()
+            });
+            before = Some(histogram);
+        }
+        if !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
+            return Ok(Samples { times: series.times, floats: series.values, ..self.samples() });
+        }
+        self.keep_floats(series.times.iter().copied(), series.values);
+        Ok(self.samples())
+    }
+
+    /// A subquery's column as samples.
+    pub fn of_column(&mut self, grid: Grid, values: &Values) -> Samples<'_> {
+        self.clear();
+        self.keep_floats(grid.times(), &values.floats);
+        for (time, histogram) in grid.times().zip(&values.histograms) {
+            let Some(mut histogram) = histogram.clone() else { continue };
+            // Its hint was about the stored sample before it, which the grid may have skipped.
+            if matches!(histogram.hint, Hint::Reset | Hint::NotReset) {
+                Arc::make_mut(&mut histogram).hint = Hint::Unknown;
+            }
+            self.histogram_times.push(time);
+            self.histograms.push(histogram);
+        }
+        self.samples()
+    }
+
+    fn keep_floats(&mut self, times: impl Iterator<Item = i64>, floats: &[f64]) {
+        const { assert!(ABSENT.to_bits() == treering_metrics::STALE_NAN_BITS) };
+        for (time, &value) in times.zip(floats).filter(|sample| !is_absent(*sample.1)) {
+            self.times.push(time);
+            self.floats.push(value);
+        }
+    }
+
+    fn clear(&mut self) {
+        self.times.clear();
+        self.floats.clear();
+        self.histogram_times.clear();
+        self.histograms.clear();
+    }
+
+    fn samples(&self) -> Samples<'_> {
+        let Self { times, floats, histogram_times, histograms } = self;
+        Samples { times, floats, histogram_times, histograms }
+    }
+}

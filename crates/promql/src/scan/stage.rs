@@ -1,0 +1,114 @@
+//! The operations that need only one series, and so can run wherever it is.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use treering_core::{LabelsRef, Query, Result};
+use treering_eval::{ABSENT, Column, Grid, is_absent};
+
+use super::{Windows, source::Buffer};
+use crate::{
+    functions::{Evaluation, Function, arguments_at, date_field, seconds},
+    notes::Notes,
+    operator::Operation,
+    syntax::{Operator, Position},
+    values::{Value, Values},
+};
+
+/// What one task keeps from series to series.
+pub struct Context {
+    pub notes: Notes,
+    pub buffer: Buffer,
+    pub deadline: Instant,
+}
+
+impl Context {
+    pub fn new(deadline: Instant) -> Self {
+        Self { notes: Notes::default(), buffer: Buffer::default(), deadline }
+    }
+
+    pub fn deadline(query: &Query) -> Instant {
+        Instant::now() + query.limits().timeout
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Stage(pub Position, pub Step);
+
+/// Scalar arguments are evaluated first, and travel as columns.
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    /// A function of each value, with its scalar arguments.
+    Map(Function, Vec<Vec<f64>>),
+    /// An operator with a scalar, which is on the left if `scalar_first`.
+    Scalar { operation: Operation, scalar: Vec<f64>, scalar_first: bool },
+    /// Replaces each value by its step's time.
+    Time(Grid),
+    /// Takes the column, which is on this grid, as the samples of a range function.
+    Subquery(Grid, Windows),
+}
+
+impl Stage {
+    pub fn apply(
+        &self,
+        labels: &LabelsRef<'_>,
+        values: &mut Values,
+        context: &mut Context,
+    ) -> Result<()> {
+        let notes = context.notes.at(self.0);
+        match &self.1 {
+            Step::Map(function, arguments) => map(*function, arguments, values),
+            Step::Scalar { operation, scalar, scalar_first } => {
+                with_scalar(*operation, scalar, *scalar_first, values, notes);
+            }
+            Step::Time(grid) => {
+                values.drops_name = true;
+                for (step, time) in grid.times().enumerate() {
+                    values.set(step, values.has(step).then(|| seconds(time).into()));
+                }
+            }
+            Step::Subquery(grid, windows) => {
+                let samples = context.buffer.of_column(*grid, values);
+                windows.fill(labels, samples, values, notes, context.deadline)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn map(function: Function, arguments: &[Vec<f64>], values: &mut Values) {
+    values.drops_name = true;
+    let histograms = std::mem::take(&mut values.histograms);
+    for (step, value) in values.floats.iter_mut().enumerate() {
+        *value = match function.evaluation {
+            Evaluation::OfHistogram(function) => {
+                let histogram = histograms.as_slice().get(step).and_then(Option::as_deref);
+                histogram.map_or(ABSENT, function)
+            }
+            _ if is_absent(*value) => ABSENT,
+            Evaluation::Float(function) => function(*value, arguments_at(arguments, step)),
+            Evaluation::Date(field) => date_field(field, *value),
+            _ => *value,
+        };
+    }
+}
+
+fn with_scalar(
+    operation: Operation,
+    scalar: &[f64],
+    first: bool,
+    values: &mut Values,
+    notes: &mut Notes,
+) {
+    values.drops_name |= operation.drops_name();
+    for (step, &scalar) in scalar.iter().enumerate() {
+        if let (Some(own), Operator::Value(op)) = (values.float(step), operation.operator) {
+            let (left, right) = if first { (scalar, own) } else { (own, scalar) };
+            values.floats.set(step, op.filter(left, right, operation.return_bool, own));
+        } else if let Some(own) = values.get(step) {
+            let scalar = Value::Float(scalar);
+            let (left, right) = if first { (scalar, own) } else { (own, scalar) };
+            values.set(step, operation.apply(left, right, notes));
+        }
+    }
+}

@@ -1,0 +1,144 @@
+//! Slides a range function along one series.
+
+use std::time::Instant;
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Error, LabelsRef, Result, TimeRange, Timestamp};
+use treering_eval::{Column, Grid, is_absent};
+
+use crate::{
+    functions::{Evaluation, Function, Samples, Window, arguments_at, rate::Change},
+    notes::{Note, Notes},
+    syntax::{Edges, Position},
+    values::{Value, Values, metric_name},
+};
+
+/// A series cannot be cancelled midway, so the deadline is checked after this many samples.
+const SAMPLES_PER_CLOCK_READ: usize = 1 << 20;
+const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
+
+/// Each step's window.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Extent {
+    pub ends: Grid,
+    pub width: i64,
+    pub edges: Edges,
+    /// How far outside a window an anchored or smoothed edge finds its samples.
+    pub lookback: i64,
+}
+
+impl Extent {
+    /// The ends and width of the windows, with the margins that their edges need.
+    fn with_margins(&self) -> (Grid, i64) {
+        match self.edges {
+            Edges::Plain => (self.ends, self.width),
+            Edges::Anchored => (self.ends, self.width + self.lookback),
+            Edges::Smoothed => (self.ends.earlier(-self.lookback), self.width + 2 * self.lookback),
+        }
+    }
+
+    /// The times of all samples that any window needs.
+    pub fn time(&self) -> TimeRange {
+        let (ends, width) = self.with_margins();
+        let [start, end] = [ends.start - width, ends.end()].map(|t| Timestamp::from_millis(t + 1));
+        TimeRange::new(start, end)
+    }
+
+    /// What a query for the first window itself returns.
+    pub fn points(&self, samples: Samples<'_>) -> Result<Vec<(i64, Value)>> {
+        let (start, end, edges) = (self.ends.start - self.width, self.ends.start, self.edges);
+        if edges == Edges::Plain {
+            return Ok(samples.between(start, end).iter().collect());
+        } else if !samples.histograms.is_empty() {
+            return Err(Error::Execution(format!(
+                "{edges} modifier is not supported with histograms"
+            )));
+        }
+        let (notes, arguments) = (&mut Notes::default(), [0.0; 2]);
+        let mut window =
+            Window { samples, start, end, edges, now: end, arguments, metric: "", notes };
+        Ok(window.points_to_edges(Change::Delta).unwrap_or_default())
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Windows {
+    /// `None` for a smoothed instant selector.
+    pub function: Option<Function>,
+    pub arguments: Vec<Vec<f64>>,
+    pub extent: Extent,
+    /// The steps' own times.
+    pub steps: Grid,
+    pub position: Position,
+}
+
+impl Windows {
+    pub fn fill(
+        &self,
+        labels: &LabelsRef<'_>,
+        all: Samples<'_>,
+        out: &mut Values,
+        notes: &mut Notes,
+        deadline: Instant,
+    ) -> Result<()> {
+        let Extent { ends, width, edges, .. } = self.extent;
+        let (metric, notes) = (metric_name(labels), notes.at(self.position));
+        let name = self.function.map(|function| function.name);
+        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
+        out.drops_name |= !matches!(name, None | Some("first_over_time" | "last_over_time"));
+        out.reset(ends.len);
+        if let Some(Evaluation::Rate(kind)) = evaluation
+            && edges == Edges::Plain
+            && all.histograms.is_empty()
+        {
+            kind.column(all, ends, width, &mut out.floats);
+        } else {
+            // Under `@`, every step has the same window, and usually the same result.
+            let repeats = ends.step == 0 && self.arguments.is_empty();
+            let (wide_ends, wide) = self.extent.with_margins();
+            let slices = wide_ends
+                .windows(all.times, wide)
+                .zip(wide_ends.windows(all.histogram_times, wide));
+            let mut unclocked = 0;
+            for (step, (floats, histograms)) in slices.enumerate() {
+                let (samples, end, now) =
+                    (all.slice(floats, histograms), ends.time(step), self.steps.time(step));
+                if samples.is_empty() {
+                    continue;
+                } else if repeats && step > 0 {
+                    out.set(step, out.get(0));
+                    continue;
+                }
+                unclocked += samples.len();
+                if unclocked > SAMPLES_PER_CLOCK_READ {
+                    unclocked = 0;
+                    check_deadline(deadline)?;
+                }
+                let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
+                let mut window =
+                    Window { samples, start, end, edges, now, arguments, metric, notes };
+                let value = match evaluation {
+                    Some(Evaluation::Range(function)) => function(&mut window),
+                    Some(Evaluation::Rate(kind)) => window.change(*kind),
+                    _ => window.smoothed_value(),
+                };
+                out.set(step, value);
+            }
+        }
+        if matches!(name, Some("rate" | "increase"))
+            && !(metric.is_empty()
+                || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
+            && !out.floats.iter().all(|&value| is_absent(value))
+        {
+            notes.add(Note::MaybeNotCounter(metric));
+        }
+        Ok(())
+    }
+}
+
+fn check_deadline(deadline: Instant) -> Result<()> {
+    if Instant::now() < deadline {
+        return Ok(());
+    }
+    Err(Error::Limit("the query ran past its time limit in a range function".into()))
+}
