@@ -69,6 +69,15 @@ impl Place {
         self < Self::Name
     }
 
+    pub(crate) fn in_resource(self) -> bool {
+        self < Self::ScopeName
+    }
+
+    /// The place with which each event or link begins, if this one belongs to either.
+    pub(crate) fn item_opener(self) -> Option<Self> {
+        [Self::LinkTraceId, Self::EventOffset].into_iter().find(|&opener| opener <= self)
+    }
+
     pub fn is_attribute(self) -> bool {
         use Place::*;
         matches!(

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::Matcher;
 
-use crate::{Field, Value};
+use crate::{Field, Place, Value};
 
 /// A condition on one span.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -38,7 +38,24 @@ pub enum Test {
     Bool(bool),
 }
 
+impl Filter {
+    /// Whether any span can pass, given which fields may have a value that passes a test.
+    pub(crate) fn is_possible(&self, may_pass: &impl Fn(&Field, &Test) -> bool) -> bool {
+        match self {
+            Self::And(all) => all.iter().all(|filter| filter.is_possible(may_pass)),
+            Self::Or(any) => any.iter().any(|filter| filter.is_possible(may_pass)),
+            Self::Field(field, test) => test.passes_without(field) || may_pass(field, test),
+            Self::All | Self::Duration { .. } | Self::Root => true,
+        }
+    }
+}
+
 impl Test {
+    /// Whether a span that lacks the field passes: an empty status message is not stored.
+    pub(crate) fn passes_without(&self, field: &Field) -> bool {
+        field.place == Place::StatusMessage && self.passes(Value::Str(""))
+    }
+
     pub(crate) fn passes(&self, value: Value) -> bool {
         match value {
             Value::Array(mut elements) if !matches!(self, Self::Present) => {

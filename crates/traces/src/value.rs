@@ -128,3 +128,23 @@ pub(crate) fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
 pub(crate) fn read_number(bytes: &[u8]) -> u64 {
     bytes.iter().rev().fold(0, |number, &byte| number << 8 | u64::from(byte))
 }
+
+/// Appends a number as a sized value: little-endian, without its high zero bytes.
+#[inline(always)]
+pub(crate) fn put_number(out: &mut Vec<u8>, number: u64) {
+    out.push(number_length(number) as u8);
+    put_number_bytes(out, number);
+}
+
+#[inline(always)]
+pub(crate) fn put_number_bytes(out: &mut Vec<u8>, number: u64) {
+    // A copy of fixed size is a single store.
+    let end = out.len() + number_length(number);
+    out.extend_from_slice(&number.to_le_bytes());
+    out.truncate(end);
+}
+
+#[inline(always)]
+fn number_length(number: u64) -> usize {
+    8 - number.leading_zeros() as usize / 8
+}

@@ -1,0 +1,125 @@
+//! An OTLP request, checked and shredded at the gateway.
+
+use bytes::Bytes;
+use treering_core::{Batch, Key, Refusals, Result, Signal, Tenant, Timestamp, proto::Malformed};
+
+use crate::{
+    otlp::shred::{Fault, Shredder, check_text, repeated},
+    part,
+    record::slots,
+    rows::{Rows, Shared},
+};
+
+/// The most of a refused span's name that the sender is told.
+const SHOWN_NAME_BYTES: usize = 64;
+
+pub struct SpanBatch {
+    tenant: Tenant,
+    rows: Rows,
+    places: Vec<(Key, Timestamp)>,
+}
+
+/// The catalog id of a resource or scope, or why its spans are refused.
+type Origin = Result<u32, (&'static str, Fault)>;
+
+struct Decoder<'a> {
+    seed: u64,
+    shredder: Shredder<'a>,
+    rows: Rows,
+    places: Vec<(Key, Timestamp)>,
+    buffer: Vec<u8>,
+    /// For each layout, whether its keys are UTF-8.
+    sound_layouts: Vec<bool>,
+}
+
+impl SpanBatch {
+    /// Decodes an uncompressed OTLP `ExportTraceServiceRequest`. Only bytes that are not protobuf
+    /// fail it: bad spans are refused one by one.
+    pub fn decode(tenant: Tenant, body: Bytes) -> Result<(Self, Refusals)> {
+        let mut refusals = Refusals::default();
+        let mut decoder = Decoder {
+            seed: tenant.seed(),
+            shredder: Shredder::default(),
+            rows: Rows::default(),
+            places: Vec::new(),
+            buffer: Vec::with_capacity(body.len() / 2),
+            sound_layouts: Vec::new(),
+        };
+        for of_resource in repeated(&body, 1) {
+            let shredded = decoder.shredder.resource(of_resource?);
+            let resource = decoder.origin("its resource", shredded);
+            for of_scope in repeated(of_resource?, 2) {
+                let shredded = decoder.shredder.scope(of_scope?);
+                let scope = decoder.origin("its scope", shredded);
+                for span in repeated(of_scope?, 2) {
+                    let span = span?;
+                    match decoder.span(span, resource, scope) {
+                        Ok(()) => {}
+                        Err((_, Fault::Protobuf)) => return Err(Malformed.into()),
+                        Err((subject, fault)) => refusals.add(fault.reason(), 1, || {
+                            format!("span {:?}: {subject} {}", shown_name(span), fault.describe())
+                        }),
+                    }
+                }
+            }
+        }
+        let Decoder { mut rows, places, buffer, .. } = decoder;
+        rows.buffers.push(buffer.into());
+        Ok((Self { tenant, rows, places }, refusals))
+    }
+}
+
+impl<'a> Decoder<'a> {
+    fn origin(&mut self, subject: &'static str, shredded: Result<(), Fault>) -> Origin {
+        shredded.map_err(|fault| (subject, fault))?;
+        let start = self.buffer.len();
+        self.shredder.out.record().put_as_origin(&mut self.buffer);
+        let id = self.rows.catalog.add_origin(&self.buffer[start..]);
+        self.buffer.truncate(start);
+        Ok(id)
+    }
+
+    fn span(
+        &mut self,
+        message: &'a [u8],
+        resource: Origin,
+        scope: Origin,
+    ) -> Result<(), (&'static str, Fault)> {
+        let (resource, scope) = (resource?, scope?);
+        let header = self.shredder.span(message).map_err(|fault| ("it", fault))?;
+        let record = self.shredder.out.record();
+        let layout = self.rows.catalog.add_layout(record.layout);
+        if layout as usize == self.sound_layouts.len() {
+            self.sound_layouts.push(slots(record.layout).all(|slot| check_text(slot.key).is_ok()));
+        }
+        if !self.sound_layouts[layout as usize] {
+            return Err(("it", Fault::Utf8));
+        }
+        let (key, offset) = (Key::trace(self.seed, &header.trace_id), self.buffer.len());
+        header.put(&mut self.buffer);
+        self.buffer.extend_from_slice(record.values);
+        self.rows.push(key, Shared { resource, scope, layout }, &self.buffer, offset);
+        self.places.push((key, header.start));
+        Ok(())
+    }
+}
+
+fn shown_name(span: &[u8]) -> String {
+    let name = repeated(span, 5).flatten().last().unwrap_or_default();
+    String::from_utf8_lossy(&name[..name.len().min(SHOWN_NAME_BYTES)]).into()
+}
+
+impl Batch for SpanBatch {
+    fn signal(&self) -> Signal {
+        Signal::Traces
+    }
+
+    fn places(&self) -> &[(Key, Timestamp)] {
+        &self.places
+    }
+
+    fn encode(&self, rows: &[u32], _complete: &[u32]) -> Bytes {
+        let rows = rows.iter().map(|&row| &self.rows.rows[row as usize]);
+        part::encode(&self.tenant, &self.rows, rows)
+    }
+}

@@ -1,0 +1,239 @@
+//! The trace index: which flushes hold spans of a key.
+//!
+//! It names flushes, not files, so merging segments never rewrites it. Keys are hashes, so pages
+//! of equal key width fill evenly, and the manifest alone tells which page to fetch.
+
+use std::ops::Range;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use treering_columns::{Effort, Encoder, cursor::damaged};
+use treering_core::{
+    Extent, FileBuilder, FileMeta, FileWriter, Files, Key, KeyRange, Result, Weigh,
+};
+
+use crate::{
+    summary::{INDEX, Summary},
+    values::{put_integers, take_integers},
+};
+
+/// 44 bits of a key are kept: among a billion traces of one range in 12, under one absent key in
+/// 1,000 meets a stranger, which costs a read but changes no answer.
+const DROPPED_BITS: u32 = 20;
+const PAGE_ENTRIES: usize = 8 << 10;
+/// Each page costs every manifest write about three bytes.
+const MAX_PAGES: usize = 64;
+/// Makes files of about 16 MB, with pages of 250 kB.
+const FILE_ENTRIES: usize = 4 << 20;
+const PAGES_PER_FETCH: usize = 8;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Entry {
+    pub prefix: u64,
+    pub sequence: u64,
+}
+
+impl Entry {
+    pub fn new(key: Key, sequence: u64) -> Self {
+        Self { prefix: prefix(key), sequence }
+    }
+}
+
+fn prefix(key: Key) -> u64 {
+    key.0 >> DROPPED_BITS
+}
+
+/// Consecutive blocks, each with the entries of `width` prefixes.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pages {
+    first_prefix: u64,
+    width: u64,
+    offset: u32,
+    lengths: Vec<u32>,
+}
+
+impl Pages {
+    /// Appends entries, which are sorted and at least one.
+    pub fn write(entries: &[Entry], effort: Effort, file: &mut FileBuilder) -> Self {
+        let (first_prefix, last) = (entries[0].prefix, entries[entries.len() - 1].prefix);
+        let count = entries.len().div_ceil(PAGE_ENTRIES).min(MAX_PAGES) as u64;
+        let width = (last - first_prefix) / count + 1;
+        let mut pages =
+            Self { first_prefix, width, offset: file.size() as u32, lengths: Vec::new() };
+        let (mut encoder, mut rest) = (Encoder::new(effort), entries);
+        for end in (1..=count).map(|page| first_prefix + page * width) {
+            let (page, mut out);
+            ((page, rest), out) = (rest.split_at(rest.partition_point(|e| e.prefix < end)), vec![]);
+            let prefixes = [end - width].into_iter().chain(page.iter().map(|entry| entry.prefix));
+            let gaps: Vec<_> = prefixes.tuple_windows().map(|(a, b)| (b - a) as i64).collect();
+            put_integers(&mut encoder, &gaps, &mut out);
+            let sequences: Vec<_> = page.iter().map(|entry| entry.sequence as i64).collect();
+            put_integers(&mut encoder, &sequences, &mut out);
+            pages.lengths.push(file.push(&out).length);
+        }
+        pages
+    }
+
+    pub fn count(&self) -> usize {
+        self.lengths.len()
+    }
+
+    fn page_of(&self, key: Key) -> Option<usize> {
+        let page = prefix(key).checked_sub(self.first_prefix)?.checked_div(self.width)?;
+        (page < self.count() as u64).then_some(page as usize)
+    }
+
+    fn extent(&self, page: usize) -> Extent {
+        let offset = self.lengths[..page].iter().fold(self.offset, |sum, n| sum.wrapping_add(*n));
+        Extent { offset, length: self.lengths[page] }
+    }
+
+    fn decode(&self, page: usize, mut input: &[u8]) -> Result<Page> {
+        let (gaps, sequences) = (take_integers(&mut input)?, take_integers(&mut input)?);
+        if gaps.len() != sequences.len() {
+            return Err(damaged("an index page"));
+        }
+        let mut prefix = self.first_prefix.wrapping_add(self.width.wrapping_mul(page as u64));
+        let entries = gaps.into_iter().zip(sequences).map(|(gap, sequence)| {
+            prefix = prefix.wrapping_add(gap as u64);
+            Entry { prefix, sequence: sequence as u64 }
+        });
+        Ok(Page(entries.collect()))
+    }
+
+    pub async fn read(
+        &self,
+        files: &Files,
+        file: &FileMeta,
+        pages: Range<usize>,
+    ) -> Result<Vec<Entry>> {
+        let extents: Vec<_> = pages.clone().map(|page| self.extent(page)).collect();
+        let mut entries = Vec::new();
+        for (page, bytes) in pages.zip(files.blocks(file, &extents).await?) {
+            entries.extend(self.decode(page, &bytes).map_err(|error| files.blame(file, error))?.0);
+        }
+        Ok(entries)
+    }
+}
+
+struct Page(Vec<Entry>);
+
+impl Weigh for Page {
+    fn weight_bytes(&self) -> usize {
+        size_of_val(&self.0[..])
+    }
+}
+
+/// The flushes that may hold each of `keys`, which rise, by the indexes in `list`.
+pub(crate) async fn look_up(
+    files: &Files,
+    list: &[&FileMeta],
+    keys: &[Key],
+) -> Result<Vec<(u64, Key)>> {
+    let each = list.iter().map(|file| async move {
+        let mut found = Vec::new();
+        let keys = keys_within(keys, file.keys);
+        if keys.is_empty() {
+            return Ok(found);
+        }
+        let Some(pages) = Summary::of(files, file)?.pages else { return Ok(found) };
+        let by_page = keys.chunk_by(|&a, &b| pages.page_of(a) == pages.page_of(b));
+        let by_page: Vec<_> =
+            by_page.filter_map(|keys| Some((pages.page_of(keys[0])?, keys))).collect();
+        let extents: Vec<_> = by_page.iter().map(|&(page, _)| pages.extent(page)).collect();
+        let decode = |at: usize, bytes: bytes::Bytes| pages.decode(by_page[at].0, &bytes);
+        for (page, (_, keys)) in
+            files.decoded_many(file, &extents, decode).await?.iter().zip(&by_page)
+        {
+            let mut rest = &page.0[..];
+            for &key in *keys {
+                rest = &rest[rest.partition_point(|entry| entry.prefix < prefix(key))..];
+                let entries = rest.iter().take_while(|entry| entry.prefix == prefix(key));
+                found.extend(entries.map(|entry| (entry.sequence, key)));
+            }
+        }
+        Result::<_>::Ok(found)
+    });
+    Ok(try_join_all(each).await?.concat())
+}
+
+/// Those of `keys`, which rise, that lie in `range`.
+pub(crate) fn keys_within(keys: &[Key], range: KeyRange) -> &[Key] {
+    let keys = &keys[keys.partition_point(|&key| key < range.first)..];
+    &keys[..keys.partition_point(|&key| key <= range.last)]
+}
+
+/// Merges indexes into one run of index files. `meta` gives their level, sequence and time. If
+/// `sequence` is given, it replaces each entry's own.
+pub(crate) async fn merge(
+    files: &Files,
+    inputs: &[&FileMeta],
+    sequence: Option<u64>,
+    meta: FileMeta,
+    out: &FileWriter,
+) -> Result<Vec<FileMeta>> {
+    let mut inputs = inputs.to_vec();
+    inputs.sort_by_key(|file| (file.sequence, file.keys.first));
+    let mut runs = Vec::new();
+    for run in inputs.chunk_by(|a, b| a.sequence == b.sequence) {
+        runs.push(Run { files: run, next_page: 0, entries: Vec::new() });
+    }
+    let (mut merged, mut outputs) = (Vec::new(), Vec::new());
+    loop {
+        try_join_all(runs.iter_mut().map(|run| run.fill(files))).await?;
+        // Pages split between prefixes, so up to here no run has an unread entry.
+        let frontier = runs.iter().filter_map(|run| Some(run.entries.last()?.prefix)).min();
+        if let Some(frontier) = frontier {
+            let mut taken = Vec::new();
+            for Run { entries, .. } in &mut runs {
+                taken.extend(entries.drain(..entries.partition_point(|e| e.prefix <= frontier)));
+            }
+            if let Some(sequence) = sequence {
+                taken.iter_mut().for_each(|entry| entry.sequence = sequence);
+            }
+            taken.sort();
+            merged.extend(taken.into_iter().dedup());
+        }
+        if merged.len() >= FILE_ENTRIES || (frontier.is_none() && !merged.is_empty()) {
+            outputs.push(write_file(&std::mem::take(&mut merged), meta.clone(), out).await?);
+        }
+        if frontier.is_none() {
+            return Ok(outputs);
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn write_file(entries: &[Entry], meta: FileMeta, out: &FileWriter) -> Result<FileMeta> {
+    let mut file = FileBuilder::default();
+    let pages = Some(Pages::write(entries, Effort::Tight, &mut file));
+    let [first, last] = [0, entries.len() - 1].map(|at| entries[at].prefix << DROPPED_BITS);
+    let keys = KeyRange::new(Key(first), Key(last | ((1 << DROPPED_BITS) - 1)));
+    let meta = FileMeta { kind: INDEX, keys, records: 0, ..meta };
+    out.put(file, Summary { pages, ..Summary::default() }.attach_to(meta)).await
+}
+
+/// Reads the files of one run, which are in key order, a few pages at a time.
+struct Run<'a> {
+    files: &'a [&'a FileMeta],
+    next_page: usize,
+    entries: Vec<Entry>,
+}
+
+impl Run<'_> {
+    async fn fill(&mut self, files: &Files) -> Result<()> {
+        while let ([file, rest @ ..], true) = (self.files, self.entries.is_empty()) {
+            let pages = Summary::of(files, file)?.pages;
+            let pages = pages.ok_or_else(|| files.blame(file, damaged("its trace index")))?;
+            let end = pages.count().min(self.next_page + PAGES_PER_FETCH);
+            self.entries = pages.read(files, file, self.next_page..end).await?;
+            if !self.entries.is_sorted() {
+                return Err(files.blame(file, damaged("the order of its trace index")));
+            }
+            (self.files, self.next_page) =
+                if end < pages.count() { (self.files, end) } else { (rest, 0) };
+        }
+        Ok(())
+    }
+}

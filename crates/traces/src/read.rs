@@ -1,0 +1,99 @@
+//! The read side: look-ups by id, searches, and tag listings over one shard.
+
+mod gather;
+mod search;
+mod spans;
+mod stored;
+mod tags;
+
+use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
+pub use search::{Search, Unit};
+pub use spans::{Column, Spans};
+use treering_core::{Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
+
+use crate::{Field, Filter, TraceId, otlp::assemble::assemble, part::Part, rows::Rows};
+
+/// About how much larger a span is as OTLP structures than as a row.
+const OTLP_GROWTH: usize = 8;
+
+/// Reads the spans of one shard.
+#[derive(Clone)]
+pub struct Reader {
+    shard: Shard,
+}
+
+impl Reader {
+    pub fn new(shard: Shard) -> Self {
+        Self { shard }
+    }
+
+    /// Every span of each trace, in the order of `ids`. Empty if absent or outside the shard.
+    pub async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Vec<ResourceSpans>>> {
+        let mut all = Rows::default();
+        for hits in self.gather_ids(ids).await? {
+            hits.expand(&hits.rows, &mut all)?;
+            self.query().charge(OTLP_GROWTH * all.buffers.last().map_or(0, |bytes| bytes.len()))?;
+            tokio::task::yield_now().await;
+        }
+        all.sort_and_drop_repeats();
+        let trace_of = |row: &crate::rows::Row| (row.key, all.span(row).header.trace_id);
+        let each = ids.iter().map(|id| {
+            let wanted = (self.key(id), *id);
+            let rows = &all.rows[all.rows.partition_point(|row| trace_of(row) < wanted)..];
+            assemble(&all, &rows[..rows.partition_point(|row| trace_of(row) == wanted)])
+        });
+        Ok(each.collect())
+    }
+
+    /// Every span of these traces, as columns.
+    pub async fn trace_columns(&self, ids: &[TraceId], fields: &[Field]) -> Result<Spans> {
+        Spans::collect(self.query(), &self.gather_ids(ids).await?, fields)
+    }
+
+    fn query(&self) -> &Query {
+        &self.shard.query
+    }
+
+    fn key(&self, id: &TraceId) -> Key {
+        Key::trace(self.query().tenant().seed(), id)
+    }
+}
+
+/// Snapshots whose unflushed spans are those in `time` that pass `filter`.
+async fn snapshots(shard: &Shard, time: TimeRange, filter: &Filter) -> Result<Vec<Snapshot>> {
+    shard.snapshots(Signal::Traces, time, wire::encode(filter)).await
+}
+
+/// A snapshot's unflushed spans that retention has not hidden, in no order.
+fn unflushed(snapshot: &Snapshot) -> Result<Rows> {
+    let mut rows = Rows::default();
+    if !snapshot.unflushed.is_empty() {
+        let is_visible = |_, time| snapshot.bounds.time.contains(time);
+        Part::open(&snapshot.unflushed)?.read_into(&mut rows, is_visible)?;
+    }
+    Ok(rows)
+}
+
+/// Memory that counts against a query until this is dropped.
+#[derive(Debug, Default)]
+struct Charge {
+    query: Query,
+    bytes: usize,
+}
+
+impl Charge {
+    fn new(query: &Query) -> Self {
+        Self { query: query.clone(), bytes: 0 }
+    }
+
+    fn add(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.query.charge(bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.query.release(self.bytes);
+    }
+}

@@ -1,0 +1,165 @@
+//! Spans in row form, which is how they travel, wait for a flush, and meet in a merge.
+
+use std::cmp::Ordering;
+
+use bytes::Bytes;
+use treering_core::{Key, Timestamp};
+
+use crate::{TraceId, record::Record, value::Type, values::Interner};
+
+/// Trace id, span id, parent id, start and end.
+pub(crate) const HEADER_BYTES: usize = 48;
+const CACHE_LINE_BYTES: usize = 64;
+
+/// What spans share, each stored once, so that equal ids mean equal content.
+#[derive(Default)]
+pub(crate) struct Catalog {
+    pub layouts: Interner,
+    /// Resources and scopes.
+    pub origins: Interner,
+}
+
+impl Catalog {
+    pub fn add_layout(&mut self, layout: &[u8]) -> u32 {
+        self.layouts.intern(Type::Bytes, layout)
+    }
+
+    pub fn add_origin(&mut self, origin: &[u8]) -> u32 {
+        self.origins.intern(Type::Bytes, origin)
+    }
+
+    pub fn layout(&self, id: u32) -> &[u8] {
+        self.layouts.values.bytes(id)
+    }
+
+    pub fn origin(&self, id: u32) -> Record<'_> {
+        Record::of_origin(self.origins.values.bytes(id))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.layouts.values.memory_bytes() + self.origins.values.memory_bytes()
+    }
+}
+
+/// A span's ids in a [`Catalog`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Shared {
+    pub resource: u32,
+    pub scope: u32,
+    pub layout: u32,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Row {
+    pub key: Key,
+    pub shared: Shared,
+    /// Which of [`Rows::buffers`] holds the span, and where. It is at least a header long.
+    pub buffer: u32,
+    pub offset: u32,
+    pub length: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Header {
+    pub trace_id: TraceId,
+    pub start: Timestamp,
+    pub span_id: u64,
+    /// 0 where there is none.
+    pub parent_id: u64,
+    /// The bits of OTLP's unsigned time, which need not follow the start.
+    pub end: i64,
+}
+
+impl Header {
+    #[inline(always)]
+    pub fn read(span: &[u8]) -> Self {
+        let (words, _) = span[..HEADER_BYTES].as_chunks::<8>();
+        Self {
+            trace_id: span[..16].try_into().expect("sixteen bytes"),
+            span_id: u64::from_be_bytes(words[2]),
+            parent_id: u64::from_be_bytes(words[3]),
+            start: Timestamp(i64::from_le_bytes(words[4])),
+            end: i64::from_le_bytes(words[5]),
+        }
+    }
+
+    #[inline(always)]
+    pub fn put(&self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.trace_id);
+        let (span, parent) = (self.span_id.to_be_bytes(), self.parent_id.to_be_bytes());
+        let words = [span, parent, self.start.0.to_le_bytes(), self.end.to_le_bytes()];
+        out.extend_from_slice(words.as_flattened());
+    }
+}
+
+/// A span's header and values, lent by its buffer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Span<'a> {
+    pub header: Header,
+    pub shared: Shared,
+    pub values: &'a [u8],
+}
+
+/// One tenant's spans.
+#[derive(Default)]
+pub(crate) struct Rows {
+    pub catalog: Catalog,
+    pub buffers: Vec<Bytes>,
+    pub rows: Vec<Row>,
+}
+
+impl Rows {
+    #[inline(always)]
+    pub fn bytes(&self, row: &Row) -> &[u8] {
+        &self.buffers[row.buffer as usize][row.offset as usize..][..row.length as usize]
+    }
+
+    #[inline(always)]
+    pub fn span(&self, row: &Row) -> Span<'_> {
+        let bytes = self.bytes(row);
+        Span { header: Header::read(bytes), shared: row.shared, values: &bytes[HEADER_BYTES..] }
+    }
+
+    /// Adds the span that fills `buffer` from `offset` on. The caller adds the buffer next.
+    #[inline]
+    pub fn push(&mut self, key: Key, shared: Shared, buffer: &[u8], offset: usize) {
+        let (length, buffer) = ((buffer.len() - offset) as u32, self.buffers.len() as u32);
+        self.rows.push(Row { key, shared, buffer, offset: offset as u32, length });
+    }
+
+    /// Orders rows by key, trace and start. Equal only for repeats of one span.
+    pub fn compare(&self, a: &Row, b: &Row) -> Ordering {
+        a.key.cmp(&b.key).then_with(|| self.compare_spans(&self.span(a), &self.span(b)))
+    }
+
+    /// The order depends on content alone, not on catalog ids.
+    #[inline]
+    pub fn compare_spans(&self, a: &Span, b: &Span) -> Ordering {
+        let content = |span: &Span| {
+            let origin = |id| self.catalog.origins.values.bytes(id);
+            let Shared { resource, scope, layout } = span.shared;
+            [self.catalog.layout(layout), origin(resource), origin(scope)]
+        };
+        let rest = || a.values.cmp(b.values).then_with(|| content(a).cmp(&content(b)));
+        a.header.cmp(&b.header).then_with(rest)
+    }
+
+    pub fn sort_and_drop_repeats(&mut self) {
+        let mut rows = std::mem::take(&mut self.rows);
+        rows.sort_unstable_by(|a, b| self.compare(a, b));
+        rows.dedup_by(|a, b| self.compare(a, b).is_eq());
+        self.rows = rows;
+    }
+
+    /// Reads a byte of each cache line of `rows`. These loads overlap, unlike those of real work.
+    pub fn prefetch(&self, rows: &[Row]) {
+        let mut sum = 0;
+        for bytes in rows.iter().map(|row| self.bytes(row)) {
+            let last = bytes.len() - 1;
+            for line in 0..4 {
+                sum ^= bytes[last.min(line * CACHE_LINE_BYTES)];
+            }
+        }
+        std::hint::black_box(sum);
+    }
+}

@@ -1,0 +1,418 @@
+//! The dictionary of a section that is being written. It learns in one pass: a context lists the
+//! first few things that it sees, and a block stores only a position in that list.
+
+use std::hash::BuildHasher;
+
+use foldhash::{HashMap, fast::FixedState};
+use treering_columns::Encoder;
+
+use super::{
+    FIRST_RANK, FIRST_VALUE, FRESH_VALUE, LITERAL, NEVER_VARIES, REPEAT, SAME_VALUE, SCOPE_GROUP,
+    TREE_CONTEXTS,
+    tree::{NO_CLASS, Quantity},
+};
+use crate::{
+    Field, Place,
+    field::SERVICE_KEY,
+    record::slots,
+    rows::{Catalog, Span},
+    value::{Type, take_sized},
+    values::{Interner, Values, put_integers},
+};
+
+const NONE: u32 = u32::MAX;
+/// The longest lists. Each entry may cost a comparison per span.
+const MAX_LISTED_VALUES: usize = 24;
+const MAX_LISTED_SHAPES: usize = 64;
+/// A column may list this many values on trust, and then one for every few that it found listed.
+const TRUSTED_LISTINGS: u32 = 64;
+const HITS_PER_LISTING: u32 = 2;
+/// Past this many shapes, and one for every few spans, new names share a shape. They probably
+/// contain ids.
+const TRUSTED_SHAPES: usize = 20_000;
+const SPANS_PER_SHAPE: usize = 8;
+
+#[derive(Clone, Copy)]
+struct Context {
+    varies_from: u32,
+    first: u32,
+    /// The position in [`Contexts::more`] of the rest of the list.
+    more: u32,
+}
+
+#[derive(Default)]
+struct Contexts {
+    all: Vec<Context>,
+    more: Vec<Vec<u32>>,
+}
+
+enum Found {
+    /// Needs no code.
+    Usual,
+    /// The context's first use, which needs no code either.
+    Unset,
+    Rank(usize),
+    Unlisted {
+        listed: usize,
+    },
+}
+
+impl Contexts {
+    #[inline(always)]
+    fn find(&mut self, context: u32, ordinal: u32, is: impl Fn(u32) -> bool) -> Found {
+        let Context { varies_from, first, more } = &mut self.all[context as usize];
+        let steady = *varies_from == NEVER_VARIES;
+        if *first == NONE {
+            return if steady { Found::Unset } else { Found::Unlisted { listed: 0 } };
+        } else if is(*first) {
+            return if steady { Found::Usual } else { Found::Rank(0) };
+        }
+        *varies_from = ordinal.min(*varies_from);
+        let more = self.more.get(*more as usize).map_or(&[][..], Vec::as_slice);
+        match more.iter().position(|&entry| is(entry)) {
+            Some(position) => Found::Rank(1 + position),
+            None => Found::Unlisted { listed: 1 + more.len() },
+        }
+    }
+
+    fn list(&mut self, context: u32, entry: u32) {
+        let Context { first, more, .. } = &mut self.all[context as usize];
+        if *first == NONE {
+            *first = entry;
+        } else if *more == NONE {
+            *more = self.more.len() as u32;
+            self.more.push(vec![entry]);
+        } else {
+            self.more[*more as usize].push(entry);
+        }
+    }
+
+    fn entries(&self, context: Context) -> impl Iterator<Item = u32> {
+        let first = (context.first != NONE).then_some(context.first);
+        first.into_iter().chain(self.more.get(context.more as usize).into_iter().flatten().copied())
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Column {
+    listed: Interner,
+    contexts: u32,
+    varying_contexts: u32,
+    listings: u32,
+    hits: u32,
+    /// What the open block holds of it.
+    pub codes: Vec<i64>,
+    pub literals: Values,
+}
+
+pub(super) struct Shape {
+    layout: u32,
+    scope: u32,
+    pub group: u32,
+    pub first_context: u32,
+    pub time_classes: [u8; Quantity::COUNT],
+}
+
+struct Origin {
+    layout: u32,
+    values: Vec<u32>,
+}
+
+/// Where a resource or scope stands in the dictionary.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Placed {
+    pub group: u32,
+    pub rank: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Model {
+    pub fields: Vec<Field>,
+    pub columns: Vec<Column>,
+    /// The columns of which the open block holds anything.
+    pub open_columns: Vec<u32>,
+    pub shapes: Vec<Shape>,
+    /// Each slot's column and type.
+    layouts: Vec<Vec<(u32, Type)>>,
+    groups: Vec<Vec<Origin>>,
+    contexts: Contexts,
+
+    column_ids: Interner,
+    layout_ids: Interner,
+    services: Interner,
+    shape_ids: HashMap<(u32, u32, u32, u32), u32>,
+    /// By catalog id.
+    known_layouts: Vec<u32>,
+    known_origins: Vec<Option<Placed>>,
+}
+
+impl Model {
+    /// The span's shape and resource.
+    #[inline]
+    pub fn place(&mut self, catalog: &Catalog, span: &Span, ordinal: u32) -> (u32, Placed) {
+        let resource = self.origin(catalog, span.shared.resource, false);
+        let name = take_sized(&mut { span.values }).unwrap_or_default();
+        // Names that collide share a shape, which is harmless: the name is also a value.
+        let name_hash = FixedState::default().hash_one(name) as u32;
+        let mut key = (resource.group, span.shared.scope, span.shared.layout, name_hash);
+        if let Some(&shape) = self.shape_ids.get(&key) {
+            return (shape, resource);
+        }
+        if self.shapes.len() > TRUSTED_SHAPES + ordinal as usize / SPANS_PER_SHAPE {
+            key.3 = 0;
+        }
+        let shape = *self.shape_ids.entry(key).or_insert(self.shapes.len() as u32);
+        if shape as usize == self.shapes.len() {
+            self.add_shape(catalog, span, resource.group);
+        }
+        (shape, resource)
+    }
+
+    /// The code for a shape's child or sibling, if the block needs one.
+    #[inline(always)]
+    pub fn relative(&mut self, context: u32, ordinal: u32, symbol: u32) -> Option<i64> {
+        match self.contexts.find(context, ordinal, |entry| entry == symbol) {
+            Found::Usual => None,
+            Found::Unset => {
+                self.contexts.list(context, symbol);
+                None
+            }
+            Found::Rank(rank) => Some(FIRST_RANK + rank as i64),
+            Found::Unlisted { listed: MAX_LISTED_SHAPES.. } => Some(LITERAL),
+            Found::Unlisted { listed } => {
+                self.contexts.list(context, symbol);
+                Some(FIRST_RANK + listed as i64)
+            }
+        }
+    }
+
+    /// Adds a span's values to the open block.
+    #[inline]
+    pub fn put_values(&mut self, shape: u32, ordinal: u32, mut values: &[u8]) {
+        let shape = &self.shapes[shape as usize];
+        let contexts = shape.first_context + TREE_CONTEXTS..;
+        for (context, &(id, kind)) in contexts.zip(&self.layouts[shape.layout as usize]) {
+            let value = take_sized(&mut values).unwrap_or_default();
+            let column = &mut self.columns[id as usize];
+            let was_steady = self.contexts.all[context as usize].varies_from == NEVER_VARIES;
+            // A context has one type, so comparing bytes is enough.
+            let is = |entry| column.listed.values.bytes(entry) == value;
+            let code = match self.contexts.find(context, ordinal, is) {
+                Found::Usual => continue,
+                Found::Unset => {
+                    self.contexts.list(context, column.listed.intern(kind, value));
+                    continue;
+                }
+                Found::Rank(rank) => {
+                    column.hits += 1;
+                    FIRST_RANK + rank as i64
+                }
+                Found::Unlisted { listed } => {
+                    column.varying_contexts += u32::from(was_steady);
+                    let last = (column.literals.len() as u32).checked_sub(1);
+                    let allowed = TRUSTED_LISTINGS + column.hits / HITS_PER_LISTING;
+                    if last.is_some_and(|last| column.literals.holds(last, kind, value)) {
+                        REPEAT
+                    } else if listed < MAX_LISTED_VALUES && column.listings < allowed {
+                        column.listings += 1;
+                        self.contexts.list(context, column.listed.intern(kind, value));
+                        FIRST_RANK + listed as i64
+                    } else {
+                        column.literals.push(kind, value);
+                        LITERAL
+                    }
+                }
+            };
+            if column.codes.is_empty() {
+                self.open_columns.push(id);
+            }
+            column.codes.push(code);
+        }
+    }
+
+    fn add_shape(&mut self, catalog: &Catalog, span: &Span, group: u32) {
+        let known = span.shared.layout as usize;
+        if self.known_layouts.len() <= known {
+            self.known_layouts.resize(known + 1, NONE);
+        }
+        if self.known_layouts[known] == NONE {
+            self.known_layouts[known] = self.layout(catalog.layout(span.shared.layout));
+        }
+        let layout = self.known_layouts[known];
+        let scope = self.origin(catalog, span.shared.scope, true).rank;
+        let first_context = self.contexts.all.len() as u32;
+        let time_classes = [NO_CLASS; Quantity::COUNT];
+        self.shapes.push(Shape { layout, scope, group, first_context, time_classes });
+
+        let steady = Context { varies_from: NEVER_VARIES, first: NONE, more: NONE };
+        self.contexts.all.extend([steady; TREE_CONTEXTS as usize]);
+        for &(column, _) in &self.layouts[layout as usize] {
+            let column = &mut self.columns[column as usize];
+            // Where contexts tend to vary, a code costs less than saying when they began to.
+            if column.varying_contexts > 8 + column.contexts / 4 {
+                self.contexts.all.push(Context { varies_from: 0, ..steady });
+            } else {
+                column.contexts += 1;
+                self.contexts.all.push(steady);
+            }
+        }
+    }
+
+    fn layout(&mut self, layout: &[u8]) -> u32 {
+        let id = self.layout_ids.intern(Type::Bytes, layout);
+        if id as usize == self.layouts.len() {
+            let columns = slots(layout).map(|slot| (self.column(slot.place, slot.key), slot.kind));
+            let columns = columns.collect();
+            self.layouts.push(columns);
+        }
+        id
+    }
+
+    fn column(&mut self, place: Place, key: &[u8]) -> u32 {
+        let id = self.column_ids.intern(Type::Bytes, &[&[place as u8], key].concat());
+        if id as usize == self.columns.len() {
+            self.fields.push(Field::new(place, String::from_utf8_lossy(key)));
+            self.columns.push(Column::default());
+        }
+        id
+    }
+
+    #[inline(always)]
+    fn origin(&mut self, catalog: &Catalog, id: u32, is_scope: bool) -> Placed {
+        match self.known_origins.get(id as usize) {
+            Some(&Some(placed)) if (placed.group == SCOPE_GROUP) == is_scope => placed,
+            _ => self.add_origin(catalog, id, is_scope),
+        }
+    }
+
+    #[inline(never)]
+    fn add_origin(&mut self, catalog: &Catalog, id: u32, is_scope: bool) -> Placed {
+        let record = catalog.origin(id);
+        let layout = self.layout(record.layout);
+        let (mut service, mut values) = (&b""[..], Vec::new());
+        for ((slot, bytes), &(column, kind)) in record.cells().zip(&self.layouts[layout as usize]) {
+            values.push(self.columns[column as usize].listed.intern(kind, bytes));
+            if slot.key == SERVICE_KEY.as_bytes() {
+                service = bytes;
+            }
+        }
+        let group =
+            if is_scope { SCOPE_GROUP } else { 1 + self.services.intern(Type::Bytes, service) };
+        self.groups.resize_with(self.groups.len().max(group as usize + 1), Vec::new);
+        let placed = Placed { group, rank: self.groups[group as usize].len() as u32 };
+        self.groups[group as usize].push(Origin { layout, values });
+        self.known_origins.resize(self.known_origins.len().max(id as usize + 1), None);
+        *self.known_origins[id as usize].insert(placed)
+    }
+
+    /// About what the dictionary takes in memory, here and once read.
+    pub fn memory_bytes(&self) -> usize {
+        let values = self.columns.iter().map(|column| column.listed.values.memory_bytes());
+        let origins = self.groups.iter().flatten().map(|origin| 16 + 4 * origin.values.len());
+        let contexts = size_of_val(&self.contexts.all[..]);
+        values.chain(origins).sum::<usize>() + contexts + self.layout_ids.values.memory_bytes()
+    }
+
+    pub fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
+        let mut put = |values: &mut dyn Iterator<Item = u32>| {
+            put_integers(encoder, &values.map(i64::from).collect::<Vec<_>>(), out);
+        };
+        put(&mut self.layouts.iter().map(|layout| layout.len() as u32));
+        put(&mut self.layouts.iter().flatten().map(|&(column, _)| column));
+        put(&mut self.layouts.iter().flatten().map(|&(_, kind)| kind as u32));
+        put(&mut self.groups.iter().map(|group| group.len() as u32));
+        put(&mut self.groups.iter().flatten().map(|origin| origin.layout));
+        put(&mut self.shapes.iter().map(|shape| shape.layout));
+        put(&mut self.shapes.iter().map(|shape| shape.scope));
+        put(&mut self.shapes.iter().map(|shape| shape.group));
+        for quantity in 0..Quantity::COUNT {
+            put(&mut self.shapes.iter().map(|shape| shape.time_classes[quantity].into()));
+        }
+
+        let mut tree: [Lists; TREE_CONTEXTS as usize] = Default::default();
+        let mut columns: Vec<_> = self.columns.iter().map(StoredColumn::new).collect();
+        for origin in self.groups.iter().flatten() {
+            for (&value, &(column, _)) in
+                origin.values.iter().zip(&self.layouts[origin.layout as usize])
+            {
+                columns[column as usize].refer_to(value);
+            }
+        }
+        for (id, shape) in (0..).zip(&self.shapes) {
+            let mut contexts = self.contexts.all[shape.first_context as usize..].iter();
+            for (lists, &context) in tree.iter_mut().zip(&mut contexts) {
+                lists.open(context, &self.contexts);
+                // A relative is usually first seen just after the shape itself.
+                let symbols = self.contexts.entries(context).map(i64::from);
+                lists.entries.extend(
+                    symbols
+                        .map(|s| if s == 0 { 0 } else { s - 2 * id - 1 } * 2 + i64::from(s != 0)),
+                );
+            }
+            for (&(column, _), &context) in self.layouts[shape.layout as usize].iter().zip(contexts)
+            {
+                let column = &mut columns[column as usize];
+                column.lists.open(context, &self.contexts);
+                self.contexts.entries(context).for_each(|value| column.refer_to(value));
+            }
+        }
+        tree.iter().for_each(|lists| lists.encode(encoder, out));
+        for column in columns {
+            column.lists.encode(encoder, out);
+            column.values.encode(encoder, out);
+        }
+    }
+}
+
+/// The contexts of one column, as they are stored.
+#[derive(Default)]
+struct Lists {
+    /// Twice each list's length, plus 1 if the context varies.
+    headers: Vec<i64>,
+    varies_from: Vec<i64>,
+    entries: Vec<i64>,
+}
+
+impl Lists {
+    fn open(&mut self, context: Context, all: &Contexts) {
+        let varies = context.varies_from != NEVER_VARIES;
+        self.headers.push(2 * all.entries(context).count() as i64 + i64::from(varies));
+        self.varies_from.extend(varies.then_some(i64::from(context.varies_from)));
+    }
+
+    fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
+        for stream in [&self.headers, &self.varies_from, &self.entries] {
+            put_integers(encoder, stream, out);
+        }
+    }
+}
+
+/// A column whose values are renumbered in the order in which the dictionary uses them.
+struct StoredColumn<'a> {
+    listed: &'a Values,
+    numbers: Vec<u32>,
+    previous: u32,
+    lists: Lists,
+    values: Values,
+}
+
+impl<'a> StoredColumn<'a> {
+    fn new(column: &'a Column) -> Self {
+        let listed = &column.listed.values;
+        let (lists, values) = Default::default();
+        Self { listed, numbers: vec![NONE; listed.len()], previous: NONE, lists, values }
+    }
+
+    fn refer_to(&mut self, value: u32) {
+        let number = &mut self.numbers[value as usize];
+        self.lists.entries.push(if *number == NONE {
+            *number = self.values.push(self.listed.kind(value), self.listed.bytes(value));
+            FRESH_VALUE
+        } else if value == self.previous {
+            SAME_VALUE
+        } else {
+            FIRST_VALUE + i64::from(*number)
+        });
+        self.previous = value;
+    }
+}

@@ -1,0 +1,44 @@
+//! What a manifest says of a file, beyond what every signal's files have.
+
+use serde::{Deserialize, Serialize};
+use treering_core::{Extent, FileMeta, Files, KeyRange, Result, Timestamp, wire};
+
+use crate::index::Pages;
+
+/// The values of [`FileMeta::kind`].
+pub(crate) const SEGMENT: u8 = 1;
+pub(crate) const INDEX: u8 = 2;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Summary {
+    /// A segment holds spans of the flushes from its own sequence to this one.
+    pub last_sequence: u64,
+    /// The earliest start outside a segment's late sections.
+    pub main_start: Timestamp,
+    /// The memory that a segment's dictionaries take, which bounds how many are merged at once.
+    pub dictionary_bytes: u64,
+    pub directory: Extent,
+    /// The trace index, in an index file or in a segment that has not been compacted.
+    pub pages: Option<Pages>,
+}
+
+impl Summary {
+    pub fn of(files: &Files, file: &FileMeta) -> Result<Self> {
+        Self::decode(file).map_err(|error| files.blame(file, error))
+    }
+
+    pub fn decode(file: &FileMeta) -> Result<Self> {
+        match file.kind {
+            SEGMENT | INDEX => wire::decode(&file.summary),
+            _ => Err(treering_columns::cursor::damaged("a newer version's kind of span file")),
+        }
+    }
+
+    pub fn attach_to(&self, meta: FileMeta) -> FileMeta {
+        FileMeta { summary: wire::encode(self), ..meta }
+    }
+}
+
+pub(crate) fn key_hull(a: KeyRange, b: KeyRange) -> KeyRange {
+    KeyRange::new(a.first.min(b.first), a.last.max(b.last))
+}

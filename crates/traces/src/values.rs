@@ -1,0 +1,194 @@
+//! Lists of values in one buffer: interned in memory, and split by type in a file.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::RandomState;
+use hashbrown::{HashTable, hash_table::Entry};
+use serde::{Deserialize, Serialize};
+use treering_columns::{
+    Encoder,
+    cursor::{damaged, put_varint, take_count},
+    decode_integers, decode_strings,
+};
+use treering_core::Result;
+
+use crate::{
+    Value,
+    value::{Type, put_number_bytes, read_number},
+};
+
+/// No stored column is longer, so a damaged count cannot ask for much memory.
+const MAX_COLUMN_LENGTH: usize = 1 << 26;
+
+/// A list of values. Two are the same value only if they have the same type and bits.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Values {
+    kinds: Vec<Type>,
+    ends: Vec<u32>,
+    bytes: Vec<u8>,
+}
+
+impl Values {
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.ends.is_empty()
+    }
+
+    #[inline]
+    pub fn get(&self, code: u32) -> Value<'_> {
+        Value::read(self.kind(code), self.bytes(code))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = Value<'_>> {
+        (0..self.len() as u32).map(|code| self.get(code))
+    }
+
+    #[inline(always)]
+    pub(crate) fn kind(&self, code: u32) -> Type {
+        self.kinds[code as usize]
+    }
+
+    #[inline(always)]
+    pub(crate) fn bytes(&self, code: u32) -> &[u8] {
+        let start = code.checked_sub(1).map_or(0, |previous| self.ends[previous as usize]);
+        &self.bytes[start as usize..self.ends[code as usize] as usize]
+    }
+
+    #[inline(always)]
+    pub(crate) fn holds(&self, code: u32, kind: Type, bytes: &[u8]) -> bool {
+        self.bytes(code) == bytes && self.kind(code) == kind
+    }
+
+    #[inline]
+    pub(crate) fn push(&mut self, kind: Type, bytes: &[u8]) -> u32 {
+        self.bytes.extend_from_slice(bytes);
+        self.end_value(kind)
+    }
+
+    #[inline]
+    fn end_value(&mut self, kind: Type) -> u32 {
+        self.kinds.push(kind);
+        self.ends.push(u32::try_from(self.bytes.len()).expect("limits keep a list below 4 GiB"));
+        self.ends.len() as u32 - 1
+    }
+
+    pub(crate) fn clear(&mut self) {
+        self.kinds.clear();
+        self.ends.clear();
+        self.bytes.clear();
+    }
+
+    pub(crate) fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.bytes.len() + 5 * self.ends.len()
+    }
+
+    pub(crate) fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
+        let (mut numbers, mut strings) = (Vec::new(), Vec::new());
+        for code in 0..self.len() as u32 {
+            match self.kind(code).is_number() {
+                true => numbers.push(read_number(self.bytes(code)) as i64),
+                false => strings.push(self.bytes(code)),
+            }
+        }
+        put_integers(encoder, &self.kinds.iter().map(|&k| k as i64).collect::<Vec<_>>(), out);
+        if !numbers.is_empty() {
+            encoder.integers(&numbers, out);
+        }
+        if !strings.is_empty() {
+            encoder.strings(&strings, out);
+        }
+    }
+
+    pub(crate) fn decode(input: &mut &[u8]) -> Result<Self> {
+        let kinds = take_integers(input)?.into_iter().map(|kind| Type::from_stored(kind as u8));
+        let kinds: Vec<_> = kinds.collect::<Option<_>>().ok_or_else(|| damaged("a type"))?;
+        let count = kinds.iter().filter(|kind| kind.is_number()).count();
+        let numbers = if count > 0 { decode_integers(input, count)? } else { Vec::new() };
+        let count = kinds.len() - count;
+        let strings = if count > 0 { decode_strings(input, count)? } else { Default::default() };
+        if numbers.is_empty() {
+            let (bytes, ends) = strings.into_parts();
+            return Ok(Self { kinds, ends, bytes });
+        }
+        let mut values = Self::default();
+        let (mut numbers, mut strings) = (numbers.into_iter(), strings.iter());
+        for kind in kinds {
+            match kind.is_number() {
+                true => put_number_bytes(&mut values.bytes, numbers.next().unwrap_or(0) as u64),
+                false => values.bytes.extend_from_slice(strings.next().unwrap_or_default()),
+            }
+            values.end_value(kind);
+        }
+        Ok(values)
+    }
+}
+
+/// Appends a column of integers behind its length.
+pub(crate) fn put_integers(encoder: &mut Encoder, values: &[i64], out: &mut Vec<u8>) {
+    put_varint(out, values.len() as u64);
+    if !values.is_empty() {
+        encoder.integers(values, out);
+    }
+}
+
+pub(crate) fn take_integers(input: &mut &[u8]) -> Result<Vec<i64>> {
+    match take_count(input, MAX_COLUMN_LENGTH)? {
+        0 => Ok(Vec::new()),
+        count => decode_integers(input, count),
+    }
+}
+
+/// A decoded column of integers that is read from front to back.
+#[derive(Default)]
+pub(crate) struct Stream(std::vec::IntoIter<i64>);
+
+impl Stream {
+    pub fn take(input: &mut &[u8]) -> Result<Self> {
+        Ok(Self(take_integers(input)?.into_iter()))
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline(always)]
+    pub fn next(&mut self) -> Result<i64> {
+        self.0.next().ok_or_else(|| damaged("a column that is cut short"))
+    }
+
+    /// The next integer, as a position in something of `length`.
+    #[inline(always)]
+    pub fn below(&mut self, length: usize) -> Result<u32> {
+        position(self.next()?, length)
+    }
+}
+
+#[inline(always)]
+pub(crate) fn position(number: i64, length: usize) -> Result<u32> {
+    if (number as u64) < length as u64 { Ok(number as u32) } else { Err(damaged("a position")) }
+}
+
+/// A list in which each value stands once.
+#[derive(Default)]
+pub(crate) struct Interner {
+    pub values: Values,
+    /// Each code beside half of its hash, so that neither probing nor growing reads the values.
+    codes: HashTable<(u32, u32)>,
+    hasher: RandomState,
+}
+
+impl Interner {
+    #[inline]
+    pub fn intern(&mut self, kind: Type, bytes: &[u8]) -> u32 {
+        let hash = self.hasher.hash_one(bytes) as u32;
+        let widen = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
+        let same = |&(code, own): &(u32, u32)| own == hash && self.values.holds(code, kind, bytes);
+        match self.codes.entry(widen(hash), same, |&(_, own)| widen(own)) {
+            Entry::Occupied(entry) => entry.get().0,
+            Entry::Vacant(entry) => entry.insert((self.values.push(kind, bytes), hash)).get().0,
+        }
+    }
+}
