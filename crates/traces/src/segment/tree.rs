@@ -313,8 +313,11 @@ impl Trees {
 
         let mut trees = Self::default();
         let Frame { parents, starts, ends, .. } = &mut trees.frame;
-        [parents, &mut trees.shapes, &mut trees.resources].map(|column| column.reserve(span_count));
-        [starts, ends].map(|column| column.reserve(span_count));
+        for column in [parents, &mut trees.shapes, &mut trees.resources] {
+            column.reserve(span_count);
+        }
+        starts.reserve(span_count);
+        ends.reserve(span_count);
         let (pending, open) = Default::default();
         let mut reader = TreeReader { dictionary, columns, first_span, trees, pending, open };
         let mut next_parent = span_count as u32;

@@ -1,5 +1,8 @@
 //! Span storage, tested through its public interface.
 
+mod damage;
 mod model;
 mod random;
+mod requests;
+mod scenarios;
 mod support;

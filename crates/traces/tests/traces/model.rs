@@ -270,7 +270,7 @@ async fn run(seed: u64) {
             0..7 => local.flush().await.unwrap(),
             7 => local.reopen().await.unwrap(),
             8 | 9 => local.compact(Phase::Live).await.unwrap(),
-            10 if seed % 2 == 0 => local.compact(Phase::Closed).await.unwrap(),
+            10 if seed.is_multiple_of(2) => local.compact(Phase::Closed).await.unwrap(),
             _ => {}
         }
         if step % 12 == 11 {
@@ -287,10 +287,9 @@ async fn run(seed: u64) {
     }
 }
 
-/// `TREERING_SEEDS` raises the number of runs.
 #[tokio::test]
 async fn every_read_agrees_with_a_set_of_the_spans_sent() {
-    for seed in 0..std::env::var("TREERING_SEEDS").map_or(12, |count| count.parse().unwrap()) {
+    for seed in 0..seeds(12) {
         println!("seed {seed}");
         run(seed).await;
     }

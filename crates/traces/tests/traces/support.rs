@@ -114,3 +114,8 @@ pub fn query(tenant: &Tenant) -> Query {
 pub fn reader(local: &Local) -> Reader {
     Reader::new(local.shard(&Query::default()))
 }
+
+/// How many seeds a test runs, unless `TREERING_SEEDS` says otherwise.
+pub fn seeds(usual: u64) -> u64 {
+    std::env::var("TREERING_SEEDS").map_or(usual, |count| count.parse().unwrap())
+}

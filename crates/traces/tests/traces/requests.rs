@@ -1,0 +1,93 @@
+//! What a request may hold, and how it may be spelled.
+
+use opentelemetry_proto::tonic::{
+    common::v1::{AnyValue, ArrayValue, any_value::Value},
+    trace::v1::Span,
+};
+use prost::{Message, encoding};
+use treering_core::{Error, Reason, Tenant};
+use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, SpanBatch};
+
+use crate::support::*;
+
+fn nested(depth: usize) -> Span {
+    let wrap = |value, _| Some(Value::ArrayValue(ArrayValue { values: vec![AnyValue { value }] }));
+    Span { attributes: vec![pair("deep", (0..depth).fold(None, wrap))], ..span(1, 2, START) }
+}
+
+fn field(number: u32, message: &[u8]) -> Vec<u8> {
+    let mut out = Vec::new();
+    encoding::bytes::encode(number, &message.to_vec(), &mut out);
+    out
+}
+
+/// A request of one span, given as bytes.
+fn request_of(span: &[u8]) -> Vec<u8> {
+    field(1, &field(2, &field(2, span)))
+}
+
+#[tokio::test]
+async fn bad_spans_are_refused_one_by_one_with_their_cause() {
+    let good = || span(1, 1, START);
+    let with = |more: &[u8]| [&good().encode_to_vec(), more].concat();
+    let huge = vec![text("body", &"x".repeat(MAX_SPAN_BYTES))];
+    let encode = |span: Span| span.encode_to_vec();
+    for (bad, reason, cause) in [
+        (encode(Span { trace_id: vec![0; 16], ..good() }), Reason::Malformed, "trace id"),
+        (encode(Span { trace_id: vec![1; 8], ..good() }), Reason::Malformed, "trace id"),
+        (encode(Span { span_id: Vec::new(), ..good() }), Reason::Malformed, "span id"),
+        (encode(Span { parent_span_id: vec![1; 3], ..good() }), Reason::Malformed, "parent"),
+        (encode(Span { start_time_unix_nano: 0, ..good() }), Reason::NoTimestamp, "start"),
+        (encode(Span { start_time_unix_nano: u64::MAX, ..good() }), Reason::TooNew, "2262"),
+        (encode(Span { attributes: huge, ..good() }), Reason::TooLarge, "8 MiB"),
+        (encode(nested(MAX_NESTING + 1)), Reason::TooLarge, "16 deep"),
+        (with(&field(9, &[]).repeat(100_001)), Reason::TooLarge, "100000"),
+        (with(&field(5, b"\xff")), Reason::Malformed, "UTF-8"),
+        (with(&field(9, &field(1, b"\xff"))), Reason::Malformed, "UTF-8"),
+        (with(&field(9, &field(2, &field(1, b"\xc3")))), Reason::Malformed, "UTF-8"),
+    ] {
+        let (local, kept) = (store().await, [Single::new("cart", nested(MAX_NESTING))]);
+        let body = [request_of(&bad), request(&kept), request_of(&bad)].concat();
+        let refusals = send(&local, &Tenant::default(), body).await;
+        let refusal = refusals.iter().next().unwrap();
+        assert_eq!((refusal.reason, refusals.count()), (reason, 2), "{cause}");
+        assert!(refusal.example.contains(cause), "{}", refusal.example);
+        assert_eq!(split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0)), kept);
+    }
+}
+
+#[test]
+fn bytes_that_are_not_protobuf_fail_the_request() {
+    for body in [b"{\"resourceSpans\":[]}".to_vec(), request_of(b"\x0a\x20cut")] {
+        assert!(matches!(
+            SpanBatch::decode(Tenant::default(), body.into()),
+            Err(Error::Invalid(_))
+        ));
+    }
+}
+
+#[tokio::test]
+async fn a_span_is_the_same_whatever_its_field_order_and_spelled_out_defaults() {
+    let attributes = vec![text("b", ""), text("a", "1")];
+    let plain = Span {
+        attributes: attributes.clone(),
+        events: vec![Default::default()],
+        ..span(1, 1, START)
+    };
+    let reordered = [
+        field(11, &field(2, b"")),
+        field(9, &attributes[0].encode_to_vec()),
+        field(5, b"overridden"),
+        field(4, &[0; 8]),
+        Span { status: None, ..span(1, 1, START) }.encode_to_vec(),
+        field(9, &[field(2, &field(1, b"1")), field(1, b"a")].concat()),
+        field(999, b"from a later version"),
+        vec![6 << 3, 0, 10 << 3, 0],
+    ];
+    let local = store().await;
+    send(&local, &Tenant::default(), request_of(&plain.encode_to_vec())).await;
+    local.flush().await.unwrap();
+    assert!(send(&local, &Tenant::default(), request_of(&reordered.concat())).await.is_empty());
+    let found = split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0));
+    assert_eq!(found.iter().map(Single::span).collect::<Vec<_>>(), [&plain]);
+}

@@ -1,0 +1,134 @@
+//! Cases that other stores have got wrong, and limits on requests.
+
+use treering_core::{Error, Phase, Query, QueryLimits, Tenant, TimeRange, Timestamp, local::Local};
+use treering_traces::{Filter, Reader, Search};
+
+use crate::support::*;
+
+async fn count(reader: &Reader, time: TimeRange, whole_traces: bool) -> usize {
+    let search = Search { time, filter: Filter::All, fields: Vec::new(), whole_traces };
+    let mut total = 0;
+    for unit in reader.search(search).await.unwrap() {
+        total += unit.read().await.unwrap().starts.len();
+    }
+    total
+}
+
+fn traces(numbers: std::ops::Range<u64>, start: u64) -> Vec<Single> {
+    numbers.map(|trace| Single::new("cart", span(trace, 1, start + trace))).collect()
+}
+
+/// Runs a cold look-up, and returns its span count and requests.
+async fn look_up(local: &Local, trace: u64) -> (usize, u64) {
+    let query = Query::default();
+    let mut found =
+        Reader::new(local.cold().shard(&query)).traces(&[trace_id(trace)]).await.unwrap();
+    (split(found.remove(0)).len(), query.stats().requests)
+}
+
+#[tokio::test]
+async fn a_thousand_spans_count_as_a_thousand_through_retries_flushes_and_takeovers() {
+    let (local, spans) = (store().await, traces(0..1000, START));
+    for round in 0..8 {
+        for batch in spans.chunks(1000 / (round + 1)) {
+            write(&local, batch).await;
+        }
+        assert_eq!(count(&reader(&local), TimeRange::ALL, false).await, 1000);
+        match round % 3 {
+            0 => local.flush().await.unwrap(),
+            1 => local.reopen().await.unwrap(),
+            _ => local.compact(Phase::Closed).await.unwrap(),
+        }
+        assert_eq!(count(&reader(&local), TimeRange::ALL, true).await, 1000);
+    }
+}
+
+#[tokio::test]
+async fn a_trace_of_200_000_spans_over_two_hours_and_two_epochs_survives() {
+    const SPANS: u64 = 200_000;
+    let local = store().await;
+    local.scale(Timestamp((START + 3600 * SECOND) as i64), 3).await.unwrap();
+    let chain = (0..SPANS).map(|n| {
+        let mut span = span(7, n + 1, START + n * (7200 * SECOND / SPANS));
+        span.parent_span_id = if n == 0 { Vec::new() } else { n.to_be_bytes().into() };
+        Single::new("batch", span)
+    });
+    let chain: Vec<_> = chain.collect();
+    for batch in chain.chunks(30_000).chain([&chain[50_000..120_000]]) {
+        write(&local, batch).await;
+        local.flush().await.unwrap();
+    }
+    local.compact(Phase::Closed).await.unwrap();
+    assert_eq!(local.verify().await.unwrap(), SPANS);
+    assert!(split(reader(&local).traces(&[trace_id(7)]).await.unwrap().remove(0)) == chain);
+    let first_second = TimeRange::new(Timestamp::MIN, Timestamp((START + SECOND) as i64));
+    assert_eq!(count(&reader(&local), first_second, true).await, SPANS as usize);
+
+    let limits = QueryLimits { memory_bytes: 1 << 20, ..QueryLimits::default() };
+    let small = Reader::new(local.shard(&Query::new(Tenant::default(), limits)));
+    assert!(matches!(small.traces(&[trace_id(7)]).await, Err(Error::Limit(_))));
+}
+
+#[tokio::test]
+async fn a_cold_look_up_costs_one_request_an_epoch_and_three_more_if_the_trace_exists() {
+    let local = store().await;
+    for epoch in 0..11 {
+        let start = START + epoch * 3600 * SECOND;
+        local.scale(Timestamp(start as i64), 2).await.unwrap();
+        for first in (0..5).map(|flush| 1000 * epoch + 200 * flush) {
+            write(&local, &traces(first..first + 200, start)).await;
+            local.flush().await.unwrap();
+        }
+    }
+    local.compact(Phase::Closed).await.unwrap();
+    let (present, absent) = (look_up(&local, 4321).await, look_up(&local, 99_999).await);
+    assert!(present.0 == 1 && present.1 <= 11 + 3, "{present:?}");
+    assert!(absent.0 == 0 && absent.1 <= 11, "{absent:?}");
+}
+
+#[tokio::test]
+async fn a_live_database_keeps_look_ups_cheap_over_hundreds_of_flushes() {
+    let local = store().await;
+    for flush in 0..300 {
+        write(&local, &traces(10 * flush..10 * flush + 10, START + flush * SECOND)).await;
+        local.flush().await.unwrap();
+        local.compact(Phase::Live).await.unwrap();
+    }
+    assert_eq!(local.verify().await.unwrap(), 3000);
+    for trace in (0..3000).step_by(37) {
+        let (spans, requests) = look_up(&local, trace).await;
+        assert!(spans == 1 && requests <= 24, "trace {trace}: {spans} spans, {requests} requests");
+    }
+}
+
+#[tokio::test]
+async fn a_search_of_the_past_reads_only_the_late_spans_of_newer_files() {
+    let local = store().await;
+    write(&local, &[traces(0..40_000, START + 7200 * SECOND), traces(0..3, START)].concat()).await;
+    local.flush().await.unwrap();
+    local.compact(Phase::Closed).await.unwrap();
+    let query = Query::default();
+    let past = TimeRange::new(Timestamp::MIN, Timestamp((START + SECOND) as i64));
+    assert_eq!(count(&Reader::new(local.cold().shard(&query)), past, false).await, 3);
+    assert!(query.stats().bytes_fetched < 2000, "{:?}", query.stats());
+    assert_eq!(count(&reader(&local), past, true).await, 6);
+}
+
+#[tokio::test]
+async fn spans_with_ids_in_their_names_and_keys_are_all_kept() {
+    let local = store().await;
+    let mut spans = traces(0..60_000, START);
+    for (number, single) in spans.iter_mut().enumerate() {
+        single.span_mut().name = format!("GET /user/{number}");
+        single
+            .span_mut()
+            .attributes
+            .extend((number < 3000).then(|| text(&format!("k{number}"), "v")));
+    }
+    write(&local, &spans).await;
+    local.flush().await.unwrap();
+    local.compact(Phase::Closed).await.unwrap();
+    let ids: Vec<_> = spans.iter().map(Single::trace_id).collect();
+    let found = reader(&local).traces(&ids).await.unwrap();
+    assert!(found.into_iter().flat_map(split).eq(spans));
+}
