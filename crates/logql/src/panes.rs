@@ -1,0 +1,252 @@
+//! One series' samples, summarised so that shards can merge them and any window can be computed.
+//!
+//! The edges of all the steps' windows cut time into panes, at most two for each step. A sample
+//! goes into one pane however many windows overlap it, and a window is a run of whole panes.
+
+use serde::{Deserialize, Serialize};
+use treering_core::{TimeRange, Timestamp};
+use treering_eval::{
+    ABSENT, Grid, OverTime,
+    math::{Mean, Sum, Variance},
+};
+
+use crate::{
+    convert::seconds,
+    syntax::{RangeOp, RangeQuery},
+};
+
+/// The windows `(t - width, t]` of every step `t`.
+#[derive(Clone, Copy, Debug)]
+pub struct Windows {
+    grid: Grid,
+    width: i64,
+}
+
+/// A pane, named by the steps whose windows hold it. Both ends rise with time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Pane {
+    first_step: u32,
+    end_step: u32,
+}
+
+impl Windows {
+    pub fn new(query: &RangeQuery, grid: Grid) -> Self {
+        Self { grid: grid.earlier(query.offset_nanos), width: query.range_nanos }
+    }
+
+    pub fn time(self) -> TimeRange {
+        let before = Timestamp(self.grid.start.saturating_sub(self.width));
+        TimeRange::inclusive(before.plus_nanos(1), Timestamp(self.grid.end()))
+    }
+
+    /// The pane that holds `time`, or `None` between windows, and how long that remains so.
+    #[inline]
+    pub fn locate(self, time: Timestamp) -> (Option<Pane>, Timestamp) {
+        let steps = self.grid.steps_covering(time.0, self.width);
+        let edge = |step: usize, lead: i64| match step < self.grid.len {
+            true => self.grid.time(step).saturating_sub(lead),
+            false => i64::MAX,
+        };
+        let last = edge(steps.start, 0).min(edge(steps.end, self.width)).max(time.0);
+        let pane = Pane { first_step: steps.start as u32, end_step: steps.end as u32 };
+        ((!steps.is_empty()).then_some(pane), Timestamp(last))
+    }
+}
+
+/// The summary of some samples.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Cell {
+    Sum(Sum),
+    Mean(Mean),
+    Variance(Variance),
+    Min(f64),
+    Max(f64),
+    First(i64, f64),
+    Last(i64, f64),
+}
+
+impl Cell {
+    /// `None` if the function needs every sample.
+    #[inline]
+    fn new(op: RangeOp, time: i64, value: f64) -> Option<Self> {
+        fn with<T: Default>(add: fn(&mut T, f64), value: f64) -> T {
+            let mut state = T::default();
+            add(&mut state, value);
+            state
+        }
+        Some(match op {
+            RangeOp::RateCounter | RangeOp::Values(OverTime::Quantile(_)) => return None,
+            RangeOp::Values(OverTime::Avg) => Self::Mean(with(Mean::add, value)),
+            RangeOp::Values(OverTime::Stddev | OverTime::Stdvar) => {
+                Self::Variance(with(Variance::add, value))
+            }
+            RangeOp::Values(OverTime::Min) => Self::Min(value),
+            RangeOp::Values(OverTime::Max) => Self::Max(value),
+            RangeOp::Values(OverTime::First) => Self::First(time, value),
+            RangeOp::Values(OverTime::Last) => Self::Last(time, value),
+            _ => Self::Sum(with(Sum::add, value)),
+        })
+    }
+
+    /// Samples of one instant are ordered by value, so that the order of merging cannot matter.
+    #[inline]
+    fn merge(&mut self, other: Self) {
+        let order = |a: (i64, f64), b: (i64, f64)| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1));
+        match (&mut *self, other) {
+            (Self::Sum(own), Self::Sum(other)) => own.merge(other),
+            (Self::Mean(own), Self::Mean(other)) => own.merge(other),
+            (Self::Variance(own), Self::Variance(other)) => own.merge(other),
+            (Self::Min(own), Self::Min(other)) => *own = own.min(other),
+            (Self::Max(own), Self::Max(other)) => *own = own.max(other),
+            (Self::First(t, v), Self::First(u, w)) if order((u, w), (*t, *v)).is_lt() => {
+                *self = other
+            }
+            (Self::Last(t, v), Self::Last(u, w)) if order((u, w), (*t, *v)).is_gt() => {
+                *self = other
+            }
+            _ => {}
+        }
+    }
+
+    fn value(self, op: RangeOp, width: i64) -> f64 {
+        match (self, op) {
+            (Self::Sum(sum), RangeOp::Rate | RangeOp::BytesRate) => sum.total() / seconds(width),
+            (Self::Sum(sum), _) => sum.total(),
+            (Self::Mean(mean), _) => mean.value(),
+            (Self::Variance(variance), RangeOp::Values(OverTime::Stddev)) => {
+                variance.value().sqrt()
+            }
+            (Self::Variance(variance), _) => variance.value(),
+            (
+                Self::Min(value) | Self::Max(value) | Self::First(_, value) | Self::Last(_, value),
+                _,
+            ) => value,
+        }
+    }
+}
+
+/// A series has cells or samples, as its function needs.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Panes {
+    /// The first `tidy` are in order and distinct.
+    cells: Vec<(Pane, Cell)>,
+    tidy: usize,
+    samples: Vec<(i64, f64)>,
+}
+
+impl Panes {
+    #[inline]
+    pub fn add(&mut self, op: RangeOp, pane: Pane, time: Timestamp, value: f64) {
+        match Cell::new(op, time.0, value) {
+            Some(cell) => self.add_cell(pane, cell),
+            None => self.samples.push((time.0, value)),
+        }
+    }
+
+    #[inline]
+    fn add_cell(&mut self, pane: Pane, cell: Cell) {
+        if let Some((_, own)) = self.cells.last_mut().filter(|(last, _)| *last == pane) {
+            return own.merge(cell);
+        }
+        if let Ok(index) = self.cells[..self.tidy].binary_search_by_key(&pane, |(pane, _)| *pane) {
+            return self.cells[index].1.merge(cell);
+        }
+        self.cells.push((pane, cell));
+        if self.cells.len() > 2 * self.tidy + 8 {
+            self.make_tidy();
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        other.cells.into_iter().for_each(|(pane, cell)| self.add_cell(pane, cell));
+        self.samples.extend(other.samples);
+    }
+
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        self.cells.capacity() * size_of::<(Pane, Cell)>()
+            + self.samples.capacity() * size_of::<(i64, f64)>()
+    }
+
+    fn make_tidy(&mut self) {
+        self.cells.sort_by_key(|(pane, _)| *pane);
+        self.cells.dedup_by(|(pane, cell), (kept_pane, kept)| {
+            let same = pane == kept_pane;
+            if same {
+                kept.merge(*cell);
+            }
+            same
+        });
+        self.tidy = self.cells.len();
+    }
+
+    /// The function's value at every step.
+    pub async fn column(mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
+        if self.samples.is_empty() {
+            self.make_tidy();
+            return self.slide(op, windows);
+        }
+        self.samples.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+        let (times, values): (Vec<_>, Vec<_>) = self.samples.into_iter().unzip();
+        let Windows { grid, width } = windows;
+        let mut column = Vec::with_capacity(grid.len);
+        for (end, rows) in grid.times().zip(grid.windows(&times, width)) {
+            column.push(match op {
+                _ if rows.is_empty() => ABSENT,
+                RangeOp::Values(function) => function.apply(&values[rows]),
+                _ => counter_rate(&times[rows.clone()], &values[rows], end, width),
+            });
+            // Wide windows over many samples are slow, and the query may be cancelled.
+            tokio::task::coop::consume_budget().await;
+        }
+        column
+    }
+
+    /// Slides over the panes with two stacks, so each is merged twice whatever the width. The
+    /// cells before `split` hold the summary from themselves to it, and `newer` holds the rest.
+    fn slide(&mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
+        let cells = &mut self.cells;
+        let (mut oldest, mut split, mut end, mut newer) = (0, 0, 0, None::<Cell>);
+        let joined = |cell: Option<Cell>, next: Cell| {
+            cell.map_or(next, |mut cell| {
+                cell.merge(next);
+                cell
+            })
+        };
+        let value = |step: u32| {
+            while let Some(&(_, cell)) = cells.get(end).filter(|(pane, _)| pane.first_step <= step)
+            {
+                (newer, end) = (Some(joined(newer, cell)), end + 1);
+            }
+            oldest +=
+                cells[oldest..end].iter().take_while(|(pane, _)| pane.end_step <= step).count();
+            if oldest >= split {
+                for index in (oldest + 1..end).rev() {
+                    let later = cells[index].1;
+                    cells[index - 1].1.merge(later);
+                }
+                (split, newer) = (end, None);
+            }
+            match oldest < end {
+                true => joined(newer, cells[oldest].1).value(op, windows.width),
+                false => ABSENT,
+            }
+        };
+        (0..windows.grid.len as u32).map(value).collect()
+    }
+}
+
+/// A counter's rise per second, extrapolated to the window's edges as Prometheus does.
+fn counter_rate(times: &[i64], values: &[f64], end: i64, width: i64) -> f64 {
+    let (&[first_time, .., last_time], &[first, .., last]) = (times, values) else { return 0.0 };
+    let resets: f64 = values.windows(2).filter(|pair| pair[1] < pair[0]).map(|pair| pair[0]).sum();
+    let rise = last - first + resets;
+    let sampled = seconds(last_time - first_time);
+    let gap = sampled / (times.len() - 1) as f64;
+    let reach = |distance: f64| if distance >= gap * 1.1 { gap / 2.0 } else { distance };
+    let mut before = reach(seconds(width - (end - first_time)));
+    if rise > 0.0 && first >= 0.0 {
+        before = before.min(sampled * first / rise);
+    }
+    rise * ((sampled + before + reach(seconds(end - last_time))) / sampled) / seconds(width)
+}

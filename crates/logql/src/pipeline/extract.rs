@@ -1,0 +1,96 @@
+//! What every parser does with a field that it finds: name it, and keep it if the query needs it.
+
+use bumpalo::{Bump, collections::String as ArenaString};
+
+use super::record::{CLASH_SUFFIX, Origin, Record};
+
+/// A line with more labels than this fails to parse, which bounds the search for repeated names.
+const MAX_LABELS: usize = 4096;
+
+/// The labels that can affect a query's answer.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Wanted {
+    #[default]
+    All,
+    Only(Vec<String>),
+}
+
+impl Wanted {
+    /// Whether the field or metadata `name` can end up under a wanted name.
+    pub fn includes_field(&self, name: &str) -> bool {
+        self.any(|wanted| wanted.strip_prefix(name).is_some_and(|s| matches!(s, "" | CLASH_SUFFIX)))
+    }
+
+    pub fn includes_prefix(&self, prefix: &str) -> bool {
+        self.any(|wanted| wanted.starts_with(prefix))
+    }
+
+    /// Whether a parser has nothing left to find.
+    pub fn is_met(&self, record: &Record<'_>) -> bool {
+        matches!(self, Self::Only(names) if names.iter().all(|n| record.has(n, Origin::Parsed)))
+    }
+
+    fn any(&self, test: impl Fn(&str) -> bool) -> bool {
+        match self {
+            Self::All => true,
+            Self::Only(names) => names.iter().any(|name| test(name)),
+        }
+    }
+}
+
+/// Why a parser stops before the end of its line.
+pub enum Stop<'a> {
+    /// Every wanted label was found.
+    Done,
+    Malformed(&'a str),
+}
+
+/// Stores a wanted field. The first value that any parser finds for a name stays.
+#[inline]
+pub fn store<'a>(
+    record: &mut Record<'a>,
+    wanted: &Wanted,
+    name: &'a str,
+    value: impl FnOnce() -> &'a str,
+) -> Result<(), Stop<'a>> {
+    if name.is_empty() || !wanted.includes_field(name) {
+        return Ok(());
+    }
+    let name = record.parsed_name(name);
+    if record.has(name, Origin::Parsed) {
+        return Ok(());
+    }
+    if record.added_count() >= MAX_LABELS {
+        return Err(Stop::Malformed("the line has more than 4096 fields"));
+    }
+    record.set(name, value());
+    if wanted.is_met(record) { Err(Stop::Done) } else { Ok(()) }
+}
+
+/// Marks the line if its parser found it malformed.
+pub fn finish<'a>(record: &mut Record<'a>, kind: &'static str, outcome: Result<(), Stop<'a>>) {
+    if let Err(Stop::Malformed(details)) = outcome {
+        record.fail(kind, details);
+    }
+}
+
+/// The label name for the field `key` inside the object named `prefix`.
+#[inline]
+pub fn label_name<'a>(arena: &'a Bump, prefix: &'a str, key: &'a str) -> &'a str {
+    let legal = |c: u8| c.is_ascii_alphanumeric() || c == b'_';
+    let numeric = |key: &str| key.as_bytes().first().is_some_and(u8::is_ascii_digit);
+    if prefix.is_empty() && key.bytes().all(legal) && !numeric(key) {
+        return key;
+    }
+    let key = key.trim();
+    if key.is_empty() {
+        return prefix;
+    }
+    let mut name = ArenaString::with_capacity_in(prefix.len() + key.len() + 1, arena);
+    name.push_str(prefix);
+    if !prefix.is_empty() || numeric(key) {
+        name.push('_');
+    }
+    name.extend(key.chars().map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }));
+    name.into_bump_str()
+}

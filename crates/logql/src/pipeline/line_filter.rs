@@ -1,0 +1,84 @@
+//! The filters on a line's text: `|=`, `|~`, `|>`, their negations, `or` and `ip`.
+
+use memchr::memmem::Finder;
+use regex::Regex;
+use treering_logs::Prefilter;
+
+use super::{
+    ip::Addresses,
+    pattern::Pattern,
+    prefilter::{all_of, any_of, contains, required},
+};
+use crate::{
+    convert,
+    syntax::{LineFilter, LineOp, Operand},
+};
+
+#[derive(Clone, Debug)]
+enum Test {
+    Contains(Box<Finder<'static>>),
+    Regex(Regex),
+    Pattern(Pattern),
+    Ip(Addresses),
+}
+
+#[derive(Clone, Debug)]
+pub struct LineTest {
+    negated: bool,
+    any: Vec<Test>,
+}
+
+impl LineTest {
+    pub fn new(filter: &LineFilter) -> Result<Self, String> {
+        let test = |operand: &Operand| match (filter.op, operand) {
+            (LineOp::Contains, Operand::Ip(pattern)) => Addresses::new(pattern).map(Test::Ip),
+            (_, Operand::Ip(_)) => Err("ip: invalid operation".into()),
+            (LineOp::Regex, Operand::Text(text)) => convert::regex(text).map(Test::Regex),
+            (LineOp::Pattern, Operand::Text(text)) => Pattern::for_filter(text).map(Test::Pattern),
+            (LineOp::Contains, Operand::Text(text)) => {
+                Ok(Test::Contains(Box::new(Finder::new(text).into_owned())))
+            }
+        };
+        let any = filter.operands.iter().map(test).collect::<Result<_, _>>()?;
+        Ok(Self { negated: filter.negated, any })
+    }
+
+    #[inline]
+    pub fn passes(&self, line: &str) -> bool {
+        let found = self.any.iter().any(|test| match test {
+            Test::Contains(finder) => finder.find(line.as_bytes()).is_some(),
+            Test::Regex(regex) => regex.is_match(line),
+            Test::Pattern(pattern) => pattern.matches(line),
+            Test::Ip(addresses) => addresses.found_in(line),
+        });
+        found != self.negated
+    }
+
+    /// Whether every line passes, as with the `|= ""` that Grafana's query builder starts from.
+    pub fn is_trivial(&self) -> bool {
+        let always = |test: &Test| match test {
+            Test::Contains(finder) => finder.needle().is_empty(),
+            Test::Regex(regex) => matches!(regex.as_str(), "" | ".*" | "(?i)"),
+            Test::Pattern(_) | Test::Ip(_) => false,
+        };
+        !self.negated && self.any.iter().any(always)
+    }
+
+    /// A test for storage that every passing line meets, and whether no other line does.
+    pub fn prefilter(&self) -> (Prefilter, bool) {
+        let exact = self.any.iter().all(|test| matches!(test, Test::Contains(_)));
+        let each = self.any.iter().map(|test| match test {
+            Test::Contains(finder) => contains(finder.needle()),
+            Test::Regex(regex) => {
+                regex_syntax::parse(regex.as_str()).map_or(Prefilter::All, |hir| required(&hir))
+            }
+            Test::Pattern(pattern) => all_of(pattern.literals().map(contains)),
+            Test::Ip(_) => Prefilter::All,
+        });
+        match (self.negated, exact) {
+            (false, _) => (any_of(each), exact),
+            (true, true) => (Prefilter::Not(Box::new(any_of(each))), true),
+            (true, false) => (Prefilter::All, false),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! A log pipeline, compiled and planned: cheap tests first, and no label that nobody reads.
+
+mod extract;
+mod ip;
+mod json;
+mod label_filter;
+mod line_filter;
+mod logfmt;
+mod pattern;
+mod prefilter;
+mod record;
+mod scanner;
+mod step;
+
+use itertools::Itertools;
+use treering_core::{Error, Result};
+use treering_logs::Prefilter;
+
+use self::line_filter::LineTest;
+pub use self::{
+    extract::Wanted,
+    json::keys_of,
+    record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Origin, Record},
+    step::Step,
+};
+use crate::syntax::Stage;
+
+#[derive(Clone, Debug)]
+pub struct Pipeline {
+    /// The part that storage runs. The rest is right only for lines that passed it.
+    prefilter: Prefilter,
+    /// Tests of the stored line, which run before a record is even made.
+    line_tests: Vec<LineTest>,
+    steps: Vec<Step>,
+    wanted: Wanted,
+}
+
+impl Pipeline {
+    /// `output` names the labels that the caller will read of each line that passes.
+    pub fn new(stages: &[Stage], output: Wanted) -> Result<Self> {
+        let (mut prefilters, mut line_tests, mut steps) = (Vec::new(), Vec::new(), Vec::new());
+        let mut line_is_stored = true;
+        for stage in stages {
+            match Step::new(stage).map_err(Error::Invalid)? {
+                Step::Line(test) if test.is_trivial() => {}
+                Step::Line(test) if line_is_stored => {
+                    let (prefilter, exact) = test.prefilter();
+                    prefilters.push(prefilter);
+                    line_tests.extend((!exact).then_some(test));
+                }
+                step => {
+                    line_is_stored &= !step.changes_line();
+                    steps.push(step);
+                }
+            }
+        }
+        prefilters.push(prefilter::for_labels(&steps));
+        let wanted = wanted(&steps, output);
+        if wanted == Wanted::Only(Vec::new()) {
+            steps.retain(|step| !step.only_extracts());
+        }
+        Ok(Self { prefilter: prefilter::all_of(prefilters), line_tests, steps, wanted })
+    }
+
+    pub fn prefilter(&self) -> Prefilter {
+        self.prefilter.clone()
+    }
+
+    #[inline]
+    pub fn admits(&self, line: &str) -> bool {
+        self.line_tests.iter().all(|test| test.passes(line))
+    }
+
+    /// Runs the stages on a line that [`Self::admits`] let in, and tells whether it passes.
+    #[inline]
+    pub fn run<'a>(&'a self, record: &mut Record<'a>) -> Result<bool> {
+        for step in &self.steps {
+            if !step.apply(record, &self.wanted)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn wanted(&self) -> &Wanted {
+        &self.wanted
+    }
+
+    pub fn tests_line(&self) -> bool {
+        !self.line_tests.is_empty()
+    }
+
+    /// Whether [`Self::run`] involves a line's text or time, and not its labels alone.
+    pub fn steps_use_line(&self) -> bool {
+        self.steps.iter().any(Step::uses_line)
+    }
+}
+
+fn wanted(steps: &[Step], output: Wanted) -> Wanted {
+    let Wanted::Only(output) = output else { return Wanted::All };
+    let mut names: Vec<&str> = output.iter().map(String::as_str).collect();
+    if steps.iter().any(|step| step.labels_read(&mut names).is_none()) {
+        return Wanted::All;
+    }
+    Wanted::Only(names.into_iter().unique().map(str::to_owned).collect())
+}

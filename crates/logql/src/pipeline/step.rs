@@ -1,0 +1,253 @@
+//! One stage of a pipeline, compiled.
+
+use std::{borrow::Cow, sync::LazyLock};
+
+use bumpalo::collections::Vec as ArenaVec;
+use itertools::Itertools;
+use regex::Regex;
+use treering_core::Result;
+
+use super::{
+    extract::{Stop, Wanted, finish, label_name, store},
+    json::{self, Path},
+    label_filter::LabelTest,
+    line_filter::LineTest,
+    logfmt::Logfmt,
+    pattern::Pattern,
+    record::{ERROR, Record},
+};
+use crate::{
+    convert::{self, Unit},
+    syntax::{LabelChoice, LabelSource, Stage},
+    template::Template,
+};
+
+/// Terminal control sequences: CSI, and OSC up to its bell.
+static ESCAPE_CODES: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r"(?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()#][0-9A-Za-z]")
+        .expect("the expression is valid")
+});
+
+#[derive(Clone, Debug)]
+pub enum Assignment {
+    Rename(String),
+    Template(Template),
+}
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Line(LineTest),
+    Json,
+    JsonPaths(Vec<(String, Path)>),
+    Logfmt(Logfmt),
+    Regexp(Regex),
+    Pattern(Pattern),
+    Unpack,
+    Filter(LabelTest),
+    LineFormat(Template),
+    LabelFormat(Vec<(String, Assignment)>),
+    Decolorize,
+    Drop(Vec<LabelChoice>),
+    Keep(Vec<LabelChoice>),
+    Unwrap(String, Unit),
+}
+
+impl Step {
+    pub fn new(stage: &Stage) -> Result<Self, String> {
+        Ok(match stage {
+            Stage::Line(filter) => Self::Line(LineTest::new(filter)?),
+            Stage::Json(fields) if fields.is_empty() => Self::Json,
+            Stage::Json(fields) => {
+                let paths = fields.iter().map(|(name, path)| Ok((name.clone(), Path::new(path)?)));
+                Self::JsonPaths(paths.collect::<Result<_, String>>()?)
+            }
+            &Stage::Logfmt { strict, keep_empty, ref fields } => {
+                let bare = |key: &str| key.trim().trim_matches('"').to_owned();
+                let fields = fields.iter().map(|(name, key)| (name.clone(), bare(key))).collect();
+                Self::Logfmt(Logfmt { strict, keep_empty, fields })
+            }
+            Stage::Regexp(pattern) => Self::Regexp(capturing(pattern)?),
+            Stage::Pattern(pattern) => Self::Pattern(Pattern::for_parser(pattern)?),
+            Stage::Unpack => Self::Unpack,
+            Stage::Filter(filter) => Self::Filter(LabelTest::new(filter)?),
+            Stage::LineFormat(text) => Self::LineFormat(
+                Template::new(text).map_err(|cause| format!("invalid line template: {cause}"))?,
+            ),
+            Stage::LabelFormat(labels) => Self::LabelFormat(assignments(labels)?),
+            Stage::Decolorize => Self::Decolorize,
+            Stage::Drop(labels) => Self::Drop(labels.clone()),
+            Stage::Keep(labels) => Self::Keep(labels.clone()),
+            Stage::Unwrap(label, unit) => Self::Unwrap(label.clone(), *unit),
+        })
+    }
+
+    /// Runs the stage, and tells whether the line goes on.
+    #[inline]
+    pub fn apply<'a>(&'a self, record: &mut Record<'a>, wanted: &Wanted) -> Result<bool> {
+        match self {
+            Self::Line(test) => return Ok(test.passes(record.line)),
+            Self::Filter(test) => return Ok(test.passes(record)),
+            Self::Unwrap(label, unit) => match record.get(label).unwrap_or_default() {
+                "" => return Ok(false),
+                text => match unit.read(text) {
+                    Ok(value) => record.value = value,
+                    Err(cause) => {
+                        record.fail("SampleExtractionErr", record.arena.alloc_str(&cause))
+                    }
+                },
+            },
+            _ if self.only_extracts() && wanted.is_met(record) => {}
+            Self::Json => json::all_fields(record, wanted),
+            Self::JsonPaths(fields) => json::chosen_fields(record, fields),
+            Self::Logfmt(parser) => parser.apply(record, wanted),
+            Self::Regexp(regex) => {
+                let outcome = capture(regex, record, wanted);
+                finish(record, "RegexpParserErr", outcome);
+            }
+            Self::Pattern(pattern) => {
+                let outcome = pattern.extract(record, wanted);
+                finish(record, "PatternParserErr", outcome);
+            }
+            Self::Unpack => json::unpack(record),
+            Self::LineFormat(template) => {
+                let line = template.render(record)?;
+                record.line = rendered(record, line).unwrap_or(record.line);
+            }
+            Self::LabelFormat(assignments) => assign(assignments, record)?,
+            Self::Decolorize => {
+                if let Cow::Owned(plain) = ESCAPE_CODES.replace_all(record.line, "") {
+                    record.line = record.arena.alloc_str(&plain);
+                }
+            }
+            Self::Drop(choices) => {
+                for choice in choices {
+                    if choice.accepts(record.get_or_failure(&choice.name).unwrap_or_default()) {
+                        record.remove(&choice.name);
+                    }
+                }
+            }
+            Self::Keep(choices) => record.retain(|name, value| {
+                choices.iter().any(|choice| choice.name == name && choice.accepts(value))
+            }),
+        }
+        record.room_for(0).map(|()| true)
+    }
+
+    /// Whether all that it does is to make labels of parts of the line.
+    pub fn only_extracts(&self) -> bool {
+        use Step::{Json, JsonPaths, Logfmt, Pattern, Regexp};
+        matches!(self, Json | JsonPaths(_) | Logfmt(_) | Regexp(_) | Pattern(_))
+    }
+
+    pub fn changes_line(&self) -> bool {
+        matches!(self, Self::Unpack | Self::LineFormat(_) | Self::Decolorize)
+    }
+
+    pub fn uses_line(&self) -> bool {
+        match self {
+            Self::Filter(_) | Self::Drop(_) | Self::Keep(_) | Self::Unwrap(..) => false,
+            Self::LabelFormat(_) => self.templates().into_iter().any(Template::reads_record),
+            _ => true,
+        }
+    }
+
+    /// Adds the labels that it reads to `names`. Gives `None` if it may read any.
+    pub fn labels_read<'s>(&'s self, names: &mut Vec<&'s str>) -> Option<()> {
+        match self {
+            Self::Filter(test) => test.labels_read(names),
+            Self::Unwrap(label, _) => names.push(label),
+            Self::LabelFormat(assignments) => {
+                for (_, assignment) in assignments {
+                    if let Assignment::Rename(source) = assignment {
+                        names.push(source);
+                    }
+                }
+            }
+            _ => {}
+        }
+        for template in self.templates() {
+            names.extend(template.labels_read()?.iter().map(String::as_str));
+        }
+        Some(())
+    }
+
+    fn templates(&self) -> Vec<&Template> {
+        match self {
+            Self::LineFormat(template) => vec![template],
+            Self::LabelFormat(assignments) => (assignments.iter())
+                .filter_map(|(_, assignment)| match assignment {
+                    Assignment::Template(template) => Some(template),
+                    Assignment::Rename(_) => None,
+                })
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+fn capturing(pattern: &str) -> Result<Regex, String> {
+    let regex = convert::regex(pattern)
+        .map_err(|cause| cause.replace("duplicate capture group", "duplicate extracted label"))?;
+    if regex.capture_names().flatten().next().is_none() {
+        return Err("at least one named capture must be supplied".into());
+    }
+    Ok(regex)
+}
+
+fn capture<'a>(regex: &'a Regex, record: &mut Record<'a>, wanted: &Wanted) -> Result<(), Stop<'a>> {
+    let Some(found) = regex.captures(record.line) else { return Ok(()) };
+    for (name, group) in regex.capture_names().zip(found.iter()) {
+        let name = label_name(record.arena, "", name.unwrap_or_default());
+        store(record, wanted, name, || group.map_or("", |group| group.as_str()))?;
+    }
+    Ok(())
+}
+
+fn assignments(labels: &[(String, LabelSource)]) -> Result<Vec<(String, Assignment)>, String> {
+    if let Some(name) = labels.iter().map(|(name, _)| name).duplicates().next() {
+        return Err(format!(
+            "multiple label name '{name}' not allowed in a single format operation"
+        ));
+    }
+    let assignment = |name: &str, source: &LabelSource| match source {
+        _ if name == ERROR => Err(format!("{ERROR} cannot be formatted")),
+        LabelSource::Label(source) => Ok(Assignment::Rename(source.clone())),
+        LabelSource::Template(text) => Template::new(text)
+            .map(Assignment::Template)
+            .map_err(|cause| format!("invalid template for label '{name}': {cause}")),
+    };
+    labels.iter().map(|(name, source)| Ok((name.clone(), assignment(name, source)?))).collect()
+}
+
+/// As in Loki, every template sees the labels as they were when the first one ran.
+fn assign<'a>(assignments: &'a [(String, Assignment)], record: &mut Record<'a>) -> Result<()> {
+    let mut texts = ArenaVec::new_in(record.arena);
+    for (index, (name, assignment)) in assignments.iter().enumerate() {
+        match assignment {
+            Assignment::Rename(source) => {
+                if let Some(value) = record.get(source) {
+                    record.set(name, value);
+                    record.remove(source);
+                }
+            }
+            Assignment::Template(_) => {
+                if texts.is_empty() {
+                    for (_, later) in assignments[index..].iter().rev() {
+                        if let Assignment::Template(template) = later {
+                            texts.push(template.render(record)?);
+                        }
+                    }
+                }
+                if let Some(value) = texts.pop().and_then(|text| rendered(record, text)) {
+                    record.set(name, value);
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+/// A template's text, or `None` after marking the line with its failure.
+fn rendered<'a>(record: &mut Record<'a>, outcome: Result<&'a str, &'a str>) -> Option<&'a str> {
+    outcome.inspect_err(|cause| record.fail("TemplateFormatErr", cause)).ok()
+}

@@ -1,0 +1,226 @@
+//! Log queries: the first lines in a direction that pass a pipeline.
+//!
+//! The tasks of a shard share the best lines so far. Once there are enough, the time of the
+//! worst becomes a bound that ends runs, skips blocks and leaves later units unread.
+
+use std::{
+    collections::BTreeSet,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+};
+
+use bumpalo::Bump;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp};
+use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
+
+use super::{LINES_PER_TURN, Source, Task, each_unit};
+use crate::{
+    pipeline::{Origin, Pipeline, Record, Wanted},
+    syntax::LogQuery,
+};
+
+const FIRST_UNITS: usize = 4;
+const ENTRY_OVERHEAD_BYTES: usize = 200;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entries {
+    pub logs: LogQuery,
+    pub time: TimeRange,
+    pub order: Order,
+    pub limit: usize,
+}
+
+/// A line as the pipeline left it. The order of the fields breaks ties in time, so that a limit
+/// cuts at the same line wherever the data lies.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Entry {
+    pub time: Timestamp,
+    pub stream: Labels,
+    pub line: String,
+    pub metadata: Labels,
+    pub parsed: Labels,
+}
+
+impl Entry {
+    fn new(record: &Record<'_>, stored: &Labels) -> Self {
+        let labels = record.labels();
+        let mut packed = String::new();
+        let [stream, metadata, parsed] =
+            [Origin::Stream, Origin::Metadata, Origin::Parsed].map(|origin| {
+                packed.clear();
+                for label in labels.iter().filter(|label| label.origin == origin) {
+                    Labels::pack(&mut packed, label.name, label.value);
+                }
+                if packed == stored.packed() {
+                    stored.clone()
+                } else {
+                    Labels::from_packed(&packed)
+                }
+            });
+        Self { time: record.time, stream, line: record.line.into(), metadata, parsed }
+    }
+
+    fn bytes(&self) -> usize {
+        let labels = self.metadata.packed().len() + self.parsed.packed().len();
+        ENTRY_OVERHEAD_BYTES + self.line.len() + labels
+    }
+}
+
+impl Entries {
+    /// The entries, in the task's order.
+    pub async fn fetch(self, source: Source<'_>) -> Result<Vec<Entry>> {
+        let (time, order, limit) = (self.time, self.order, self.limit);
+        if limit == 0 {
+            return Ok(Vec::new());
+        }
+        let keys = selector_keys(source.query.tenant(), &self.logs.matchers);
+        let replies: Vec<Vec<Entry>> = source.scatter(keys, time, Task::Entries(self)).await?;
+        let mut entries: Vec<_> = replies.into_iter().flatten().collect();
+        entries.sort();
+        if order == Order::NewestFirst {
+            entries.reverse();
+        }
+        entries.truncate(limit);
+        Ok(entries)
+    }
+
+    /// Like [`Self::fetch`], but each entry is at least `interval` nanoseconds from the last.
+    pub async fn fetch_spaced(mut self, source: Source<'_>, interval: i64) -> Result<Vec<Entry>> {
+        let mut kept = Vec::new();
+        loop {
+            let page = self.clone().fetch(source).await?;
+            let is_last = page.len() < self.limit;
+            for entry in page {
+                if kept.len() < self.limit && self.time.contains(entry.time) {
+                    match self.order {
+                        Order::OldestFirst => self.time.start = entry.time.plus_nanos(interval),
+                        Order::NewestFirst => self.time.end = entry.time.plus_nanos(1 - interval),
+                    }
+                    kept.push(entry);
+                }
+            }
+            if is_last || kept.len() == self.limit {
+                return Ok(kept);
+            }
+        }
+    }
+
+    /// This shard's entries, oldest first.
+    pub(super) async fn run(self, shard: &Shard) -> Result<Vec<Entry>> {
+        let pipeline = Pipeline::new(&self.logs.stages, Wanted::All)?;
+        let Self { logs: LogQuery { matchers, .. }, time, order, limit } = self;
+        let prefilter = pipeline.prefilter();
+        let select = Select { matchers, time, prefilter, lines: true, metadata: true };
+        let scan = scan(shard, select, order).await?;
+        let bound = if order == Order::NewestFirst { i64::MIN } else { i64::MAX };
+        let search = Arc::new(Search {
+            query: shard.query.clone(),
+            pipeline,
+            streams: scan.streams,
+            order,
+            limit,
+            best: Mutex::default(),
+            bound: AtomicI64::new(bound),
+        });
+        let start = |unit: Unit| {
+            search.open_time().overlaps(unit.time()).then(|| search.clone().read(unit))
+        };
+        each_unit(scan.units, FIRST_UNITS, start, Ok).await?;
+        let best = std::mem::take(&mut search.best.lock().entries);
+        shard.query.release(best.iter().map(|(entry, _)| entry.bytes()).sum());
+        Ok(best.into_iter().map(|(entry, _)| entry).collect())
+    }
+}
+
+struct Search {
+    query: Query,
+    pipeline: Pipeline,
+    streams: Arc<[Labels]>,
+    order: Order,
+    limit: usize,
+    best: Mutex<Best>,
+    /// The time of the worst of `limit` entries.
+    bound: AtomicI64,
+}
+
+#[derive(Default)]
+struct Best {
+    /// The number keeps equal entries apart.
+    entries: BTreeSet<(Entry, u64)>,
+    offered: u64,
+}
+
+impl Search {
+    /// The times at which a line can still be among the best.
+    fn open_time(&self) -> TimeRange {
+        let bound = Timestamp(self.bound.load(Ordering::Relaxed));
+        match self.order {
+            Order::NewestFirst => TimeRange::new(bound, Timestamp::MAX),
+            Order::OldestFirst => TimeRange::inclusive(Timestamp::MIN, bound),
+        }
+    }
+
+    async fn read(self: Arc<Self>, unit: Unit) -> Result<()> {
+        let mut blocks = unit.read().await?;
+        let mut arena = Bump::new();
+        loop {
+            blocks.narrow(self.open_time());
+            let Some(block) = blocks.next().transpose()? else { return Ok(()) };
+            for run in block.runs() {
+                self.read_run(&block, run, &mut arena).await?;
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn read_run(&self, block: &Block, run: &Run, arena: &mut Bump) -> Result<()> {
+        let stored = &self.streams[run.stream];
+        let mut stream = Vec::new();
+        for count in 1..=run.rows.len() {
+            let row = match self.order {
+                Order::NewestFirst => run.rows.end - count,
+                Order::OldestFirst => run.rows.start + count - 1,
+            };
+            let (time, line) = (block.times()[row], block.line(row));
+            if !self.open_time().contains(time) {
+                break;
+            }
+            if self.pipeline.admits(line) {
+                if stream.is_empty() {
+                    stream.extend(stored.iter());
+                }
+                arena.reset();
+                let mut record = Record::new(arena, &stream, time, line);
+                record.add_metadata(block.metadata(row), &Wanted::All);
+                if self.pipeline.run(&mut record)? {
+                    self.offer(Entry::new(&record, stored))?;
+                }
+            }
+            if count % LINES_PER_TURN == 0 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn offer(&self, entry: Entry) -> Result<()> {
+        self.query.charge(entry.bytes())?;
+        let newest_first = self.order == Order::NewestFirst;
+        let Best { entries, offered } = &mut *self.best.lock();
+        *offered += 1;
+        entries.insert((entry, *offered));
+        if entries.len() > self.limit {
+            let worst = if newest_first { entries.pop_first() } else { entries.pop_last() };
+            self.query.release(worst.map_or(0, |(entry, _)| entry.bytes()));
+        }
+        let worst = if newest_first { entries.first() } else { entries.last() };
+        if let Some((entry, _)) = worst.filter(|_| entries.len() == self.limit) {
+            self.bound.store(entry.time.0, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,91 @@
+//! The half of a query that runs beside the data, and the tasks that the other half sends it.
+
+mod entries;
+mod lookup;
+mod samples;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::task::JoinSet;
+use treering_core::{Backend, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire};
+use treering_logs::Unit;
+
+pub use self::{
+    entries::{Entries, Entry},
+    lookup::{Shape, Streams, Volumes},
+    samples::Samples,
+};
+
+/// Enough to hide the store's latency behind the work on units that have arrived.
+const MAX_PARALLEL_UNITS: usize = 32;
+/// A task offers its thread to others, and can be cancelled, after this many lines.
+const LINES_PER_TURN: usize = 512;
+
+#[derive(Serialize, Deserialize)]
+enum Task {
+    Entries(Entries),
+    Samples(Samples),
+    Streams(Streams),
+    Volumes(Volumes),
+}
+
+/// The [`treering_core::Worker`] for [`Signal::Logs`].
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    Box::pin(async move {
+        Ok(match wire::decode(&task)? {
+            Task::Entries(task) => wire::encode(&task.run(&shard).await?),
+            Task::Samples(task) => wire::encode(&task.run(&shard).await?),
+            Task::Streams(task) => wire::encode(&task.run(&shard).await?),
+            Task::Volumes(task) => wire::encode(&task.run(&shard).await?),
+        })
+    })
+}
+
+/// One query's way to the data.
+#[derive(Clone, Copy)]
+pub struct Source<'a> {
+    pub backend: &'a dyn Backend,
+    pub query: &'a Query,
+}
+
+impl Source<'_> {
+    async fn scatter<T: DeserializeOwned>(
+        self,
+        keys: KeySet,
+        time: TimeRange,
+        task: Task,
+    ) -> Result<Vec<T>> {
+        if time.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scope = Scope { signal: Signal::Logs, keys, time };
+        let replies = self.backend.scatter(self.query, scope, wire::encode(&task)).await?;
+        let decode =
+            |reply: Bytes| self.query.charge(reply.len()).and_then(|()| wire::decode(&reply));
+        replies.into_iter().map(decode).collect()
+    }
+}
+
+/// Runs a task for each unit, in order, until `start` gives none. At first only `width` run at
+/// once, and more as they finish, so that a query which needs little reads little.
+async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+    units: Vec<Unit>,
+    mut width: usize,
+    mut start: impl FnMut(Unit) -> Option<F>,
+    mut finish: impl FnMut(T) -> Result<()>,
+) -> Result<()> {
+    let (mut units, mut tasks) = (units.into_iter(), JoinSet::new());
+    loop {
+        while tasks.len() < width {
+            let Some(unit) = units.next() else { break };
+            match start(unit) {
+                Some(task) => drop(tasks.spawn(task)),
+                None => units = Vec::new().into_iter(),
+            }
+        }
+        let Some(outcome) = tasks.join_next().await else { return Ok(()) };
+        finish(outcome??)?;
+        width = (width + 3).min(MAX_PARALLEL_UNITS);
+    }
+}
