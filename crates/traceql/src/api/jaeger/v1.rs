@@ -1,0 +1,132 @@
+//! The API of Jaeger's UI, whose every reply is one envelope.
+
+use axum::{
+    Json,
+    extract::Path,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use itertools::Itertools;
+use serde_json::{Value as JsonValue, json};
+use treering_core::{Error, Result, TimeRange, Timestamp};
+use treering_eval::{
+    http::{Params, json_reply, now, status},
+    json::push_list,
+};
+use treering_traces::TraceId;
+
+use super::{Criteria, is_text, json_tags, model, service_required, texts};
+use crate::{
+    api::{search::duration_bounds, trace_id},
+    syntax::{Field, Intrinsic},
+    task::Querier,
+};
+
+const DAY_MILLIS: i64 = 86_400_000;
+const NOT_FOUND: &str = "trace not found";
+
+pub struct Failure(StatusCode, String);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(status(&error), error.to_string())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let errors = json!([{ "code": self.0.as_u16(), "msg": self.1 }]);
+        let body = json!({ "data": null, "total": 0, "limit": 0, "offset": 0, "errors": errors });
+        (self.0, Json(body)).into_response()
+    }
+}
+
+type Reply = Result<Response, Failure>;
+
+fn listing(items: impl IntoIterator<Item = impl Into<JsonValue>>) -> Reply {
+    let data: Vec<JsonValue> = items.into_iter().map(Into::into).collect();
+    let body =
+        json!({ "total": data.len(), "data": data, "limit": 0, "offset": 0, "errors": null });
+    Ok(Json(body).into_response())
+}
+
+pub async fn services(querier: Querier) -> Reply {
+    listing(super::services(&querier).await?)
+}
+
+pub async fn operation_names(querier: Querier, Path(service): Path<String>) -> Reply {
+    listing(
+        texts(&querier, Intrinsic::Name.into(), is_text(Field::service_name(), &service)).await?,
+    )
+}
+
+pub async fn operations(querier: Querier, params: Params) -> Reply {
+    let found = super::operations(&querier, params.get("service"), params.get("spanKind")).await?;
+    listing(found.into_iter().map(|(name, kind)| json!({ "name": name, "spanKind": kind })))
+}
+
+pub async fn dependencies(querier: Querier, params: Params) -> Reply {
+    let end = params.number("endTs")?.unwrap_or_else(|| now().millis());
+    let start = end.saturating_sub(params.number("lookback")?.unwrap_or(DAY_MILLIS));
+    let time = TimeRange::inclusive(Timestamp::from_millis(start), Timestamp::from_millis(end));
+    listing(querier.dependencies(time).await?.into_iter().map(
+        |((parent, child), count)| json!({ "parent": parent, "child": child, "callCount": count }),
+    ))
+}
+
+/// The reply, and whether it has any trace.
+async fn traces(querier: &Querier, ids: &[TraceId]) -> Result<(Response, bool)> {
+    let found = super::fetch(querier, ids).await?;
+    let mut body = String::from("{\"data\":");
+    push_list(&mut body, ["[", "]"], &found, |out, (id, trace)| model::push_trace(out, id, trace));
+    // What was found is in the order of `ids`.
+    let mut found_ids = found.iter().map(|(id, _)| id).peekable();
+    let missing = ids.iter().unique().filter(|id| found_ids.next_if_eq(id).is_none());
+    let errors = missing.map(|id| json!({ "msg": NOT_FOUND, "traceID": model::trace_id(id) }));
+    let errors = json!(Some(errors.collect_vec()).filter(|errors| !errors.is_empty()));
+    let body = format!("{body},\"total\":0,\"limit\":0,\"offset\":0,\"errors\":{errors}}}");
+    Ok((json_reply(body), !found.is_empty()))
+}
+
+pub async fn trace(querier: Querier, Path(id): Path<String>) -> Reply {
+    match traces(&querier, &[trace_id(&id)?]).await? {
+        (reply, true) => Ok(reply),
+        _ => Err(Failure(StatusCode::NOT_FOUND, NOT_FOUND.into())),
+    }
+}
+
+pub async fn search(querier: Querier, params: Params) -> Reply {
+    let mut ids: Vec<_> = params.all("traceID").map(trace_id).try_collect()?;
+    if ids.is_empty() {
+        ids = criteria(&params)?.find(&querier).await?;
+    }
+    Ok(traces(&querier, &ids).await?.0)
+}
+
+fn criteria(params: &Params) -> Result<Criteria<'_>> {
+    let mut tags = Vec::new();
+    for tag in params.all("tag") {
+        let (key, value) = tag.split_once(':').ok_or_else(|| {
+            Error::Invalid(format!(
+                "malformed 'tag' parameter, expecting key:value, received: {tag}"
+            ))
+        })?;
+        tags.push((key.into(), value.into()));
+    }
+    for text in params.all("tags").filter(|text| !text.is_empty()) {
+        tags.extend(json_tags("tags", text)?);
+    }
+    let from_micros = |micros: i64| Timestamp(micros.saturating_mul(1_000));
+    let start = params.number("start")?.map(from_micros);
+    let start = start.unwrap_or_else(|| Timestamp::from_millis(now().millis() - 2 * DAY_MILLIS));
+    // The whole of the last microsecond counts.
+    let end = params.number("end")?.map_or_else(now, from_micros).plus_nanos(999);
+    Ok(Criteria {
+        service: Some(params.get("service").ok_or_else(service_required)?),
+        operation: params.get("operation"),
+        tags,
+        durations: duration_bounds(params, ["minDuration", "maxDuration"], Intrinsic::Duration)?,
+        time: crate::api::time_range(start, end)?,
+        limit: params.number("limit")?,
+    })
+}

@@ -1,0 +1,100 @@
+//! Version 3 of Jaeger's API over HTTP, which returns OTLP.
+
+use axum::{
+    Json,
+    extract::Path,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+};
+use itertools::Itertools;
+use serde_json::json;
+use treering_core::{Error, Result};
+use treering_eval::{
+    http::{Params, json_reply, status},
+    text::parse_rfc3339,
+};
+use treering_traces::TraceId;
+
+use super::{Criteria, json_tags};
+use crate::{
+    api::{otlp_json::Dialect, search::duration_bounds, time_range, trace_id},
+    syntax::Intrinsic,
+    task::Querier,
+};
+
+pub struct Failure(StatusCode, String);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(status(&error), error.to_string())
+    }
+}
+
+impl IntoResponse for Failure {
+    fn into_response(self) -> Response {
+        let error = json!({ "httpCode": self.0.as_u16(), "message": self.1 });
+        (self.0, Json(json!({ "error": error }))).into_response()
+    }
+}
+
+type Reply = Result<Response, Failure>;
+
+/// Each parameter has an older spelling with underscores. This gives it the newer one.
+fn respelled(mut params: Params) -> Params {
+    for (name, _) in &mut params.0 {
+        while let Some(at) = name.find('_') {
+            name.remove(at);
+            name.get_mut(at..=at).map(str::make_ascii_uppercase);
+        }
+    }
+    params
+}
+
+pub async fn services(querier: Querier) -> Reply {
+    Ok(Json(json!({ "services": super::services(&querier).await? })).into_response())
+}
+
+pub async fn operations(querier: Querier, params: Params) -> Reply {
+    let params = respelled(params);
+    let found = super::operations(&querier, params.get("service"), params.get("spanKind")).await?;
+    let named = found
+        .into_iter()
+        .map(|(name, kind)| (name, if kind.is_empty() { "internal" } else { kind }));
+    let operations = named.unique().map(|(name, kind)| json!({ "name": name, "spanKind": kind }));
+    Ok(Json(json!({ "operations": operations.collect_vec() })).into_response())
+}
+
+async fn traces(querier: &Querier, ids: &[TraceId]) -> Reply {
+    let found = super::fetch(querier, ids).await?;
+    if found.is_empty() {
+        return Err(Failure(StatusCode::NOT_FOUND, "No traces found".into()));
+    }
+    let mut body = String::from("{\"result\":{\"resourceSpans\":");
+    Dialect::Otlp
+        .push_trace(&mut body, &found.into_iter().flat_map(|(_, trace)| trace).collect_vec());
+    Ok(json_reply(body + "}}"))
+}
+
+pub async fn trace(querier: Querier, Path(id): Path<String>) -> Reply {
+    traces(&querier, &[trace_id(&id)?]).await
+}
+
+pub async fn search(querier: Querier, params: Params) -> Reply {
+    let params = respelled(params);
+    let time = |name: &str| {
+        let missing =
+            || Error::Invalid("query.startTimeMin and query.startTimeMax are required".into());
+        params.read(name, "RFC 3339 time", parse_rfc3339)?.ok_or_else(missing)
+    };
+    let tags = params.get("query.attributes").map(|text| json_tags("query.attributes", text));
+    let durations = ["query.durationMin", "query.durationMax"];
+    let criteria = Criteria {
+        service: params.get("query.serviceName"),
+        operation: params.get("query.operationName"),
+        tags: tags.transpose()?.unwrap_or_default(),
+        durations: duration_bounds(&params, durations, Intrinsic::Duration)?,
+        time: time_range(time("query.startTimeMin")?, time("query.startTimeMax")?)?,
+        limit: params.number("query.searchDepth")?.or(params.number("query.numTraces")?),
+    };
+    traces(&querier, &criteria.find(&querier).await?).await
+}

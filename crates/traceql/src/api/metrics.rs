@@ -1,0 +1,94 @@
+//! Tempo's metrics queries, over a range of steps or as one value.
+
+use std::fmt::Write;
+
+use serde_json::json;
+use treering_core::{Error, Result, Timestamp};
+use treering_eval::{
+    http::{Params, json_reply, now},
+    is_absent,
+    json::push_list,
+};
+
+use super::{
+    Reply,
+    otlp_json::{float, labels},
+    push_array, time_range, usage,
+};
+use crate::{
+    syntax,
+    task::{Querier, Series, Steps},
+    value::{Datum, Literal, Value},
+};
+
+const MILLISECOND: i64 = 1_000_000;
+const SECOND: i64 = 1_000 * MILLISECOND;
+const DEFAULT_EXEMPLARS: usize = 100;
+const DEFAULT_POINTS: i64 = 240;
+
+fn bounds(params: &Params) -> Result<(Timestamp, Timestamp)> {
+    let since = params.duration_nanos("since")?.unwrap_or(3_600 * SECOND);
+    let end = params.time("end")?.unwrap_or_else(now);
+    let start = params.time("start")?.unwrap_or_else(|| end.min(now()).plus_nanos(-since));
+    time_range(start, end).map(|_| (start, end))
+}
+
+/// A round step that gives at least [`DEFAULT_POINTS`].
+fn default_step_nanos(range_nanos: i64) -> i64 {
+    let exact = range_nanos / DEFAULT_POINTS;
+    let units = [3_600, 300, 60, 15, 5].map(|seconds| seconds * SECOND);
+    let finest = if range_nanos < 60 * SECOND { 50 * MILLISECOND } else { SECOND };
+    let unit = units.into_iter().find(|&unit| exact > unit).unwrap_or(finest);
+    (exact / unit).max(1) * unit
+}
+
+async fn measure(querier: &Querier, params: &Params, steps: Steps) -> Result<Vec<Series>> {
+    let text = params.get("q").or(params.get("query")).unwrap_or_default();
+    let root = syntax::parse(text, querier.query.limits())?;
+    let exemplars = match root.hint("exemplars") {
+        Some(Literal::Bool(false)) => 0,
+        Some(&Literal::Int(count)) => count.try_into().unwrap_or(0),
+        _ => params.number("exemplars")?.filter(|&count| count > 0).unwrap_or(DEFAULT_EXEMPLARS),
+    };
+    let Some(metrics) = root.metrics else {
+        return Err(Error::Invalid("not a metrics query: end it with one such as | rate()".into()));
+    };
+    querier.measure(root.pipeline, metrics, steps, exemplars).await
+}
+
+pub async fn range(querier: Querier, params: Params) -> Reply {
+    let (start, end) = bounds(&params)?;
+    let step = params.duration_nanos("step")?;
+    let step = step.unwrap_or_else(|| default_step_nanos(end.0.saturating_sub(start.0)));
+    let steps = Steps::aligned(start, end, step)?;
+    let mut body = String::from("{\"series\":");
+    push_list(&mut body, ["[", "]"], measure(&querier, &params, steps).await?, |out, series| {
+        _ = write!(out, "{{\"labels\":{},\"samples\":", labels(&series.labels));
+        let points = steps.grid.times().zip(series.values).filter(|point| !is_absent(point.1));
+        push_list(out, ["[", "]"], points, |out, (time, value)| {
+            let (millis, value) = (Timestamp(time).millis(), float(value));
+            _ = write!(out, "{{\"timestampMs\":\"{millis}\",\"value\":{value}}}");
+        });
+        out.push_str(",\"exemplars\":");
+        let exemplars = series.exemplars.iter().map(|exemplar| {
+            let id = Datum::from(Value::TraceId(exemplar.trace_id));
+            json!({
+                "labels": labels(&[("trace:id", id)]),
+                "value": float(exemplar.value),
+                "timestampMs": exemplar.time.millis().to_string(),
+            })
+        });
+        push_array(out, exemplars);
+        out.push('}');
+    });
+    Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
+}
+
+pub async fn instant(querier: Querier, params: Params) -> Reply {
+    let (start, end) = bounds(&params)?;
+    let series = measure(&querier, &params, Steps::instant(start, end)).await?;
+    let mut body = String::from("{\"series\":");
+    let one = |s: &Series| json!({ "labels": labels(&s.labels), "value": float(s.values[0]) });
+    push_array(&mut body, series.iter().map(one));
+    Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
+}

@@ -1,0 +1,124 @@
+//! The HTTP routes, and what their handlers share.
+
+mod jaeger;
+mod metrics;
+mod otlp_json;
+mod search;
+mod tags;
+mod trace;
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{FromRequestParts, rejection::ExtensionRejection},
+    http::request::Parts,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+pub use otlp_json::plain_json;
+use serde_json::{Value as JsonValue, json};
+use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
+use treering_eval::http::{Params, status};
+use treering_traces::TraceId;
+
+use crate::{task::Querier, value::parse_id};
+
+type Shared = Arc<dyn Backend>;
+
+/// Serves Tempo's and Jaeger's query APIs. Each request must carry its [`Query`] as an extension.
+pub fn router(backend: Arc<dyn Backend>) -> Router {
+    Router::new()
+        .route("/api/echo", get("echo"))
+        .route("/api/status/buildinfo", get(build_info))
+        .route("/api/traces/{id}", get(trace::v1))
+        .route("/api/v2/traces/{id}", get(trace::v2))
+        .route("/api/search", get(search::search))
+        .route("/api/search/tags", get(tags::names_v1))
+        .route("/api/v2/search/tags", get(tags::names_v2))
+        .route("/api/search/tag/{*tag_and_values}", get(tags::values_v1))
+        .route("/api/v2/search/tag/{*tag_and_values}", get(tags::values_v2))
+        .route("/api/metrics/query_range", get(metrics::range))
+        .route("/api/metrics/query", get(metrics::instant))
+        .nest("/jaeger/api", jaeger::routes())
+        .with_state(backend)
+}
+
+/// Grafana turns features on by version, so this names the Tempo whose API is served.
+async fn build_info() -> Json<JsonValue> {
+    let revision = concat!("treering-", env!("CARGO_PKG_VERSION"));
+    Json(json!({
+        "version": "3.0.3", "revision": revision,
+        "branch": "", "buildUser": "", "buildDate": "", "goVersion": "",
+    }))
+}
+
+impl FromRequestParts<Shared> for Querier {
+    type Rejection = ExtensionRejection;
+
+    async fn from_request_parts(
+        parts: &mut Parts,
+        backend: &Shared,
+    ) -> Result<Self, Self::Rejection> {
+        let Extension(query) = Extension::<Query>::from_request_parts(parts, backend).await?;
+        Ok(Self { backend: backend.clone(), query })
+    }
+}
+
+/// An error as Tempo gives one: a status and plain text.
+struct PlainError(Error);
+
+impl<E: Into<Error>> From<E> for PlainError {
+    fn from(error: E) -> Self {
+        Self(error.into())
+    }
+}
+
+impl IntoResponse for PlainError {
+    fn into_response(self) -> Response {
+        (status(&self.0), self.0.to_string()).into_response()
+    }
+}
+
+type Reply = Result<Response, PlainError>;
+
+fn trace_id(text: &str) -> Result<TraceId> {
+    parse_id(text).map(u128::to_be_bytes).ok_or_else(|| {
+        Error::Invalid(format!("a trace id is 1 to 32 hexadecimal digits, not {text:?}"))
+    })
+}
+
+/// The times from `start` to `end`, both included.
+fn time_range(start: Timestamp, end: Timestamp) -> Result<TimeRange> {
+    if end <= start {
+        return Err(Error::Invalid("http parameter start must be before end".into()));
+    }
+    Ok(TimeRange::inclusive(start, end))
+}
+
+/// Tempo's `start` and `end`. One that is missing or 0 sets no bound.
+fn optional_time_range(params: &Params) -> Result<TimeRange> {
+    let bound = |name| params.time(name).map(|time| time.filter(|time| time.0 != 0));
+    time_range(bound("start")?.unwrap_or(Timestamp::MIN), bound("end")?.unwrap_or(Timestamp::MAX))
+}
+
+/// The most traces that one search returns.
+const MAX_TRACES: usize = 100_000;
+
+fn check_trace_limit(limit: usize) -> Result<usize> {
+    if !(1..=MAX_TRACES).contains(&limit) {
+        return Err(Error::Invalid(format!("invalid limit: must be from 1 to {MAX_TRACES}")));
+    }
+    Ok(limit)
+}
+
+/// Tempo's `metrics` object. Protobuf's JSON has 64-bit numbers as strings.
+fn usage(querier: &Querier) -> JsonValue {
+    json!({ "inspectedBytes": querier.query.stats().bytes_fetched.to_string() })
+}
+
+/// Appends `items` as a JSON array. Only one at a time is held as a tree.
+fn push_array(out: &mut String, items: impl IntoIterator<Item = JsonValue>) {
+    use std::fmt::Write;
+    treering_eval::json::push_list(out, ["[", "]"], items, |out, item| _ = write!(out, "{item}"));
+}

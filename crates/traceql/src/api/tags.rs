@@ -1,0 +1,114 @@
+//! Tempo's autocompletion: tag names and values, plain (v1) and scoped and typed (v2).
+
+use std::collections::BTreeSet;
+
+use axum::{Json, extract::Path, response::IntoResponse};
+use itertools::Itertools;
+use serde_json::json;
+use treering_core::{Error, Result};
+use treering_eval::http::Params;
+
+use super::{Reply, optional_time_range, search::tag_field, usage};
+use crate::{
+    syntax::{self, AttributeScope, Expr, Field, Intrinsic},
+    task::Querier,
+    value::{Datum, KINDS, STATUSES},
+};
+
+const INTRINSIC_SCOPE: &str = "intrinsic";
+
+fn limit(params: &Params) -> Result<usize> {
+    Ok(params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(usize::MAX))
+}
+
+fn condition(querier: &Querier, params: &Params) -> Result<Expr> {
+    Ok(syntax::parse_incomplete(params.get("q").unwrap_or_default(), querier.query.limits())?)
+}
+
+/// The names in each scope that was asked for and has any.
+async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, Vec<String>)>> {
+    let asked = params.get("scope").filter(|&scope| scope != "none");
+    let scopes = match asked {
+        None => AttributeScope::ALL.to_vec(),
+        Some(INTRINSIC_SCOPE | "trace") => Vec::new(),
+        Some(name) => {
+            let unknown = || Error::Invalid(format!("invalid scope: {name}"));
+            vec![AttributeScope::named(name).ok_or_else(unknown)?]
+        }
+    };
+    let (limit, mut names) = (limit(params)?, Vec::new());
+    if !scopes.is_empty() {
+        let time = optional_time_range(params)?;
+        let fields = querier.tag_names(condition(querier, params)?, time).await?;
+        names.extend(scopes.into_iter().map(|scope| {
+            let own =
+                fields.iter().filter(|f| matches!(f, Field::Attribute(s, _) if *s == Some(scope)));
+            (scope.as_str(), own.take(limit).map(|field| field.key().to_owned()).collect_vec())
+        }));
+    }
+    if asked.is_none_or(|scope| scope == INTRINSIC_SCOPE) {
+        let offered = Intrinsic::SPELLINGS.iter().filter(|(_, i)| *i < Intrinsic::NestedSetLeft);
+        names.push((
+            INTRINSIC_SCOPE,
+            offered.map(|(name, _)| (*name).to_owned()).sorted().collect(),
+        ));
+    }
+    names.retain(|(_, names)| !names.is_empty());
+    Ok(names)
+}
+
+pub async fn names_v1(querier: Querier, params: Params) -> Reply {
+    let scopes = names(&querier, &params).await?.into_iter();
+    let asked =
+        scopes.filter(|(scope, _)| *scope != INTRINSIC_SCOPE || params.get("scope") == Some(scope));
+    let names: BTreeSet<_> = asked.flat_map(|(_, names)| names).collect();
+    let names = names.into_iter().take(limit(&params)?).collect_vec();
+    Ok(Json(json!({ "tagNames": names, "metrics": usage(&querier) })).into_response())
+}
+
+pub async fn names_v2(querier: Querier, params: Params) -> Reply {
+    let scopes = names(&querier, &params).await?.into_iter();
+    let scopes = scopes.map(|(scope, names)| json!({ "name": scope, "tags": names })).collect_vec();
+    Ok(Json(json!({ "scopes": scopes, "metrics": usage(&querier) })).into_response())
+}
+
+/// A tag may hold slashes, as `app.kubernetes.io/name` does, so the route takes the whole rest.
+fn tag_of(path: &str) -> Result<&str> {
+    let unknown = || Error::Invalid("the path must end in /tag/<name>/values".into());
+    path.strip_suffix("/values").ok_or_else(unknown)
+}
+
+async fn values(querier: &Querier, field: Field, params: &Params) -> Result<Vec<Datum>> {
+    let (condition, time) = (condition(querier, params)?, optional_time_range(params)?);
+    let keywords = |names: &[&str]| names.iter().map(|&name| Datum::Keyword(name.into())).collect();
+    match field {
+        Field::Intrinsic(Intrinsic::Status) => Ok(keywords(&STATUSES)),
+        Field::Intrinsic(Intrinsic::Kind) => Ok(keywords(&KINDS)),
+        // Nearly every span has its own, so there is nothing to suggest.
+        Field::Intrinsic(Intrinsic::Duration | Intrinsic::TraceDuration) => Ok(Vec::new()),
+        _ => querier.tag_values(field, condition, time, limit(params)?).await,
+    }
+}
+
+pub async fn values_v1(querier: Querier, Path(path): Path<String>, params: Params) -> Reply {
+    let values = values(&querier, tag_field(tag_of(&path)?), &params).await?;
+    let values: BTreeSet<_> = values.iter().map(Datum::to_string).collect();
+    Ok(Json(json!({ "tagValues": values, "metrics": usage(&querier) })).into_response())
+}
+
+pub async fn values_v2(querier: Querier, Path(path): Path<String>, params: Params) -> Reply {
+    let field = syntax::parse_field(tag_of(&path)?, querier.query.limits())?;
+    let typed = |value: &Datum| {
+        let kind = match value {
+            Datum::Bool(_) => "bool",
+            Datum::Int(_) => "int",
+            Datum::FloatBits(_) => "float",
+            Datum::Duration(_) => "duration",
+            Datum::Keyword(_) => "keyword",
+            _ => "string",
+        };
+        json!({ "type": kind, "value": value.to_string() })
+    };
+    let values = values(&querier, field, &params).await?.iter().map(typed).collect_vec();
+    Ok(Json(json!({ "tagValues": values, "metrics": usage(&querier) })).into_response())
+}

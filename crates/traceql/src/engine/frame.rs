@@ -1,0 +1,379 @@
+//! Binds a query's fields to stored columns, and reads their values from a batch.
+
+use std::{
+    cell::{OnceCell, RefCell},
+    ops::Range,
+};
+
+use foldhash::HashMap;
+use treering_traces::{self as traces, Place, Spans, Value as Stored};
+
+use super::{Row, tree::Forest};
+use crate::{
+    syntax::{AttributeScope, Field, Intrinsic},
+    value::Value,
+};
+
+pub fn place_of(scope: AttributeScope) -> Place {
+    match scope {
+        AttributeScope::Span => Place::SpanAttribute,
+        AttributeScope::Resource => Place::ResourceAttribute,
+        AttributeScope::Event => Place::EventAttribute,
+        AttributeScope::Link => Place::LinkAttribute,
+        AttributeScope::Instrumentation => Place::ScopeAttribute,
+    }
+}
+
+/// The columns that hold a field, of which the first with a value counts. None if it is computed.
+pub fn stored_fields(field: &Field) -> Vec<traces::Field> {
+    let place = match field {
+        Field::Attribute(Some(scope), key) => {
+            return vec![traces::Field::new(place_of(*scope), key)];
+        }
+        Field::Attribute(None, key) => {
+            let places = [Place::SpanAttribute, Place::ResourceAttribute];
+            return places.map(|place| traces::Field::new(place, key)).into();
+        }
+        Field::Intrinsic(Intrinsic::Name) => Place::Name,
+        Field::Intrinsic(Intrinsic::Status) => Place::StatusCode,
+        Field::Intrinsic(Intrinsic::StatusMessage) => Place::StatusMessage,
+        Field::Intrinsic(Intrinsic::Kind) => Place::Kind,
+        Field::Intrinsic(Intrinsic::EventName) => Place::EventName,
+        Field::Intrinsic(Intrinsic::EventTimeSinceStart) => Place::EventOffset,
+        Field::Intrinsic(Intrinsic::LinkTraceId) => Place::LinkTraceId,
+        Field::Intrinsic(Intrinsic::LinkSpanId) => Place::LinkSpanId,
+        Field::Intrinsic(Intrinsic::InstrumentationName) => Place::ScopeName,
+        Field::Intrinsic(Intrinsic::InstrumentationVersion) => Place::ScopeVersion,
+        Field::Intrinsic(_) => return Vec::new(),
+    };
+    vec![place.into()]
+}
+
+/// What a span has several of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Repeated {
+    Events,
+    Links,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slot {
+    column: usize,
+    place: Place,
+}
+
+impl Slot {
+    fn repeated(self) -> Option<Repeated> {
+        match self.place {
+            Place::EventOffset | Place::EventName | Place::EventAttribute => Some(Repeated::Events),
+            Place::LinkTraceId | Place::LinkSpanId | Place::LinkAttribute => Some(Repeated::Links),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    fn typed(self, stored: Option<Stored<'_>>) -> Value<'_> {
+        match (self.place, stored) {
+            (Place::StatusMessage, None) => Value::Text(""),
+            (_, None) => Value::Nil,
+            (Place::StatusCode, Some(Stored::Int(code))) => Value::Status(code),
+            (Place::Kind, Some(Stored::Int(code))) => Value::Kind(code),
+            (Place::EventOffset, Some(Stored::Int(nanos))) => Value::Duration(nanos),
+            (Place::LinkTraceId, Some(Stored::Bytes(id))) => {
+                id.try_into().map_or(Value::Nil, Value::TraceId)
+            }
+            (Place::LinkSpanId, Some(Stored::Bytes(id))) => {
+                id.try_into().map_or(Value::Nil, |id| Value::SpanId(u64::from_be_bytes(id)))
+            }
+            (_, Some(stored)) => stored.into(),
+        }
+    }
+}
+
+/// Where a field's values come from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    Stored(Slot),
+    /// The first, or else the second.
+    Either(Slot, Slot),
+    OfRoot(Slot),
+    Computed(Intrinsic),
+}
+
+impl Source {
+    pub fn repeated(self) -> Option<Repeated> {
+        if let Self::Stored(slot) = self { slot.repeated() } else { None }
+    }
+}
+
+/// The columns that a query asks the reader for.
+#[derive(Clone, Debug, Default)]
+pub struct Projection {
+    fields: Vec<traces::Field>,
+    columns: HashMap<traces::Field, usize>,
+    /// Set if a tree may be needed.
+    kind: Option<Slot>,
+    numbers_every_trace: bool,
+    pub whole_traces: bool,
+}
+
+impl Projection {
+    pub fn fields(&self) -> &[traces::Field] {
+        &self.fields
+    }
+
+    fn slot(&mut self, field: traces::Field) -> Slot {
+        let place = field.place;
+        let column = *self.columns.entry(field).or_insert_with_key(|field| {
+            self.fields.push(field.clone());
+            self.fields.len() - 1
+        });
+        Slot { column, place }
+    }
+
+    pub fn need_tree(&mut self) {
+        self.whole_traces = true;
+        self.kind = Some(self.slot(Place::Kind.into()));
+    }
+
+    pub fn bind(&mut self, field: &Field) -> Source {
+        self.whole_traces |= field.needs_trace();
+        let slots: Vec<_> = stored_fields(field).into_iter().map(|f| self.slot(f)).collect();
+        match (field, &slots[..]) {
+            (_, &[slot]) => Source::Stored(slot),
+            (Field::Attribute(..), _) => Source::Either(slots[0], slots[1]),
+            (Field::Intrinsic(Intrinsic::RootName), _) => {
+                Source::OfRoot(self.slot(Place::Name.into()))
+            }
+            (Field::Intrinsic(Intrinsic::RootService), _) => {
+                Source::OfRoot(self.slot(traces::Field::service()))
+            }
+            (&Field::Intrinsic(intrinsic), _) => {
+                if intrinsic >= Intrinsic::ChildCount {
+                    self.need_tree();
+                    self.numbers_every_trace = true;
+                }
+                Source::Computed(intrinsic)
+            }
+        }
+    }
+
+    /// A field that every event or link has, which therefore counts them.
+    pub fn counter(&mut self, repeated: Repeated) -> Source {
+        let place = if repeated == Repeated::Events { Place::EventName } else { Place::LinkSpanId };
+        Source::Stored(self.slot(place.into()))
+    }
+}
+
+/// A span, and perhaps one of its events and one of its links.
+#[derive(Clone, Copy, Debug)]
+pub struct At {
+    pub row: Row,
+    pub items: [Option<u32>; 2],
+}
+
+#[derive(Clone, Copy)]
+pub struct TraceFacts {
+    /// The earliest span without a parent.
+    pub root: Option<Row>,
+    pub duration_nanos: u64,
+}
+
+/// One batch, with whatever has been derived from it so far.
+pub struct Frame<'a> {
+    pub spans: &'a Spans,
+    projection: &'a Projection,
+    trace_of_row: OnceCell<Vec<u32>>,
+    facts: OnceCell<Vec<TraceFacts>>,
+    forest: OnceCell<RefCell<Forest>>,
+    /// The event and link through which a span matched, which are the ones to show or group by.
+    matched_items: RefCell<HashMap<Row, [Option<u32>; 2]>>,
+}
+
+impl<'a> Frame<'a> {
+    /// About the most that evaluation adds to a batch.
+    pub const BYTES_PER_SPAN: usize = Forest::BYTES_PER_SPAN + size_of::<[Row; 8]>();
+
+    pub fn new(spans: &'a Spans, projection: &'a Projection) -> Self {
+        let frame = Self {
+            spans,
+            projection,
+            trace_of_row: OnceCell::new(),
+            facts: OnceCell::new(),
+            forest: OnceCell::new(),
+            matched_items: RefCell::default(),
+        };
+        if projection.numbers_every_trace {
+            (0..spans.traces.len()).for_each(|trace| frame.with_tree(trace, |_| ()));
+        }
+        frame
+    }
+
+    pub fn rows(&self, trace: usize) -> Range<Row> {
+        let rows = &self.spans.traces[trace].1;
+        rows.start as Row..rows.end as Row
+    }
+
+    pub fn all_rows(&self) -> Range<Row> {
+        0..self.spans.span_ids.len() as Row
+    }
+
+    #[inline]
+    pub fn trace_of(&self, row: Row) -> usize {
+        let traces = self.trace_of_row.get_or_init(|| {
+            let mut traces = vec![0; self.all_rows().len()];
+            for (trace, (_, rows)) in (0..).zip(&self.spans.traces) {
+                traces[rows.clone()].fill(trace);
+            }
+            traces
+        });
+        traces[row as usize] as usize
+    }
+
+    pub fn facts(&self, trace: usize) -> TraceFacts {
+        let Spans { traces, parent_ids, starts, durations_nanos, .. } = self.spans;
+        let of_trace = |rows: Range<usize>| {
+            let since_start = |row: usize| starts[row].0.abs_diff(starts[rows.start].0);
+            let ends =
+                rows.clone().map(|row| since_start(row).saturating_add(durations_nanos[row]));
+            TraceFacts {
+                root: rows.clone().find(|&row| parent_ids[row] == 0).map(|row| row as Row),
+                duration_nanos: ends.max().unwrap_or(0),
+            }
+        };
+        self.facts.get_or_init(|| traces.iter().map(|trace| of_trace(trace.1.clone())).collect())
+            [trace]
+    }
+
+    /// Trees are built only for the traces that get this far.
+    pub fn with_tree<T>(&self, trace: usize, read: impl FnOnce(&Forest) -> T) -> T {
+        let mut forest = self.forest.get_or_init(|| Forest::new(self.spans).into()).borrow_mut();
+        let kinds = self.projection.kind.map(|slot| &self.spans.columns[slot.column]);
+        let kind = |row| kinds.and_then(|kinds| kinds.get(row as usize)?.as_int()).unwrap_or(0);
+        forest.add(self.spans, self.spans.traces[trace].1.clone(), kind);
+        read(&forest)
+    }
+
+    pub fn note_match(&self, at: At) {
+        let mut matched = self.matched_items.borrow_mut();
+        let kept = matched.entry(at.row).or_default();
+        *kept = [kept[0].or(at.items[0]), kept[1].or(at.items[1])];
+    }
+
+    /// The span, with the event and link that matched, if any did.
+    #[inline]
+    pub fn at(&self, row: Row) -> At {
+        let matched = self.matched_items.borrow();
+        let items = if matched.is_empty() { None } else { matched.get(&row).copied() };
+        At { row, items: items.unwrap_or_default() }
+    }
+
+    #[inline]
+    fn code(&self, slot: Slot, at: At) -> Option<u32> {
+        let column = &self.spans.columns[slot.column];
+        let position = match slot.repeated().and_then(|repeated| at.items[repeated as usize]) {
+            Some(item) => {
+                let items = column.items(at.row as usize);
+                Some(items.partition_point(|&other| other < item))
+                    .filter(|&position| items.get(position) == Some(&item))?
+            }
+            None => 0,
+        };
+        column.codes(at.row as usize).get(position).copied()
+    }
+
+    #[inline]
+    fn decode(&self, slot: Slot, code: Option<u32>) -> Value<'a> {
+        slot.typed(code.map(|code| self.spans.columns[slot.column].values().get(code)))
+    }
+
+    fn code_count(&self, slot: Slot) -> usize {
+        self.spans.columns[slot.column].values().len()
+    }
+
+    fn root_code(&self, slot: Slot, row: Row) -> Option<u32> {
+        let root = self.facts(self.trace_of(row)).root?;
+        self.code(slot, At { row: root, items: [None; 2] })
+    }
+
+    #[inline]
+    pub fn value(&self, source: Source, at: At) -> Value<'a> {
+        match source {
+            Source::Stored(slot) => self.decode(slot, self.code(slot, at)),
+            Source::Either(first, second) => match self.code(first, at) {
+                None => self.decode(second, self.code(second, at)),
+                code => self.decode(first, code),
+            },
+            Source::OfRoot(slot) => match self.root_code(slot, at.row) {
+                None => Value::Text(""),
+                code => self.decode(slot, code),
+            },
+            Source::Computed(intrinsic) => self.computed(intrinsic, at.row),
+        }
+    }
+
+    #[inline]
+    fn computed(&self, intrinsic: Intrinsic, row: Row) -> Value<'static> {
+        let from_tree =
+            |read: &dyn Fn(&Forest) -> i64| Value::Int(self.with_tree(self.trace_of(row), read));
+        match intrinsic {
+            Intrinsic::Duration => Value::duration(self.spans.durations_nanos[row as usize]),
+            Intrinsic::SpanId => Value::SpanId(self.spans.span_ids[row as usize]),
+            Intrinsic::ParentId => Value::SpanId(self.spans.parent_ids[row as usize]),
+            Intrinsic::TraceId => Value::TraceId(self.spans.traces[self.trace_of(row)].0),
+            Intrinsic::TraceDuration => {
+                Value::duration(self.facts(self.trace_of(row)).duration_nanos)
+            }
+            Intrinsic::ChildCount => from_tree(&|tree| tree.child_count(row)),
+            Intrinsic::NestedSetLeft => from_tree(&|tree| tree.nested_set(row)[0]),
+            Intrinsic::NestedSetRight => from_tree(&|tree| tree.nested_set(row)[1]),
+            Intrinsic::NestedSetParent => from_tree(&|tree| tree.nested_set(row)[2]),
+            _ => Value::Nil,
+        }
+    }
+
+    /// The span's value, or that of each of its events or links.
+    pub fn values(&self, source: Source, row: Row) -> impl ExactSizeIterator<Item = Value<'a>> {
+        let several = match source {
+            Source::Stored(slot) if slot.repeated().is_some() => {
+                Some((slot, self.spans.columns[slot.column].codes(row as usize)))
+            }
+            _ => None,
+        };
+        (0..several.map_or(1, |(_, codes)| codes.len())).map(move |index| match several {
+            Some((slot, codes)) => self.decode(slot, Some(codes[index])),
+            None => self.value(source, At { row, items: [None; 2] }),
+        })
+    }
+
+    /// A number that two spans of this batch share only if their values are equal, so that tests
+    /// and groups are worked out once per distinct value.
+    #[inline]
+    pub fn identity(&self, source: Source, at: At) -> u64 {
+        let number = |code: Option<u32>| code.map_or(0, |code| u64::from(code) + 1);
+        match source {
+            Source::Stored(slot) => number(self.code(slot, at)),
+            Source::Either(first, second) => match self.code(first, at) {
+                None => number(self.code(second, at)),
+                code => number(code) + self.code_count(second) as u64,
+            },
+            Source::OfRoot(slot) => number(self.root_code(slot, at.row)),
+            Source::Computed(intrinsic) => match self.computed(intrinsic, at.row) {
+                Value::Int(int) | Value::Duration(int) => int as u64,
+                Value::SpanId(id) => id,
+                _ => self.trace_of(at.row) as u64,
+            },
+        }
+    }
+
+    /// A bound on [`Self::identity`], if it has a small one.
+    pub fn identities(&self, source: Source) -> Option<usize> {
+        match source {
+            Source::Stored(slot) | Source::OfRoot(slot) => Some(self.code_count(slot) + 1),
+            Source::Either(first, second) => {
+                Some(self.code_count(first) + self.code_count(second) + 1)
+            }
+            Source::Computed(_) => None,
+        }
+    }
+}

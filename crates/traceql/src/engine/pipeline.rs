@@ -1,0 +1,294 @@
+//! Runs a pipeline. One that judges each span alone becomes a single condition, and needs no
+//! trace to be gathered. Any other runs trace by trace, on filters worked out for the whole batch.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use treering_core::{Result, TimeRange};
+use treering_traces::Search;
+
+use super::{Condition, Frame, Projection, Row, condition::Node, pushdown};
+use crate::{
+    syntax::{Aggregate, Arithmetic, Comparison, Reducer, Relation, SetOp, Stage, Yield},
+    value::{Datum, Literal, Value},
+};
+
+/// Some spans of one trace, and what grouping and aggregates have said about them.
+#[derive(Clone, Debug, Default)]
+pub struct SpanSet {
+    /// Rising, and never empty.
+    pub rows: Vec<Row>,
+    pub attributes: Vec<(Arc<str>, Datum)>,
+}
+
+enum Step {
+    /// By its position among the program's filters.
+    Filter(usize),
+    Join(SetOp, Vec<Step>),
+    Sequence(Vec<Step>),
+    Having {
+        name: Arc<str>,
+        of: Option<(Reducer, Node)>,
+        test: (Comparison, Literal),
+    },
+    By(Arc<str>, Node),
+    Coalesce,
+}
+
+pub struct Program {
+    pub projection: Projection,
+    prefilter: treering_traces::Filter,
+    filters: Vec<Condition>,
+    /// `None` if the one filter is the whole pipeline.
+    steps: Option<Step>,
+}
+
+impl Program {
+    /// A program that only says which spans come out of the pipeline.
+    pub fn matching(pipeline: &[Stage]) -> Result<Self> {
+        if !pipeline.iter().all(judges_spans_alone) {
+            return Self::with_sets(pipeline);
+        }
+        let mut program = Self::empty(pipeline);
+        program.filters = vec![Condition::all(conditions(pipeline, &mut program.projection)?)];
+        Ok(program)
+    }
+
+    /// A program that also builds each trace's span sets.
+    pub fn with_sets(pipeline: &[Stage]) -> Result<Self> {
+        let mut program = Self::empty(pipeline);
+        program.projection.whole_traces = true;
+        program.steps = Some(Step::Sequence(program.compile_all(pipeline)?));
+        Ok(program)
+    }
+
+    fn empty(pipeline: &[Stage]) -> Self {
+        let prefilter = pushdown::prefilter(pipeline);
+        Self { projection: Projection::default(), prefilter, filters: Vec::new(), steps: None }
+    }
+
+    fn compile_all(&mut self, stages: &[Stage]) -> Result<Vec<Step>> {
+        stages.iter().map(|stage| self.compile(stage)).collect()
+    }
+
+    fn compile(&mut self, stage: &Stage) -> Result<Step> {
+        Ok(match stage {
+            Stage::Filter(expr) => {
+                self.filters.push(Condition::new(expr, &mut self.projection)?);
+                Step::Filter(self.filters.len() - 1)
+            }
+            Stage::Join(operator, operands) => {
+                if matches!(operator, SetOp::Structural(..)) {
+                    self.projection.need_tree();
+                }
+                Step::Join(*operator, self.compile_all(operands)?)
+            }
+            Stage::Pipeline(stages) => Step::Sequence(self.compile_all(stages)?),
+            Stage::Having(aggregate, comparison, threshold) => Step::Having {
+                name: aggregate.to_string().into(),
+                of: match aggregate {
+                    Aggregate::Count => None,
+                    Aggregate::Of(reducer, expr) => {
+                        Some((*reducer, Node::new(expr, &mut self.projection)?))
+                    }
+                },
+                test: (*comparison, threshold.clone()),
+            },
+            Stage::By(expr) => {
+                Step::By(format!("by({expr})").into(), Node::new(expr, &mut self.projection)?)
+            }
+            Stage::Coalesce => Step::Coalesce,
+            Stage::Select(_) => Step::Sequence(Vec::new()),
+        })
+    }
+
+    /// What to ask of the reader, once every field is bound.
+    pub fn search(&self, time: TimeRange) -> Search {
+        let (filter, fields) = (self.prefilter.clone(), self.projection.fields().to_vec());
+        Search { time, filter, fields, whole_traces: self.projection.whole_traces }
+    }
+
+    /// About the most memory that running it adds to a batch.
+    pub fn bytes_per_span(&self) -> usize {
+        Frame::BYTES_PER_SPAN + self.filters.len()
+    }
+
+    /// The spans that come out of the pipeline and start within `time`, in rising order.
+    pub fn rows(&self, frame: &Frame, time: TimeRange) -> Vec<Row> {
+        let in_time = |row: &Row| time.contains(frame.spans.starts[*row as usize]);
+        if self.steps.is_none() {
+            let mut rows = frame.all_rows().filter(in_time).collect();
+            self.filters[0].narrow(frame, &mut rows);
+            return rows;
+        }
+        self.sets(frame).flat_map(|(_, sets)| union(sets)).filter(in_time).collect()
+    }
+
+    /// Each trace that has span sets left at the end, and those sets.
+    pub fn sets(&self, frame: &Frame) -> impl Iterator<Item = (usize, Vec<SpanSet>)> {
+        let masks: Vec<_> = self.filters.iter().map(|filter| filter.mask(frame)).collect();
+        (0..frame.spans.traces.len()).filter_map(move |trace| {
+            let (run, steps) = (Run { frame, masks: &masks, trace }, self.steps.as_ref()?);
+            if !run.may_pass(steps) {
+                return None;
+            }
+            let whole = SpanSet { rows: frame.rows(trace).collect(), attributes: Vec::new() };
+            Some((trace, run.apply(steps, vec![whole]))).filter(|(_, sets)| !sets.is_empty())
+        })
+    }
+}
+
+fn judges_spans_alone(stage: &Stage) -> bool {
+    match stage {
+        Stage::Filter(_) | Stage::By(_) | Stage::Coalesce | Stage::Select(_) => true,
+        Stage::Join(SetOp::Or, stages) | Stage::Pipeline(stages) => {
+            stages.iter().all(judges_spans_alone)
+        }
+        Stage::Join(..) | Stage::Having(..) => false,
+    }
+}
+
+fn conditions(stages: &[Stage], projection: &mut Projection) -> Result<Vec<Condition>> {
+    let condition = |stage: &Stage| match stage {
+        Stage::Filter(expr) => Condition::new(expr, projection),
+        Stage::Join(_, operands) => conditions(operands, projection).map(Condition::any),
+        Stage::Pipeline(stages) => conditions(stages, projection).map(Condition::all),
+        _ => Ok(Condition::all(Vec::new())),
+    };
+    stages.iter().map(condition).collect()
+}
+
+fn union(mut sets: Vec<SpanSet>) -> Vec<Row> {
+    if sets.len() == 1 {
+        return sets.swap_remove(0).rows;
+    }
+    sets.into_iter().flat_map(|set| set.rows).sorted_unstable().dedup().collect()
+}
+
+fn merged(left: Vec<Row>, right: Vec<Row>) -> Vec<Row> {
+    left.into_iter().merge(right).dedup().collect()
+}
+
+/// One trace on its way through the steps.
+struct Run<'a> {
+    frame: &'a Frame<'a>,
+    masks: &'a [Vec<bool>],
+    trace: usize,
+}
+
+impl Run<'_> {
+    /// Turns most traces away before anything is allocated for them.
+    fn may_pass(&self, step: &Step) -> bool {
+        match step {
+            Step::Filter(filter) => {
+                self.masks[*filter][self.frame.spans.traces[self.trace].1.clone()].contains(&true)
+            }
+            Step::Join(SetOp::Or, steps) => steps.iter().any(|step| self.may_pass(step)),
+            Step::Join(SetOp::Structural(_, Yield::Unrelated), steps) => {
+                steps.last().is_some_and(|step| self.may_pass(step))
+            }
+            Step::Join(_, steps) | Step::Sequence(steps) => {
+                steps.iter().all(|step| self.may_pass(step))
+            }
+            Step::Having { .. } | Step::By(..) | Step::Coalesce => true,
+        }
+    }
+
+    fn apply(&self, step: &Step, mut sets: Vec<SpanSet>) -> Vec<SpanSet> {
+        match step {
+            Step::Filter(filter) => {
+                let mask = &self.masks[*filter];
+                sets.iter_mut().for_each(|set| set.rows.retain(|&row| mask[row as usize]));
+            }
+            Step::Join(operator, operands) => {
+                for set in &mut sets {
+                    let sides = operands.iter().map(|step| self.operand(step, &set.rows));
+                    let rows = sides.reduce(|left, right| self.join(*operator, left, right));
+                    set.rows = rows.unwrap_or_default();
+                }
+            }
+            Step::Sequence(steps) => {
+                return steps.iter().fold(sets, |sets, step| self.apply(step, sets));
+            }
+            Step::Having { name, of, test: (comparison, threshold) } => sets.retain_mut(|set| {
+                let value = match of {
+                    Some((reducer, node)) => self.reduce(*reducer, node, &set.rows),
+                    None => Value::Int(set.rows.len() as i64),
+                };
+                set.attributes.push((name.clone(), value.into()));
+                value.compare(*comparison, threshold.value())
+            }),
+            Step::By(name, node) => {
+                return sets.iter().flat_map(|set| self.group(name, node, set)).collect();
+            }
+            Step::Coalesce => sets = vec![SpanSet { rows: union(sets), attributes: Vec::new() }],
+        }
+        sets.retain(|set| !set.rows.is_empty());
+        sets
+    }
+
+    fn operand(&self, step: &Step, rows: &[Row]) -> Vec<Row> {
+        if let Step::Filter(filter) = step {
+            return rows.iter().copied().filter(|&row| self.masks[*filter][row as usize]).collect();
+        }
+        union(self.apply(step, vec![SpanSet { rows: rows.to_vec(), attributes: Vec::new() }]))
+    }
+
+    fn join(&self, operator: SetOp, left: Vec<Row>, right: Vec<Row>) -> Vec<Row> {
+        let (relation, yields) = match operator {
+            SetOp::And if left.is_empty() || right.is_empty() => return Vec::new(),
+            SetOp::And | SetOp::Or => return merged(left, right),
+            SetOp::Structural(relation, yields) => (relation, yields),
+        };
+        self.frame.with_tree(self.trace, |tree| {
+            let rows =
+                tree.related(self.frame.spans, &right, relation, &left, yields != Yield::Unrelated);
+            if yields != Yield::Both {
+                return rows;
+            }
+            let inverse = match relation {
+                Relation::Child => Relation::Parent,
+                Relation::Parent => Relation::Child,
+                Relation::Descendant => Relation::Ancestor,
+                Relation::Ancestor => Relation::Descendant,
+                Relation::Sibling => Relation::Sibling,
+            };
+            merged(tree.related(self.frame.spans, &left, inverse, &right, true), rows)
+        })
+    }
+
+    fn group(&self, name: &Arc<str>, node: &Node, set: &SpanSet) -> Vec<SpanSet> {
+        let (mut groups, mut positions) = (Vec::new(), HashMap::<Datum, usize>::default());
+        for &row in &set.rows {
+            let key = node.value(self.frame, self.frame.at(row)).into();
+            let position = *positions.entry(key).or_insert_with_key(|key| {
+                let mut attributes = set.attributes.clone();
+                attributes.push((name.clone(), key.clone()));
+                groups.push(SpanSet { rows: Vec::new(), attributes });
+                groups.len() - 1
+            });
+            groups[position].rows.push(row);
+        }
+        groups
+    }
+
+    /// Skips whatever is not a number, and gives nil if nothing is.
+    fn reduce<'a>(&'a self, reducer: Reducer, node: &'a Node, rows: &[Row]) -> Value<'a> {
+        let values = rows.iter().map(|&row| node.value(self.frame, self.frame.at(row)));
+        let mut count = 0;
+        let numbers = values.filter(|value| value.as_float().is_some()).inspect(|_| count += 1);
+        let total = numbers.reduce(|kept, next| match (reducer, kept, next) {
+            (Reducer::Min, ..) if next.compare(Comparison::Less, kept) => next,
+            (Reducer::Max, ..) if next.compare(Comparison::Greater, kept) => next,
+            (Reducer::Min | Reducer::Max, ..) => kept,
+            (_, Value::Duration(a), Value::Duration(b)) => Value::Duration(a.saturating_add(b)),
+            _ => kept.calculate(Arithmetic::Add, next),
+        });
+        match (reducer, total.unwrap_or(Value::Nil)) {
+            (Reducer::Avg, Value::Duration(nanos)) => Value::Duration(nanos / count),
+            (Reducer::Avg, sum) => sum.calculate(Arithmetic::Divide, Value::Float(count as f64)),
+            (_, total) => total,
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! `compare()`: counts the values of every attribute, inside a selection of spans and outside it.
+//!
+//! Its tally has two kinds of key: `[field, side]` for the spans that have the field at all, and
+//! `[field, side, value]`.
+
+use std::cmp::Reverse;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use treering_core::{Result, Shard};
+
+use super::{
+    metrics::{Grouper, SeriesWriter, Steps, Total},
+    tags,
+    tally::{Cells, Tally},
+};
+use crate::{
+    engine::{Condition, Fold, Frame, Program, Row, Source},
+    syntax::{AttributeScope, Expr, Field, Intrinsic},
+    value::Datum,
+};
+
+/// A field with more values than this on one side is an id of some kind. It gets totals only: its
+/// top values could not be found exactly without holding all of them.
+const MAX_COUNTED_VALUES: usize = 2_000;
+
+const INTRINSICS: [Intrinsic; 8] = [
+    Intrinsic::Name,
+    Intrinsic::Status,
+    Intrinsic::StatusMessage,
+    Intrinsic::Kind,
+    Intrinsic::RootName,
+    Intrinsic::RootService,
+    Intrinsic::InstrumentationName,
+    Intrinsic::InstrumentationVersion,
+];
+
+pub struct Counter {
+    fields: Vec<(Datum, Source)>,
+    selection: Condition,
+    window: (i64, i64),
+    steps: Steps,
+}
+
+impl Counter {
+    pub async fn new(
+        shard: &Shard,
+        program: &mut Program,
+        selection: &Expr,
+        window: Option<(i64, i64)>,
+        steps: Steps,
+    ) -> Result<Self> {
+        use AttributeScope::{Resource, Span};
+        let attributes = tags::attributes(shard, steps.time).await?.into_iter();
+        let fields = attributes
+            .filter(|field| matches!(field, Field::Attribute(Some(Span | Resource), _)))
+            .chain(INTRINSICS.map(Field::from))
+            .map(|field| (Datum::Text(field.to_string()), program.projection.bind(&field)))
+            .collect();
+        let selection = Condition::new(selection, &mut program.projection)?;
+        Ok(Self { fields, selection, window: window.unwrap_or((i64::MIN, i64::MAX)), steps })
+    }
+
+    pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Tally {
+        let (mask, (after, until)) = (self.selection.mask(frame), self.window);
+        let (selected, baseline): (Vec<Row>, Vec<Row>) = rows.into_iter().partition(|&row| {
+            let start = frame.spans.starts[row as usize].0;
+            mask[row as usize] && after < start && start <= until
+        });
+        let mut tally = Tally::default();
+        for (side, rows) in [("baseline", baseline), ("selection", selected)] {
+            for (field, source) in &self.fields {
+                let (by, steps) = (vec![*source], self.steps);
+                let grouper = Grouper { by, operand: None, buckets: false, steps };
+                let mut values = grouper.tally(frame, &rows).groups;
+                values.remove(&[Datum::Nil][..]);
+                let prefix = vec![field.clone(), Datum::Text(side.into())];
+                for (value, cells) in values {
+                    tally.add(prefix.clone(), cells.iter().map(|(&step, &cell)| (step, cell)));
+                    tally.groups.insert([prefix.clone(), value].concat(), cells);
+                }
+            }
+        }
+        tally
+    }
+}
+
+/// A total that stops counting the values of crowded fields.
+pub struct Bounded {
+    total: Total,
+    /// By field and side.
+    value_counts: HashMap<Vec<Datum>, usize>,
+}
+
+impl Bounded {
+    pub fn new(total: Total) -> Self {
+        Self { total, value_counts: HashMap::default() }
+    }
+
+    pub fn into_tally(self) -> Tally {
+        let mut tally = self.total.tally;
+        tally.groups.retain(|key, _| key.len() == 2 || !tally.crowded.contains(&key[0]));
+        tally
+    }
+}
+
+impl Fold<Tally> for Bounded {
+    fn add(&mut self, mut part: Tally) -> Result<()> {
+        let Tally { groups, crowded } = &mut self.total.tally;
+        part.groups.retain(|key, _| {
+            if key.len() == 2 || crowded.contains(&key[0]) {
+                return key.len() == 2;
+            }
+            if !groups.contains_key(key) {
+                let count = self.value_counts.entry(key[..2].to_vec()).or_default();
+                *count += 1;
+                crowded.extend((*count > MAX_COUNTED_VALUES).then(|| key[0].clone()));
+            }
+            true
+        });
+        self.total.add(part)
+    }
+}
+
+/// Writes each field's totals, and its `top` most frequent values on each side.
+pub fn write(writer: &mut SeriesWriter, tally: Tally, top: usize) -> Result<()> {
+    let Tally { groups, mut crowded } = tally;
+    let spans = |cells: &Cells| cells.values().map(|cell| cell.count).sum::<u64>();
+    let mut values = HashMap::<(&Datum, &Datum), Vec<_>>::default();
+    for (key, cells) in &groups {
+        if let [field, side, value] = &key[..] {
+            let of_field = values.entry((field, side)).or_default();
+            of_field.push((Reverse(spans(cells)), value, cells));
+            crowded.extend((of_field.len() == MAX_COUNTED_VALUES + 1).then(|| field.clone()));
+        }
+    }
+    let mut write = |meta: &str, kind: String, field: &Datum, value: &Datum, cells| {
+        let labels = vec![(meta.into(), Datum::Text(kind)), (field.to_string(), value.clone())];
+        writer.counts(labels, cells, 1.0)
+    };
+    for (key, cells) in &groups {
+        if let [field, side] = &key[..] {
+            write("__meta_type", format!("{side}_total"), field, &Datum::Nil, cells)?;
+        }
+    }
+    for ((field, side), values) in values.into_iter().filter(|(key, _)| !crowded.contains(key.0)) {
+        for (_, value, cells) in values.into_iter().sorted_by_key(|v| (v.0, v.1)).take(top) {
+            write("__meta_type", side.to_string(), field, value, cells)?;
+        }
+    }
+    let no_cells = Cells::new();
+    crowded.iter().try_for_each(|field| {
+        write("__meta_error", "__too_many_values__".into(), field, &Datum::Nil, &no_cells)
+    })
+}

@@ -1,0 +1,370 @@
+//! TraceQL metrics: shards tally spans by group and step, and the querier turns the merged tally
+//! into series.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use treering_core::{Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
+use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
+
+use super::{
+    Querier, Task, compare,
+    tally::{Cell, Cells, Exemplar, Tally},
+};
+use crate::{
+    engine::{Fold, Frame, Held, Program, Row, Source, scan, trace_keys},
+    syntax::{Function, Metrics, Reducer, SeriesStage, Stage},
+    value::{Datum, NANOS_PER_SECOND, Value},
+};
+
+/// The points of a query. Each counts the spans that start after the one before, up to itself.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Steps {
+    pub grid: Grid,
+    /// The starts that fall in some step.
+    pub time: TimeRange,
+}
+
+impl Steps {
+    /// Whole multiples of `step_nanos` that cover the range, so a dashboard's refresh moves none.
+    pub fn aligned(start: Timestamp, end: Timestamp, step_nanos: i64) -> Result<Self> {
+        let floor = |time: i64| time.saturating_sub(time.rem_euclid(step_nanos.max(1)));
+        let last = floor(end.0.saturating_add(step_nanos.max(1) - 1));
+        let grid = Grid::new(floor(start.0), last, step_nanos)?;
+        let first = Timestamp(grid.start).plus_nanos(1 - step_nanos);
+        Ok(Self { grid, time: TimeRange::inclusive(first, Timestamp(grid.end())) })
+    }
+
+    /// One point for the whole range, both ends included.
+    pub fn instant(start: Timestamp, end: Timestamp) -> Self {
+        let grid = Grid { start: end.0, step: end.0.saturating_sub(start.0).max(1), len: 1 };
+        Self { grid, time: TimeRange::inclusive(start, end) }
+    }
+
+    #[inline]
+    pub fn index(&self, time: Timestamp) -> usize {
+        (time.0.max(self.grid.start).abs_diff(self.grid.start)).div_ceil(self.grid.step as u64)
+            as usize
+    }
+}
+
+pub struct Series {
+    pub labels: Vec<(String, Datum)>,
+    /// One for each step, or [`ABSENT`].
+    pub values: Vec<f64>,
+    pub exemplars: Vec<Exemplar>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Measure {
+    pipeline: Vec<Stage>,
+    metrics: Metrics,
+    steps: Steps,
+}
+
+/// A running merge of tallies.
+pub struct Total {
+    pub tally: Tally,
+    pub held: Held,
+}
+
+impl Fold<Tally> for Total {
+    fn add(&mut self, part: Tally) -> Result<()> {
+        self.tally.merge(part, &mut self.held)
+    }
+}
+
+impl Measure {
+    pub async fn run(self, shard: &Shard) -> Result<Tally> {
+        let Self { pipeline, metrics, steps } = self;
+        let mut program = Program::matching(&pipeline)?;
+        let mut total = Total { tally: Tally::default(), held: Held::new(&shard.query) };
+        if let Function::Compare { selection, window, .. } = &metrics.function {
+            let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
+            let (counter, mut total) = (counter.await?, compare::Bounded::new(total));
+            let digest = move |frame: &Frame, rows| Ok(counter.tally(frame, rows));
+            scan(shard, program, steps.time, digest, &mut total).await?;
+            return Ok(total.into_tally());
+        }
+        let grouper = Grouper {
+            by: metrics.by.iter().map(|field| program.projection.bind(field)).collect(),
+            operand: metrics.function.operand().map(|field| program.projection.bind(field)),
+            buckets: matches!(metrics.function, Function::Quantiles(..) | Function::Histogram(_)),
+            steps,
+        };
+        let digest = move |frame: &Frame, rows: Vec<Row>| Ok(grouper.tally(frame, &rows));
+        scan(shard, program, steps.time, digest, &mut total).await?;
+        Ok(total.tally)
+    }
+}
+
+/// Tallies a batch by the codes of its values, and decodes each group's key once.
+pub struct Grouper {
+    pub by: Vec<Source>,
+    pub operand: Option<Source>,
+    /// Whether the operand's bucket ends the key.
+    pub buckets: bool,
+    pub steps: Steps,
+}
+
+impl Grouper {
+    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Tally {
+        let spans = frame.spans;
+        let mut positions = HashMap::<Vec<u64>, usize>::default();
+        let mut cells = Vec::<(Vec<Datum>, usize, Cell)>::new();
+        let (mut key, mut last_key, mut position) = (Vec::new(), Vec::new(), 0);
+        for &row in rows {
+            let (at, time) = (frame.at(row), spans.starts[row as usize]);
+            let operand = self.operand.map_or(Value::Int(1), |source| frame.value(source, at));
+            let Some(value) = operand.as_measure().filter(|value| !value.is_nan()) else {
+                continue;
+            };
+            let (step, bucket) = (self.steps.index(time), self.buckets.then(|| bucket_of(operand)));
+            key.clear();
+            key.push(step as u64);
+            key.extend(bucket.map(f64::to_bits));
+            key.extend(self.by.iter().map(|&source| frame.identity(source, at)));
+            let span_id = spans.span_ids[row as usize];
+            let exemplar =
+                || Exemplar { span_id, trace_id: spans.traces[frame.trace_of(row)].0, time, value };
+            // Neighbours are in one trace, so they often share a cell.
+            if key != last_key {
+                position = positions.get(&key).copied().unwrap_or_else(|| {
+                    let labels = self.by.iter().map(|&source| frame.value(source, at).into());
+                    let labels = labels.chain(bucket.map(Datum::float)).collect();
+                    cells.push((labels, step, Cell::new(exemplar())));
+                    positions.insert(key.clone(), cells.len() - 1);
+                    cells.len() - 1
+                });
+                std::mem::swap(&mut key, &mut last_key);
+            }
+            let cell = &mut cells[position].2;
+            cell.add(value);
+            if span_id <= cell.exemplar.span_id && exemplar().rank() < cell.exemplar.rank() {
+                cell.exemplar = exemplar();
+            }
+        }
+        let mut tally = Tally::default();
+        for (labels, step, cell) in cells {
+            tally.add(labels, [(step, cell)]);
+        }
+        tally
+    }
+}
+
+/// The least power of two at or above a number, or 0 if it is not positive. A duration is
+/// rounded in nanoseconds and given in seconds.
+#[inline]
+fn bucket_of(operand: Value) -> f64 {
+    match operand {
+        Value::Duration(nanos @ 1..) => {
+            (nanos as u64).next_power_of_two() as f64 / NANOS_PER_SECOND
+        }
+        Value::Int(int @ 1..) => (int as u64).next_power_of_two() as f64,
+        Value::Float(float) if float > 0.0 => float.log2().ceil().exp2(),
+        _ => 0.0,
+    }
+}
+
+/// Estimates a quantile from rising buckets and their counts, as Tempo does.
+fn quantile_of(quantile: f64, buckets: &[(f64, u64)]) -> f64 {
+    let total: u64 = buckets.iter().map(|bucket| bucket.1).sum();
+    let (mut wanted, mut below) = (((quantile * total as f64).ceil() as u64).max(1), 0.0);
+    for &(top, count) in buckets {
+        if wanted == count || (wanted < count && top == 0.0) {
+            return top;
+        }
+        if wanted < count {
+            let bottom = if below > 0.0 { below } else { top / 2.0 };
+            return bottom * (top / bottom).powf(wanted as f64 / count as f64);
+        }
+        (wanted, below) = (wanted - count, top);
+    }
+    0.0
+}
+
+impl Querier {
+    /// The series in the order of their labels, with up to `exemplars` exemplars among them.
+    pub async fn measure(
+        &self,
+        pipeline: Vec<Stage>,
+        metrics: Metrics,
+        steps: Steps,
+        exemplars: usize,
+    ) -> Result<Vec<Series>> {
+        let keys = trace_keys(self.query.tenant(), &pipeline);
+        let task = Task::Measure(Measure { pipeline, metrics: metrics.clone(), steps });
+        let parts: Vec<Tally> = self.scatter(keys, steps.time, task).await?;
+        let mut total = Total { tally: Tally::default(), held: Held::new(&self.query) };
+        parts.into_iter().try_for_each(|part| total.add(part))?;
+        let mut writer = SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self };
+        match &metrics.function {
+            Function::Compare { top, .. } => compare::write(&mut writer, total.tally, *top)?,
+            _ => writer.write(&metrics, total.tally)?,
+        }
+        let mut series = writer.series;
+        series.sort_by(|a, b| a.labels.cmp(&b.labels));
+        metrics.then.iter().for_each(|&stage| apply(stage, &mut series));
+        series.retain(|series| series.values.iter().any(|&value| !is_absent(value)));
+        keep_exemplars(&mut series, steps, exemplars);
+        Ok(series)
+    }
+}
+
+pub struct SeriesWriter<'a> {
+    grid: Grid,
+    series: Vec<Series>,
+    querier: &'a Querier,
+}
+
+impl SeriesWriter<'_> {
+    /// About what a point takes here and then in the reply.
+    const POINT_BYTES: usize = 64;
+
+    fn push(&mut self, labels: Vec<(String, Datum)>, gap: f64) -> Result<&mut Series> {
+        self.querier.query.charge(self.grid.len * Self::POINT_BYTES)?;
+        let values = vec![gap; self.grid.len];
+        Ok(self.series.push_mut(Series { labels, values, exemplars: Vec::new() }))
+    }
+
+    /// A series of counts times `scale`, which is 0 where there were no spans.
+    pub fn counts(
+        &mut self,
+        labels: Vec<(String, Datum)>,
+        cells: &Cells,
+        scale: f64,
+    ) -> Result<()> {
+        let series = self.push(labels, 0.0)?;
+        for (&step, cell) in cells {
+            series.values[step] = cell.count as f64 * scale;
+            series.exemplars.push(Exemplar { value: series.values[step], ..cell.exemplar });
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, metrics: &Metrics, mut tally: Tally) -> Result<()> {
+        let Metrics { function, by, .. } = metrics;
+        if by.is_empty() && function.operand().is_none() {
+            tally.add(Vec::new(), []);
+        }
+        let labels = |key: &[Datum], last: Option<(&str, f64)>| {
+            let named = by.iter().map(ToString::to_string).zip(key.iter().cloned());
+            let last = last.map(|(name, value)| (name.into(), Datum::float(value)));
+            let labels = named.filter(|label| label.1 != Datum::Nil).chain(last).collect_vec();
+            match by.first() {
+                _ if !labels.is_empty() => labels,
+                Some(first) => vec![(first.to_string(), Datum::Nil)],
+                None => vec![(METRIC_NAME.into(), Datum::Text(function.name()))],
+            }
+        };
+        let bucket = |key: &[Datum]| match key.last() {
+            Some(&Datum::FloatBits(bits)) => f64::from_bits(bits),
+            _ => 0.0,
+        };
+        // The bits of floats that are not negative rise with them, and so do a group's buckets.
+        let groups =
+            tally.groups.into_iter().sorted_unstable_by(|a, b| a.0.cmp(&b.0)).collect_vec();
+        if let Function::Quantiles(_, quantiles) = function {
+            for group in groups.chunk_by(|a, b| a.0[..by.len()] == b.0[..by.len()]) {
+                let buckets = group.iter().map(|(key, cells)| (bucket(key), cells));
+                self.quantiles(quantiles, buckets, |p| labels(&group[0].0, Some(("p", p))))?;
+            }
+            return Ok(());
+        }
+        let per_second = NANOS_PER_SECOND / self.grid.step as f64;
+        groups.iter().try_for_each(|(key, cells)| match function {
+            Function::OverTime(reducer, _) => self.reduced(labels(key, None), cells, *reducer),
+            Function::Histogram(_) => {
+                self.counts(labels(key, Some(("__bucket", bucket(key)))), cells, 1.0)
+            }
+            Function::Rate => self.counts(labels(key, None), cells, per_second),
+            _ => self.counts(labels(key, None), cells, 1.0),
+        })
+    }
+
+    fn reduced(
+        &mut self,
+        labels: Vec<(String, Datum)>,
+        cells: &Cells,
+        reducer: Reducer,
+    ) -> Result<()> {
+        let series = self.push(labels, ABSENT)?;
+        for (&step, cell) in cells {
+            series.values[step] = match reducer {
+                Reducer::Min => cell.min,
+                Reducer::Max => cell.max,
+                Reducer::Sum => cell.sum.total(),
+                Reducer::Avg => cell.sum.total() / cell.count as f64,
+            };
+            series.exemplars.push(cell.exemplar);
+        }
+        Ok(())
+    }
+
+    fn quantiles<'a>(
+        &mut self,
+        quantiles: &[f64],
+        buckets: impl Iterator<Item = (f64, &'a Cells)>,
+        labels: impl Fn(f64) -> Vec<(String, Datum)>,
+    ) -> Result<()> {
+        let (mut by_step, mut exemplars) = (BTreeMap::<usize, Vec<_>>::new(), Vec::new());
+        for (top, cells) in buckets {
+            for (&step, cell) in cells {
+                by_step.entry(step).or_default().push((top, cell.count));
+                exemplars.push((step, cell.exemplar));
+            }
+        }
+        let first = self.series.len();
+        for &quantile in quantiles.iter().unique_by(|quantile| quantile.to_bits()) {
+            let series = self.push(labels(quantile), 0.0)?;
+            for (&step, buckets) in &by_step {
+                series.values[step] = quantile_of(quantile, buckets);
+            }
+        }
+        for (step, exemplar) in exemplars {
+            let distance = |series: &Series| (series.values[step] - exemplar.value).abs();
+            let group = self.series[first..].iter_mut();
+            if let Some(nearest) = group.min_by(|a, b| distance(a).total_cmp(&distance(b))) {
+                nearest.exemplars.push(exemplar);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn apply(stage: SeriesStage, series: &mut [Series]) {
+    let (order, k) = match stage {
+        SeriesStage::Top(k) => (Order::Descending, k),
+        SeriesStage::Bottom(k) => (Order::Ascending, k),
+        SeriesStage::Keep(comparison, threshold) => {
+            let values = series.iter_mut().flat_map(|series| &mut series.values);
+            return values.filter(|v| !comparison.holds(*v, &threshold)).for_each(|v| *v = ABSENT);
+        }
+    };
+    // These labels are typed, so the ranking gets each series' position as its only label.
+    let numbered = series.iter_mut().enumerate().map(|(position, series)| treering_eval::Series {
+        labels: Labels::from_sorted([("position", format!("{position:020}"))]),
+        values: std::mem::take(&mut series.values),
+    });
+    for kept in top_k(numbered.collect(), &Grouping::default(), order, |_| k) {
+        if let Some(position) = kept.labels.get("position").and_then(|p| p.parse::<usize>().ok()) {
+            series[position].values = kept.values;
+        }
+    }
+}
+
+/// Keeps a random few, among those whose points are still there.
+fn keep_exemplars(series: &mut [Series], steps: Steps, limit: usize) {
+    let mut all = Vec::new();
+    for (position, Series { values, exemplars, .. }) in series.iter_mut().enumerate() {
+        let shown = exemplars.drain(..).filter(|e| !is_absent(values[steps.index(e.time)]));
+        all.extend(shown.map(|exemplar| (position, exemplar)));
+    }
+    let limit = limit.min(all.len());
+    let kept = all.into_iter().k_smallest_by_key(limit, |(position, e)| (e.rank(), *position));
+    for (position, exemplar) in kept.sorted_by_key(|(_, exemplar)| exemplar.time) {
+        series[position].exemplars.push(exemplar);
+    }
+}

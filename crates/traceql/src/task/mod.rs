@@ -1,0 +1,76 @@
+//! The work that a querier hands to shards. Each file has both halves of one kind: the method of
+//! [`Querier`] that asks and merges, and the function that answers beside the data.
+
+mod compare;
+mod dependencies;
+mod fetch;
+mod metrics;
+mod search;
+mod tags;
+mod tally;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+pub use metrics::{Series, Steps};
+pub use search::{Hit, ShownSet, ShownSpan};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use treering_core::{
+    Backend, Key, KeyRange, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire,
+};
+use treering_traces::TraceId;
+
+#[derive(Serialize, Deserialize)]
+enum Task {
+    Fetch(Vec<TraceId>),
+    Find(search::Find),
+    Describe(search::Describe),
+    Measure(metrics::Measure),
+    TagNames(tags::Names),
+    TagValues(tags::Values),
+    Dependencies(TimeRange),
+}
+
+/// The [`treering_core::Worker`] for traces.
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    Box::pin(async move {
+        Ok(match wire::decode(&task)? {
+            Task::Fetch(ids) => wire::encode(&fetch::run(&shard, ids).await?),
+            Task::Find(find) => wire::encode(&find.run(&shard).await?),
+            Task::Describe(describe) => wire::encode(&describe.run(&shard).await?),
+            Task::Measure(measure) => wire::encode(&measure.run(&shard).await?),
+            Task::TagNames(names) => wire::encode(&names.run(&shard).await?),
+            Task::TagValues(values) => wire::encode(&values.run(&shard).await?),
+            Task::Dependencies(time) => wire::encode(&dependencies::run(&shard, time).await?),
+        })
+    })
+}
+
+/// One request's way to the shards.
+pub struct Querier {
+    pub backend: Arc<dyn Backend>,
+    pub query: Query,
+}
+
+impl Querier {
+    async fn scatter<T: DeserializeOwned>(
+        &self,
+        keys: KeySet,
+        time: TimeRange,
+        task: Task,
+    ) -> Result<Vec<T>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scope = Scope { signal: Signal::Traces, keys, time };
+        let replies = self.backend.scatter(&self.query, scope, wire::encode(&task)).await?;
+        self.query.charge(replies.iter().map(Bytes::len).sum())?;
+        replies.into_iter().map(|reply| wire::decode(&reply)).collect()
+    }
+
+    fn keys_of(&self, ids: &[TraceId]) -> KeySet {
+        let seed = self.query.tenant().seed();
+        ids.iter().map(|id| Key::trace(seed, id)).map(|key| KeyRange::new(key, key)).collect()
+    }
+}

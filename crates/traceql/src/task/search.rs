@@ -1,0 +1,248 @@
+//! A search, in two rounds. The first finds the ids of the newest matching traces, reading only
+//! what the query tests. The second reads just the overall winners whole, to describe them.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use foldhash::HashMap;
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use treering_core::{Result, Shard, TimeRange, Timestamp};
+use treering_traces::{Reader, TraceId};
+
+use super::{Querier, Task};
+use crate::{
+    engine::{Fold, Frame, Held, Program, Row, Source, SpanSet, scan, trace_keys},
+    syntax::{Field, Intrinsic, Stage},
+    value::{Datum, STATUS_ERROR, Value},
+};
+
+/// A trace, after the start of its newest matching span. That order does not depend on how the
+/// spans are stored, so neither does the answer.
+type Ranked = (Timestamp, TraceId);
+
+#[derive(Serialize, Deserialize)]
+pub struct Find {
+    pipeline: Vec<Stage>,
+    time: TimeRange,
+    limit: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Describe {
+    pipeline: Vec<Stage>,
+    ids: Vec<TraceId>,
+    spans_per_set: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Hit {
+    pub id: TraceId,
+    /// The root span's service and name.
+    pub root: Option<(String, String)>,
+    pub start: Timestamp,
+    pub duration_nanos: u64,
+    pub sets: Vec<ShownSet>,
+    /// Each service's spans and errors.
+    pub services: BTreeMap<String, (u64, u64)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownSet {
+    pub spans: Vec<ShownSpan>,
+    pub matched: usize,
+    pub attributes: Vec<(Arc<str>, Datum)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShownSpan {
+    pub id: u64,
+    /// Empty unless the query reads it.
+    pub name: String,
+    pub start: Timestamp,
+    pub duration_nanos: u64,
+    pub attributes: Vec<(Arc<str>, Datum)>,
+}
+
+impl Querier {
+    /// Up to `limit` traces for which the pipeline returns a span that starts within `time`.
+    pub async fn find(
+        &self,
+        pipeline: &[Stage],
+        time: TimeRange,
+        limit: usize,
+    ) -> Result<Vec<TraceId>> {
+        let keys = trace_keys(self.query.tenant(), pipeline);
+        let task = Task::Find(Find { pipeline: pipeline.to_vec(), time, limit });
+        let replies: Vec<Vec<Ranked>> = self.scatter(keys, time, task).await?;
+        Ok(replies.into_iter().flatten().k_largest(limit).map(|(_, id)| id).collect())
+    }
+
+    /// The pipeline's results for these traces, the latest to start first.
+    pub async fn describe(
+        &self,
+        pipeline: Vec<Stage>,
+        ids: Vec<TraceId>,
+        spans_per_set: usize,
+    ) -> Result<Vec<Hit>> {
+        let keys = self.keys_of(&ids);
+        let task = Task::Describe(Describe { pipeline, ids, spans_per_set });
+        let replies: Vec<Vec<Hit>> = self.scatter(keys, TimeRange::ALL, task).await?;
+        Ok(replies
+            .into_iter()
+            .flatten()
+            .sorted_by_key(|hit| Reverse((hit.start, hit.id)))
+            .collect())
+    }
+}
+
+/// The best `limit` traces so far. A trace may be offered more than once.
+struct Newest {
+    limit: usize,
+    ranked: BTreeSet<Ranked>,
+    ranks: HashMap<TraceId, Timestamp>,
+}
+
+impl Newest {
+    fn threshold(&self) -> Option<&Ranked> {
+        self.ranked.first().filter(|_| self.ranked.len() >= self.limit)
+    }
+}
+
+impl Fold<Vec<Ranked>> for Newest {
+    fn add(&mut self, part: Vec<Ranked>) -> Result<()> {
+        for (time, id) in part {
+            if self.threshold().is_some_and(|&worst| (time, id) <= worst) {
+                continue;
+            }
+            let rank = self.ranks.entry(id).or_insert(time);
+            self.ranked.remove(&(*rank, id));
+            *rank = time.max(*rank);
+            self.ranked.insert((*rank, id));
+            if self.ranked.len() > self.limit
+                && let Some((_, worst)) = self.ranked.pop_first()
+            {
+                self.ranks.remove(&worst);
+            }
+        }
+        Ok(())
+    }
+
+    fn wants(&self, time: TimeRange) -> bool {
+        self.threshold().is_none_or(|&(worst, _)| time.end > worst)
+    }
+}
+
+impl Find {
+    pub async fn run(self, shard: &Shard) -> Result<Vec<Ranked>> {
+        let limit = self.limit;
+        let digest = move |frame: &Frame, rows: Vec<Row>| {
+            let traces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
+            let ranked = traces.filter_map(<[Row]>::last).map(|&row| {
+                (frame.spans.starts[row as usize], frame.spans.traces[frame.trace_of(row)].0)
+            });
+            Ok(ranked.k_largest_relaxed(limit).collect())
+        };
+        let mut newest = Newest { limit, ranked: BTreeSet::new(), ranks: HashMap::default() };
+        scan(shard, Program::matching(&self.pipeline)?, self.time, digest, &mut newest).await?;
+        Ok(newest.ranked.into_iter().collect())
+    }
+}
+
+impl Describe {
+    pub async fn run(self, shard: &Shard) -> Result<Vec<Hit>> {
+        let mut program = Program::with_sets(&self.pipeline)?;
+        let mut read = BTreeSet::new();
+        self.pipeline.iter().for_each(|stage| stage.fields(&mut |field| _ = read.insert(field)));
+        let projection = &mut program.projection;
+        let shown = read.iter().filter(|field| is_shown_as_attribute(field));
+        let describer = Describer {
+            attributes: shown.map(|field| (field.key().into(), projection.bind(field))).collect(),
+            shows_name: read.contains(&Field::from(Intrinsic::Name)),
+            spans_per_set: self.spans_per_set,
+            name: projection.bind(&Intrinsic::Name.into()),
+            status: projection.bind(&Intrinsic::Status.into()),
+            service: projection.bind(&Field::service_name()),
+        };
+        let reader = Reader::new(shard.clone());
+        let spans = reader.trace_columns(&self.ids, program.projection.fields()).await?;
+        let mut held = Held::new(&shard.query);
+        held.grow(spans.span_ids.len() * program.bytes_per_span())?;
+        let frame = Frame::new(&spans, &program.projection);
+        let hit = |(trace, sets)| describer.hit(&frame, trace, sets, &mut held);
+        program.sets(&frame).map(hit).collect()
+    }
+}
+
+/// The others have places of their own in a reply.
+fn is_shown_as_attribute(field: &Field) -> bool {
+    use Intrinsic::*;
+    !matches!(
+        field,
+        Field::Intrinsic(
+            Name | Duration | SpanId | TraceId | TraceDuration | RootName | RootService
+        )
+    )
+}
+
+struct Describer {
+    attributes: Vec<(Arc<str>, Source)>,
+    shows_name: bool,
+    spans_per_set: usize,
+    name: Source,
+    status: Source,
+    service: Source,
+}
+
+impl Describer {
+    fn hit(&self, frame: &Frame, trace: usize, sets: Vec<SpanSet>, held: &mut Held) -> Result<Hit> {
+        let mut services = BTreeMap::<&str, (u64, u64)>::new();
+        for row in frame.rows(trace) {
+            let failed =
+                matches!(frame.value(self.status, frame.at(row)), Value::Status(STATUS_ERROR));
+            let counts = services.entry(text(frame, self.service, row)).or_default();
+            *counts = (counts.0 + 1, counts.1 + u64::from(failed));
+        }
+        let shown = |set: SpanSet| {
+            let rows = set.rows.iter().take(self.spans_per_set);
+            let spans = rows.map(|&row| self.span(frame, row, held)).collect::<Result<_>>()?;
+            Ok(ShownSet { spans, matched: set.rows.len(), attributes: set.attributes })
+        };
+        let facts = frame.facts(trace);
+        let of_root =
+            |row| (text(frame, self.service, row).into(), text(frame, self.name, row).into());
+        Ok(Hit {
+            id: frame.spans.traces[trace].0,
+            root: facts.root.map(of_root),
+            start: frame.spans.starts[frame.rows(trace).start as usize],
+            duration_nanos: facts.duration_nanos,
+            sets: sets.into_iter().map(shown).collect::<Result<_>>()?,
+            services: services.into_iter().map(|(name, counts)| (name.into(), counts)).collect(),
+        })
+    }
+
+    fn span(&self, frame: &Frame, row: Row, held: &mut Held) -> Result<ShownSpan> {
+        let values = self
+            .attributes
+            .iter()
+            .map(|(key, source)| (key.clone(), Datum::from(frame.value(*source, frame.at(row)))));
+        let attributes: Vec<_> = values.filter(|(_, value)| *value != Datum::Nil).collect();
+        let name = if self.shows_name { text(frame, self.name, row) } else { "" };
+        let sizes = attributes.iter().map(|(key, value)| key.len() + value.held_bytes());
+        held.grow(size_of::<ShownSpan>() + name.len() + sizes.sum::<usize>())?;
+        Ok(ShownSpan {
+            id: frame.spans.span_ids[row as usize],
+            name: name.into(),
+            start: frame.spans.starts[row as usize],
+            duration_nanos: frame.spans.durations_nanos[row as usize],
+            attributes,
+        })
+    }
+}
+
+fn text<'a>(frame: &Frame<'a>, source: Source, row: Row) -> &'a str {
+    if let Value::Text(text) = frame.value(source, frame.at(row)) { text } else { "" }
+}

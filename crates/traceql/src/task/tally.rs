@@ -1,0 +1,100 @@
+//! The partial result of a metrics query. It is sparse, since a batch of spans touches few steps,
+//! and merging it in any order gives the same answer.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use treering_core::{Result, Timestamp};
+use treering_eval::math::Sum;
+use treering_traces::TraceId;
+
+use crate::{engine::Held, value::Datum};
+
+/// One of the spans behind a point.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Exemplar {
+    /// Ids are random, so keeping the least is a fair draw that every layout repeats.
+    pub span_id: u64,
+    pub trace_id: TraceId,
+    pub time: Timestamp,
+    pub value: f64,
+}
+
+impl Exemplar {
+    pub fn rank(&self) -> (u64, TraceId, Timestamp) {
+        (self.span_id, self.trace_id, self.time)
+    }
+}
+
+/// The spans of one group in one step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Cell {
+    pub count: u64,
+    pub sum: Sum,
+    pub min: f64,
+    pub max: f64,
+    pub exemplar: Exemplar,
+}
+
+impl Cell {
+    /// Holds nothing yet, not even `first`.
+    pub fn new(first: Exemplar) -> Self {
+        Self { count: 0, sum: Sum::default(), min: first.value, max: first.value, exemplar: first }
+    }
+
+    #[inline]
+    pub fn add(&mut self, value: f64) {
+        self.count += 1;
+        self.sum.add(value);
+        (self.min, self.max) = (self.min.min(value), self.max.max(value));
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.count += other.count;
+        self.sum.merge(other.sum);
+        (self.min, self.max) = (self.min.min(other.min), self.max.max(other.max));
+        if other.exemplar.rank() < self.exemplar.rank() {
+            self.exemplar = other.exemplar;
+        }
+    }
+}
+
+/// By step.
+pub type Cells = BTreeMap<usize, Cell>;
+
+/// A B-tree's nodes are about half full, and it has at least one.
+const CELL_BYTES: usize = 2 * size_of::<(usize, Cell)>();
+const GROUP_BYTES: usize = 6 * CELL_BYTES;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Tally {
+    pub groups: HashMap<Vec<Datum>, Cells>,
+    /// For `compare`: the fields that have too many values to count each.
+    pub crowded: BTreeSet<Datum>,
+}
+
+impl Tally {
+    /// Returns the memory that this added.
+    pub fn add(
+        &mut self,
+        key: Vec<Datum>,
+        cells: impl IntoIterator<Item = (usize, Cell)>,
+    ) -> usize {
+        let mut bytes = 0;
+        let own = self.groups.entry(key).or_insert_with_key(|key| {
+            bytes += GROUP_BYTES + key.iter().map(Datum::held_bytes).sum::<usize>();
+            Cells::new()
+        });
+        let steps_before = own.len();
+        for (step, cell) in cells {
+            own.entry(step).and_modify(|own| own.merge(cell)).or_insert(cell);
+        }
+        bytes + (own.len() - steps_before) * CELL_BYTES
+    }
+
+    pub fn merge(&mut self, other: Self, held: &mut Held) -> Result<()> {
+        self.crowded.extend(other.crowded);
+        other.groups.into_iter().try_for_each(|(key, cells)| held.grow(self.add(key, cells)))
+    }
+}

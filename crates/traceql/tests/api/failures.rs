@@ -1,0 +1,109 @@
+//! Faults that users of other trace stores have met: doubled counts, huge and broken traces.
+
+use opentelemetry_proto::tonic::trace::v1::TracesData;
+use prost::Message;
+use serde_json::json;
+use treering_core::{Phase, QueryLimits, Timestamp};
+
+use crate::{
+    grafana::span_count,
+    language::series,
+    server::{MILLISECOND, SECOND, Server, Span, T0, span},
+};
+
+#[tokio::test]
+async fn a_thousand_spans_count_as_a_thousand_through_resends_flushes_and_takeovers() {
+    let server = Server::new().await;
+    let spans: Vec<_> =
+        (1..=1000).map(|id| span((id % 10 + 1).into(), id, 0, "web", "get")).collect();
+    server.write(&spans).await;
+    for round in 0..9 {
+        match round % 3 {
+            0 => server.local.flush().await.unwrap(),
+            1 => server.local.reopen().await.unwrap(),
+            _ => server.local.compact(Phase::Closed).await.unwrap(),
+        }
+        for resent in [&spans[round * 100..], &[][..]] {
+            assert_eq!(server.instant("{} | count_over_time()").await, 1000.0);
+            assert_eq!(server.instant("{} | count() = 100 | count_over_time()").await, 1000.0);
+            server.write(resent).await;
+        }
+    }
+}
+
+/// Quadratic work on either trace would take minutes, and recursion would overflow the stack.
+#[tokio::test(flavor = "multi_thread")]
+async fn traces_of_200_000_spans_over_two_hours_and_a_cutover_are_whole() {
+    const SPANS: u64 = 200_000;
+    let server = Server::new().await;
+    server.local.scale(Timestamp::from_secs(T0 as i64 + 3_600), 2).await.unwrap();
+    let spread =
+        |span: Span| Span { start_nanos: T0 * SECOND + span.id * 36 * MILLISECOND, ..span };
+    for first in (1..=SPANS).step_by(50_000) {
+        let ids = first..first + 50_000;
+        let chain = ids.clone().map(|id| span(1, id, id - 1, "chain", "link"));
+        let star = ids.map(|id| span(2, id, u64::from(id > 1), "star", "ray"));
+        server.write(&chain.chain(star).map(spread).collect::<Vec<_>>()).await;
+        server.local.flush().await.unwrap();
+    }
+    server.local.compact(Phase::Closed).await.unwrap();
+    let (_, body) = server.request("/api/traces/1", "application/protobuf").await;
+    assert_eq!(span_count(&TracesData::decode(body).unwrap()), SPANS as usize);
+    for (query, expected) in [
+        ("{} &>> {}", 2 * SPANS),
+        ("{} << {}", SPANS),
+        ("{} ~ {}", SPANS - 1),
+        ("{} | by(span:id) | {} !>> {}", 2 * SPANS),
+        ("{ nestedSetRight = 400000 && traceDuration > 119m }", 2),
+    ] {
+        let count = server.instant(&format!("{query} | count_over_time()")).await;
+        assert_eq!(count, expected as f64, "{query}");
+    }
+    assert_eq!(server.span_ids("{ span:childCount = 0 } << { nestedSetParent < 0 }").await, [1, 1]);
+
+    let limits = QueryLimits { memory_bytes: 4 << 20, ..server.limits };
+    let small = Server { limits, ..server };
+    for (path, query) in [("/api/traces/1", ""), ("/api/search", "{} >> {}")] {
+        let (status, body) = small.text(path, &[("q", query)]).await;
+        assert!(status == 422 && body.contains("--query-memory"), "{path}: {status}");
+    }
+}
+
+#[tokio::test]
+async fn parent_cycles_are_cut_once_and_shared_ids_follow_zipkin() {
+    let server = Server::new().await;
+    let mut spans = vec![
+        span(1, 1, 1, "a", "own parent"),
+        span(2, 2, 4, "a", "ring"),
+        span(2, 3, 2, "a", "ring"),
+        span(2, 4, 3, "a", "ring"),
+        span(2, 5, 4, "a", "tail"),
+        span(3, 6, 0, "a", "root"),
+        Span { kind: 3, ..span(3, 7, 6, "a", "call") },
+        Span { kind: 2, ..span(3, 7, 6, "b", "serve") },
+        span(3, 8, 7, "b", "work"),
+    ];
+    spans.extend((10..50_010).map(|id| span(4, id, 10 + (id - 9) % 50_000, "c", "wide ring")));
+    server.write(&spans).await;
+    assert_eq!(server.span_ids("{ name = `own parent` } &>> {}").await, [0; 0]);
+    assert_eq!(server.span_ids("{ name = `tail` } << {}").await, [2, 3, 4]);
+    assert_eq!(server.span_ids("{ name = `serve` } > {}").await, [8]);
+    assert_eq!(server.instant("{ name = `wide ring` } >> {} | count_over_time()").await, 49_999.0);
+    let reply = server.json("/api/search", &[("q", "{ name = `tail` }")]).await;
+    assert_eq!(reply["traces"][0]["rootServiceName"], "<root span not yet received>");
+}
+
+#[tokio::test]
+async fn compare_marks_a_field_whose_values_it_cannot_all_count() {
+    let server = Server::new().await;
+    server.local.scale(Timestamp::MIN, 4).await.unwrap();
+    let unique = |id: u64| Span {
+        id,
+        attributes: json!({ "request": id }),
+        ..span(id.into(), 1, 0, "a", "b")
+    };
+    server.write(&(1..=3_000).map(unique).collect::<Vec<_>>()).await;
+    let compared = series(&server, "{} | compare({ false })").await;
+    assert!(compared.contains(&"__too_many_values__ nil: 0 0 0".into()));
+    assert!(compared.iter().all(|series| !series.ends_with("0 1 0")), "{compared:#?}");
+}

@@ -1,0 +1,89 @@
+//! Generated queries mean what they should, and get the same reply however the spans are stored.
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
+use treering_core::{Phase, Timestamp};
+
+use crate::{
+    generate::{self, DURATION_SECONDS},
+    server::{SECOND, Server, Span, T0, span_ids},
+};
+
+/// Five epochs, with resent spans in compacted files, fresh files and heads.
+async fn scattered(rng: &mut StdRng, mut spans: Vec<Span>) -> Server {
+    let server = Server::new().await;
+    for (epoch, ranges) in (1..).zip([3, 8, 2, 5]) {
+        let start = T0 + epoch * DURATION_SECONDS / 5;
+        server.local.scale(Timestamp::from_secs(start as i64), ranges).await.unwrap();
+    }
+    spans.shuffle(rng);
+    for (round, chunk) in spans.chunks(spans.len() / 8).enumerate() {
+        server.local.flush().await.unwrap();
+        if round == 4 {
+            server.local.compact(Phase::Closed).await.unwrap();
+        }
+        server.write(chunk).await;
+        server.write(&spans[rng.random_range(0..spans.len() - 100)..][..100]).await;
+    }
+    server
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
+    let rng = &mut StdRng::seed_from_u64(7);
+    let traces = generate::traces(rng, 200, T0);
+    let (plain, mut matched) = (Server::new().await, 0);
+    plain.write(&traces.concat()).await;
+    let scattered = scattered(rng, traces.concat()).await;
+    let same = async |path: &str, params: &[(&str, &str)]| {
+        let reply = plain.json(path, params).await;
+        assert!(reply == scattered.json(path, params).await, "{path} {params:?}");
+        reply
+    };
+    for _ in 0..300 {
+        let (query, meaning) = generate::query(rng, 2);
+        let first = T0 + rng.random_range(0..DURATION_SECONDS / 2);
+        let last = first + rng.random_range(1..DURATION_SECONDS / 2);
+        let (start, end) = (first.to_string(), last.to_string());
+        let params =
+            |query, extra| [("q", query), ("start", &*start), ("end", &*end), ("spss", "0"), extra];
+
+        // Each trace's results, after the start of its newest one within the range.
+        let (mut ranked, mut count) = (Vec::new(), 0);
+        for trace in &traces {
+            let ids = meaning(trace);
+            let starts = trace.iter().filter(|span| ids.contains(&span.id)).map(|s| s.start_nanos);
+            let starts = starts.filter(|start| (first * SECOND..=last * SECOND).contains(start));
+            count += starts.clone().count();
+            ranked.extend(starts.max().map(|newest| (newest, trace[0].trace, ids.clone())));
+        }
+        ranked.sort_unstable();
+        let limit = if rng.random() { 5 } else { 1_000 };
+        let mut expected: Vec<_> =
+            ranked.into_iter().rev().take(limit).flat_map(|hit| hit.2).collect();
+        expected.sort_unstable();
+        matched += usize::from(count > 0);
+
+        let limit = limit.to_string();
+        assert_eq!(
+            span_ids(&same("/api/search", &params(&query, ("limit", &*limit))).await),
+            expected,
+            "{query}"
+        );
+        let counting = format!("{query} | count_over_time()");
+        let reply = same("/api/metrics/query", &params(&counting, ("", ""))).await;
+        assert_eq!(reply["series"][0]["value"], count as f64, "{query}");
+        let measuring = match rng.random_range(0..12) {
+            0 => format!("{query} | compare({{ status = error }}, 2)"),
+            1 | 2 => format!("{query} | {} | topk(2)", generate::metrics_function(rng)),
+            _ => format!("{query} | {}", generate::metrics_function(rng)),
+        };
+        same("/api/metrics/query_range", &params(&measuring, ("step", "7s"))).await;
+        same("/api/v2/search/tag/span.n/values", &params(query.trim_start_matches('('), ("", "")))
+            .await;
+    }
+    assert!(matched > 150, "only {matched} queries matched anything");
+    for trace in &traces[..20] {
+        same(&format!("/api/traces/{:x}", trace[0].trace), &[]).await;
+    }
+    same("/jaeger/api/dependencies", &[("endTs", "1700002850000")]).await;
+}

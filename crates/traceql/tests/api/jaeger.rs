@@ -1,0 +1,212 @@
+//! Jaeger's API: its own storage fixtures, and the requests of Grafana's data source.
+
+use std::{collections::BTreeMap, fs};
+
+use opentelemetry_proto::tonic::trace::v1::TracesData;
+use prost::Message;
+use serde_json::{Value as Json, json};
+use treering_core::Phase;
+use treering_eval::text::parse_rfc3339;
+
+use crate::{
+    language::shop,
+    server::{Server, items},
+};
+
+const FIXTURES: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/corpus/jaeger-fixtures");
+
+/// Each span with its resource and scope, whatever their grouping and order.
+fn flattened(traces: &[&Json]) -> Vec<Json> {
+    fn canonical(json: &Json) -> Json {
+        match json {
+            Json::Array(list) => {
+                let mut list: Vec<_> = list.iter().map(canonical).collect();
+                if list.iter().all(|item| item.get("key").is_some()) {
+                    list.sort_by_key(Json::to_string);
+                }
+                list.into()
+            }
+            Json::Object(members) => {
+                let is_empty =
+                    |value: &Json| value.is_null() || *value == json!({}) || *value == json!([]);
+                let members = members.iter().map(|(key, value)| (key, canonical(value)));
+                members.filter(|(_, value)| !is_empty(value)).collect()
+            }
+            other => other.clone(),
+        }
+    }
+    let mut spans = Vec::new();
+    for batch in traces.iter().flat_map(|trace| items(&trace["resourceSpans"])) {
+        for scoped in items(&batch["scopeSpans"]) {
+            let whole = |span| json!({ "resource": batch["resource"], "scope": scoped["scope"], "span": span });
+            spans.extend(items(&scoped["spans"]).iter().map(|span| canonical(&whole(span))));
+        }
+    }
+    spans.sort_by_key(Json::to_string);
+    spans
+}
+
+#[tokio::test]
+async fn jaegers_fixtures_are_found_by_its_queries_and_come_back_unchanged() {
+    let Ok(files) = fs::read_dir(format!("{FIXTURES}/traces")) else {
+        return println!("skipped: Jaeger's fixtures are absent");
+    };
+    let (server, mut fixtures) = (Server::new().await, BTreeMap::<String, Json>::new());
+    for path in files.map(|file| file.unwrap().path()) {
+        let text = fs::read_to_string(&path).unwrap();
+        server
+            .write_encoded(serde_json::from_str::<TracesData>(&text).unwrap().encode_to_vec())
+            .await;
+        let name = path.file_stem().unwrap().to_str().unwrap();
+        fixtures.insert(name.into(), serde_json::from_str(&text).unwrap());
+    }
+    let queries: Vec<Json> =
+        serde_json::from_slice(&fs::read(format!("{FIXTURES}/queries.json")).unwrap()).unwrap();
+    for _ in ["unflushed", "compacted"] {
+        for case in &queries {
+            let names = items(&case["ExpectedFixtures"]).iter().map(|name| name.as_str().unwrap());
+            check_query(&server, &case["Query"], names.map(|name| &fixtures[name]).collect()).await;
+        }
+        for (name, fixture) in &fixtures {
+            let id = flattened(&[fixture])[0]["span"]["traceId"].clone();
+            let same_id: Vec<_> =
+                fixtures.values().filter(|f| flattened(&[f])[0]["span"]["traceId"] == id).collect();
+            let path = format!("/jaeger/api/v3/traces/{}", id.as_str().unwrap());
+            assert_eq!(
+                flattened(&[&server.json(&path, &[]).await["result"]]),
+                flattened(&same_id),
+                "{name}"
+            );
+        }
+        server.local.flush().await.unwrap();
+        server.local.compact(Phase::Closed).await.unwrap();
+    }
+    println!("{} queries, {} traces", queries.len(), fixtures.len());
+}
+
+async fn check_query(server: &Server, query: &Json, expected: Vec<&Json>) {
+    let text = |name: &str| query[name].as_str().unwrap();
+    let micros = |name| (parse_rfc3339(text(name)).unwrap().0 / 1_000).to_string();
+    let tags = if query["Tags"].is_null() { String::new() } else { query["Tags"].to_string() };
+    let [min, max] = ["DurationMin", "DurationMax"].map(|name| format!("{}ns", query[name]));
+    let v3 = [
+        ("query.service_name", text("ServiceName")),
+        ("query.operationName", text("OperationName")),
+        ("query.attributes", &tags),
+        ("query.start_time_min", text("StartTimeMin")),
+        ("query.startTimeMax", text("StartTimeMax")),
+        ("query.duration_min", &min),
+        ("query.durationMax", &max),
+    ];
+    let reply = server.json("/jaeger/api/v3/traces", &v3).await;
+    assert_eq!(flattened(&[&reply["result"]]), flattened(&expected), "{query}");
+    let v1 = [
+        ("service", text("ServiceName")),
+        ("operation", text("OperationName")),
+        ("tags", &tags),
+        ("start", &micros("StartTimeMin")),
+        ("end", &micros("StartTimeMax")),
+        ("minDuration", &min),
+        ("maxDuration", &max),
+    ];
+    let reply = server.json("/jaeger/api/traces", &v1).await;
+    let spans: Vec<_> =
+        items(&reply["data"]).iter().flat_map(|trace| items(&trace["spans"])).collect();
+    assert_eq!(
+        (items(&reply["data"]).len(), spans.len()),
+        (expected.len(), flattened(&expected).len())
+    );
+}
+
+#[tokio::test]
+async fn services_operations_and_dependencies_are_listed() {
+    let server = shop().await;
+    assert_eq!(
+        server.json("/jaeger/api/services", &[]).await,
+        json!({ "data": ["cart", "db", "job", "web"], "total": 4, "limit": 0, "offset": 0, "errors": null })
+    );
+    let names = server.json("/jaeger/api/services/db/operations", &[]).await;
+    assert_eq!(names["data"], json!(["select", "vacuum"]));
+    let clients = [("service", "db"), ("spanKind", "client")];
+    let operations = json!([{ "name": "select", "spanKind": "client" }]);
+    assert_eq!(server.json("/jaeger/api/operations", &clients).await["data"], operations);
+    assert_eq!(server.json("/jaeger/api/v3/operations", &clients).await["operations"], operations);
+    assert_eq!(server.json("/jaeger/api/v3/services", &[]).await["services"][3], "web");
+    let window = [("endTs", "1700002801000"), ("lookback", "3600000")];
+    assert_eq!(
+        server.json("/jaeger/api/dependencies", &window).await["data"],
+        json!([
+            { "parent": "cart", "child": "db", "callCount": 2 },
+            { "parent": "web", "child": "cart", "callCount": 1 },
+        ])
+    );
+}
+
+#[tokio::test]
+async fn a_trace_comes_in_the_model_of_jaegers_ui() {
+    let server = shop().await;
+    let search = [
+        ("service", "cart"),
+        ("tags", r#"{"error":"true","load":"0.5","try":"1","event":"exception"}"#),
+        ("tag", "span.kind:server"),
+        ("start", "1700002800000000"),
+        ("end", "1700002801000000"),
+    ];
+    let reply = server.json("/jaeger/api/traces", &search).await;
+    let in_millis = [("start", "1700002800000"), ("end", "1700002801000")];
+    assert_eq!(reply, server.json("/jaeger/api/traces/a", &in_millis).await);
+    let trace = &reply["data"][0];
+    let span = items(&trace["spans"]).iter().find(|span| span["operationName"] == "load").unwrap();
+    let tag =
+        |key: &str, kind: &str, value: Json| json!({ "key": key, "type": kind, "value": value });
+    let text = |key, text: &str| tag(key, "string", text.into());
+    assert_eq!(
+        *span,
+        json!({
+            "traceID": "000000000000000a", "spanID": "0000000000000002", "operationName": "load",
+            "references": [{ "refType": "CHILD_OF", "traceID": "000000000000000a", "spanID": "0000000000000001" }],
+            "startTime": 1_700_002_800_002_000u64, "duration": 40_000,
+            "tags": [
+                text("otel.scope.name", "sdk"), text("otel.scope.version", "1.0"),
+                tag("cached", "bool", false.into()), tag("load", "float64", 0.5.into()), text("zone", "us"),
+                text("span.kind", "server"), text("otel.status_code", "ERROR"),
+                tag("error", "bool", true.into()), text("otel.status_description", "timed out"),
+            ],
+            "logs": [
+                { "timestamp": 1_700_002_800_003_000u64, "fields": [text("event", "retry"), tag("try", "int64", 1.into())] },
+                { "timestamp": 1_700_002_800_004_000u64, "fields": [text("event", "exception"), text("type", "Timeout")] },
+            ],
+            "processID": span["processID"], "warnings": null,
+        })
+    );
+    let process = &trace["processes"][span["processID"].as_str().unwrap()];
+    assert_eq!(*process, json!({ "serviceName": "cart", "tags": [text("zone", "eu")] }));
+}
+
+#[tokio::test]
+async fn errors_have_jaegers_shapes() {
+    let server = shop().await;
+    let failure = async |path: &str| {
+        let (status, body) = server.text(path, &[]).await;
+        (status, serde_json::from_str::<Json>(&body).unwrap())
+    };
+    let (status, reply) = failure("/jaeger/api/traces/c").await;
+    assert_eq!(
+        (status, &reply["errors"]),
+        (404, &json!([{ "code": 404, "msg": "trace not found" }]))
+    );
+    let (status, reply) = failure("/jaeger/api/traces").await;
+    assert_eq!(
+        (status, &reply["errors"][0]["msg"]),
+        (400, &json!("parameter 'service' is required"))
+    );
+    let missing = json!({ "error": { "httpCode": 404, "message": "No traces found" } });
+    assert_eq!(failure("/jaeger/api/v3/traces/c").await, (404, missing));
+    let some = server.json("/jaeger/api/traces", &[("traceID", "c"), ("traceID", "b")]).await;
+    assert_eq!(some["data"][0]["traceID"], "000000000000000b");
+    assert_eq!(
+        some["errors"],
+        json!([{ "msg": "trace not found", "traceID": "000000000000000c" }])
+    );
+}

@@ -1,0 +1,221 @@
+//! What each part of TraceQL means, on two traces that are small enough to check by eye.
+
+use serde_json::{Value as Json, json};
+use treering_core::Timestamp;
+
+use crate::server::{MILLISECOND, SECOND, Server, Span, T0, items, span};
+
+/// Trace 0xa is `1 (2 (3, 4), 5)`, with a cutover before span 3. Trace 0xb is 6, and 8 under the
+/// orphan 7.
+pub async fn shop() -> Server {
+    let server = Server::new().await;
+    server.local.scale(Timestamp((T0 * SECOND + 3 * MILLISECOND) as i64), 3).await.unwrap();
+    let spans = [
+        Span {
+            kind: 2,
+            duration_nanos: 100 * MILLISECOND,
+            resource: json!({ "zone": "eu", "app.kubernetes.io/name": "front" }),
+            attributes: json!({ "http.status_code": 500, "http.method": "GET", "tags": ["a", "b"] }),
+            ..span(0xa, 1, 0, "web", "GET /cart")
+        },
+        Span {
+            kind: 2,
+            status: 2,
+            message: "timed out",
+            duration_nanos: 40 * MILLISECOND,
+            resource: json!({ "zone": "eu" }),
+            attributes: json!({ "zone": "us", "load": 0.5, "cached": false }),
+            events: vec![
+                ("retry", json!({ "try": 1 })),
+                ("exception", json!({ "type": "Timeout" })),
+            ],
+            ..span(0xa, 2, 1, "cart", "load")
+        },
+        Span { kind: 3, attributes: json!({ "rows": 3 }), ..span(0xa, 3, 2, "db", "select") },
+        Span { kind: 3, attributes: json!({ "rows": 4 }), ..span(0xa, 4, 2, "db", "select") },
+        Span {
+            links: vec![(0xb, 6, json!({ "why": "batch" }))],
+            ..span(0xa, 5, 1, "web", "render")
+        },
+        Span { status: 1, attributes: json!({ "cached": true }), ..span(0xb, 6, 0, "job", "run") },
+        span(0xb, 7, 99, "db", "vacuum"),
+        Span { attributes: json!({ "rows": "many" }), ..span(0xb, 8, 7, "db", "select") },
+    ];
+    server.write(&spans[..3]).await;
+    server.local.flush().await.unwrap();
+    server.write(&spans[1..]).await;
+    server
+}
+
+async fn check(cases: &[(&str, &[u64])]) {
+    let server = shop().await;
+    for (query, expected) in cases {
+        assert_eq!(server.span_ids(query).await, *expected, "{query}");
+        let count = server.instant(&format!("{query} | count_over_time()")).await;
+        assert_eq!(count, expected.len() as f64, "{query}");
+    }
+}
+
+#[tokio::test]
+async fn attributes_compare_by_type_and_scope() {
+    check(&[
+        ("{}", &[1, 2, 3, 4, 5, 6, 7, 8]),
+        ("{ .zone = `eu` }", &[1]),
+        ("{ resource.zone = `eu` }", &[1, 2]),
+        ("{ span.zone != `eu` }", &[2]),
+        ("{ .rows != 3 }", &[4]),
+        ("{ .rows > 3.5 || .rows >= `m` }", &[4, 8]),
+        ("{ .rows * 2 + 1 = 7 || .rows / 0 = 1 }", &[3]),
+        ("{ 2 ^ .rows = 8 }", &[3]),
+        ("{ .load < 1 && -.load < 0 }", &[2]),
+        ("{ .cached }", &[6]),
+        ("{ !.cached }", &[2]),
+        ("{ .rows != nil }", &[3, 4, 8]),
+        ("{ .rows = nil && resource.service.name = `db` }", &[7]),
+        ("{ .tags = `b` }", &[1]),
+        ("{ .tags != `b` }", &[]),
+        ("{ .tags !~ `c|d` }", &[1]),
+        ("{ name =~ `sel` }", &[]),
+        ("{ name =~ `(?i)SEL.*` && span.rows !~ `x` }", &[8]),
+        ("{ span.zone != resource.zone }", &[2]),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn every_intrinsic_can_be_tested() {
+    check(&[
+        ("{ duration > 40ms }", &[1]),
+        ("{ 40ms <= span:duration }", &[1, 2]),
+        ("{ status = error }", &[2]),
+        ("{ status != unset }", &[2, 6]),
+        ("{ kind = client }", &[3, 4]),
+        ("{ statusMessage = `` && kind = server }", &[1]),
+        ("{ statusMessage =~ `timed.*` }", &[2]),
+        ("{ span:id = `0000000000000003` || span:id = `4` }", &[3, 4]),
+        ("{ span:parentID = `0000000000000001` }", &[2, 5]),
+        ("{ trace:id = `B` }", &[6, 7, 8]),
+        ("{ trace:id != `0b` && span:id =~ `0+5` }", &[5]),
+        ("{ rootName = `run` }", &[6, 7, 8]),
+        ("{ trace:rootService = `web` && name = `select` }", &[3, 4]),
+        ("{ traceDuration = 3ms }", &[6, 7, 8]),
+        ("{ span:childCount = 2 }", &[1, 2]),
+        ("{ nestedSetParent < 0 }", &[1, 6]),
+        ("{ nestedSetParent = 2 }", &[3, 4]),
+        ("{ nestedSetLeft = 8 && nestedSetRight = 9 }", &[5]),
+        ("{ nestedSetLeft = 0 }", &[7, 8]),
+        ("{ instrumentation:name = `sdk` && instrumentation:version != `1.0` }", &[]),
+        ("{ link:traceID = `b` && link:spanID = `6` && link.why = `batch` }", &[5]),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_filter_holds_for_one_event_as_a_whole() {
+    check(&[
+        ("{ event:name = `exception` && event.type = `Timeout` && status = error }", &[2]),
+        ("{ event:name = `retry` && event.type = `Timeout` }", &[]),
+        ("{ event:name = `retry` } | { event.type = `Timeout` }", &[2]),
+        ("{ event:timeSinceStart = 2ms && event.try = nil }", &[2]),
+        ("{ event.try = 1 || name = `run` }", &[2, 6]),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn structure_is_seen_across_a_cutover() {
+    check(&[
+        ("{ name = `GET /cart` } > {}", &[2, 5]),
+        ("{ name = `GET /cart` } >> { name = `select` }", &[3, 4]),
+        ("{ name = `select` } < {}", &[2, 7]),
+        ("{ .rows = 3 } << {}", &[1, 2]),
+        ("{ .rows = 3 } ~ {}", &[4]),
+        ("{ status = error } !>> { name = `select` }", &[8]),
+        ("{} !> {}", &[1, 6, 7]),
+        ("{} !< {}", &[3, 4, 5, 6, 8]),
+        ("{ name = `select` } !<< { kind = server || name = `render` }", &[5]),
+        ("{} !~ {}", &[1, 6, 7, 8]),
+        ("{ kind = server } &>> { .rows = 4 }", &[1, 2, 4]),
+        ("{ .rows = 4 } &< {}", &[2, 4]),
+        ("{ name = `load` } &~ {}", &[2, 5]),
+        ("{ nestedSetParent < 0 } > {} > {}", &[3, 4]),
+        ("{ status = error } && { name = `select` }", &[2, 3, 4]),
+        ("{ status = error } || { name = `vacuum` }", &[2, 7]),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn pipelines_group_and_aggregate_within_a_trace() {
+    check(&[
+        ("{ name = `select` } | count() > 1", &[3, 4]),
+        ("{} | avg(.rows) = 3.5 | { kind = server }", &[1, 2]),
+        ("{} | sum(duration) = 3ms", &[6, 7, 8]),
+        ("{} | by(resource.service.name) | count() = 2", &[1, 3, 4, 5, 7, 8]),
+        ("{} | by(name) | max(duration) > 1ms | coalesce() | count() = 2", &[1, 2]),
+        ("({} | by(name) | min(.rows) = 3) < {}", &[2]),
+    ])
+    .await;
+    let query = "{ kind = client } | by(name) | avg(duration) > 0 | select(.rows, status)";
+    let reply = shop().await.json("/api/search", &[("q", query), ("spss", "1")]).await;
+    let text = |key: &str, text: &str| json!({ "key": key, "value": { "stringValue": text } });
+    let set = json!({
+        "matched": 2,
+        "attributes": [text("by(name)", "select"), text("avg(duration)", "1ms")],
+        "spans": [{
+            "spanID": "0000000000000003", "name": "select",
+            "startTimeUnixNano": "1700002800003000000", "durationNanos": "1000000",
+            "attributes": [
+                text("status", "unset"), text("kind", "client"),
+                { "key": "rows", "value": { "intValue": "3" } },
+            ],
+        }],
+    });
+    assert_eq!(reply["traces"][0]["spanSets"], json!([set]));
+}
+
+/// Each series as `label values: samples`, at steps of 4 ms from [`T0`].
+pub async fn series(server: &Server, query: &str) -> Vec<String> {
+    let (start, end) = (T0.to_string(), format!("{T0}.007"));
+    let params = [("q", query), ("start", &start), ("end", &end), ("step", "4ms")];
+    let show = |series: &Json| {
+        let value = |label: &Json| label["value"].as_object().unwrap().values().next().cloned();
+        let labels = items(&series["labels"]).iter().filter_map(value);
+        let samples = items(&series["samples"]).iter().map(|s| s["value"].as_f64().unwrap());
+        format!("{}: {}", itertools::join(labels, " "), itertools::join(samples, " "))
+            .replace('"', "")
+    };
+    items(&server.json("/api/metrics/query_range", &params).await["series"])
+        .iter()
+        .map(show)
+        .collect()
+}
+
+#[tokio::test]
+async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
+    let server = shop().await;
+    let cases: [(&str, &[&str]); 13] = [
+        ("{} | rate()", &["rate: 0 1000 1000"]),
+        ("{ false } | count_over_time()", &["count_over_time: 0 0 0"]),
+        (
+            "{} | count_over_time() by (.rows)",
+            &["nil: 0 2 3", "3: 0 1 0", "4: 0 1 0", "many: 0 0 1"],
+        ),
+        ("{} | max_over_time(duration)", &["max_over_time: 0.1 0.001"]),
+        ("{} | min_over_time(.rows)", &["min_over_time: 3"]),
+        ("{} | sum_over_time(.rows) by (name)", &["select: 7"]),
+        ("{} | avg_over_time(.rows)", &["avg_over_time: 3.5"]),
+        ("{} | histogram_over_time(.rows)", &["4.0: 0 2 0"]),
+        (
+            "{} | quantile_over_time(duration, .5, 1)",
+            &["0.5: 0 0.001048576 0.0007414552001894653", "1.0: 0 0.134217728 0.001048576"],
+        ),
+        ("{} | count_over_time() by (resource.service.name) > 0 | topk(1)", &["db: 2 2"]),
+        ("{} | count_over_time() by (kind) > 0 | bottomk(1)", &["client: 2", "unspecified: 4"]),
+        ("{} | max_over_time(duration) > 10ms", &["max_over_time: 0.1"]),
+        ("{ event.type != nil } | count_over_time() by (event:name)", &["exception: 0 1 0"]),
+    ];
+    for (query, expected) in cases {
+        assert_eq!(series(&server, query).await, expected, "{query}");
+    }
+}

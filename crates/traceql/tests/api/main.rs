@@ -1,0 +1,10 @@
+//! The HTTP APIs, over the real span storage.
+
+mod failures;
+mod generate;
+mod generated;
+mod grafana;
+mod jaeger;
+mod language;
+mod peer;
+mod server;

@@ -1,0 +1,84 @@
+//! Compares generated queries with a real Tempo, if `TEMPO_URL` and `TEMPO_OTLP_URL` name an
+//! empty one. The differences that are known are listed in `docs/compatibility/tempo.md`.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use rand::{SeedableRng, rngs::StdRng};
+use serde_json::Value as Json;
+
+use crate::{
+    generate::{self, DURATION_SECONDS},
+    server::{Server, encode, items, span_ids, target},
+};
+
+/// Every point that is not 0, to nine digits.
+fn points(reply: &Json) -> BTreeMap<String, String> {
+    let mut points = BTreeMap::new();
+    for series in items(&reply["series"]) {
+        let plain =
+            |value: &Json| value.as_f64().map_or(value.to_string(), |float| float.to_string());
+        let label = |label: &Json| {
+            let value = label["value"].as_object().and_then(|typed| typed.values().next());
+            format!("{}={}", label["key"], value.map(plain).unwrap_or_default())
+        };
+        let labels = itertools::join(items(&series["labels"]).iter().map(label), ",");
+        for sample in items(&series["samples"]) {
+            if let Some(value) = sample["value"].as_f64().filter(|&value| value != 0.0) {
+                points
+                    .insert(format!("{labels}@{}", sample["timestampMs"]), format!("{value:.8e}"));
+            }
+        }
+    }
+    points
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn generated_queries_are_compared_with_tempo() {
+    let (Ok(url), Ok(otlp_url)) = (std::env::var("TEMPO_URL"), std::env::var("TEMPO_OTLP_URL"))
+    else {
+        return println!("skipped: TEMPO_URL and TEMPO_OTLP_URL are not set");
+    };
+    let rng = &mut StdRng::seed_from_u64(11);
+    // Tempo takes only recent spans, and leaves the last 30 s out of its answers.
+    let first = treering_eval::http::now().millis() as u64 / 1_000 - DURATION_SECONDS;
+    let spans = generate::traces(rng, 100, first).concat();
+    let (server, client) = (Server::new().await, reqwest::Client::new());
+    server.write(&spans).await;
+    let push = client.post(otlp_url).header("Content-Type", "application/x-protobuf");
+    push.body(encode(&spans)).send().await.unwrap().error_for_status().unwrap();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+
+    let (start, end) = ((first - 10).to_string(), (first + DURATION_SECONDS).to_string());
+    let both = async |path: &str, query: &str| {
+        let params = [
+            ("q", query),
+            ("start", &start),
+            ("end", &end),
+            ("limit", "200"),
+            ("spss", "99"),
+            ("step", "10s"),
+        ];
+        let theirs = client.get(url.clone() + &target(path, &params)).send().await.unwrap();
+        [server.json(path, &params).await, theirs.json().await.unwrap_or_default()]
+    };
+    let mut equal = [0, 0];
+    for round in 0..500 {
+        let (query, _) = generate::query(rng, round % 2);
+        let [ours, theirs] = both("/api/search", &query).await.each_ref().map(span_ids);
+        if ours != theirs {
+            println!("{} spans against {}: {query}", ours.len(), theirs.len());
+            continue;
+        }
+        equal[0] += 1;
+        let query = format!("{query} | {}", generate::metrics_function(rng));
+        let [ours, theirs] = both("/api/metrics/query_range", &query).await.each_ref().map(points);
+        match ours.iter().zip(&theirs).find(|(ours, theirs)| ours != theirs) {
+            None if ours.len() == theirs.len() => equal[1] += 1,
+            first => {
+                println!("{} points against {}: {query}\n  {first:?}", ours.len(), theirs.len())
+            }
+        }
+    }
+    println!("equal: {} of 500 searches, and {} metrics queries over those", equal[0], equal[1]);
+    assert!(equal[1] >= 400);
+}
