@@ -1,0 +1,110 @@
+//! An entry's line and metadata as one text, so that an id in both is stored once.
+//!
+//! The text is the line, then, if there is metadata, `FF` and `name FE value FF` for each label.
+//! Neither byte occurs in UTF-8.
+
+use hashbrown::HashSet;
+use serde::{Deserialize, Serialize};
+use treering_core::LabelsRef;
+use xxhash_rust::xxh3::xxh3_128;
+
+pub(crate) const END: u8 = 0xff;
+const EQUALS: u8 = 0xfe;
+const DIGEST_BYTES: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct Entry<'a> {
+    pub time: i64,
+    /// How many identical entries came before it in its request.
+    pub ordinal: u32,
+    pub text: &'a [u8],
+}
+
+pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
+    out.extend_from_slice(line.as_bytes());
+    for (index, (name, value)) in metadata.enumerate() {
+        if index == 0 {
+            out.push(END);
+        }
+        put_label(name, value, out);
+    }
+}
+
+pub(crate) fn put_label(name: &str, value: &str, out: &mut Vec<u8>) {
+    out.extend_from_slice(name.as_bytes());
+    out.push(EQUALS);
+    out.extend_from_slice(value.as_bytes());
+    out.push(END);
+}
+
+#[inline]
+pub(crate) fn line_of(text: &[u8]) -> &[u8] {
+    &text[..memchr::memchr(END, text).unwrap_or(text.len())]
+}
+
+/// The names and values in what follows a text's line.
+pub(crate) fn labels_of(after_line: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    let mut start = 1;
+    memchr::memchr_iter(END, after_line).skip(1).filter_map(move |end| {
+        let label = &after_line[std::mem::replace(&mut start, end + 1)..end];
+        let equals = memchr::memchr(EQUALS, label)?;
+        Some((&label[..equals], &label[equals + 1..]))
+    })
+}
+
+/// Sorts one stream's entries by time and drops repeats. Those of one nanosecond keep their order,
+/// which is all that holds a stack trace together when the clock is coarse.
+pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) {
+    if entries.is_sorted_by(|a, b| a.time < b.time) {
+        return;
+    }
+    entries.sort_by_key(|entry| entry.time);
+    let (mut seen, mut kept) = (HashSet::new(), 0);
+    for index in 0..entries.len() {
+        let entry = entries[index];
+        let follows = kept > 0 && entries[kept - 1].time == entry.time;
+        let leads = entries.get(index + 1).is_some_and(|next| next.time == entry.time);
+        if !follows && !seen.is_empty() {
+            seen = HashSet::new();
+        }
+        if !(follows || leads) || seen.insert(entry) {
+            entries[kept] = entry;
+            kept += 1;
+        }
+    }
+    entries.truncate(kept);
+}
+
+/// What stands in an entry's text on its way from a writer to a reader.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Form {
+    Whole,
+    /// A hash of the text and the line's length: enough to count entries and to find repeats.
+    Digest,
+    /// Nothing, and only enough entries to show that a stream has some.
+    Presence,
+}
+
+impl Form {
+    pub fn summarise(text: &[u8]) -> [u8; DIGEST_BYTES + 4] {
+        let mut summary = [0; DIGEST_BYTES + 4];
+        summary[..DIGEST_BYTES].copy_from_slice(&xxh3_128(text).to_le_bytes());
+        summary[DIGEST_BYTES..].copy_from_slice(&(line_of(text).len() as u32).to_le_bytes());
+        summary
+    }
+
+    pub fn digest(self, text: &[u8]) -> u128 {
+        match (self, text.first_chunk()) {
+            (Self::Digest, Some(&digest)) => u128::from_le_bytes(digest),
+            _ => xxh3_128(text),
+        }
+    }
+
+    #[inline]
+    pub fn line_bytes(self, text: &[u8]) -> u64 {
+        match (self, text.last_chunk()) {
+            (Self::Digest, Some(&length)) => u32::from_le_bytes(length).into(),
+            _ => line_of(text).len() as u64,
+        }
+    }
+}

@@ -1,0 +1,172 @@
+//! Finds the entries that an earlier source also holds.
+//!
+//! Copies share a stream and a time, so the indexes rule out nearly every pair of blocks, and the
+//! time columns nearly all the rest. Text is decoded only for entries that tie. Each block is
+//! judged alone, so no merge ties blocks together and all can be read in parallel.
+
+use std::sync::Arc;
+
+use hashbrown::{HashMap, HashSet};
+use itertools::Itertools;
+use treering_core::{Labels, Result, TimeRange};
+
+use crate::{
+    block::Rows,
+    source::{Piece, Rival, Source},
+    stream::Stream,
+};
+
+/// How many rival blocks are open at once.
+const RIVALS_AT_ONCE: usize = 32;
+
+/// Gives each stream one number across sources.
+#[derive(Default)]
+pub(crate) struct StreamNumbers {
+    numbers: HashMap<Stream, u32>,
+    pub labels: Vec<Labels>,
+}
+
+impl StreamNumbers {
+    pub fn assign(&mut self, pieces: &mut [Piece]) {
+        for pieces in pieces.chunk_by_mut(Piece::shares_source) {
+            let index = pieces[0].source.index.clone();
+            let mut known = vec![None; index.streams.len()];
+            for pick in pieces.iter_mut().flat_map(|piece| &mut piece.picks) {
+                let own = index.runs[pick.run as usize].stream as usize;
+                pick.stream = *known[own].get_or_insert_with(|| self.number(&index.streams[own]));
+            }
+        }
+    }
+
+    fn number(&mut self, stream: &Stream) -> u32 {
+        if let Some(&number) = self.numbers.get(stream) {
+            return number;
+        }
+        self.numbers.insert(stream.clone(), self.labels.len() as u32);
+        self.labels.push(stream.labels.clone());
+        self.labels.len() as u32 - 1
+    }
+}
+
+/// Notes each piece's rivals. The pieces are of one database, numbered, and in source order.
+pub(crate) fn find_rivals(pieces: &mut [Piece]) {
+    let sources: Vec<_> = pieces.chunk_by(Piece::shares_source).collect();
+    let (mut runs, mut at) = (Vec::new(), 0);
+    for (rank, own) in sources.iter().enumerate() {
+        let time = own[0].source.time;
+        let others = sources.iter().enumerate().filter(|&(other, _)| other != rank);
+        let shared = others.map(|(_, other)| other[0].source.time.intersect(time));
+        let shared: Vec<TimeRange> = shared.filter(|shared| !shared.is_empty()).collect();
+        for piece in *own {
+            for (position, pick) in piece.picks.iter().enumerate() {
+                let run = piece.run(pick);
+                if shared.iter().any(|shared| shared.overlaps(run.time())) {
+                    runs.push((pick.stream, run.first, run.last, rank, at, position));
+                }
+            }
+            at += 1;
+        }
+    }
+
+    runs.sort_unstable_by_key(|run| (run.0, run.1));
+    for (next, &(stream, _, last, rank, piece, pick)) in (1..).zip(&runs) {
+        let overlapping = runs[next..].iter().take_while(|run| run.0 == stream && run.1 <= last);
+        for &(.., other_piece, other_pick) in overlapping.filter(|run| run.3 != rank) {
+            let mut pair = [(piece, pick), (other_piece, other_pick)];
+            pair.sort_unstable();
+            let [(earlier, earlier_pick), (later, later_pick)] = pair;
+            let rival = Rival {
+                source: pieces[earlier].source.clone(),
+                block: pieces[earlier].block,
+                run: pieces[earlier].picks[earlier_pick].run,
+                own_run: pieces[later].picks[later_pick].run,
+            };
+            pieces[later].picks[later_pick].contested = true;
+            pieces[later].rivals.push(rival);
+        }
+    }
+}
+
+/// An open block, and those of its rows that an earlier source has, rising.
+pub(crate) struct Opened {
+    pub rows: Arc<Rows>,
+    pub repeats: Vec<u32>,
+}
+
+/// Opens pieces of one source.
+pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
+    let Some(first) = pieces.first() else { return Ok(Vec::new()) };
+    let blocks: Vec<_> = pieces.iter().map(|piece| piece.block).collect();
+    let opened = first.source.open(&blocks).await?.into_iter();
+    let mut opened: Vec<_> = opened.map(|rows| Opened { rows, repeats: Vec::new() }).collect();
+
+    let mut contests = Vec::new();
+    for (at, piece) in pieces.iter().enumerate() {
+        contests.extend(piece.rivals.iter().map(|rival| (rival, at)));
+    }
+    let address = |rival: &Rival| Arc::as_ptr(&rival.source).addr();
+    contests.sort_by_key(|&(rival, at)| (address(rival), rival.block, at));
+    for of_source in contests.chunk_by(|a, b| address(a.0) == address(b.0)) {
+        let source = &of_source[0].0.source;
+        let by_block: Vec<_> = of_source.chunk_by(|a, b| a.0.block == b.0.block).collect();
+        for some in by_block.chunks(RIVALS_AT_ONCE) {
+            let blocks: Vec<_> = some.iter().map(|contests| contests[0].0.block).collect();
+            for (theirs, contests) in source.open(&blocks).await?.iter().zip(some) {
+                for contests in contests.chunk_by(|a, b| a.1 == b.1) {
+                    let own = &mut opened[contests[0].1];
+                    let sides = [(&*first.source, &*own.rows), (&**source, &**theirs)];
+                    let repeats = shared_rows(sides, contests.iter().map(|contest| contest.0))?;
+                    own.repeats = own.repeats.iter().copied().merge(repeats).dedup().collect();
+                }
+            }
+            tokio::task::yield_now().await;
+        }
+    }
+    Ok(opened)
+}
+
+/// The rows of the first block that the second has too.
+fn shared_rows<'a>(
+    sides: [(&Source, &Rows); 2],
+    rivals: impl Iterator<Item = &'a Rival>,
+) -> Result<Vec<u32>> {
+    // For each side, the rows that tie with one on the other side, and the first side's run.
+    let mut ties = [Vec::new(), Vec::new()];
+    for rival in rivals {
+        let [mut own, mut theirs] = [(0, rival.own_run), (1, rival.run)]
+            .map(|(side, run)| sides[side].0.index.runs[run as usize].rows());
+        let times = sides.map(|(_, rows)| &rows.times);
+        while !own.is_empty() && !theirs.is_empty() {
+            let (time, their_time) = (times[0][own.start], times[1][theirs.start]);
+            for (side, rows) in [&mut own, &mut theirs].into_iter().enumerate() {
+                while rows.start < rows.end && times[side][rows.start] == time.min(their_time) {
+                    if time == their_time {
+                        ties[side].push((rows.start as u32, rival.own_run));
+                    }
+                    rows.start += 1;
+                }
+            }
+        }
+    }
+
+    let [own, theirs] = [0, 1].map(|side| {
+        let ((source, rows), ties) = (sides[side], &mut ties[side]);
+        ties.sort_unstable();
+        let distinct: Vec<_> = ties.iter().map(|tie| tie.0).dedup().collect();
+        let texts = rows.texts(&distinct).map_err(|error| source.blame(error))?;
+        let identities =
+            ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
+                let digest = source.form.digest(text);
+                ties.iter().map(move |&(row, run)| {
+                    (row, (run, rows.times[row as usize], rows.ordinal(row as usize), digest))
+                })
+            });
+        Result::<Vec<_>>::Ok(identities.collect())
+    });
+    let theirs: HashSet<_> = theirs?.into_iter().map(|(_, identity)| identity).collect();
+    Ok(own?
+        .into_iter()
+        .filter(|(_, identity)| theirs.contains(identity))
+        .map(|own| own.0)
+        .collect())
+}

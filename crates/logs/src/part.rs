@@ -1,0 +1,183 @@
+//! The row format of a part, which is also a log record and a writer's reply to a reader.
+//!
+//! A part is a tenant, then sections. A section is one stream's labels and some of its entries.
+
+use treering_columns::cursor::{
+    damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count, take_signed,
+};
+use treering_core::{Key, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
+
+use crate::{
+    entry::{Entry, sort_and_deduplicate},
+    stream::{Stream, StreamId},
+};
+
+const VERSION: u8 = 1;
+/// The key, the first and last time, and the length of the rest.
+const SECTION_HEADER_BYTES: usize = 32;
+
+pub(crate) struct PartWriter(Vec<u8>);
+
+impl PartWriter {
+    pub fn new(tenant: &Tenant, capacity_bytes: usize) -> Self {
+        let mut bytes = Vec::with_capacity(capacity_bytes + tenant.as_str().len() + 3);
+        bytes.push(VERSION);
+        put_bytes(&mut bytes, tenant.as_str().as_bytes());
+        Self(bytes)
+    }
+
+    /// The most bytes that a section takes, given those of its labels and texts.
+    pub fn section_bytes(entries: usize, bytes: usize) -> usize {
+        SECTION_HEADER_BYTES + 5 + 20 * entries + bytes
+    }
+
+    /// Adds a section, unless there are no entries. Each is a time, an ordinal and a text.
+    pub fn section<T: AsRef<[u8]>>(
+        &mut self,
+        key: Key,
+        labels: &str,
+        entries: impl Iterator<Item = (i64, u32, T)>,
+    ) {
+        let mut entries = entries.peekable();
+        if entries.peek().is_none() {
+            return;
+        }
+        let (start, out) = (self.0.len(), &mut self.0);
+        out.extend([0; SECTION_HEADER_BYTES]);
+        put_bytes(out, labels.as_bytes());
+        let (mut first, mut last, mut previous) = (i64::MAX, i64::MIN, 0);
+        for (time, ordinal, text) in entries {
+            put_signed(out, time.wrapping_sub(previous));
+            put_varint(out, ordinal.into());
+            put_bytes(out, text.as_ref());
+            (first, last, previous) = (first.min(time), last.max(time), time);
+        }
+        let length = out.len() - start - SECTION_HEADER_BYTES;
+        let header = [key.0, first as u64, last as u64, length as u64].map(u64::to_le_bytes);
+        out[start..start + SECTION_HEADER_BYTES].copy_from_slice(header.as_flattened());
+    }
+
+    pub fn finish(self) -> bytes::Bytes {
+        self.0.into()
+    }
+}
+
+fn take_text<'a>(input: &mut &'a [u8]) -> Result<&'a str> {
+    simdutf8::basic::from_utf8(take_bytes(input)?).map_err(|_| damaged("a part's labels"))
+}
+
+/// A part's tenant, and an iterator over its sections.
+#[derive(Clone)]
+pub(crate) struct Part<'a> {
+    pub tenant: &'a str,
+    rest: &'a [u8],
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Section<'a> {
+    pub key: Key,
+    pub first: Timestamp,
+    pub last: Timestamp,
+    /// For [`Body::parse`].
+    pub body: &'a [u8],
+}
+
+impl Section<'_> {
+    pub fn time(&self) -> TimeRange {
+        TimeRange::inclusive(self.first, self.last)
+    }
+}
+
+impl<'a> Part<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Result<Self> {
+        let mut rest = bytes.strip_prefix(&[VERSION]).ok_or_else(|| damaged("a part's version"))?;
+        Ok(Self { tenant: take_text(&mut rest)?, rest })
+    }
+
+    fn section(&mut self) -> Result<Section<'a>> {
+        let header = take(&mut self.rest, SECTION_HEADER_BYTES)?.as_chunks().0;
+        let [key, first, last, length] = [0, 1, 2, 3].map(|at| u64::from_le_bytes(header[at]));
+        let body = take(&mut self.rest, length as usize)?;
+        Ok(Section {
+            key: Key(key),
+            first: Timestamp(first as i64),
+            last: Timestamp(last as i64),
+            body,
+        })
+    }
+}
+
+impl<'a> Iterator for Part<'a> {
+    type Item = Result<Section<'a>>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.rest.is_empty()).then(|| self.section().inspect_err(|_| self.rest = &[]))
+    }
+}
+
+/// A section's labels, and an iterator over its entries.
+#[derive(Clone)]
+pub(crate) struct Body<'a> {
+    pub labels: LabelsRef<'a>,
+    rest: &'a [u8],
+    time: i64,
+}
+
+impl<'a> Body<'a> {
+    pub fn parse(mut rest: &'a [u8]) -> Result<Self> {
+        Ok(Self { labels: LabelsRef::from_packed(take_text(&mut rest)?), rest, time: 0 })
+    }
+
+    #[inline]
+    fn entry(&mut self) -> Result<Entry<'a>> {
+        self.time = self.time.wrapping_add(take_signed(&mut self.rest)?);
+        let ordinal = take_count(&mut self.rest, u32::MAX as usize)? as u32;
+        Ok(Entry { time: self.time, ordinal, text: take_bytes(&mut self.rest)? })
+    }
+}
+
+impl<'a> Iterator for Body<'a> {
+    type Item = Result<Entry<'a>>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        (!self.rest.is_empty()).then(|| self.entry().inspect_err(|_| self.rest = &[]))
+    }
+}
+
+/// One stream's entries, by time and without repeats.
+pub(crate) type StreamEntries<'a> = (Stream, Vec<Entry<'a>>);
+
+/// The sections of many parts, in stream order and then in order of arrival.
+pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
+
+impl<'a> Gathered<'a> {
+    pub fn new(parts: impl IntoIterator<Item = &'a [u8]>) -> Result<Self> {
+        let mut sections = Vec::new();
+        for part in parts {
+            let part = Part::parse(part)?;
+            let (tenant, seed) = (part.tenant, Tenant::from_stored(part.tenant).seed());
+            for section in part {
+                let body = Body::parse(section?.body)?;
+                sections.push((StreamId::new(seed, &body.labels), tenant, body));
+            }
+        }
+        sections.sort_by_key(|section| section.0);
+        Ok(Self(sections))
+    }
+
+    /// The streams of one service after another.
+    pub fn services(&self) -> impl Iterator<Item = Result<Vec<StreamEntries<'a>>>> + Send {
+        self.0.chunk_by(|a, b| a.0.service() == b.0.service()).map(|service| {
+            let streams = service.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|sections| {
+                let (id, tenant, body) = &sections[0];
+                let labels = Labels::from_packed(body.labels.packed());
+                let entries = sections.iter().flat_map(|section| section.2.clone());
+                let mut entries = entries.collect::<Result<_>>()?;
+                sort_and_deduplicate(&mut entries);
+                Ok((Stream { id: *id, tenant: Tenant::from_stored(tenant), labels }, entries))
+            });
+            streams.collect()
+        })
+    }
+}

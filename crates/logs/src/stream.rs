@@ -1,0 +1,99 @@
+//! Streams, and the order in which files hold them.
+
+use std::{
+    cmp::Ordering,
+    hash::{Hash, Hasher},
+    ops::RangeInclusive,
+};
+
+use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, SERVICE_NAME, Tenant};
+use xxhash_rust::xxh3::xxh3_128_with_seed;
+
+/// The layout of [`Key::named`].
+const SALT_BITS: u32 = 2;
+const SPREAD_BITS: u32 = 32;
+
+/// A stream's key with the salt moved to the end, then a hash of its labels. A database that spans
+/// several salts thus keeps each service together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct StreamId {
+    order: u64,
+    hash: [u64; 2],
+}
+
+impl StreamId {
+    #[inline]
+    pub fn new(tenant_seed: u64, labels: &LabelsRef<'_>) -> Self {
+        let hash = xxh3_128_with_seed(labels.packed().as_bytes(), tenant_seed);
+        let service = labels.get(SERVICE_NAME).unwrap_or_default();
+        let key = Key::named(tenant_seed, service, hash as u64);
+        Self { order: key.0.rotate_left(SALT_BITS), hash: [hash as u64, (hash >> 64) as u64] }
+    }
+
+    #[inline]
+    pub fn key(self) -> Key {
+        Key(self.order.rotate_right(SALT_BITS))
+    }
+
+    /// The hash of tenant and service name.
+    pub fn service(self) -> u32 {
+        (self.order >> (SALT_BITS + SPREAD_BITS)) as u32
+    }
+}
+
+/// Every key of some services.
+pub(crate) fn service_keys(services: RangeInclusive<u32>) -> KeySet {
+    let key =
+        |salt: u64, service: u32| salt << (64 - SALT_BITS) | u64::from(service) << SPREAD_BITS;
+    let ranges = (0..1 << SALT_BITS).map(|salt| {
+        let last = key(salt, *services.end()) | ((1 << SPREAD_BITS) - 1);
+        KeyRange::new(Key(key(salt, *services.start())), Key(last))
+    });
+    ranges.collect()
+}
+
+/// Compared by id and tenant, so that matching up streams never touches their labels.
+#[derive(Clone, Debug)]
+pub(crate) struct Stream {
+    pub id: StreamId,
+    pub tenant: Tenant,
+    pub labels: Labels,
+}
+
+impl PartialEq for Stream {
+    fn eq(&self, other: &Self) -> bool {
+        self.id == other.id && self.tenant == other.tenant
+    }
+}
+
+impl Eq for Stream {}
+
+impl Hash for Stream {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.id.hash[1].hash(state);
+    }
+}
+
+impl Ord for Stream {
+    fn cmp(&self, other: &Self) -> Ordering {
+        (self.id, &self.tenant).cmp(&(other.id, &other.tenant))
+    }
+}
+
+impl PartialOrd for Stream {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_services_keys_are_those_that_its_name_gives() {
+        let (tenant, labels) = (Tenant::default(), Labels::from_pairs([(SERVICE_NAME, "cart")]));
+        let service = StreamId::new(tenant.seed(), &labels.iter()).service();
+        assert_eq!(service_keys(service..=service), KeySet::named(&tenant, "cart"));
+    }
+}

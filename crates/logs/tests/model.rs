@@ -1,0 +1,260 @@
+//! Seeded histories of writes, retries, flushes and takeovers, checked against a plain set.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use rand::{
+    Rng, SeedableRng,
+    rngs::StdRng,
+    seq::{IndexedRandom, SliceRandom},
+};
+use treering_core::{
+    Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Timestamp, local::Local,
+};
+use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, streams, volumes};
+
+const START: i64 = 1_799_151_747_000_000_000;
+const TICK: i64 = 1_000_003;
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct Line {
+    stream: Labels,
+    time: Timestamp,
+    line: String,
+    metadata: Labels,
+}
+
+struct World {
+    rng: StdRng,
+    local: Local,
+    /// Each tenant's entries and their ordinals.
+    model: BTreeMap<Tenant, BTreeSet<(Line, usize)>>,
+    sent: Vec<(Tenant, Vec<Line>)>,
+    /// Few ticks make many ties.
+    ticks: i64,
+}
+
+fn passes(prefilter: &Prefilter, line: &Line) -> bool {
+    match prefilter {
+        Prefilter::All => true,
+        Prefilter::Contains(text) => line.line.contains(text),
+        Prefilter::Label { name, value } => {
+            [&line.stream, &line.metadata].iter().any(|labels| labels.get(name) == Some(value))
+        }
+        Prefilter::Not(inner) => !passes(inner, line),
+        Prefilter::And(all) => all.iter().all(|inner| passes(inner, line)),
+        Prefilter::Or(any) => any.iter().any(|inner| passes(inner, line)),
+    }
+}
+
+impl World {
+    fn pick<T: Clone>(&mut self, items: &[T]) -> T {
+        items.choose(&mut self.rng).unwrap().clone()
+    }
+
+    fn tenant(&mut self) -> Tenant {
+        self.pick(&[Tenant::default(), Tenant::default(), Tenant::default().annex("exemplars")])
+    }
+
+    fn time(&mut self) -> Timestamp {
+        Timestamp(START + self.rng.random_range(0..self.ticks) * TICK)
+    }
+
+    fn line(&mut self, service: &str) -> Line {
+        let (id, number) =
+            (format!("{:032x}", self.rng.random::<u128>()), self.rng.random_range(0..900));
+        let level = self.pick(&["info", "info", "error"]);
+        let line = match self.rng.random_range(0..5) {
+            0 => String::new(),
+            1 => "tick".into(),
+            2 => format!("level={level} msg=\"served é\" took={number}ms trace_id={id}"),
+            3 => format!(r#"{{"ts":"2027-01-05T12:22:27.{number:03}Z","id":"req{id}{id}"}}"#),
+            _ => format!("10.0.0.{} GET /cart/{} {level}", number % 256, &id[..16]),
+        };
+        let metadata =
+            self.pick(&[[("level", ""), ("trace_id", "")], [("level", level), ("trace_id", &id)]]);
+        let (pod, zone) = (self.pick(&["a", "b", "c"]), self.pick(&["", "", "", "info"]));
+        let stream = Labels::from_pairs([(SERVICE_NAME, service), ("pod", pod), ("level", zone)]);
+        Line { stream, time: self.time(), line, metadata: Labels::from_pairs(metadata) }
+    }
+
+    async fn send(&mut self, tenant: Tenant, lines: Vec<Line>) {
+        let (mut builder, mut counts) = (LogBatchBuilder::new(&tenant), BTreeMap::new());
+        for line in &lines {
+            builder.stream(line.stream.iter());
+            builder.push(line.time, &line.line, line.metadata.iter());
+            let count = counts.entry(line).or_insert(0);
+            self.model.entry(tenant.clone()).or_default().insert((line.clone(), *count));
+            *count += 1;
+        }
+        assert!(self.local.write(Arc::new(builder.finish())).await.unwrap().is_empty());
+        self.sent.push((tenant, lines));
+    }
+
+    async fn step(&mut self) {
+        match self.rng.random_range(0..14) {
+            0..4 => {
+                let (tenant, count) = (self.tenant(), self.pick(&[1, 30, 30, 300]));
+                let services: Vec<_> =
+                    (0..count).map(|_| self.pick(&["cart", "mail", "auth", ""])).collect();
+                let lines = services.into_iter().map(|service| self.line(service)).collect();
+                self.send(tenant, lines).await;
+            }
+            4 if self.rng.random_bool(0.4) => {
+                let count = self.pick(&[5000, 5000, 18_000]);
+                let lines = (0..count).map(|_| self.line("cart")).collect();
+                self.send(Tenant::default(), lines).await;
+            }
+            4..7 => {
+                let Some((tenant, mut lines)) = self.sent.choose(&mut self.rng).cloned() else {
+                    return;
+                };
+                lines.shuffle(&mut self.rng);
+                lines.truncate(self.rng.random_range(1..=lines.len()));
+                self.send(tenant, lines).await;
+            }
+            7..11 => self.local.flush().await.unwrap(),
+            11 => self.local.reopen().await.unwrap(),
+            _ => {
+                let phase = self.pick(&[Phase::Live, Phase::Closed]);
+                self.local.compact(phase).await.unwrap();
+            }
+        }
+    }
+
+    fn prefilter(&mut self, depth: u32) -> Prefilter {
+        let Some((_, lines)) = self.sent.choose(&mut self.rng) else { return Prefilter::All };
+        let line = lines.choose(&mut self.rng).unwrap().clone();
+        match self.rng.random_range(0..if depth == 0 { 5 } else { 8 }) {
+            0 => Prefilter::All,
+            1 => Prefilter::Contains(self.pick(&["error", "absent", "", "level", "é"]).into()),
+            2 | 3 => {
+                let (skipped, length) = (self.rng.random_range(0..50), self.pick(&[5, 16, 32, 45]));
+                Prefilter::Contains(line.line.chars().skip(skipped).take(length).collect())
+            }
+            4 => {
+                let name = self.pick(&["level", "trace_id"]);
+                Prefilter::Label {
+                    name: name.into(),
+                    value: line.metadata.get(name).unwrap_or("info").into(),
+                }
+            }
+            5 => Prefilter::Not(Box::new(self.prefilter(depth - 1))),
+            6 => Prefilter::And(vec![self.prefilter(depth - 1), self.prefilter(depth - 1)]),
+            _ => Prefilter::Or(vec![self.prefilter(depth - 1), self.prefilter(depth - 1)]),
+        }
+    }
+
+    fn select(&mut self) -> Select {
+        let matchers = self.pick(&[
+            vec![],
+            vec![Matcher::equal(SERVICE_NAME, "cart")],
+            vec![Matcher::equal(SERVICE_NAME, "")],
+            vec![Matcher::new(SERVICE_NAME, MatchOp::Regex, "mail|auth").unwrap()],
+            vec![Matcher::new("pod", MatchOp::NotEqual, "a").unwrap()],
+        ]);
+        let (one, other) = (self.time(), self.time());
+        let time = self.pick(&[
+            TimeRange::ALL,
+            TimeRange::new(one.min(other), one.max(other)),
+            TimeRange::inclusive(one, one),
+        ]);
+        let (lines, metadata) = self.rng.random();
+        Select { matchers, time, prefilter: self.prefilter(2), lines, metadata }
+    }
+
+    async fn check(&mut self) {
+        let (tenant, select) = (self.tenant(), self.select());
+        let order = self.pick(&[Order::OldestFirst, Order::NewestFirst]);
+        let local = if self.rng.random() { self.local.cold() } else { self.local.clone() };
+        let shard = local.shard(&Query::new(tenant.clone(), QueryLimits::default()));
+        let selected =
+            self.model.get(&tenant).into_iter().flatten().map(|(line, _)| line).filter(|line| {
+                select.time.contains(line.time)
+                    && select
+                        .matchers
+                        .iter()
+                        .all(|matcher| matcher.matches_labels(&line.stream.iter()))
+            });
+
+        let mut sizes = BTreeMap::<_, (u64, u64)>::new();
+        for line in selected.clone() {
+            let size = sizes.entry(line.stream.clone()).or_default();
+            *size = (size.0 + 1, size.1 + line.line.len() as u64);
+        }
+        let found = streams(&shard, &select.matchers, select.time).await.unwrap();
+        assert!(found.iter().eq(sizes.keys()), "streams of {select:?}");
+        let found = volumes(&shard, &select.matchers, select.time).await.unwrap().into_iter();
+        assert!(
+            found.map(|v| (v.labels, (v.entries, v.line_bytes))).eq(sizes),
+            "volumes of {select:?}"
+        );
+
+        let projected = selected.filter(|line| passes(&select.prefilter, line)).map(|line| Line {
+            line: if select.lines { line.line.clone() } else { String::new() },
+            metadata: if select.metadata { line.metadata.clone() } else { Labels::default() },
+            ..line.clone()
+        });
+        let mut expected: Vec<_> = projected.collect();
+        let (mut found, mut tallied) = (Vec::new(), 0);
+        let takes_tallies = self.rng.random_bool(0.3);
+        let scan = scan(&shard, select.clone(), order).await.unwrap();
+        assert!(scan.units.is_sorted_by(|a, b| match order {
+            Order::OldestFirst => a.time().start <= b.time().start,
+            Order::NewestFirst => a.time().end >= b.time().end,
+        }));
+        for mut unit in scan.units {
+            unit.take_tallies(|tally| {
+                tallied += tally.entries as usize;
+                takes_tallies
+            });
+            let time = unit.time();
+            for block in unit.read().await.unwrap().map(Result::unwrap) {
+                assert!(block.times().iter().all(|&own| time.contains(own)));
+                for run in block.runs() {
+                    assert!(block.times()[run.rows.clone()].is_sorted());
+                    found.extend(run.rows.clone().map(|row| Line {
+                        stream: scan.streams[run.stream].clone(),
+                        time: block.times()[row],
+                        line: block.line(row).into(),
+                        metadata: Labels::from_packed(block.metadata(row).packed()),
+                    }));
+                }
+            }
+        }
+        assert_eq!(
+            found.len() + if takes_tallies { tallied } else { 0 },
+            expected.len(),
+            "{select:?}"
+        );
+        expected.sort();
+        found.sort();
+        assert!(takes_tallies || found == expected, "{select:?}");
+    }
+}
+
+#[tokio::test]
+async fn every_read_agrees_with_a_set_of_identities() {
+    let seeds = std::env::var("SEEDS").map_or(24, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        println!("seed {seed}");
+        let local = Local::new(Arc::new(LogEngine)).await.unwrap();
+        let ticks = [3, 200, 10_000_000][seed as usize % 3];
+        if seed % 2 == 1 {
+            local.scale(Timestamp(START + ticks / 2 * TICK), 3).await.unwrap();
+        }
+        let rng = StdRng::seed_from_u64(seed);
+        let mut world = World { rng, local, model: BTreeMap::new(), sent: Vec::new(), ticks };
+        for _ in 0..50 {
+            world.step().await;
+            world.check().await;
+        }
+        world.local.flush().await.unwrap();
+        world.local.compact(Phase::Closed).await.unwrap();
+        let distinct: usize = world.model.values().map(BTreeSet::len).sum();
+        assert_eq!(world.local.verify().await.unwrap(), distinct as u64);
+    }
+}
