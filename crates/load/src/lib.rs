@@ -1,20 +1,16 @@
-//! A load generator and benchmark that speak only public protocols.
+//! A load generator and benchmark that speak only public protocols. `docs/benchmark.md` is its manual.
 //!
-//! [`data`] invents a company's telemetry, and [`wire`] turns it into the request bodies that agents send. Nothing here
-//! depends on the storage crates, so the same load drives other stores.
+//! [`data`] invents a company's telemetry and [`wire`] turns it into request bodies. `send` delivers them as agents do,
+//! `check` asks questions whose answers it recomputes, and `bench` runs both and measures the cost. Nothing here depends on
+//! the storage crates, so the same load drives other stores.
 
+mod bench;
+mod check;
 pub mod data;
+mod demo;
+mod send;
+mod target;
 pub mod wire;
 
-/// Sends generated load, checks the answers, and prints the figures
-#[derive(Clone, Debug, clap::Args)]
-pub struct Args {}
-
-pub async fn run(_args: Args) -> anyhow::Result<()> {
-    anyhow::bail!("the benchmark is not built yet")
-}
-
-/// Sends an endless small stream of all three signals.
-pub async fn demo(_urls: Vec<String>) -> anyhow::Result<()> {
-    anyhow::bail!("the demo is not built yet")
-}
+pub use bench::{Args, run};
+pub use demo::demo;

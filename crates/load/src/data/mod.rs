@@ -21,6 +21,31 @@ pub use spans::Value;
 pub use traces::{Operation, Span};
 pub use world::{Pod, Service, Spec, Surge, World};
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Signal {
+    Metrics,
+    Logs,
+    Traces,
+}
+
+impl Signal {
+    pub const ALL: [Self; 3] = [Self::Metrics, Self::Logs, Self::Traces];
+
+    /// What its records are called.
+    pub fn records(self) -> &'static str {
+        ["samples", "lines", "spans"][self as usize]
+    }
+
+    /// Records a second at a scale of 1.
+    pub fn larkspur_rate(self) -> f64 {
+        [3e6, 250e3, 400e3][self as usize]
+    }
+}
+
+pub fn now_ns() -> i64 {
+    jiff::Timestamp::now().as_nanosecond() as i64
+}
+
 pub const MILLISECOND_NS: i64 = 1_000_000;
 pub const SECOND_NS: i64 = 1_000_000_000;
 

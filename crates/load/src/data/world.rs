@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use super::words::{METHODS, NOUNS, REGIONS, ROLES, address};
-use super::{Cadence, Random, SECOND_NS, SERIES_PER_POD, put};
+use super::{Cadence, Random, SECOND_NS, SERIES_PER_POD, Signal, put};
 
 pub(super) const ROUTES_PER_SERVICE: usize = 6;
 const PODS_PER_SERVICE: usize = 15;
@@ -42,8 +42,8 @@ impl Spec {
             start_ns,
             pods: ((18e6 * scale / SERIES_PER_POD as f64).round() as usize).max(1),
             scrape_interval_ns: 6 * SECOND_NS,
-            lines_per_second: 250e3 * scale,
-            spans_per_second: 400e3 * scale,
+            lines_per_second: Signal::Logs.larkspur_rate() * scale,
+            spans_per_second: Signal::Traces.larkspur_rate() * scale,
             pod_lifetime_ns: 4 * 3600 * SECOND_NS,
             surge: None,
         }
@@ -64,10 +64,11 @@ impl Spec {
 pub struct Service {
     pub name: String,
     pub namespace: String,
+    /// The `job` label, as OTLP's translation would make it.
+    pub job: String,
     /// The slots that run it, in the order in which they start.
     pub slots: Vec<usize>,
     pub(super) noun: &'static str,
-    pub(super) job: String,
     /// Method and path template.
     pub(super) routes: [(&'static str, String); ROUTES_PER_SERVICE],
     pub(super) own_metrics: Vec<String>,
@@ -179,7 +180,8 @@ impl World {
         let total: f64 = (0..usual).map(chattiness).sum();
         let slots = self.spec.starts_ns(usual).enumerate().map(|(slot, start_ns)| {
             let rate = self.spec.lines_per_second * chattiness(slot) / total;
-            let lines = Cadence::new(start_ns, rate, self.random.at(5).at(slot as u64));
+            let lines =
+                Cadence::new(start_ns, rate, self.random.at(5).at(start_ns as u64).at(slot as u64));
             Slot { service: service_of(slot), lines, start_ns }
         });
         self.slots = slots.collect();
@@ -197,7 +199,11 @@ impl World {
                 .skewed(self.services.len() as u64) as usize;
             self.lanes.push(Lane {
                 service,
-                traces: Cadence::new(start_ns, 1.0, self.random.at(7).at(lane as u64)),
+                traces: Cadence::new(
+                    start_ns,
+                    1.0,
+                    self.random.at(7).at(start_ns as u64).at(lane as u64),
+                ),
             });
             if lane < self.usual_lanes {
                 self.services[service].lanes.push(lane);

@@ -8,6 +8,7 @@ mod remote_write;
 use std::ops::Range;
 
 use crate::data::{Pod, Scrape, World};
+pub use otlp::encode_spans;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -61,7 +62,7 @@ impl Batch {
         world: &World,
         mut write: impl FnMut(&mut Vec<u8>, &Scrape),
     ) -> Vec<Request> {
-        let (mut requests, mut scrape) = (Requests::new(self), Scrape::default());
+        let (mut requests, mut scrape) = (Requests::new(self.request_records), Scrape::default());
         for (slot, number) in self.scrapes(world) {
             world.scrape(slot, number, &mut scrape);
             write(requests.body_for(scrape.values.len()), &scrape);
@@ -75,7 +76,7 @@ impl Batch {
         world: &World,
         mut write: impl FnMut(&mut Vec<u8>, &Pod, usize, Range<u64>),
     ) -> Vec<Request> {
-        let (mut requests, mut pod) = (Requests::new(self), Pod::default());
+        let (mut requests, mut pod) = (Requests::new(self.request_records), Pod::default());
         for slot in self.sources.clone() {
             let cadence = world.lines(slot);
             let mut left = cadence.within(&self.window_ns);
@@ -101,8 +102,8 @@ struct Requests {
 }
 
 impl Requests {
-    fn new(batch: &Batch) -> Self {
-        Self { filled: Vec::new(), limit: batch.request_records.max(1) }
+    fn new(limit: usize) -> Self {
+        Self { filled: Vec::new(), limit: limit.max(1) }
     }
 
     /// How many records fit in the request that the next record will join.

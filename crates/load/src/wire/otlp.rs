@@ -143,7 +143,6 @@ fn log_record(record: &mut Vec<u8>, line: &Line) {
     }
 }
 
-/// Each pod exports its own spans, so one trace is spread over many requests.
 pub fn traces(world: &World, batch: &Batch) -> Vec<Request> {
     let mut spans = Vec::new();
     for lane in batch.sources.clone() {
@@ -152,7 +151,12 @@ pub fn traces(world: &World, batch: &Batch) -> Vec<Request> {
             .within(&batch.window_ns)
             .for_each(|number| world.trace(lane, number, &mut spans));
     }
-    let shuffle = Random::new(batch.window_ns.start as u64);
+    encode_spans(world, &spans, batch.request_records)
+}
+
+/// Each pod exports its own spans, so one trace is spread over many requests.
+pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Vec<Request> {
+    let shuffle = Random::new(spans.first().map_or(0, |span| span.span_id));
     let exporter = |span: &Span| {
         (shuffle.at(span.slot as u64).bits(), world.pod_life_ns(span.slot, span.start_ns).start)
     };
@@ -161,7 +165,7 @@ pub fn traces(world: &World, batch: &Batch) -> Vec<Request> {
     order.sort_unstable_by_key(|&(exporter, scope, end_ns, _)| (exporter, scope, end_ns));
 
     let (mut requests, mut pod, mut scratch) =
-        (Requests::new(batch), Pod::default(), (String::new(), Vec::new()));
+        (Requests::new(request_records), Pod::default(), (String::new(), Vec::new()));
     for mut left in order.chunk_by(|left, right| left.0 == right.0) {
         world.pod(left[0].3.slot, left[0].3.start_ns, &mut pod);
         while !left.is_empty() {

@@ -8,7 +8,7 @@ use super::{Batch, Request};
 use crate::data::{Random, SERIES_PER_POD, Scrape, World};
 
 /// Prometheus deals series to its shards by hash, so a request holds only part of each scrape.
-const MOST_SHARDS: usize = 8;
+const MOST_SHARDS: usize = 16;
 
 pub trait Version: Default {
     fn add<'a>(
@@ -37,7 +37,8 @@ pub fn encode<V: Version>(world: &World, batch: &Batch) -> Vec<Request> {
             let shard = &mut shards[(first + index) % shard_count];
             shard.0.add(world.series_labels(&scrape.pod, index), scrape.time_ms, value);
             shard.1 += 1;
-            if shard.1 >= batch.request_records {
+            // While there are enough shards, a series stays in one request, so they may be sent in any order.
+            if shard_count == MOST_SHARDS && shard.1 >= batch.request_records {
                 flush(std::mem::take(shard));
             }
         }

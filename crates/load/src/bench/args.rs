@@ -1,0 +1,289 @@
+//! The benchmark's command line, and the data that it describes.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use reqwest::header::{HeaderName, HeaderValue};
+
+use crate::data::{MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, Spec, Surge, now_ns};
+use crate::send::{Pace, Part, Protocol};
+use crate::target::{Product, parse_url};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Step {
+    /// Send the data, with dashboard queries, and measure its cost
+    Send,
+    /// Count every record, and read some back
+    Audit,
+    /// Time the query suite
+    Queries,
+}
+
+/// Sends generated load, checks the answers, and prints the figures and the bill
+#[derive(Clone, Debug, clap::Args)]
+pub struct Args {
+    /// The steps to take [default: send,audit,queries; with --part, send]
+    #[arg(long, value_delimiter = ',')]
+    pub steps: Vec<Step>,
+
+    /// The cluster.json of `treering dev`, which gives the addresses, the processes and the store
+    #[arg(long, help_heading = "Target")]
+    pub cluster: Option<PathBuf>,
+    /// Addresses to spread requests over. Those that are down are skipped until they come up
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
+    pub url: Vec<String>,
+    #[arg(long, default_value = "treering", help_heading = "Target")]
+    pub product: Product,
+    /// Addresses for metrics, if not --url
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
+    pub metrics_url: Vec<String>,
+    /// Addresses for logs, if not --url
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
+    pub logs_url: Vec<String>,
+    /// Addresses for traces, if not --url
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
+    pub traces_url: Vec<String>,
+    /// Addresses for OTLP writes, where they have a port of their own, as in Tempo
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
+    pub otlp_url: Vec<String>,
+    /// A header for every request, such as 'X-Scope-OrgID: team-a'
+    #[arg(long, value_parser = parse_header, help_heading = "Target")]
+    pub header: Vec<(HeaderName, HeaderValue)>,
+
+    /// The share of Larkspur: 1 is 18M series, and 3M samples, 250k lines and 400k spans a second
+    #[arg(long, default_value_t = 0.01, help_heading = "Data")]
+    pub scale: f64,
+    /// The time that the data covers
+    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub duration: Duration,
+    /// When the data starts, in RFC 3339. Give it to every --part, and to check an earlier run again
+    #[arg(long, help_heading = "Data")]
+    pub start: Option<jiff::Timestamp>,
+    #[arg(long, default_value_t = 1, help_heading = "Data")]
+    pub seed: u64,
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "metrics,logs,traces",
+        help_heading = "Data"
+    )]
+    pub signals: Vec<Signal>,
+    /// Triple the load and the series, starting this long after the start
+    #[arg(long, value_name = "AFTER", value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub incident: Option<Duration>,
+    /// The time that the incident takes to reach its peak
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub ramp: Duration,
+    /// A pod's typical life [default: 4h; with --backfill, a quarter of the duration]
+    #[arg(long, value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub pod_lifetime: Option<Duration>,
+    /// Thin the data to these totals, such as 1e9,1e8,1e8, and send it flat out. --scale still sets the number of pods
+    #[arg(
+        long,
+        value_name = "SAMPLES,LINES,SPANS",
+        value_delimiter = ',',
+        conflicts_with = "incident",
+        help_heading = "Data"
+    )]
+    pub backfill: Vec<f64>,
+
+    /// Send data that ends now, as fast as it is taken, instead of on schedule
+    #[arg(long, help_heading = "Sending")]
+    pub flat_out: bool,
+    /// Requests in flight for each signal, when flat out
+    #[arg(long, default_value_t = 256, value_parser = clap::value_parser!(u32).range(1..=100_000), help_heading = "Sending")]
+    pub in_flight: u32,
+    /// This generator's share of the load
+    #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = "Sending")]
+    pub part: Part,
+    /// The protocols for metrics, logs and traces
+    #[arg(
+        long,
+        value_delimiter = ',',
+        default_value = "rw1,loki,otlp-http",
+        help_heading = "Sending"
+    )]
+    pub protocols: Vec<Protocol>,
+    /// Samples, lines and spans in a request
+    #[arg(long, value_delimiter = ',', default_value = "2000,1000,1000", value_parser = clap::value_parser!(u32).range(1..=1_000_000), help_heading = "Sending")]
+    pub request_size: Vec<u32>,
+    /// Drop a request that has been failing for this long
+    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, help_heading = "Sending")]
+    pub give_up: Duration,
+
+    /// Dashboard queries a second, while sending on schedule
+    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(..=10_000), help_heading = "Queries")]
+    pub dashboards: u32,
+    /// How far dashboards stay behind the acknowledged data [default: 0s; 10s with --part; 45s for peers]
+    #[arg(long, value_parser = humantime::parse_duration, help_heading = "Queries")]
+    pub dashboard_lag: Option<Duration>,
+    /// How many different queries of each kind the suite times
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Queries")]
+    pub repeats: u32,
+    /// Only the suite's queries whose names contain this
+    #[arg(long, default_value = "", hide_default_value = true, help_heading = "Queries")]
+    pub only: String,
+
+    /// Local processes whose CPU and memory count. Without any, each address's /metrics is read
+    #[arg(long, value_delimiter = ',', help_heading = "Measuring")]
+    pub pid: Vec<u32>,
+    /// Addresses of `treering store` processes, whose /_stats are summed
+    #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Measuring")]
+    pub store_url: Vec<String>,
+    /// Directories whose size is the stored bytes
+    #[arg(long, value_delimiter = ',', help_heading = "Measuring")]
+    pub data_dir: Vec<PathBuf>,
+    /// Time after the last write for flushes and compaction, whose CPU counts
+    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, help_heading = "Measuring")]
+    pub settle: Duration,
+    /// Write one line of CSV for each second of sending
+    #[arg(long, value_name = "FILE", help_heading = "Measuring")]
+    pub timeline: Option<PathBuf>,
+    /// Write the figures as JSON too
+    #[arg(long, value_name = "FILE", help_heading = "Measuring")]
+    pub json: Option<PathBuf>,
+}
+
+fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
+    let (name, value) = text.split_once(':').context("expected 'Name: value'")?;
+    Ok((name.trim().parse()?, value.trim().parse()?))
+}
+
+#[derive(serde::Deserialize)]
+struct Process {
+    url: String,
+    pid: u32,
+}
+
+#[derive(serde::Deserialize)]
+struct Cluster {
+    store: Process,
+    nodes: Vec<Process>,
+}
+
+const LONGEST: Duration = Duration::from_secs(3650 * 86_400);
+
+impl Args {
+    /// Checks the flags, and fills in those that follow from others.
+    pub(super) fn complete(mut self) -> anyhow::Result<Self> {
+        ensure!(self.scale > 0.0 && self.scale <= 30.0, "--scale must be above 0 and at most 30");
+        ensure!(self.duration.as_secs() >= 1, "--duration must be at least 1s");
+        let times = [
+            Some(self.duration),
+            Some(self.ramp),
+            self.incident,
+            self.pod_lifetime,
+            self.dashboard_lag,
+        ];
+        ensure!(
+            times.into_iter().flatten().all(|time| time <= LONGEST),
+            "no time may be longer than ten years"
+        );
+        ensure!(
+            self.start
+                .is_none_or(|start| (1_000_000_000..4_000_000_000).contains(&start.as_second())),
+            "--start must be between 2002 and 2096"
+        );
+        ensure!(
+            self.protocols.len() == 3,
+            "--protocols takes three values, for metrics, logs and traces"
+        );
+        ensure!(
+            self.request_size.len() == 3,
+            "--request-size takes three values, for samples, lines and spans"
+        );
+        let totals_fit = self.backfill.len() == 3
+            && self.backfill.iter().all(|total| (1.0..1e15).contains(total));
+        ensure!(
+            self.backfill.is_empty() || totals_fit,
+            "--backfill takes three positive totals, of samples, lines and spans"
+        );
+        ensure!(
+            self.part == Part::WHOLE || self.start.is_some(),
+            "--part needs --start, so that all parts send the same data"
+        );
+        if self.steps.is_empty() {
+            self.steps = if self.part == Part::WHOLE {
+                vec![Step::Send, Step::Audit, Step::Queries]
+            } else {
+                vec![Step::Send]
+            };
+        }
+        ensure!(
+            self.steps.contains(&Step::Send) || self.start.is_some(),
+            "without the send step, give the --start that it printed"
+        );
+        self.flat_out |= !self.backfill.is_empty();
+        self.signals =
+            Signal::ALL.into_iter().filter(|signal| self.signals.contains(signal)).collect();
+        if let Some(path) = &self.cluster {
+            let text =
+                std::fs::read(path).with_context(|| format!("reading {}", path.display()))?;
+            let cluster: Cluster = serde_json::from_slice(&text)
+                .with_context(|| format!("parsing {}", path.display()))?;
+            self.store_url.push(parse_url(&cluster.store.url)?);
+            for node in cluster.nodes {
+                self.url.push(parse_url(&node.url)?);
+                self.pid.push(node.pid);
+            }
+        }
+        Ok(self)
+    }
+
+    pub(super) fn duration_ns(&self) -> i64 {
+        self.duration.as_secs() as i64 * SECOND_NS
+    }
+
+    pub(super) fn spec(&self) -> Spec {
+        let own_start_ns =
+            if self.flat_out { now_ns() - self.duration_ns() } else { now_ns() + 2 * SECOND_NS };
+        let start_ns =
+            self.start.map_or(own_start_ns / SECOND_NS, jiff::Timestamp::as_second) * SECOND_NS;
+        let mut spec = Spec { seed: self.seed, ..Spec::larkspur(self.scale, start_ns) };
+        if let [samples, lines, spans] = self.backfill[..] {
+            let duration_s = self.duration.as_secs() as f64;
+            let interval_ms = (spec.pods * SERIES_PER_POD) as f64 * duration_s * 1000.0 / samples;
+            spec.scrape_interval_ns =
+                (interval_ms.clamp(100.0, duration_s * 1000.0) as i64) * MILLISECOND_NS;
+            (spec.lines_per_second, spec.spans_per_second) =
+                (lines / duration_s, spans / duration_s);
+            spec.pod_lifetime_ns = self.duration_ns() / 4;
+        }
+        spec.pod_lifetime_ns =
+            self.pod_lifetime.map_or(spec.pod_lifetime_ns, |life| life.as_nanos() as i64);
+        spec.surge = self.incident.map(|after| {
+            let surge_ns = start_ns + after.as_nanos() as i64;
+            Surge { ramp_ns: surge_ns..surge_ns + self.ramp.as_nanos() as i64, factor: 3 }
+        });
+        spec
+    }
+
+    pub(super) fn pace(&self) -> Pace {
+        if self.flat_out { Pace::FlatOut(self.in_flight as usize) } else { Pace::OnSchedule }
+    }
+
+    pub(super) fn urls(&self, signal: Signal) -> &[String] {
+        let own = [&self.metrics_url, &self.logs_url, &self.traces_url][signal as usize];
+        if own.is_empty() { &self.url } else { own }
+    }
+
+    pub(super) fn write_urls(&self, signal: Signal) -> &[String] {
+        let otlp =
+            matches!(self.protocols[signal as usize], Protocol::OtlpHttp | Protocol::OtlpGrpc);
+        if otlp && !self.otlp_url.is_empty() { &self.otlp_url } else { self.urls(signal) }
+    }
+
+    /// Treering promises that an acknowledged record is visible. The peers do not, and one part cannot know what the
+    /// others have sent.
+    pub(super) fn dashboard_lag_ns(&self) -> i64 {
+        let usual_s = if self.product != Product::Treering {
+            45
+        } else if self.part != Part::WHOLE {
+            10
+        } else {
+            0
+        };
+        self.dashboard_lag.unwrap_or(Duration::from_secs(usual_s)).as_nanos() as i64
+    }
+}

@@ -1,0 +1,397 @@
+//! PromQL questions. They select by `job` and `instance`, which remote write and OTLP give alike.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use itertools::Itertools;
+use rayon::prelude::*;
+
+use super::answer::{Expected, Format, SERIES_LABELS, point};
+use super::{Question, Scope, left_open, seconds};
+use crate::data::{BUCKET_BOUNDS, MILLISECOND_NS, Pod, SECOND_NS, SERIES_PER_POD, Scrape, Series};
+use crate::target::Product;
+
+const BUCKETS: &str = "http_request_duration_seconds_bucket";
+const REQUESTS: &str = "http_requests_total";
+const QUANTILE: f64 = 0.9;
+/// A counting query reads at most about this many samples, well within every product's default limit.
+const SAMPLES_PER_COUNT: usize = 20_000_000;
+
+/// A function of one series over a window: it gets the series' samples, as milliseconds and values, and those of them in it.
+type OverTime = fn(&[(i64, f64)], Range<usize>, Range<i64>) -> Option<f64>;
+
+/// The steps of a range query, each of which looks back over `range_ns`.
+struct Grid {
+    times_ns: Vec<i64>,
+    step_ns: i64,
+    range_ns: i64,
+}
+
+impl Grid {
+    /// Ends at the window's end. Every range holds at least five scrapes.
+    fn new(scope: &Scope, window_ns: Range<i64>, steps: i64) -> Self {
+        let whole_seconds = |length_ns: i64| (length_ns + SECOND_NS - 1) / SECOND_NS * SECOND_NS;
+        let interval_ns = scope.world.spec.scrape_interval_ns;
+        let step_ns = whole_seconds(interval_ns.max((window_ns.end - window_ns.start) / steps));
+        let steps = (0..=(window_ns.end - window_ns.start) / step_ns).rev();
+        let times_ns = steps.map(|step| window_ns.end - step * step_ns).collect();
+        Self { times_ns, step_ns, range_ns: step_ns.max(whole_seconds(5 * interval_ns)) }
+    }
+
+    /// The newest 120 scrapes, less a few seconds so that no two queries are the same.
+    fn recent(scope: &mut Scope) -> Self {
+        let window_ns = scope.last(120 * scope.world.spec.scrape_interval_ns);
+        let earlier_ns =
+            scope.random.below(((window_ns.end - window_ns.start) / SECOND_NS / 10) as u64) as i64
+                * SECOND_NS;
+        Self::new(scope, window_ns.start..window_ns.end - earlier_ns, 60)
+    }
+
+    fn question(
+        &self,
+        scope: &Scope,
+        query: String,
+        labels: &'static [&'static str],
+        expected: Expected,
+    ) -> Question {
+        let (start, end) =
+            (seconds(self.times_ns[0]), seconds(self.times_ns[self.times_ns.len() - 1]));
+        let parameters =
+            vec![("query", query), ("start", start), ("end", end), ("step", seconds(self.step_ns))];
+        api(scope, "query_range", parameters, Format::Points(labels), expected)
+    }
+
+    fn points(
+        &self,
+        label: &str,
+        values: impl IntoIterator<Item = Option<f64>>,
+    ) -> Vec<(String, f64)> {
+        let steps = self.times_ns.iter().zip(values);
+        steps
+            .filter_map(|(time_ns, value)| Some((point([label], time_ns / MILLISECOND_NS), value?)))
+            .collect()
+    }
+}
+
+fn api(
+    scope: &Scope,
+    call: &str,
+    mut parameters: Vec<(&'static str, String)>,
+    format: Format,
+    expected: Expected,
+) -> Question {
+    if scope.product == Product::Victoria {
+        // Otherwise it moves the steps to suit its result cache.
+        parameters.push(("nocache", "1".to_owned()));
+    }
+    let prefix = if scope.product == Product::Grafana { "/prometheus" } else { "" };
+    Question::new(format!("{prefix}/api/v1/{call}"), parameters, format, expected)
+}
+
+fn jobs(scope: &Scope, services: &Range<usize>) -> String {
+    let operator = if services.len() == 1 { "=" } else { "=~" };
+    format!(
+        "job{operator}\"{}\"",
+        scope.world.services[services.clone()].iter().map(|service| &service.job).join("|")
+    )
+}
+
+fn indexes_of(scope: &Scope, name: &str) -> Vec<usize> {
+    (0..SERIES_PER_POD).filter(|&index| scope.world.series(0, index).name == name).collect()
+}
+
+/// A slot's scrapes in a window, pod by pod.
+fn pods(scope: &Scope, slot: usize, window_ns: Range<i64>) -> Vec<Vec<Scrape>> {
+    let scrapes = scope.world.scrapes(slot, &scope.sent(window_ns)).map(|number| {
+        let mut scrape = Scrape::default();
+        scope.world.scrape(slot, number, &mut scrape);
+        scrape
+    });
+    scrapes
+        .chunk_by(|scrape| scrape.pod.life_ns.start)
+        .into_iter()
+        .map(|(_, scrapes)| scrapes.collect())
+        .collect()
+}
+
+/// `sum by (label) (function(name{services}[range]))` at each step.
+fn sum_by(
+    scope: &Scope,
+    services: &Range<usize>,
+    name: &str,
+    grid: &Grid,
+    function: OverTime,
+    label: for<'a> fn(Series<'a>) -> &'a str,
+) -> BTreeMap<String, Vec<Option<f64>>> {
+    let indexes = indexes_of(scope, name);
+    let window_ns =
+        grid.times_ns[0] - 2 * grid.range_ns..grid.times_ns[grid.times_ns.len() - 1] + 1;
+    let add =
+        |sums: &mut BTreeMap<String, Vec<Option<f64>>>, label: &str, values: Vec<Option<f64>>| {
+            let sums = sums.entry(label.to_owned()).or_insert_with(|| vec![None; values.len()]);
+            sums.iter_mut()
+                .zip(values)
+                .for_each(|(sum, value)| *sum = sum.iter().copied().chain(value).sum1());
+        };
+    let slots =
+        scope.world.services[services.clone()].par_iter().flat_map(|service| &service.slots);
+    let of_slots = slots.fold(BTreeMap::new, |mut sums, &slot| {
+        for (scrapes, &index) in
+            pods(scope, slot, window_ns.clone()).iter().cartesian_product(&indexes)
+        {
+            let samples =
+                scrapes.iter().map(|scrape| (scrape.time_ms, scrape.values[index])).collect_vec();
+            let values = grid.times_ns.iter().map(|time_ns| {
+                let window_ms =
+                    (time_ns - grid.range_ns) / MILLISECOND_NS..time_ns / MILLISECOND_NS;
+                let up_to = |edge_ms| samples.partition_point(|&(time_ms, _)| time_ms <= edge_ms);
+                function(&samples, up_to(window_ms.start)..up_to(window_ms.end), window_ms)
+            });
+            add(
+                &mut sums,
+                label(scope.world.series(scrapes[0].pod.service, index)),
+                values.collect(),
+            );
+        }
+        sums
+    });
+    of_slots.reduce(BTreeMap::new, |mut sums, more| {
+        more.into_iter().for_each(|(label, values)| add(&mut sums, &label, values));
+        sums
+    })
+}
+
+/// Prometheus extends the increase towards the window's edges, but not past the series' ends or below zero.
+fn prometheus_rate(
+    samples: &[(i64, f64)],
+    inside: Range<usize>,
+    window_ms: Range<i64>,
+) -> Option<f64> {
+    let [(first_ms, first), .., (last_ms, last)] = samples[inside.clone()] else { return None };
+    let sampled_ms = (last_ms - first_ms) as f64;
+    let interval_ms = sampled_ms / (inside.len() - 1) as f64;
+    let extension = |gap_ms: i64| {
+        if gap_ms as f64 >= interval_ms * 1.1 { interval_ms / 2.0 } else { gap_ms as f64 }
+    };
+    let to_zero_ms = if last > first { sampled_ms * first / (last - first) } else { f64::INFINITY };
+    let covered_ms = sampled_ms
+        + extension(first_ms - window_ms.start).min(to_zero_ms)
+        + extension(window_ms.end - last_ms);
+    Some(
+        (last - first) * covered_ms / sampled_ms / (window_ms.end - window_ms.start) as f64
+            * 1000.0,
+    )
+}
+
+/// VictoriaMetrics takes the slope from the last sample before the window, and does not extrapolate.
+fn victoria_rate(
+    samples: &[(i64, f64)],
+    inside: Range<usize>,
+    _window_ms: Range<i64>,
+) -> Option<f64> {
+    let [(first_ms, first), .., (last_ms, last)] =
+        samples[inside.start.saturating_sub(1)..inside.end]
+    else {
+        return None;
+    };
+    Some((last - first) / (last_ms - first_ms) as f64 * 1000.0)
+}
+
+fn rate(scope: &Scope) -> OverTime {
+    if scope.product == Product::Victoria { victoria_rate } else { prometheus_rate }
+}
+
+/// The services, from a random one towards the busiest, that have about this many series of a metric.
+fn services_with(scope: &mut Scope, name: &str, series: usize) -> Range<usize> {
+    let (services, pods) = (&scope.world.services, series.div_ceil(indexes_of(scope, name).len()));
+    let candidates = (0..services.len()).map(|first| {
+        let (mut end, mut total) = (first, 0);
+        while end < services.len().min(first + 100) && total < pods {
+            (end, total) = (end + 1, total + services[end].slots.len());
+        }
+        (total.abs_diff(pods), first..end)
+    });
+    let closest = candidates.k_smallest_by_key(3, |(miss, _)| *miss).collect_vec();
+    closest[scope.random.below(closest.len() as u64) as usize].1.clone()
+}
+
+fn rates(scope: &Scope, services: Range<usize>, name: &str, grid: &Grid) -> Question {
+    let query = format!(
+        "sum by (code) (rate({name}{{{}}}[{}s]))",
+        jobs(scope, &services),
+        seconds(grid.range_ns)
+    );
+    let sums = sum_by(scope, &services, name, grid, rate(scope), |series| series.code);
+    grid.question(
+        scope,
+        query,
+        &["code"],
+        sums.into_iter().flat_map(|(code, sums)| grid.points(&code, sums)).collect(),
+    )
+}
+
+pub fn sum_of_rates(scope: &mut Scope, series: usize) -> Question {
+    let (services, grid) = (services_with(scope, BUCKETS, series), Grid::recent(scope));
+    rates(scope, services, BUCKETS, &grid)
+}
+
+pub fn requests_by_code(scope: &mut Scope) -> Question {
+    let service = scope.ordinary_service();
+    rates(scope, service..service + 1, REQUESTS, &Grid::new(scope, scope.window_ns.clone(), 60))
+}
+
+fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
+    let (jobs, range) = (jobs(scope, &services), seconds(grid.range_ns));
+    let query = format!(
+        "histogram_quantile({QUANTILE}, sum by (le) (rate({BUCKETS}{{{jobs}}}[{range}s])))"
+    );
+    let sums = sum_by(scope, &services, BUCKETS, grid, rate(scope), |series| series.le);
+    let quantiles = (0..grid.times_ns.len()).map(|step| {
+        let buckets = BUCKET_BOUNDS
+            .iter()
+            .map(|bound| Some((bound.parse::<f64>().ok()?, sums.get(*bound)?[step]?)));
+        let mut buckets: Vec<_> =
+            [Some((0.0, 0.0))].into_iter().chain(buckets).collect::<Option<_>>()?;
+        // Extrapolation can leave a bucket below the one before it.
+        (1..buckets.len())
+            .for_each(|index| buckets[index].1 = buckets[index].1.max(buckets[index - 1].1));
+        let rank = QUANTILE * buckets[buckets.len() - 1].1;
+        let (&(low, below), &(high, up_to)) =
+            buckets.iter().tuple_windows().find(|(_, (_, up_to))| *up_to >= rank)?;
+        Some(if high.is_finite() {
+            low + (high - low) * (rank - below) / (up_to - below)
+        } else {
+            low
+        })
+    });
+    grid.question(scope, query, &["le"], grid.points("", quantiles).into_iter().collect())
+}
+
+pub fn wide_quantile(scope: &mut Scope) -> Question {
+    let (services, grid) = (services_with(scope, BUCKETS, 10_000), Grid::recent(scope));
+    quantile(scope, services, &grid)
+}
+
+pub fn service_quantile(scope: &mut Scope) -> Question {
+    let service = scope.ordinary_service();
+    quantile(scope, service..service + 1, &Grid::new(scope, scope.window_ns.clone(), 60))
+}
+
+/// Covers the whole window, and depends on every sample in it.
+pub fn one_metric(scope: &mut Scope) -> Question {
+    const NAME: &str = "go_goroutines";
+    let (service, grid) =
+        (scope.ordinary_service(), Grid::new(scope, scope.window_ns.clone(), 200));
+    let services = service..service + 1;
+    let query = format!(
+        "sum(sum_over_time({NAME}{{{}}}[{}s]))",
+        jobs(scope, &services),
+        seconds(grid.range_ns)
+    );
+    let sum: OverTime = |samples, inside, _| samples[inside].iter().map(|(_, value)| *value).sum1();
+    let sums = sum_by(scope, &services, NAME, &grid, sum, |_| "");
+    grid.question(
+        scope,
+        query,
+        &["job"],
+        sums.into_values().flat_map(|sums| grid.points("", sums)).collect(),
+    )
+}
+
+fn whole_window(scope: &Scope, selector: String) -> Vec<(&'static str, String)> {
+    vec![
+        ("match[]", selector),
+        ("start", seconds(scope.window_ns.start)),
+        ("end", seconds(scope.window_ns.end)),
+    ]
+}
+
+pub fn label_values(scope: &mut Scope) -> Question {
+    let scraped = |slot: &usize| !scope.world.scrapes(*slot, &scope.window_ns).is_empty();
+    let services = scope.world.services.iter().filter(|service| service.slots.iter().any(scraped));
+    let expected = services.map(|service| service.job.clone()).collect();
+    api(scope, "label/job/values", whole_window(scope, "up".to_owned()), Format::Strings, expected)
+}
+
+pub fn series(scope: &mut Scope) -> Question {
+    let service = scope.ordinary_service();
+    let pods = scope.world.services[service]
+        .slots
+        .iter()
+        .flat_map(|&slot| pods(scope, slot, scope.window_ns.clone()));
+    let expected = pods.map(|scrapes| scrapes[0].pod.instance.clone()).collect();
+    let selector = format!("up{{{}}}", jobs(scope, &(service..service + 1)));
+    api(scope, "series", whole_window(scope, selector), Format::LabelSets("instance"), expected)
+}
+
+/// Every raw sample of one pod, over up to 50 scrapes.
+pub fn one_pod(scope: &mut Scope) -> Question {
+    let slot = scope.random.below(scope.world.slot_count() as u64) as usize;
+    let slices = scope.slices(50 * scope.world.spec.scrape_interval_ns).collect_vec();
+    let window_ns = &slices[scope.random.below(slices.len() as u64) as usize];
+    let mut pod = Pod::default();
+    scope.world.pod(slot, window_ns.end, &mut pod);
+    let scrapes = pods(scope, slot, left_open(window_ns))
+        .into_iter()
+        .flatten()
+        .filter(|scrape| scrape.pod.name == pod.name);
+    let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {
+        let Series { name, code, le, method, operation, route, .. } =
+            scope.world.series(pod.service, index);
+        (point([name, code, le, method, operation, route], scrape.time_ms), scrape.values[index])
+    });
+    // VictoriaMetrics keeps about 12 digits of a value.
+    let expected = Expected { exact: scope.product != Product::Victoria, ..samples.collect() };
+    let (jobs, range) =
+        (jobs(scope, &(pod.service..pod.service + 1)), seconds(window_ns.end - window_ns.start));
+    let query =
+        format!("{{{jobs},instance=\"{}\",__name__!=\"target_info\"}}[{range}s]", pod.instance);
+    api(
+        scope,
+        "query",
+        vec![("query", query), ("time", seconds(window_ns.end))],
+        Format::Points(&SERIES_LABELS),
+        expected,
+    )
+}
+
+/// Counts each metric apart, because `count_over_time` drops the name and would find the rest ambiguous.
+pub fn count_all(scope: &Scope) -> Vec<Question> {
+    let world = &scope.world;
+    let metrics = (0..SERIES_PER_POD).into_group_map_by(|&index| world.series(0, index).name);
+    let mut questions = Vec::new();
+    for services in scope.service_groups() {
+        let pods: usize =
+            world.services[services.clone()].iter().map(|service| service.slots.len()).sum();
+        for indexes in metrics.values().sorted() {
+            let names = services
+                .clone()
+                .map(|service| world.series(service, indexes[0]).name)
+                .unique()
+                .join("|");
+            let scrapes = (SAMPLES_PER_COUNT / (pods * indexes.len())) as i64;
+            for slice_ns in scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns)) {
+                let counts = world.services[services.clone()].iter().map(|service| {
+                    let scrapes = service.slots.iter().flat_map(|&slot| {
+                        world.scrapes(slot, &scope.sent(left_open(&slice_ns))).try_len()
+                    });
+                    (
+                        point([&*service.job], slice_ns.end / MILLISECOND_NS),
+                        (scrapes.sum::<usize>() * indexes.len()) as f64,
+                    )
+                });
+                let (jobs, range) =
+                    (jobs(scope, &services), seconds(slice_ns.end - slice_ns.start));
+                let query = format!(
+                    "sum by (job) (count_over_time({{__name__=~\"{names}\",{jobs}}}[{range}s]))"
+                );
+                let parameters = vec![("query", query), ("time", seconds(slice_ns.end))];
+                let expected = counts.filter(|(_, count)| *count > 0.0).collect();
+                questions.push(
+                    api(scope, "query", parameters, Format::Points(&["job"]), expected).counting(),
+                );
+            }
+        }
+    }
+    questions
+}

@@ -1,0 +1,218 @@
+//! Questions for the system under test, each with the answer that the generator recomputes.
+
+mod answer;
+mod logs;
+mod metrics;
+mod traces;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use reqwest::StatusCode;
+
+use crate::data::{Random, SECOND_NS, Service, Signal, World};
+use crate::send::Protocol;
+use crate::target::{Pool, Product};
+use answer::{Expected, Format};
+
+const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
+const SPOT_CHECKS: usize = 50;
+
+/// The data that questions may be about, and whom they are for.
+#[derive(Clone)]
+pub struct Scope {
+    pub world: Arc<World>,
+    pub product: Product,
+    pub protocol: Protocol,
+    /// In whole seconds. Every record up to its end has been acknowledged.
+    pub window_ns: Range<i64>,
+    /// No record, and no trace, starts at or after this.
+    pub data_end_ns: i64,
+    pub random: Random,
+}
+
+pub type Ask = fn(&mut Scope) -> Question;
+
+/// The queries whose speed is measured once the data is in.
+pub const SUITE: [(&str, Signal, Ask); 15] = [
+    ("one metric of one service", Signal::Metrics, metrics::one_metric),
+    ("sum(rate) of 1k series", Signal::Metrics, |scope| metrics::sum_of_rates(scope, 1_000)),
+    ("sum(rate) of 100k series", Signal::Metrics, |scope| metrics::sum_of_rates(scope, 100_000)),
+    ("histogram_quantile of 10k series", Signal::Metrics, metrics::wide_quantile),
+    ("metric label values", Signal::Metrics, metrics::label_values),
+    ("series of one service", Signal::Metrics, metrics::series),
+    ("rare token in one service", Signal::Logs, |scope| logs::rare_token(scope, false)),
+    ("rare token in all streams", Signal::Logs, |scope| logs::rare_token(scope, true)),
+    ("log search", Signal::Logs, logs::search),
+    ("count of lines by service", Signal::Logs, logs::count_by_service),
+    ("log label values", Signal::Logs, logs::label_values),
+    ("trace by id, present", Signal::Traces, traces::present),
+    ("trace by id, absent", Signal::Traces, traces::absent),
+    ("trace search", Signal::Traces, traces::search),
+    ("trace tag values", Signal::Traces, traces::tag_values),
+];
+
+/// The panels of one service's dashboard.
+pub const DASHBOARD: [(&str, Signal, Ask); 5] = [
+    ("requests by code", Signal::Metrics, metrics::requests_by_code),
+    ("latency quantile", Signal::Metrics, metrics::service_quantile),
+    ("log volume", Signal::Logs, logs::volume),
+    ("newest lines", Signal::Logs, logs::newest),
+    ("trace by id", Signal::Traces, traces::present),
+];
+
+/// Questions that together count every record of a signal, and then some that read records back whole.
+pub fn audit(scope: &mut Scope, signal: Signal) -> Vec<Question> {
+    let (mut questions, spot_check): (_, Ask) = match signal {
+        Signal::Metrics => (metrics::count_all(scope), metrics::one_pod),
+        Signal::Logs => (logs::count_all(scope), logs::some_lines),
+        Signal::Traces => (traces::count_all(scope), traces::present),
+    };
+    questions.extend((0..SPOT_CHECKS).map(|_| spot_check(scope)));
+    questions
+}
+
+impl Scope {
+    /// Any service but the few giants.
+    fn ordinary_service(&mut self) -> usize {
+        let count = self.world.services.len();
+        count / 20 + self.random.below((count - count / 20) as u64) as usize
+    }
+
+    /// The window's last part, in whole seconds.
+    fn last(&self, length_ns: i64) -> Range<i64> {
+        let length_ns = (length_ns / SECOND_NS).max(1) * SECOND_NS;
+        self.window_ns.start.max(self.window_ns.end.saturating_sub(length_ns))..self.window_ns.end
+    }
+
+    /// The part of a window that can hold records.
+    fn sent(&self, window_ns: Range<i64>) -> Range<i64> {
+        window_ns.start.min(self.data_end_ns)..window_ns.end.min(self.data_end_ns)
+    }
+
+    /// Pieces of the window that are no longer than `longest_ns`, for range selectors, which are open on the left.
+    fn slices(&self, longest_ns: i64) -> impl Iterator<Item = Range<i64>> + use<> {
+        let (step_ns, end_ns) =
+            ((longest_ns / SECOND_NS).clamp(1, 86_400) * SECOND_NS, self.window_ns.end);
+        (self.window_ns.start - SECOND_NS..end_ns)
+            .step_by(step_ns as usize)
+            .map(move |start| start..end_ns.min(start + step_ns))
+    }
+
+    /// Runs of services small enough for one counting query.
+    fn service_groups(&self) -> Vec<Range<usize>> {
+        let (mut groups, mut first, mut pods) = (Vec::new(), 0, 0);
+        for (index, Service { slots, .. }) in self.world.services.iter().enumerate() {
+            pods += slots.len();
+            if pods >= 500 || index - first >= 100 || index + 1 == self.world.services.len() {
+                groups.push(first..index + 1);
+                (first, pods) = (index + 1, 0);
+            }
+        }
+        groups
+    }
+}
+
+/// The nanoseconds that a range selector over `window_ns` covers.
+fn left_open(window_ns: &Range<i64>) -> Range<i64> {
+    window_ns.start + 1..window_ns.end + 1
+}
+
+fn seconds(time_ns: i64) -> String {
+    (time_ns / SECOND_NS).to_string()
+}
+
+fn rfc3339(time_ns: i64) -> String {
+    jiff::Timestamp::from_nanosecond(time_ns.into()).unwrap_or_default().to_string()
+}
+
+pub struct Question {
+    path: String,
+    parameters: Vec<(&'static str, String)>,
+    format: Format,
+    expected: Expected,
+    /// How many records it counts, if it is part of an audit.
+    pub counts: u64,
+}
+
+pub enum Verdict {
+    Right,
+    /// The query got an error, which the promises allow during a fault.
+    Failed(String),
+    Wrong(String),
+}
+
+impl Question {
+    fn new(
+        path: impl Into<String>,
+        parameters: Vec<(&'static str, String)>,
+        format: Format,
+        expected: Expected,
+    ) -> Self {
+        Self { path: path.into(), parameters, format, expected, counts: 0 }
+    }
+
+    /// A query in VictoriaLogs' language, which VictoriaTraces speaks too.
+    fn logsql(
+        filter: &str,
+        window_ns: &Range<i64>,
+        pipes: &str,
+        format: Format,
+        expected: Expected,
+    ) -> Self {
+        let query = format!(
+            "_time:[{}, {}) {filter} {pipes}",
+            rfc3339(window_ns.start),
+            rfc3339(window_ns.end)
+        );
+        Self::new("/select/logsql/query", vec![("query", query)], format, expected)
+    }
+
+    fn counting(self) -> Self {
+        Self { counts: self.expected.total() as u64, ..self }
+    }
+
+    /// The time runs until the last byte of the reply, and leaves out the checking.
+    pub async fn ask(&self, pool: &Pool) -> (Duration, Verdict) {
+        let began = Instant::now();
+        let reply = self.fetch(pool).await;
+        let latency = began.elapsed();
+        let describe = |error| {
+            format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
+        };
+        let verdict = match reply {
+            Err(error) => Verdict::Failed(describe(error)),
+            Ok(body) => {
+                match self.format.parse(&body).and_then(|answer| self.expected.check(&answer)) {
+                    Ok(()) => Verdict::Right,
+                    Err(error) => Verdict::Wrong(describe(error)),
+                }
+            }
+        };
+        (latency, verdict)
+    }
+
+    async fn fetch(&self, pool: &Pool) -> anyhow::Result<bytes::Bytes> {
+        let reply = loop {
+            let url = pool.next();
+            let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
+            // Mimir's result cache would answer a repeated query without running it.
+            let request = request
+                .header("accept", self.format.media_type())
+                .header("cache-control", "no-store");
+            match request.timeout(QUERY_TIMEOUT).send().await {
+                Err(error) if error.is_connect() && pool.fail_over(url) => {}
+                reply => break reply.map_err(reqwest::Error::without_url)?,
+            }
+        };
+        let status = reply.status();
+        let body = reply.bytes().await.context("reading the reply")?;
+        if status == StatusCode::NOT_FOUND && self.format.is_trace() {
+            return Ok(bytes::Bytes::new());
+        }
+        anyhow::ensure!(status.is_success(), "{status}: {:.300}", String::from_utf8_lossy(&body));
+        Ok(body)
+    }
+}

@@ -1,0 +1,43 @@
+//! A trickle of Larkspur's data, so that a new cluster has something to show.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::task::JoinSet;
+
+use crate::data::{SECOND_NS, Signal, Spec, World, now_ns};
+use crate::send::{Pace, Part, Plan, Protocol, Sender};
+use crate::target::{Pool, Product};
+
+/// 45 pods: 9,000 series, 125 lines and 200 spans a second.
+const SCALE: f64 = 0.0005;
+
+/// Sends all three signals to these nodes until it is dropped. The trace ids in the log lines are of traces that it sends.
+pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
+    let world = Arc::new(World::new(Spec::larkspur(SCALE, now_ns() / SECOND_NS * SECOND_NS)));
+    let (pool, mut tasks, mut senders) =
+        (Pool::new(&urls, &Default::default(), false)?, JoinSet::new(), Vec::new());
+    pool.watch_health(&mut tasks);
+    for signal in Signal::ALL {
+        let plan = Plan {
+            signal,
+            protocol: Protocol::usual(signal),
+            product: Product::Treering,
+            pool: pool.clone(),
+            request_records: 2000,
+            pace: Pace::OnSchedule,
+            part: Part::WHOLE,
+            end_ns: i64::MAX,
+            give_up: Duration::from_secs(300),
+        };
+        let sender = Sender::new(world.clone(), plan)?;
+        tasks.spawn(sender.clone().run());
+        senders.push(sender);
+    }
+    loop {
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        for problem in senders.iter().filter_map(|sender| sender.tally.lock().first_drop.take()) {
+            tracing::warn!(problem, "some demo data was not stored");
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Delivers one request: the same bytes again and again, to one address after another, until a final answer.
+
+use std::io::Read;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
+use prost::Message;
+use tokio::time::Instant;
+
+use super::{Protocol, Sender};
+
+/// Prometheus's backoff.
+const FIRST_BACKOFF: Duration = Duration::from_millis(30);
+const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+/// CANCELLED, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED, ABORTED, OUT_OF_RANGE, UNAVAILABLE and DATA_LOSS.
+const RETRIED_GRPC_CODES: [&str; 7] = ["1", "4", "8", "10", "11", "14", "15"];
+
+enum Outcome {
+    Stored,
+    /// So many records will never be stored.
+    Refused(u64, String),
+    Retry(String),
+}
+
+impl Sender {
+    /// Latency runs from `due`, so it includes every retry and any wait behind earlier requests.
+    pub(super) async fn deliver(&self, body: Bytes, records: u64, due: Instant) {
+        let mut backoff = FIRST_BACKOFF;
+        let (lost, problem) = loop {
+            let url = self.plan.pool.next();
+            let (problem, failed_over) = match self.attempt(url, body.clone(), records).await {
+                Ok(Outcome::Stored) => break (0, None),
+                Ok(Outcome::Refused(count, problem)) => {
+                    break (count.min(records), Some(format!("refused: {problem}")));
+                }
+                Ok(Outcome::Retry(problem)) => (problem, false),
+                Err(error) => {
+                    let failed_over = error.is_connect() && self.plan.pool.fail_over(url);
+                    (format!("{:#}", anyhow::Error::from(error)), failed_over)
+                }
+            };
+            if due.elapsed() > self.plan.give_up {
+                break (records, Some(format!("given up: {problem}")));
+            }
+            self.tally.lock().retried(problem);
+            if !failed_over {
+                tokio::time::sleep(backoff).await;
+                backoff = LONGEST_BACKOFF.min(backoff * 2);
+            }
+        };
+        self.tally.lock().answered(records - lost, lost, due.elapsed(), problem);
+    }
+
+    async fn attempt(&self, url: &str, body: Bytes, records: u64) -> reqwest::Result<Outcome> {
+        let (protocol, plan) = (self.plan.protocol, &self.plan);
+        let request =
+            plan.pool.client.post(format!("{url}{}", protocol.path(plan.signal, plan.product)));
+        let request = protocol
+            .headers()
+            .iter()
+            .fold(request, |request, &(name, value)| request.header(name, value));
+        let reply = request.timeout(protocol.timeout()).body(body).send().await?;
+        let (mut head, body) = http::Response::from(reply).into_parts();
+        let body = body.collect().await?;
+        head.headers.extend(body.trailers().cloned().unwrap_or_default());
+        let header = |name: &str| {
+            head.headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default()
+        };
+        let body = body.to_bytes();
+
+        let failure = |retry, problem| {
+            if retry { Outcome::Retry(problem) } else { Outcome::Refused(records, problem) }
+        };
+        if !head.status.is_success() {
+            let problem = format!("{} {}", head.status.as_u16(), String::from_utf8_lossy(&body));
+            return Ok(failure(protocol.retries(head.status.as_u16()), problem));
+        }
+        Ok(match protocol {
+            Protocol::RemoteWrite2 => {
+                match header("x-prometheus-remote-write-samples-written").parse().unwrap_or(0) {
+                    written if written == records => Outcome::Stored,
+                    written => Outcome::Refused(
+                        records.abs_diff(written),
+                        "the Samples-Written header is wrong".to_owned(),
+                    ),
+                }
+            }
+            Protocol::OtlpHttp => partial_success(&body),
+            Protocol::OtlpGrpc => match header("grpc-status") {
+                "0" => partial_success(&grpc_message(&body)),
+                code => failure(
+                    RETRIED_GRPC_CODES.contains(&code),
+                    format!("gRPC {code} {}", header("grpc-message")),
+                ),
+            },
+            Protocol::RemoteWrite1 | Protocol::Loki => Outcome::Stored,
+        })
+    }
+}
+
+fn grpc_message(frame: &[u8]) -> Vec<u8> {
+    match frame {
+        [1, _, _, _, _, compressed @ ..] => {
+            let mut message = Vec::new();
+            flate2::read::GzDecoder::new(compressed)
+                .read_to_end(&mut message)
+                .map_or_else(|_| Vec::new(), |_| message)
+        }
+        _ => frame.get(5..).unwrap_or_default().to_vec(),
+    }
+}
+
+/// The three signals' replies have the same layout.
+fn partial_success(message: &[u8]) -> Outcome {
+    match ExportTraceServiceResponse::decode(message).ok().and_then(|reply| reply.partial_success) {
+        Some(partial) if partial.rejected_spans > 0 => {
+            Outcome::Refused(partial.rejected_spans as u64, partial.error_message)
+        }
+        _ => Outcome::Stored,
+    }
+}
