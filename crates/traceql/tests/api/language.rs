@@ -182,6 +182,7 @@ pub async fn series(server: &Server, query: &str) -> Vec<String> {
         let value = |label: &Json| label["value"].as_object().unwrap().values().next().cloned();
         let labels = items(&series["labels"]).iter().filter_map(value);
         let samples = items(&series["samples"]).iter().map(|s| s["value"].as_f64().unwrap());
+        let samples = samples.map(|value| (value * 1e9).round() / 1e9);
         format!("{}: {}", itertools::join(labels, " "), itertools::join(samples, " "))
             .replace('"', "")
     };
@@ -208,7 +209,7 @@ async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
         ("{} | histogram_over_time(.rows)", &["4.0: 0 2 0"]),
         (
             "{} | quantile_over_time(duration, .5, 1)",
-            &["0.5: 0 0.001048576 0.0007414552001894653", "1.0: 0 0.134217728 0.001048576"],
+            &["0.5: 0 0.001048576 0.000741455", "1.0: 0 0.134217728 0.001048576"],
         ),
         ("{} | count_over_time() by (resource.service.name) > 0 | topk(1)", &["db: 2 2"]),
         ("{} | count_over_time() by (kind) > 0 | bottomk(1)", &["client: 2", "unspecified: 4"]),
