@@ -1,4 +1,4 @@
-//! What an operator may set on a node. The protocol's own timers are in [`crate::timers`].
+//! What an operator may set on a node. The protocol's own timers are in `timers.rs`.
 
 use std::time::Duration;
 

@@ -1,113 +1,46 @@
-//! The map, leases and fenced single-writer databases.
-#![allow(dead_code, unused_variables, clippy::todo)]
+//! The map, leases and fenced single-writer databases: everything between a decoded request and
+//! the bucket, for any signal. `docs/protocol.md` describes the protocol.
+//!
+//! Invariants:
+//! - Routing reads no clock ([`Map`]).
+//! - Durability rests on conditional writes alone (`database`).
+//! - Reads are answered only on a fresh map, and a new owner waits out every older one (`writer`).
+//!
+//! Time, randomness, network and storage come in through [`Env`], and no code here depends on
+//! hash order or on an unbiased `select!`, so that the simulation replays from a seed.
 
+mod bootstrap;
+mod bucket;
 mod config;
+mod context;
+mod coordinator;
+mod database;
 mod env;
+mod fsck;
+mod gateway;
+mod layout;
 mod map;
+mod membership;
+mod message;
+mod node;
+mod owners;
+mod reader;
 mod report;
 mod safeguard;
+mod status;
+mod timers;
+mod view;
+mod watched;
+mod writer;
 
-use std::sync::Arc;
-
-use async_trait::async_trait;
-use bytes::Bytes;
+pub use bootstrap::init;
 pub use config::{Config, Roles};
 pub use env::{Clock, Engines, Env, Lane, Runtimes, Spawner, SystemClock, Transport};
+pub use fsck::{FsckReport, fsck};
 pub use map::{
     Dormant, Epoch, Holding, Lease, MAX_RANGES, Map, Member, MemberId, Placement, Scaling, Token,
 };
-use object_store::ObjectStore;
+pub use node::Node;
 pub use report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
 };
-use treering_core::*;
-
-#[derive(Clone)]
-pub struct Node;
-
-impl Node {
-    /// Proves the store's conditional writes, initialises an empty prefix and joins the cluster.
-    pub async fn start(config: Config, env: Env) -> Result<Self> {
-        todo!()
-    }
-    /// Answers another node's request. Errors travel inside the reply.
-    pub async fn handle(&self, request: Bytes) -> Bytes {
-        todo!()
-    }
-    pub fn id(&self) -> MemberId {
-        todo!()
-    }
-    /// The newest map seen, however old.
-    pub fn map(&self) -> Arc<Map> {
-        todo!()
-    }
-    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
-        todo!()
-    }
-    /// Reads the map again now, as after an [`Error::Stale`].
-    pub async fn refresh_map(&self) -> Result<Arc<Map>> {
-        todo!()
-    }
-    pub fn secret(&self) -> [u8; 32] {
-        todo!()
-    }
-    /// Whether this node can take writes and reads now, or else why not.
-    pub fn ready(&self) -> Result<()> {
-        todo!()
-    }
-    /// Returns the first map that holds the change. Its last epoch is the one asked for.
-    pub async fn scale(&self, scaling: Scaling) -> Result<Arc<Map>> {
-        todo!()
-    }
-    pub async fn status(&self) -> Result<Status> {
-        todo!()
-    }
-    pub fn counters(&self) -> Counters {
-        todo!()
-    }
-    /// Hands over every database and leaves. Keep serving `handle` until it returns.
-    pub async fn shutdown(&self) {
-        todo!()
-    }
-}
-
-#[async_trait]
-impl Sink for Node {
-    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
-        todo!()
-    }
-}
-
-#[async_trait]
-impl Databases for Node {
-    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        todo!()
-    }
-}
-
-/// Lays out past epochs, each a start and a number of ranges, in an empty prefix. Returns false,
-/// and changes nothing, if the prefix already holds a cluster.
-pub async fn init(
-    store: Arc<dyn ObjectStore>,
-    history: &[(Timestamp, u32)],
-    seed: [u8; 32],
-) -> Result<bool> {
-    todo!()
-}
-
-#[derive(Clone, Debug, Default, serde::Serialize)]
-pub struct FsckReport {
-    pub generation: u64,
-    pub databases: u64,
-    pub files: u64,
-    pub bytes: u64,
-    /// In files, by signal.
-    pub records: [u64; 3],
-    pub log_slots: u64,
-    /// Each names its object. Empty if the bucket is sound.
-    pub problems: Vec<String>,
-}
-
-pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
-    todo!()
-}

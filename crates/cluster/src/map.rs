@@ -4,11 +4,14 @@
 
 use std::{collections::BTreeMap, fmt, time::Duration};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Bounds, DatabaseId, Key, KeyRange, KeySet, TimeRange, Timestamp};
+use treering_core::{
+    Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp,
+};
 
 use crate::{
-    Roles,
+    Roles, layout,
     safeguard::{self, Safeguard},
 };
 
@@ -91,6 +94,12 @@ pub struct Epoch {
 }
 
 impl Epoch {
+    /// An epoch of new, empty databases.
+    pub(crate) fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
+        let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
+        Self { id, start, firsts, holdings }
+    }
+
     pub fn keys(&self, range: usize) -> KeyRange {
         let last = self.firsts.get(range + 1).map_or(u64::MAX, |next| next.0 - 1);
         KeyRange::new(self.firsts[range], Key(last))
@@ -202,6 +211,35 @@ impl Map {
 
     pub fn address(&self, member: MemberId) -> Option<&str> {
         self.members.get(&member).map(|member| member.address.as_str())
+    }
+
+    /// A database's state, or `None` once retention has dropped it.
+    pub(crate) fn holding(&self, id: DatabaseId) -> Option<Holding> {
+        self.database(id).map(|database| database.holding)
+    }
+
+    /// Whether a lease with this token stands, as the owner's or its successor's.
+    pub(crate) fn grants(&self, id: DatabaseId, token: Token) -> bool {
+        self.holding(id).is_some_and(|holding| holding.leases().any(|lease| lease.token == token))
+    }
+
+    pub(crate) fn encode(&self) -> Bytes {
+        layout::encode(layout::MAP_MAGIC, self)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let map: Self = layout::decode(layout::MAP_MAGIC, bytes, &layout::map())?;
+        let covers_keys = |epoch: &Epoch| {
+            epoch.firsts.first() == Some(&Key(0))
+                && epoch.firsts.is_sorted_by(|a, b| a < b)
+                && epoch.firsts.len() == epoch.holdings.len()
+        };
+        let follows = |a: &Epoch, b: &Epoch| a.start < b.start && a.id.checked_add(1) == Some(b.id);
+        let covers_floor = map.epochs.first().is_none_or(|first| first.start <= map.floor);
+        if covers_floor && map.epochs.iter().all(covers_keys) && map.epochs.is_sorted_by(follows) {
+            return Ok(map);
+        }
+        Err(Error::Corrupt("its epochs leave gaps or overlap".into()).in_object(layout::map()))
     }
 
     pub(crate) fn placement(&self, index: usize, range: usize) -> Placement {

@@ -1,0 +1,217 @@
+//! Requests to the object store, retried and hedged until their outcome is known.
+
+use std::{
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use object_store::{
+    Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
+    path::Path,
+};
+use tokio::time::{Instant, sleep_until, timeout};
+use treering_core::{Error, Result, Timestamp};
+
+/// Past the slowest usual reply, so that a healthy store sees few hedges.
+const HEDGE_AFTER: Duration = Duration::from_millis(300);
+const HEDGE_BYTES_PER_MS: u64 = 40_000;
+/// Listings take several pages, and a download's size is not known beforehand.
+const HEDGE_LONG_AFTER: Duration = Duration::from_millis(1000);
+const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
+/// Lone failures are retried at once. A run of them means throttling or an outage.
+const IMMEDIATE_RETRIES: u32 = 2;
+const FIRST_BACKOFF: Duration = Duration::from_millis(25);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+const WARN_AFTER_FAILURES: u32 = 8;
+
+pub(crate) struct Object {
+    pub bytes: Bytes,
+    pub version: UpdateVersion,
+    /// By the store's clock.
+    pub modified: Timestamp,
+}
+
+pub(crate) enum Swap {
+    Done(UpdateVersion),
+    /// The object holds other bytes. Ours may have been there before them.
+    Lost(Object),
+}
+
+#[derive(Default)]
+pub(crate) struct Effort {
+    pub hedges: AtomicU64,
+    pub retries: AtomicU64,
+}
+
+#[derive(Clone)]
+pub(crate) struct Bucket {
+    pub store: Arc<dyn ObjectStore>,
+    pub effort: Arc<Effort>,
+    attempt_timeout: Duration,
+    /// How long to keep retrying.
+    patience: Duration,
+}
+
+impl Bucket {
+    /// For the map and other small objects. It never gives up.
+    pub fn control(store: Arc<dyn ObjectStore>) -> Self {
+        let (attempt_timeout, patience) = (Duration::from_secs(3), Duration::MAX);
+        Self { store, effort: Arc::default(), attempt_timeout, patience }
+    }
+
+    /// For logs and manifests. It never gives up.
+    pub fn data(store: Arc<dyn ObjectStore>) -> Self {
+        Self { attempt_timeout: Duration::from_secs(10), ..Self::control(store) }
+    }
+
+    /// A handle that returns the last error once `patience` has passed.
+    pub fn giving_up_after(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    /// Makes attempts, several at once if they are slow, until one gives anything but
+    /// [`Error::Unavailable`].
+    pub async fn persist<T, F>(&self, hedge_after: Duration, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let started = Instant::now();
+        let mut running = FuturesUnordered::new();
+        let mut failures = 0;
+        loop {
+            running.push(timeout(self.attempt_timeout, attempt()));
+            let mut next_at = Instant::now() + hedge_after * running.len() as u32;
+            loop {
+                let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
+                let finished = tokio::select! {
+                    biased;
+                    Some(finished) = running.next() => finished,
+                    () = sleep_until(next_at), if has_room => break,
+                };
+                let cause = match finished {
+                    Ok(Err(Error::Unavailable(cause))) => cause,
+                    Ok(outcome) => return outcome,
+                    Err(_) => "the object store did not answer".into(),
+                };
+                failures += 1;
+                if failures == WARN_AFTER_FAILURES {
+                    tracing::warn!(%cause, "a store request keeps failing");
+                }
+                if started.elapsed() >= self.patience {
+                    return Err(Error::Unavailable(cause));
+                }
+                next_at = Instant::now() + backoff(failures);
+            }
+            let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
+            counter.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    /// Reads a small object.
+    pub async fn get(&self, path: &Path) -> Result<Option<Object>> {
+        self.persist(HEDGE_AFTER, || self.get_once(path, None)).await
+    }
+
+    /// Reads all or part of an object that must exist, and may be large.
+    pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
+        let found = self.persist(HEDGE_LONG_AFTER, || self.get_once(path, range.clone())).await?;
+        let missing = || Error::Stale(format!("object {path} is missing"));
+        found.map(|object| object.bytes).ok_or_else(missing)
+    }
+
+    async fn get_once(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Object>> {
+        let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+        let reply = match self.store.get_opts(path, options).await {
+            Err(StoreError::NotFound { .. }) => return Ok(None),
+            reply => reply.map_err(unavailable)?,
+        };
+        let modified = Timestamp::from_millis(reply.meta.last_modified.timestamp_millis());
+        let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
+        let bytes = reply.bytes().await.map_err(unavailable)?;
+        Ok(Some(Object { bytes, version: UpdateVersion { e_tag, version }, modified }))
+    }
+
+    /// Writes `body` if the object is at version `expected`, or is absent if that is `None`.
+    ///
+    /// A refused attempt may follow one of ours that succeeded unseen, so the object is read
+    /// back. No other writer may ever produce the same bytes, unless either's would do.
+    pub async fn swap(
+        &self,
+        path: &Path,
+        expected: Option<&UpdateVersion>,
+        body: PutPayload,
+    ) -> Result<Swap> {
+        let attempt = || async {
+            let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
+            let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
+                Ok(stored) => return Ok(Swap::Done(stored.into())),
+                Err(error @ StoreError::AlreadyExists { .. }) => error,
+                Err(error @ StoreError::Precondition { .. }) => error,
+                Err(error) => return Err(unavailable(error)),
+            };
+            match self.get_once(path, None).await? {
+                Some(found) if holds(&found.bytes, &body) => Ok(Swap::Done(found.version)),
+                Some(found) if Some(&found.version) != expected => Ok(Swap::Lost(found)),
+                None if expected.is_some() => Err(Error::Stale(format!("object {path} is gone"))),
+                // A 409 between two attempts in flight can leave the object as it was.
+                _ => Err(unavailable(refusal)),
+            }
+        };
+        let transfer = Duration::from_millis(body.content_length() as u64 / HEDGE_BYTES_PER_MS);
+        self.persist(HEDGE_AFTER + transfer, attempt).await
+    }
+
+    /// The objects under `folder` whose paths sort after `after`.
+    pub async fn list_after(&self, folder: &Path, after: &Path) -> Result<Vec<ObjectMeta>> {
+        let attempt = || async {
+            let listing = self.store.list_with_offset(Some(folder), after);
+            listing.try_collect().await.map_err(unavailable)
+        };
+        self.persist(HEDGE_LONG_AFTER, attempt).await
+    }
+
+    pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
+        self.list_after(folder, folder).await
+    }
+
+    pub async fn subfolders(&self, folder: &Path) -> Result<Vec<Path>> {
+        let attempt = || async {
+            let listing = self.store.list_with_delimiter(Some(folder)).await;
+            Ok(listing.map_err(unavailable)?.common_prefixes)
+        };
+        self.persist(HEDGE_LONG_AFTER, attempt).await
+    }
+
+    /// Tries once, and returns how many went. Callers list again later and find what is left.
+    pub async fn delete(&self, paths: Vec<Path>) -> usize {
+        if paths.is_empty() {
+            return 0;
+        }
+        let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let deleted = results.filter(|result| std::future::ready(result.is_ok())).count();
+        timeout(self.attempt_timeout * 6, deleted).await.unwrap_or(0)
+    }
+}
+
+fn backoff(failures: u32) -> Duration {
+    match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
+        Some(doublings) => (FIRST_BACKOFF * (1 << doublings.min(8))).min(MAX_BACKOFF),
+        None => Duration::ZERO,
+    }
+}
+
+fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
+    let matches =
+        |chunk: &Bytes| stored.strip_prefix(&chunk[..]).map(|rest| stored = rest).is_some();
+    body.iter().all(matches) && stored.is_empty()
+}
+
+fn unavailable(error: StoreError) -> Error {
+    Error::Unavailable(format!("object store: {error}"))
+}

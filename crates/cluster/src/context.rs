@@ -1,0 +1,141 @@
+//! What every part of a node shares: its surroundings, its view of the map, and its tasks.
+
+use std::{
+    sync::{Arc, OnceLock, Weak},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rand::{Rng, rngs::StdRng};
+use serde::de::DeserializeOwned;
+use tokio::{sync::oneshot, time::timeout};
+use tokio_util::sync::CancellationToken;
+use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
+
+use crate::{
+    Config, Counters, Env, Lane, MemberId, Transport,
+    bucket::Bucket,
+    layout,
+    message::{self, Request},
+    view::View,
+};
+
+pub(crate) struct Context {
+    pub id: MemberId,
+    pub config: Config,
+    pub env: Env,
+    pub control: Bucket,
+    pub data: Bucket,
+    pub view: View,
+    pub random: Mutex<StdRng>,
+    pub counters: Mutex<Counters>,
+    /// Ends every task of the node.
+    pub stop: CancellationToken,
+    /// Answers the requests that this node sends to itself.
+    pub loopback: OnceLock<Weak<dyn Transport>>,
+}
+
+impl Context {
+    pub fn now(&self) -> Duration {
+        self.env.clock.monotonic()
+    }
+
+    pub async fn sleep_until(&self, moment: Duration) {
+        while let Some(left) = moment.checked_sub(self.now()).filter(|left| !left.is_zero()) {
+            tokio::time::sleep(left).await;
+        }
+    }
+
+    pub fn random(&self) -> u64 {
+        self.random.lock().random()
+    }
+
+    pub fn count(&self, change: impl FnOnce(&mut Counters)) {
+        change(&mut self.counters.lock());
+    }
+
+    pub fn engine(&self, signal: Signal) -> &Arc<dyn Engine> {
+        &self.env.engines[signal as usize]
+    }
+
+    pub fn files(&self, id: DatabaseId) -> Files {
+        Files::new(self.env.store.clone(), self.env.cache.clone(), layout::segments(id))
+    }
+
+    pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {
+        self.spawn_until(&self.stop, lane, task);
+    }
+
+    pub fn spawn_until(
+        &self,
+        stop: &CancellationToken,
+        lane: Lane,
+        task: impl Future<Output = ()> + Send + 'static,
+    ) {
+        let task = stop.clone().run_until_cancelled_owned(task).map(drop);
+        self.env.spawner.spawn(lane, task.boxed());
+    }
+
+    /// Starts `task` at once. Dropping the returned future cancels it.
+    pub fn run<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        lane: Lane,
+        task: F,
+    ) -> impl Future<Output = Result<T>> + Send + use<T, F> {
+        let (mut sender, receiver) = oneshot::channel();
+        self.spawn(lane, async move {
+            tokio::select! {
+                biased;
+                () = sender.closed() => {}
+                result = task => drop(sender.send(result)),
+            }
+        });
+        receiver.map(|result| result.unwrap_or_else(|_| Err(stopping())))
+    }
+
+    /// Sends a request with bytes after it, and returns the reply with the bytes after that.
+    ///
+    /// A node that cannot be reached gives [`Error::Stale`]: the map may soon name another.
+    pub async fn exchange<R: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        tail: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(R, Bytes)> {
+        let chunks = std::iter::once(message::head(request)).chain(tail).collect();
+        let own = self.loopback.get().filter(|_| address == self.config.address);
+        let transport = own.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
+        let unreachable = |error| Error::Stale(format!("cannot reach {address}: {error}"));
+        let reply = transport.call(address, chunks).await.map_err(unreachable)?;
+        let (result, tail) = message::split::<Result<R>>(reply)?;
+        Ok((result?, tail))
+    }
+
+    pub async fn call<R: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        limit: Duration,
+    ) -> Result<R> {
+        match timeout(limit, self.exchange(address, request, None)).await {
+            Ok(reply) => Ok(reply?.0),
+            Err(_) => Err(Error::Stale(format!("{address} did not answer in {limit:?}"))),
+        }
+    }
+}
+
+pub(crate) fn stopping() -> Error {
+    Error::Unavailable("the node is stopping".into())
+}
+
+/// Gives [`Error::Unavailable`], naming what was `awaited`, if `work` outlasts `limit`.
+pub(crate) async fn within<T>(
+    limit: Duration,
+    awaited: &str,
+    work: impl Future<Output = T>,
+) -> Result<T> {
+    let late = |_| Error::Unavailable(format!("waited {limit:?} for {awaited}"));
+    timeout(limit, work).await.map_err(late)
+}

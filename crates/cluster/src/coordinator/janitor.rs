@@ -1,0 +1,45 @@
+//! Deletes what has no owner: the databases of expired epochs, and old probes and pleas.
+
+use std::{sync::Arc, time::Duration};
+
+use treering_core::{Result, Timestamp};
+
+use crate::{context::Context, layout, timers::WRITABLE_FOR, view::nanos};
+
+const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
+/// Even with no epoch expiring: a node that was paused can leave an object behind at any time.
+const TIDY_EVERY: Duration = Duration::from_secs(3600);
+
+pub(super) async fn keep_tidying(cx: Arc<Context>) {
+    let first_epoch = |map: &crate::Map| map.epochs.first().map_or(0, |epoch| epoch.id);
+    loop {
+        let first = first_epoch(&cx.view.map());
+        // By then no writer may use, and no query may still hold, a map that lists them.
+        tokio::time::sleep(cx.config.delete_after + WRITABLE_FOR).await;
+        if tidy(&cx, first).await == Ok(true) {
+            let expiry = cx.view.until(|map| first_epoch(map) > first);
+            let _ = tokio::time::timeout(TIDY_EVERY, expiry).await;
+        }
+    }
+}
+
+/// Returns whether everything went.
+async fn tidy(cx: &Context, first_epoch: u32) -> Result<bool> {
+    let old = cx.view.store_time().plus_nanos(-nanos(SCRATCH_LIFETIME));
+    let mut scratch = cx.data.list(&layout::scratch()).await?;
+    scratch.retain(|object| Timestamp::from_millis(object.last_modified.timestamp_millis()) < old);
+    let mut is_clean = delete(cx, scratch).await;
+    for folder in cx.data.subfolders(&layout::databases()).await? {
+        if layout::leading_number(&folder).is_some_and(|epoch| epoch < u64::from(first_epoch)) {
+            is_clean &= delete(cx, cx.data.list(&folder).await?).await;
+        }
+    }
+    Ok(is_clean)
+}
+
+async fn delete(cx: &Context, objects: Vec<object_store::ObjectMeta>) -> bool {
+    let wanted = objects.len();
+    let deleted = cx.data.delete(objects.into_iter().map(|object| object.location).collect()).await;
+    cx.count(|counters| counters.objects_deleted += deleted as u64);
+    deleted == wanted
+}

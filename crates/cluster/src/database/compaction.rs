@@ -1,0 +1,184 @@
+//! Compaction: the owner plans and commits, and any compactor computes.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use tokio::{sync::Semaphore, time::sleep};
+use treering_core::{Error, FileMeta, Job, Phase, Result, Signal};
+
+use super::{Database, Manifest, State};
+use crate::{
+    Lane, Map, MemberId,
+    context::Context,
+    message::{Compaction, Request},
+};
+
+const JOBS_PER_TABLE: usize = 2;
+const RETRY_AFTER: Duration = Duration::from_secs(2);
+/// Damage does not heal, and each attempt reads the inputs again.
+const RETRY_DAMAGED_AFTER: Duration = Duration::from_secs(300);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// Only a lost reply takes this long: a compactor that dies is noticed through the map.
+const REMOTE_TIMEOUT: Duration = Duration::from_secs(300);
+
+/// This node's capacity for computing compactions, its own and others'.
+pub(crate) struct Compactor {
+    cx: Arc<Context>,
+    permits: Semaphore,
+}
+
+impl Compactor {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx }
+    }
+
+    /// Computes a compaction here, or gives `None` if there is no room for one.
+    pub async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
+        let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
+        self.compute(work).await.map(Some)
+    }
+
+    async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+        let engine = self.cx.engine(work.signal).clone();
+        let files = self.cx.files(work.database);
+        let task = async move {
+            engine.compact(&work.job, &files.passing(), &files.writer(work.stem)).await
+        };
+        self.cx.run(Lane::Background, task).await
+    }
+
+    /// Prefers a node that takes no writes, then this one, then any other with room.
+    async fn compute_anywhere(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+        loop {
+            let map = self.cx.view.map();
+            let (spare, busy) = self.other_compactors(&map);
+            if let Some(files) = self.try_one_of(&map, &spare, &work).await? {
+                return Ok(files);
+            }
+            // With no compactor anywhere, files would otherwise pile up for ever.
+            let computes_here = self.cx.config.roles.compactor || spare.len() + busy.len() == 0;
+            if computes_here && let Some(files) = self.try_here(work.clone()).await? {
+                return Ok(files);
+            }
+            if let Some(files) = self.try_one_of(&map, &busy, &work).await? {
+                return Ok(files);
+            }
+            tokio::select! {
+                biased;
+                Ok(_permit) = self.permits.acquire(), if computes_here => {
+                    return self.compute(work).await;
+                }
+                () = sleep(ASK_AGAIN_AFTER) => {}
+            }
+        }
+    }
+
+    /// The other compactors: those that own no database of the current epoch, and those that do.
+    fn other_compactors(&self, map: &Map) -> (Vec<MemberId>, Vec<MemberId>) {
+        let current = map.epoch_at(map.time).into_iter().flat_map(|index| map.databases_of(index));
+        let owners: BTreeSet<_> = current.filter_map(|database| database.holding.owner()).collect();
+        map.members
+            .iter()
+            .filter(|&(&id, member)| id != self.cx.id && member.roles.compactor && !member.leaving)
+            .map(|(&id, _)| id)
+            .partition(|id| !owners.contains(id))
+    }
+
+    /// Offers the work to one of `members`. After an error it may still be writing the stem.
+    async fn try_one_of(
+        &self,
+        map: &Map,
+        members: &[MemberId],
+        work: &Compaction,
+    ) -> Result<Option<Vec<FileMeta>>> {
+        let Some(index) = (self.cx.random() as usize).checked_rem(members.len()) else {
+            return Ok(None);
+        };
+        let (member, request) = (members[index], Request::Compact(work.clone()));
+        let address = &map.members[&member].address;
+        tokio::select! {
+            biased;
+            reply = self.cx.call(address, &request, REMOTE_TIMEOUT) => reply,
+            _ = self.cx.view.until(|map| !map.members.contains_key(&member)) => {
+                Err(Error::Unavailable(format!("compactor {address} has left")))
+            }
+        }
+    }
+}
+
+impl Database {
+    pub(super) async fn keep_compacting(self: Arc<Self>, signal: Signal) -> Result<()> {
+        let index = signal as usize;
+        let situation = |state: &State| (state.manifest.tables[index].version, state.phase);
+        let mut running = FuturesUnordered::new();
+        let mut taken = BTreeSet::new();
+        loop {
+            let (planned, files) = self
+                .state
+                .read(|state| (situation(state), state.manifest.tables[index].files.clone()));
+            let (version, phase) = planned;
+            let jobs = self.cx.engine(signal).plan(&files, phase);
+            let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();
+            self.state.update(|state| {
+                let inputs = jobs.iter().flat_map(|job| &job.inputs);
+                state.tables[index].backlog_bytes = inputs.map(|file| file.size).sum();
+                state.tables[index].settled_version = is_settled.then_some(version);
+            });
+            for job in jobs {
+                let is_free = job.inputs.iter().all(|file| !taken.contains(&file.name));
+                if is_free && running.len() < JOBS_PER_TABLE {
+                    taken.extend(job.inputs.iter().map(|file| file.name.clone()));
+                    running.push(self.compact(signal, job));
+                }
+            }
+            tokio::select! {
+                biased;
+                Some(done) = running.next() => {
+                    for file in done?.inputs {
+                        taken.remove(&file.name);
+                    }
+                }
+                () = self.state.until(|state| situation(state) != planned) => {}
+            }
+        }
+    }
+
+    /// Runs a job and commits it. A failure to compute only delays the next plan.
+    async fn compact(&self, signal: Signal, job: Job) -> Result<Job> {
+        let (database, stem) = (self.target.database, self.take_stem());
+        let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
+        match self.compactor.compute_anywhere(work).await {
+            Ok(outputs) => {
+                let swap = |next: &mut Manifest| swap_files(next, signal, &job.inputs, outputs);
+                self.commit(swap, None).await?;
+                self.release_stem(&stem);
+                let files = self.cx.files(database);
+                job.inputs.iter().for_each(|file| files.forget(file));
+                self.cx.count(|counters| {
+                    counters.compactions += 1;
+                    counters.compacted_bytes += job.inputs.iter().map(|f| f.size).sum::<u64>();
+                });
+            }
+            Err(error) => {
+                self.release_stem(&stem);
+                tracing::warn!(%database, %error, "a compaction failed");
+                self.cx.count(|counters| counters.compaction_failures += 1);
+                sleep(if error.is_transient() { RETRY_AFTER } else { RETRY_DAMAGED_AFTER }).await;
+            }
+        }
+        Ok(job)
+    }
+}
+
+/// Puts `outputs` where the first input was, unless retention has dropped an input meanwhile.
+fn swap_files(next: &mut Manifest, signal: Signal, inputs: &[FileMeta], outputs: Vec<FileMeta>) {
+    let table = &mut next.tables[signal as usize];
+    let names: BTreeSet<_> = inputs.iter().map(|file| &file.name).collect();
+    let is_input = |file: &FileMeta| names.contains(&file.name);
+    let mut files: Vec<_> = table.files.iter().filter(|file| !is_input(file)).cloned().collect();
+    if files.len() + names.len() == table.files.len() {
+        let at = table.files.iter().position(is_input).unwrap_or(files.len());
+        files.splice(at..at, outputs);
+        table.files = files.into();
+    }
+}

@@ -1,0 +1,94 @@
+//! Flushing one table: freeze, write files, and move the signal's replay point past them.
+//!
+//! Signals flush apart, so that a storm of logs does not cut metrics into small files.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::{sleep, timeout};
+use treering_core::{FileMeta, Result, Signal};
+
+use super::{Database, State, manifest::Position};
+
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+const LAST_RETRY: Duration = Duration::from_secs(2);
+
+impl Database {
+    pub(super) async fn keep_flushing(self: Arc<Self>, signal: Signal) -> Result<()> {
+        let index = signal as usize;
+        loop {
+            let flush_at = self.state.find(|state| state.tables[index].flush_at).await;
+            let is_urgent = |state: &State| {
+                let table = &state.tables[index];
+                table.flush_at != Some(flush_at)
+                    || table.applied_bytes - table.frozen_bytes >= self.cx.config.flush_bytes
+            };
+            let wait = flush_at.saturating_sub(self.cx.now());
+            let _ = timeout(wait, self.state.until(is_urgent)).await;
+            self.flush(signal).await?;
+        }
+    }
+
+    async fn flush(&self, signal: Signal) -> Result<()> {
+        let index = signal as usize;
+        let (position, sequence, caught_up) = self.freeze(index);
+        let (stem, files) = self.write_frozen(signal, sequence).await?;
+        let (bytes, time) =
+            (files.iter().map(|file| file.size).sum::<u64>(), self.cx.view.map().time);
+        let change = |next: &mut super::Manifest| {
+            let table = &mut next.tables[index];
+            table.files = table.files.iter().cloned().chain(files).collect();
+            for (table, _) in next.tables.iter_mut().zip(caught_up).filter(|pair| pair.1) {
+                table.replay_from = table.replay_from.max(position);
+            }
+            next.next_sequence = next.next_sequence.max(sequence + 1);
+            next.last_flush = Some(time);
+        };
+        self.commit(change, Some(signal)).await?;
+        self.release_stem(&stem);
+        self.measure_memory();
+        self.state.update(|state| {
+            state.tables[index].flushed_bytes = state.tables[index].frozen_bytes;
+        });
+        self.cx.count(|counters| {
+            counters.flushes += 1;
+            counters.flushed_bytes += bytes;
+        });
+        Ok(())
+    }
+
+    /// Freezes a table between two slots. Returns that place, the flush's sequence, and which
+    /// signals will have nothing unflushed before the place: an idle one must not pin the log.
+    fn freeze(&self, index: usize) -> (Position, u64, [bool; 3]) {
+        let applied_below = self.applied_below.lock();
+        self.tables[index].freeze();
+        self.state.update(|state| {
+            let mut caught_up = state.tables.each_ref().map(|table| table.unflushed_bytes() == 0);
+            caught_up[index] = true;
+            let table = &mut state.tables[index];
+            (table.frozen_bytes, table.flush_at) = (table.applied_bytes, None);
+            state.next_sequence += 1;
+            let position = Position { token: self.target.token, slot: *applied_below };
+            (position, state.next_sequence - 1, caught_up)
+        })
+    }
+
+    async fn write_frozen(&self, signal: Signal, sequence: u64) -> Result<(String, Vec<FileMeta>)> {
+        let mut retry_after = FIRST_RETRY;
+        loop {
+            // A failed attempt's PUT may land later, so the next one takes new names.
+            let stem = self.take_stem();
+            let out = self.cx.files(self.target.database).writer(stem.clone());
+            match self.tables[signal as usize].flush(sequence, &out).await {
+                Ok(files) => return Ok((stem, files)),
+                Err(error) if error.is_transient() => {
+                    tracing::warn!(database = %self.target.database, %error, "a flush failed");
+                    self.cx.count(|counters| counters.flush_failures += 1);
+                    self.release_stem(&stem);
+                }
+                Err(error) => return Err(error),
+            }
+            sleep(retry_after).await;
+            retry_after = (retry_after * 2).min(LAST_RETRY);
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! The pipelined log of one token.
+//!
+//! Records queue until the next tick, and then go out as one slot while earlier slots may still
+//! be in flight. Slots are applied and acknowledged strictly in order.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::timeout,
+};
+use treering_core::{Error, Log, Result, Signal};
+
+use super::{
+    Database,
+    slot::{self, Records},
+};
+use crate::{
+    Lane,
+    bucket::Swap,
+    layout,
+    safeguard::{self, Safeguard},
+    view::nanos,
+};
+
+/// How far the log may run ahead of its stored prefix.
+const MAX_SLOTS_IN_FLIGHT: usize = 8;
+/// A slot this large leaves before its tick, because a PUT's time grows with its size.
+const FULL_SLOT_BYTES: usize = 8 << 20;
+
+type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
+
+#[derive(Default)]
+pub(super) struct Queue {
+    records: Records,
+    waiters: Waiters,
+    bytes: usize,
+    /// No record is ever taken again.
+    pub closed: bool,
+    /// It is closed, and every record that it took is durable and applied.
+    pub drained: bool,
+}
+
+impl Queue {
+    /// Closes the queue, and fails the records that wait in it.
+    pub fn abandon(&mut self) {
+        *self = Self { closed: true, drained: self.drained, ..Self::default() };
+    }
+}
+
+/// The log as one table sees it.
+pub(super) struct Appender<'a> {
+    pub database: &'a Database,
+    pub signal: Signal,
+}
+
+impl Log for Appender<'_> {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let (waiter, applied) = oneshot::channel();
+        self.database.queue.update(|queue| {
+            if !queue.closed {
+                queue.bytes += weight(&record) as usize;
+                queue.records[self.signal as usize].push(record);
+                queue.waiters[self.signal as usize].push(waiter);
+            }
+        });
+        let target = self.database.target;
+        applied.map(move |result| result.unwrap_or_else(|_| Err(super::moved(target)))).boxed()
+    }
+}
+
+/// What a record takes in a slot. Never zero, so that a count of bytes shows any record.
+pub(super) fn weight(record: &Bytes) -> u64 {
+    record.len() as u64 + 4
+}
+
+struct Flight {
+    slot: u64,
+    records: Records,
+    waiters: Waiters,
+    stored: BoxFuture<'static, Result<()>>,
+}
+
+impl Database {
+    pub(super) fn start_log(self: &Arc<Self>) {
+        let (flights, landings) = mpsc::channel(MAX_SLOTS_IN_FLIGHT - 1);
+        self.spawn(Lane::Ingest, self.clone().send_slots(flights));
+        self.spawn(Lane::Ingest, self.clone().apply_slots(landings));
+    }
+
+    async fn send_slots(self: Arc<Self>, flights: mpsc::Sender<Flight>) -> Result<()> {
+        for slot in 0.. {
+            self.queue.until(|queue| queue.bytes > 0 || queue.closed).await;
+            let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
+            let _ = timeout(self.until_tick(), urgent).await;
+            let Ok(place) = flights.reserve().await else { break };
+            let (records, waiters) = self.queue.update(|queue| {
+                queue.bytes = 0;
+                (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
+            });
+            if records.iter().all(Vec::is_empty) {
+                break;
+            }
+            let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, records.clone()));
+            place.send(Flight { slot, records, waiters, stored: stored.boxed() });
+        }
+        Ok(())
+    }
+
+    /// Ticks follow the time of day, so that writers with good clocks tick together and a request
+    /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
+    fn until_tick(&self) -> Duration {
+        let interval = nanos(self.cx.config.log_interval).max(1);
+        Duration::from_nanos((interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64)
+    }
+
+    async fn store_slot(self: Arc<Self>, slot: u64, records: Records) -> Result<()> {
+        let path = layout::slot(self.target.database, self.target.token, slot);
+        let body = slot::encode(&records);
+        self.cx.count(|counters| {
+            counters.log_slots += 1;
+            counters.log_bytes += body.content_length() as u64;
+        });
+        match self.cx.data.swap(&path, None, body).await? {
+            Swap::Done(_) => Ok(()),
+            Swap::Lost(_) => Err(Error::Stale(format!("a successor has sealed {path}"))),
+        }
+    }
+
+    async fn apply_slots(self: Arc<Self>, mut landings: mpsc::Receiver<Flight>) -> Result<()> {
+        while let Some(flight) = landings.recv().await {
+            let landing = self.clone().land(flight);
+            if safeguard::holds(Safeguard::StoredPrefix) {
+                landing.await?;
+            } else {
+                self.spawn(Lane::Ingest, landing);
+            }
+        }
+        self.queue.update(|queue| queue.drained = true);
+        Ok(())
+    }
+
+    async fn land(self: Arc<Self>, flight: Flight) -> Result<()> {
+        flight.stored.await?;
+        let results = self.apply(flight.records, flight.slot + 1)?;
+        for (waiter, result) in flight.waiters.into_iter().flatten().zip(results) {
+            let _ = waiter.send(Ok(result));
+        }
+        Ok(())
+    }
+
+    /// Makes one slot's records visible, and notes the slot of this token's log that comes next.
+    pub(super) fn apply(&self, records: Records, next_slot: u64) -> Result<Vec<Bytes>> {
+        let mut applied_below = self.applied_below.lock();
+        let weights = records.each_ref().map(|records| records.iter().map(weight).sum::<u64>());
+        let mut results = Vec::with_capacity(records.iter().map(Vec::len).sum());
+        for (table, records) in self.tables.iter().zip(records) {
+            for record in records {
+                results.push(table.apply(record)?);
+            }
+        }
+        *applied_below = next_slot;
+        let now = self.cx.now();
+        self.state.update(|state| {
+            state.last_write = now;
+            for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {
+                table.applied_bytes += bytes;
+                table.flush_at.get_or_insert(now + self.cx.config.flush_interval);
+            }
+        });
+        drop(applied_below);
+        self.measure_memory();
+        Ok(results)
+    }
+}

@@ -1,0 +1,200 @@
+//! Checks a bucket against the promises, reading nothing else and writing nothing.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStore;
+use serde::{Deserialize, Serialize};
+use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal};
+
+use crate::{
+    Engines, Holding, Map, Placement,
+    bootstrap::PATIENCE,
+    bucket::Bucket,
+    database::{
+        list_slots,
+        manifest::{LogEntry, Manifest, Stored},
+        slot,
+    },
+    layout,
+};
+
+const PARALLEL_DATABASES: usize = 8;
+const PARALLEL_OBJECTS: usize = 8;
+const CACHE_BYTES: u64 = 256 << 20;
+/// A running owner may delete what the manifest in hand lists, and then the check starts over.
+const ATTEMPTS: usize = 3;
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FsckReport {
+    pub generation: u64,
+    pub databases: u64,
+    pub files: u64,
+    pub bytes: u64,
+    /// In files, by signal.
+    pub records: [u64; 3],
+    pub log_slots: u64,
+    /// Each names its object. Empty if the bucket is sound.
+    pub problems: Vec<String>,
+}
+
+impl FsckReport {
+    /// Notes damage. A store that does not answer ends the whole check instead.
+    fn note<T>(&mut self, result: Result<T>) -> Result<Option<T>> {
+        match result {
+            Ok(value) => return Ok(Some(value)),
+            Err(error @ Error::Unavailable(_)) => return Err(error),
+            Err(error) => self.problems.push(error.to_string()),
+        }
+        Ok(None)
+    }
+
+    fn merge(&mut self, other: Self) {
+        self.databases += other.databases;
+        self.files += other.files;
+        self.bytes += other.bytes;
+        self.records.iter_mut().zip(other.records).for_each(|(own, other)| *own += other);
+        self.log_slots += other.log_slots;
+        self.problems.extend(other.problems);
+    }
+}
+
+/// Verifies every checksum, that every named object exists, that every ended log has its seal,
+/// and that every record in a file lies in its database's keys and times.
+pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
+    let bucket = Bucket::data(store).giving_up_after(PATIENCE);
+    let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
+    let object = bucket.get(&layout::map()).await?.ok_or_else(no_cluster)?;
+    let mut report = FsckReport::default();
+    let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
+    report.generation = map.generation;
+
+    let checker = Checker { bucket, engines, cache: Cache::new(CACHE_BYTES) };
+    let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
+        .map(|database| checker.check(database))
+        .buffered(PARALLEL_DATABASES);
+    while let Some(found) = checks.try_next().await? {
+        report.merge(found);
+    }
+    Ok(report)
+}
+
+struct Checker<'a> {
+    bucket: Bucket,
+    engines: &'a Engines,
+    cache: Cache,
+}
+
+impl Checker<'_> {
+    async fn check(&self, database: Placement) -> Result<FsckReport> {
+        let mut stored = Stored::load(&self.bucket, database.id).await;
+        for attempt in 1.. {
+            let mut report = FsckReport { databases: 1, ..FsckReport::default() };
+            let Some(Stored { manifest, version }) = report.note(stored)? else {
+                return Ok(report);
+            };
+            self.check_manifest(database, &manifest, &mut report).await?;
+            if report.problems.is_empty() || attempt == ATTEMPTS {
+                return Ok(report);
+            }
+            stored = Stored::load(&self.bucket, database.id).await;
+            if stored.as_ref().is_ok_and(|stored| stored.version == version) {
+                return Ok(report);
+            }
+        }
+        unreachable!("the last attempt returns")
+    }
+
+    async fn check_manifest(
+        &self,
+        Placement { id, bounds, holding }: Placement,
+        manifest: &Manifest,
+        report: &mut FsckReport,
+    ) -> Result<()> {
+        let is_lost = match holding {
+            Holding::Dormant(dormant) => manifest.version < dormant.manifest_version,
+            _ => {
+                manifest.version == 0
+                    && !self.bucket.subfolders(&layout::database(id)).await?.is_empty()
+            }
+        };
+        if is_lost {
+            report
+                .problems
+                .push(format!("object {} is missing or out of date", layout::manifest(id)));
+        }
+
+        let files = Files::new(self.bucket.store.clone(), self.cache.clone(), layout::segments(id));
+        for signal in Signal::ALL {
+            let list = &manifest.tables[signal as usize].files;
+            let problems = report.problems.len();
+            let mut checks = stream::iter(0..list.len())
+                .map(|index| self.patiently(move |files| files.verify(&list[index]), &files))
+                .buffered(PARALLEL_OBJECTS);
+            while let Some(checked) = checks.next().await {
+                report.note(checked)?;
+            }
+            report.files += list.len() as u64;
+            report.bytes += list.iter().map(|file| file.size).sum::<u64>();
+            if report.problems.len() == problems {
+                let engine = &self.engines[signal as usize];
+                let records =
+                    self.patiently(|files| engine.verify(files, list, bounds), &files).await;
+                let name = |error: Error| match error {
+                    Error::Unavailable(_) => error,
+                    _ => Error::Corrupt(format!("{} of database {id}: {error}", signal.as_str())),
+                };
+                report.records[signal as usize] += report.note(records.map_err(name))?.unwrap_or(0);
+            }
+        }
+        for &log in &manifest.logs {
+            self.check_log(id, log, manifest.first_needed(log.token), report).await?;
+        }
+        Ok(())
+    }
+
+    /// Checks a log's seal, and its slots from `first_needed` on.
+    async fn check_log(
+        &self,
+        id: DatabaseId,
+        log: LogEntry,
+        first_needed: Option<u64>,
+        report: &mut FsckReport,
+    ) -> Result<()> {
+        let slots = match (first_needed, log.end) {
+            (first, Some(end)) => (first.unwrap_or(end).min(end)..=end).collect(),
+            (Some(first), None) => list_slots(&self.bucket, id, log.token, first).await?.0,
+            (None, None) => Default::default(),
+        };
+        let check = |number: u64| async move {
+            let path = layout::slot(id, log.token, number);
+            let is_seal = slot::read(&self.bucket, &path, [true; 3]).await?.is_none();
+            if log.end.is_some_and(|end| is_seal != (number == end)) {
+                let cause = "the manifest puts its log's seal elsewhere";
+                return Err(Error::Corrupt(cause.into()).in_object(path));
+            }
+            Ok(())
+        };
+        let mut checks = stream::iter(slots).map(check).buffered(PARALLEL_OBJECTS);
+        while let Some(checked) = checks.next().await {
+            report.log_slots += 1;
+            report.note(checked)?;
+        }
+        Ok(())
+    }
+
+    /// Tries long work again after a store error, with no limit on how long it may take.
+    async fn patiently<'a, T, F: Future<Output = Result<T>>>(
+        &self,
+        work: impl Fn(&'a Files) -> F,
+        files: &'a Files,
+    ) -> Result<T> {
+        for _ in 1..ATTEMPTS {
+            match work(files).await {
+                Err(Error::Unavailable(_)) => {}
+                done => return done,
+            }
+        }
+        work(files).await
+    }
+}

@@ -1,0 +1,100 @@
+//! Where objects lie in the bucket, and the frame around the small ones.
+
+use bytes::Bytes;
+use object_store::path::Path;
+use serde::{Serialize, de::DeserializeOwned};
+use treering_core::{DatabaseId, Error, Result, wire};
+
+use crate::{MemberId, Token};
+
+/// Six bytes of name, then the format's version as a little-endian `u16`.
+pub(crate) type Magic = [u8; 8];
+
+pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x01\x00";
+pub(crate) const MANIFEST_MAGIC: &Magic = b"TRMANI\x01\x00";
+pub(crate) const SLOT_MAGIC: &Magic = b"TRSLOT\x01\x00";
+
+pub(crate) fn map() -> Path {
+    Path::from("map")
+}
+
+/// Holds start-up probes and pleas, which nothing needs for long.
+pub(crate) fn scratch() -> Path {
+    Path::from("scratch")
+}
+
+pub(crate) fn probe(nonce: u64) -> Path {
+    scratch().join(format!("probe-{nonce:016x}"))
+}
+
+/// The pleas to the coordinator that was elected with `term`.
+pub(crate) fn pleas(term: Token) -> Path {
+    scratch().join(format!("pleas-{}", term.0))
+}
+
+pub(crate) fn plea(term: Token, member: MemberId) -> Path {
+    pleas(term).join(member.to_string())
+}
+
+pub(crate) fn databases() -> Path {
+    Path::from("db")
+}
+
+pub(crate) fn database(id: DatabaseId) -> Path {
+    databases().join(id.to_string())
+}
+
+pub(crate) fn manifest(id: DatabaseId) -> Path {
+    database(id).join("manifest")
+}
+
+pub(crate) fn segments(id: DatabaseId) -> Path {
+    database(id).join("segments")
+}
+
+pub(crate) fn log(id: DatabaseId, token: Token) -> Path {
+    database(id).join("log").join(token.0.to_string())
+}
+
+/// Padded, so that a listing is in slot order.
+pub(crate) fn slot(id: DatabaseId, token: Token, slot: u64) -> Path {
+    log(id, token).join(format!("{slot:012}"))
+}
+
+/// The token and number of the slot at `path`, if it is one.
+pub(crate) fn parse_slot(path: &Path) -> Option<(Token, u64)> {
+    let mut parts = path.as_ref().rsplit('/');
+    let (slot, token) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
+    (parts.next()? == "log").then_some((Token(token), slot))
+}
+
+/// The number that opens a path's last part: a segment's token, or a database's epoch.
+pub(crate) fn leading_number(path: &Path) -> Option<u64> {
+    path.filename()?.split_once('-')?.0.parse().ok()
+}
+
+/// Puts `magic` before `body` and a CRC-32 of both after.
+pub(crate) fn frame(magic: &Magic, body: &[u8]) -> Bytes {
+    let mut framed = [magic, body].concat();
+    framed.extend(crc32fast::hash(&framed).to_le_bytes());
+    framed.into()
+}
+
+pub(crate) fn unframe<'a>(magic: &Magic, framed: &'a [u8]) -> Result<&'a [u8]> {
+    let damaged = |cause: &str| Error::Corrupt(cause.into());
+    let (checked, sum) = framed.split_last_chunk().ok_or_else(|| damaged("it is too short"))?;
+    if crc32fast::hash(checked).to_le_bytes() != *sum {
+        return Err(damaged("it fails its checksum"));
+    }
+    checked.strip_prefix(magic).ok_or_else(|| {
+        damaged("its format is not one that this version reads: was it written by a newer one?")
+    })
+}
+
+pub(crate) fn encode<T: Serialize>(magic: &Magic, value: &T) -> Bytes {
+    frame(magic, &wire::encode(value))
+}
+
+pub(crate) fn decode<T: DeserializeOwned>(magic: &Magic, framed: &[u8], at: &Path) -> Result<T> {
+    unframe(magic, framed).and_then(wire::decode).map_err(|error| error.in_object(at))
+}

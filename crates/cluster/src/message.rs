@@ -1,0 +1,161 @@
+//! Requests between nodes.
+//!
+//! A message is a version byte, the length of its head, the head, and then bulk bytes that are
+//! never copied into the head. A reply's head is a `Result` of the type named below.
+
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use treering_core::{
+    DatabaseId, Error, FileList, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
+};
+
+use crate::{Counters, Dormant, Member, MemberId, Scaling, Token, Usage};
+
+const VERSION: u8 = 1;
+const PREFIX_BYTES: usize = 5;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// The parts' bytes follow, in order. Gives [`Written`].
+    Write(Vec<PartHead>),
+    /// Asks for more of a write's outcomes. Gives [`Written`].
+    Await { ticket: u64 },
+    /// Gives [`Listed`], and the unflushed records after it.
+    Read { target: Target, selection: Selection, known_version: Option<u64> },
+    /// From a successor: flush, and then hold the manifest still. Gives `()`.
+    PrepareHandoff(Target),
+    /// From a successor: stop reads and writes for good. Gives `()`.
+    Handoff(Target),
+    /// Gives the new files, or `None` if the node is busy.
+    Compact(Compaction),
+    /// Gives `()`.
+    Heartbeat(Heartbeat),
+    /// The map has changed in a way that matters. Gives `()`.
+    Hint { generation: u64 },
+    /// Gives at most `limit` of [`Sample`].
+    Sample { limit: u32 },
+    /// Gives `()`.
+    Scale(ScaleRequest),
+    /// Gives [`NodeReport`].
+    Report,
+}
+
+/// A database under one lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Target {
+    pub database: DatabaseId,
+    pub token: Token,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PartHead {
+    pub target: Target,
+    pub signal: Signal,
+    /// The newest record's time. A writer whose horizon is not past it reads the map again.
+    pub newest: Timestamp,
+    pub length: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Written {
+    /// By position in the request.
+    pub outcomes: Vec<(u32, Result<Outcome>)>,
+    /// Present while some parts are still under way.
+    pub ticket: Option<u64>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Listed {
+    pub version: u64,
+    /// Left out if the reader has this version.
+    pub files: Option<FileList>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Compaction {
+    pub database: DatabaseId,
+    pub signal: Signal,
+    pub job: Job,
+    pub stem: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Heartbeat {
+    pub from: MemberId,
+    /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
+    pub sent_at: Duration,
+    pub member: Member,
+    /// It holds nothing any more, and wants to be taken off the map.
+    pub gone: bool,
+    pub wall: Timestamp,
+    /// How long ago the bucket last answered it.
+    pub map_age: Duration,
+    pub leases: Vec<LeaseReport>,
+    /// Dormant databases that records are waiting for.
+    pub wake: Vec<DatabaseId>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct LeaseReport {
+    pub target: Target,
+    pub progress: Progress,
+    pub load_bytes_per_second: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Progress {
+    Opening,
+    /// A successor whose handoff failed, and which asks to be made the owner without one.
+    Stuck,
+    Serving,
+    HandedOver,
+    Released(Dormant),
+    Failed,
+}
+
+/// A key, standing for so many bytes a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub key: Key,
+    pub weight: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ScaleRequest {
+    pub scaling: Scaling,
+    /// The newest epoch that the asker knew, so that a repeated request opens no second one.
+    pub after_epoch: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub member: MemberId,
+    pub counters: Counters,
+    /// Only the databases that it serves.
+    pub databases: Vec<(Target, Usage)>,
+}
+
+pub(crate) fn head<T: Serialize>(value: &T) -> Bytes {
+    let encoded = wire::encode(value);
+    let mut head = Vec::with_capacity(PREFIX_BYTES + encoded.len());
+    head.put_u8(VERSION);
+    head.put_u32_le(encoded.len() as u32);
+    head.put_slice(&encoded);
+    head.into()
+}
+
+/// Decodes a message's head, and returns the bytes after it.
+pub(crate) fn split<T: DeserializeOwned>(message: Bytes) -> Result<(T, Bytes)> {
+    let unreadable = || {
+        let cause = "a message from another node is cut short, or from an incompatible version";
+        Error::Unavailable(cause.into())
+    };
+    let Some(([VERSION, length @ ..], rest)) = message.split_first_chunk::<PREFIX_BYTES>() else {
+        return Err(unreadable());
+    };
+    let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(unreadable)?;
+    let value = wire::decode(head).map_err(|_| unreadable())?;
+    Ok((value, message.slice(PREFIX_BYTES + head.len()..)))
+}

@@ -1,0 +1,291 @@
+//! A running node: its roles put together, and the requests that reach them.
+
+use std::{
+    sync::{Arc, OnceLock, Weak, atomic::Ordering},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use serde::Serialize;
+use tokio::time::timeout;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use treering_core::{Batch, Databases, Error, Query, Refusals, Result, Selection, Sink, Snapshot};
+
+use crate::{
+    Config, Counters, Env, Holding, Lane, Map, MemberId, Scaling, Status, Transport,
+    bootstrap::{self, PATIENCE},
+    bucket::Bucket,
+    context::{Context, within},
+    coordinator::{Coordinator, check_ranges},
+    gateway::Gateway,
+    membership::Membership,
+    message::{self, NodeReport, Request, ScaleRequest},
+    reader::Reader,
+    status,
+    timers::{CALL_TIMEOUT, READ_DEADLINE, STORE_LEASE},
+    view::View,
+    writer::Writer,
+};
+
+const SCALE_DEADLINE: Duration = Duration::from_secs(20);
+/// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
+const FLUSH_WITHIN: Duration = Duration::from_secs(5);
+const LEAVE_WITHIN: Duration = Duration::from_secs(3);
+
+/// A handle on a running node. Its tasks end when the last handle is dropped.
+#[derive(Clone)]
+pub struct Node(Arc<Parts>);
+
+struct Parts {
+    cx: Arc<Context>,
+    writer: Arc<Writer>,
+    membership: Arc<Membership>,
+    coordinator: Arc<Coordinator>,
+    gateway: Gateway,
+    reader: Reader,
+    _stop_on_drop: DropGuard,
+}
+
+impl Node {
+    /// Proves the store's conditional writes, initialises an empty prefix and joins the cluster.
+    pub async fn start(config: Config, env: Env) -> Result<Self> {
+        let mut random = StdRng::from_seed(env.seed);
+        let control = Bucket::control(env.control_store.clone());
+        let impatient = control.giving_up_after(PATIENCE);
+        let store_time = bootstrap::prove_conditions(&impatient, &mut random).await?;
+        let sent_at = env.clock.monotonic();
+        let map = bootstrap::load_map(&impatient, &mut random).await?;
+        let view = View::new(env.clock.clone(), &map, sent_at)?;
+        view.note_store_time(store_time);
+
+        let cx = Arc::new(Context {
+            id: MemberId(random.random()),
+            data: Bucket::data(env.store.clone()),
+            random: Mutex::new(random),
+            counters: Mutex::default(),
+            stop: CancellationToken::new(),
+            loopback: OnceLock::new(),
+            config,
+            env,
+            control,
+            view,
+        });
+        let writer = Arc::new(Writer::new(cx.clone()));
+        let membership = Arc::new(Membership::new(cx.clone(), writer.clone()));
+        let coordinator = Arc::new(Coordinator::new(cx.clone(), membership.clone()));
+        let parts = Arc::new(Parts {
+            gateway: Gateway::new(cx.clone(), writer.clone(), membership.clone()),
+            reader: Reader::new(cx.clone(), writer.clone()),
+            _stop_on_drop: cx.stop.clone().drop_guard(),
+            cx: cx.clone(),
+            writer: writer.clone(),
+            membership: membership.clone(),
+            coordinator: coordinator.clone(),
+        });
+        cx.loopback.get_or_init(|| Arc::downgrade(&parts) as Weak<dyn Transport>);
+
+        let poller = cx.clone();
+        cx.spawn(Lane::Control, async move {
+            let polled = || poller.count(|counters| counters.map_polls += 1);
+            poller.view.keep_polling(&poller.control, polled).await;
+        });
+        cx.spawn(Lane::Control, membership.keep_beating());
+        cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Control, writer.keep_relieving_memory());
+        if cx.config.roles.coordinator {
+            cx.spawn(Lane::Control, coordinator.keep_standing());
+        }
+        Ok(Self(parts))
+    }
+
+    /// Answers another node's request. Errors travel inside the reply.
+    pub async fn handle(&self, request: Bytes) -> Bytes {
+        self.0.handle(request).await
+    }
+
+    pub fn id(&self) -> MemberId {
+        self.0.cx.id
+    }
+
+    /// The newest map seen, however old.
+    pub fn map(&self) -> Arc<Map> {
+        self.0.cx.view.map()
+    }
+
+    /// A map on which reads may be answered.
+    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
+        self.0.reader.fresh_map().await
+    }
+
+    /// Reads the map again now, as after an [`Error::Stale`].
+    pub async fn refresh_map(&self) -> Result<Arc<Map>> {
+        within(READ_DEADLINE, "the map", self.0.cx.view.refreshed()).await
+    }
+
+    /// The key, shared through the bucket, with which nodes authenticate each other.
+    pub fn secret(&self) -> [u8; 32] {
+        self.map().secret.0
+    }
+
+    /// Whether this node can take writes and reads now, or else why not.
+    pub fn ready(&self) -> Result<()> {
+        let (cx, map) = (&self.0.cx, self.map());
+        let current = map.epoch_at(map.time).map(|index| &map.epochs[index].holdings);
+        let is_owned = |holding: &Holding| holding.owner().is_some();
+        let obstacle = if self.0.membership.is_leaving() {
+            "it is shutting down"
+        } else if cx.view.age() > STORE_LEASE {
+            "it cannot read the map from the object store"
+        } else if !map.members.contains_key(&cx.id) {
+            "no coordinator has admitted it yet"
+        } else if !current.is_some_and(|holdings| holdings.iter().all(is_owned)) {
+            "the current epoch has a range with no writer"
+        } else if map.horizon <= cx.view.store_time().min(cx.env.clock.wall()) {
+            "the horizon is behind: most nodes' clocks must agree with the object store's"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))
+    }
+
+    /// Returns the first map that holds the change. If fixed, its last epoch is the one asked for.
+    pub async fn scale(&self, scaling: Scaling) -> Result<Arc<Map>> {
+        if let Scaling::Fixed(ranges) = scaling {
+            check_ranges(ranges)?;
+        }
+        let cx = &self.0.cx;
+        let scale = async {
+            cx.view.refreshed().await;
+            let after_epoch = cx.view.find(|seen| Some(seen.map.epochs.last()?.id)).await;
+            let request = Request::Scale(ScaleRequest { scaling, after_epoch });
+            let is_done = |map: &Map| {
+                let is_new = map.epochs.last().is_some_and(|last| last.id > after_epoch);
+                map.scaling == scaling && (scaling == Scaling::Automatic || is_new)
+            };
+            loop {
+                let map = cx.view.map();
+                if let Some(address) = map.coordinator.and_then(|c| map.address(c.member)) {
+                    let _ = cx.call::<()>(address, &request, CALL_TIMEOUT).await;
+                }
+                if let Ok(map) = timeout(CALL_TIMEOUT, cx.view.until(is_done)).await {
+                    return map;
+                }
+            }
+        };
+        within(SCALE_DEADLINE, "the coordinator", scale).await
+    }
+
+    pub async fn status(&self) -> Result<Status> {
+        let map = self.fresh_map().await?;
+        Ok(status::gather(&self.0.cx, &self.0.reader, &map).await)
+    }
+
+    pub fn counters(&self) -> Counters {
+        self.0.report().counters
+    }
+
+    /// Hands over every database and leaves the map. Keep calling `handle` until it returns.
+    ///
+    /// The node can still route writes and reads afterwards, so that its last requests finish.
+    pub async fn shutdown(&self) {
+        let Parts { cx, writer, membership, .. } = &*self.0;
+        membership.start_leaving();
+        let has_handed_over = |map: &Map| {
+            let mut leases = map.databases().flat_map(|database| database.holding.leases());
+            let mut members = map.members.values();
+            let is_marked = map.members.get(&cx.id).is_none_or(|member| member.leaving);
+            is_marked
+                && (leases.all(|lease| lease.member != cx.id)
+                    || members.all(|member| member.leaving || !member.roles.writer))
+        };
+        let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
+        let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
+        membership.finish_leaving();
+        let has_left = |map: &Map| !map.members.contains_key(&cx.id);
+        let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
+    }
+}
+
+impl Parts {
+    async fn handle(&self, request: Bytes) -> Bytes {
+        let (request, tail) = match message::split(request) {
+            Ok(split) => split,
+            Err(error) => return reply::<()>(Err(error)),
+        };
+        let writer = &self.writer;
+        match request {
+            Request::Write(heads) => reply(writer.write_all(heads, tail).await),
+            Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
+            Request::Read { target, selection, known_version } => {
+                match writer.read(target, selection, known_version).await {
+                    Ok((listed, unflushed)) => [reply(Ok(listed)), unflushed].concat().into(),
+                    Err(error) => reply::<()>(Err(error)),
+                }
+            }
+            Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
+            Request::Handoff(target) => reply(writer.hand_over(target).await),
+            Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
+            Request::Compact(work) => reply(writer.compactor.try_here(work).await),
+            Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(heartbeat)),
+            Request::Hint { generation } => {
+                if generation > self.cx.view.map().generation {
+                    self.cx.view.poll_soon();
+                }
+                reply(Ok(()))
+            }
+            Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
+            Request::Scale(request) => reply(self.coordinator.request_scale(request)),
+            Request::Report => reply(Ok(self.report())),
+        }
+    }
+
+    fn report(&self) -> NodeReport {
+        let (cx, map, databases) = (&self.cx, self.cx.view.map(), self.writer.usage());
+        let efforts = [&cx.control.effort, &cx.data.effort];
+        let usages = || databases.iter().map(|(_, usage)| usage);
+        let totals = cx.counters.lock().clone();
+        let counters = Counters {
+            hedges: efforts.iter().map(|effort| effort.hedges.load(Ordering::Relaxed)).sum(),
+            store_retries: efforts.iter().map(|e| e.retries.load(Ordering::Relaxed)).sum(),
+            generation: map.generation,
+            map_age_millis: cx.view.age().as_millis() as u64,
+            is_coordinator: map.coordinator.is_some_and(|lease| lease.member == cx.id),
+            wanted_writers: map.wanted_writers,
+            databases_owned: databases.len() as u64,
+            memory_bytes: self.writer.budget.held_bytes(),
+            unflushed_bytes: usages().map(|usage| usage.unflushed_bytes).sum(),
+            compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
+            ..totals
+        };
+        NodeReport { member: cx.id, counters, databases }
+    }
+}
+
+fn reply<T: Serialize>(result: Result<T>) -> Bytes {
+    message::head(&result)
+}
+
+#[async_trait]
+impl Transport for Parts {
+    async fn call(&self, _: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        Ok(self.handle(request.concat().into()).await)
+    }
+}
+
+#[async_trait]
+impl Sink for Node {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        self.0.gateway.write(&*batch).await
+    }
+}
+
+#[async_trait]
+impl Databases for Node {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.0.reader.snapshots(query, selection).await
+    }
+}

@@ -1,0 +1,173 @@
+//! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use object_store::UpdateVersion;
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep_until, timeout_at},
+};
+use treering_core::{Error, Result, Timestamp};
+
+use crate::{
+    Clock, Map,
+    bucket::{Bucket, Object},
+    layout,
+    timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
+    watched::Watched,
+};
+
+/// How many of the store's timestamps are kept. A wrong one is forgotten after this many more.
+const CLOCK_READINGS: usize = 16;
+
+#[derive(Clone)]
+pub(crate) struct Seen {
+    pub map: Arc<Map>,
+    pub version: UpdateVersion,
+    /// When the newest request was sent that found no later map than this.
+    pub confirmed_at: Duration,
+    /// Since when this node has watched, without a gap, and seen no change.
+    pub unchanged_since: Duration,
+}
+
+#[derive(Default)]
+struct StoreClock {
+    newest: Timestamp,
+    /// Each timestamp less the monotonic time of its arrival. None is above the true offset.
+    offsets_nanos: VecDeque<i64>,
+}
+
+pub(crate) struct View {
+    clock: Arc<dyn Clock>,
+    seen: Watched<Seen>,
+    store_clock: parking_lot::Mutex<StoreClock>,
+    poll_wanted: Notify,
+}
+
+impl View {
+    /// Starts from the answer to a request that was sent at `sent_at`.
+    pub fn new(clock: Arc<dyn Clock>, object: &Object, sent_at: Duration) -> Result<Self> {
+        let seen = Watched::new(Seen {
+            map: Arc::new(Map::decode(&object.bytes)?),
+            version: object.version.clone(),
+            confirmed_at: sent_at,
+            unchanged_since: clock.monotonic(),
+        });
+        Ok(Self { clock, seen, store_clock: Default::default(), poll_wanted: Notify::new() })
+    }
+
+    pub fn map(&self) -> Arc<Map> {
+        self.seen.read(|seen| seen.map.clone())
+    }
+
+    pub fn age(&self) -> Duration {
+        let confirmed_at = self.seen.read(|seen| seen.confirmed_at);
+        self.clock.monotonic().saturating_sub(confirmed_at)
+    }
+
+    /// Waits for a map on which reads may be answered.
+    pub async fn fresh(&self) -> Arc<Map> {
+        self.younger_than(FRESH_FOR).await
+    }
+
+    pub async fn younger_than(&self, age: Duration) -> Arc<Map> {
+        self.poll_until(|seen| self.clock.monotonic() < seen.confirmed_at + age).await
+    }
+
+    /// Waits for a map that holds every change committed before this call.
+    pub async fn refreshed(&self) -> Arc<Map> {
+        let asked_at = self.clock.monotonic();
+        self.poll_until(|seen| seen.confirmed_at >= asked_at).await
+    }
+
+    /// Polls without rest until `suffices`, which a new enough map must satisfy.
+    pub async fn poll_until(&self, suffices: impl Fn(&Seen) -> bool) -> Arc<Map> {
+        let look = |seen: &Seen| {
+            let found = suffices(seen).then(|| seen.map.clone());
+            if found.is_none() {
+                self.poll_soon();
+            }
+            found
+        };
+        self.seen.find(look).await
+    }
+
+    /// Waits, asking for no extra poll, until `look` finds something.
+    pub async fn find<R>(&self, look: impl FnMut(&Seen) -> Option<R>) -> R {
+        self.seen.find(look).await
+    }
+
+    pub async fn until(&self, mut holds: impl FnMut(&Map) -> bool) -> Arc<Map> {
+        self.seen.find(|seen| holds(&seen.map).then(|| seen.map.clone())).await
+    }
+
+    pub fn poll_soon(&self) {
+        self.poll_wanted.notify_one();
+    }
+
+    /// Takes in a map that was the newest at some moment after `sent_at`.
+    pub fn install(&self, map: Arc<Map>, version: UpdateVersion, sent_at: Duration) {
+        self.seen.update(|seen| {
+            let now = self.clock.monotonic();
+            if map.generation > seen.map.generation || now > seen.confirmed_at + STALL {
+                seen.unchanged_since = now;
+            }
+            if map.generation > seen.map.generation {
+                (seen.map, seen.version) = (map, version);
+            }
+            seen.confirmed_at = seen.confirmed_at.max(sent_at);
+        });
+    }
+
+    pub fn install_object(&self, object: Object, sent_at: Duration) -> Result<()> {
+        let map = Arc::new(Map::decode(&object.bytes)?);
+        self.note_store_time(object.modified);
+        self.install(map, object.version, sent_at);
+        Ok(())
+    }
+
+    /// Takes in a time that the store's clock has passed.
+    pub fn note_store_time(&self, time: Timestamp) {
+        let mut store = self.store_clock.lock();
+        if std::mem::replace(&mut store.newest, time) != time || store.offsets_nanos.is_empty() {
+            store.offsets_nanos.truncate(CLOCK_READINGS - 1);
+            store.offsets_nanos.push_front(time.0.saturating_sub(nanos(self.clock.monotonic())));
+        }
+    }
+
+    /// The time by the store's clock, which reads no node's time of day.
+    pub fn store_time(&self) -> Timestamp {
+        let offset = self.store_clock.lock().offsets_nanos.iter().copied().max();
+        Timestamp(offset.unwrap_or(i64::MIN)).plus_nanos(nanos(self.clock.monotonic()))
+    }
+
+    pub async fn keep_polling(&self, bucket: &Bucket, polled: impl Fn()) {
+        loop {
+            let started = Instant::now();
+            if let Err(error) = self.poll(bucket).await {
+                tracing::error!(%error, "cannot read the map");
+            }
+            polled();
+            sleep_until(started + POLL_GAP).await;
+            let _ = timeout_at(started + POLL_EVERY, self.poll_wanted.notified()).await;
+        }
+    }
+
+    async fn poll(&self, bucket: &Bucket) -> Result<()> {
+        let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
+        let missing = || Error::Corrupt("it has been deleted".into()).in_object(layout::map());
+        let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
+        let map = Map::decode(&object.bytes)?;
+        if map.generation < known {
+            let cause = format!("its generation fell from {known} to {}", map.generation);
+            return Err(Error::Corrupt(cause).in_object(layout::map()));
+        }
+        self.note_store_time(object.modified);
+        self.install(Arc::new(map), object.version, sent_at);
+        Ok(())
+    }
+}
+
+pub(crate) fn nanos(duration: Duration) -> i64 {
+    i64::try_from(duration.as_nanos()).unwrap_or(i64::MAX)
+}

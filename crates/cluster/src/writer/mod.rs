@@ -1,0 +1,212 @@
+//! The writer role: opens the databases that the map grants, and serves their writes and reads.
+
+mod budget;
+mod inbox;
+mod tenure;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+pub(crate) use budget::{Budget, Rate};
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture, future::join_all};
+use parking_lot::Mutex;
+use tenure::Tenure;
+use tokio::sync::{Notify, Semaphore, oneshot};
+use treering_core::{Bounds, Outcome, Result, Selection};
+
+use crate::{
+    Lane, Map, Usage,
+    context::{Context, stopping, within},
+    database::{Compactor, moved},
+    message::{LeaseReport, Listed, PartHead, Target},
+    timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
+};
+
+/// Caps the requests and memory of a wave of takeovers or wake-ups.
+const CONCURRENT_OPENINGS: usize = 16;
+
+#[derive(Default)]
+struct Tenures {
+    /// Of the newest map that has been acted on.
+    generation: u64,
+    by_target: BTreeMap<Target, Arc<Tenure>>,
+}
+
+pub(crate) struct Writer {
+    cx: Arc<Context>,
+    pub budget: Arc<Budget>,
+    pub compactor: Arc<Compactor>,
+    /// Notified when the coordinator should hear from this node before the next heartbeat is due.
+    pub news: Notify,
+    tenures: Mutex<Tenures>,
+    openings: Semaphore,
+    inbox: inbox::Inbox,
+}
+
+impl Writer {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self {
+            budget: Arc::new(Budget::new(cx.config.memory_bytes)),
+            compactor: Arc::new(Compactor::new(cx.clone())),
+            news: Notify::new(),
+            tenures: Mutex::default(),
+            openings: Semaphore::new(CONCURRENT_OPENINGS),
+            inbox: inbox::Inbox::default(),
+            cx,
+        }
+    }
+
+    pub async fn keep_following_map(self: Arc<Self>) {
+        loop {
+            let map = self.cx.view.map();
+            self.follow(&map);
+            self.cx.view.until(|newer| newer.generation > map.generation).await;
+        }
+    }
+
+    /// Starts a tenure for each new lease, and ends those whose lease is gone.
+    fn follow(self: &Arc<Self>, map: &Map) {
+        let mut tenures = self.tenures.lock();
+        if map.generation <= tenures.generation {
+            return;
+        }
+        tenures.generation = map.generation;
+        let mut old = std::mem::take(&mut tenures.by_target);
+        for database in map.databases() {
+            for lease in database.holding.leases().filter(|lease| lease.member == self.cx.id) {
+                let target = Target { database: database.id, token: lease.token };
+                let tenure = old.remove(&target).unwrap_or_else(|| {
+                    let tenure = Arc::new(Tenure::new(target, self.cx.stop.child_token()));
+                    let run = tenure.clone().run(self.clone());
+                    self.cx.spawn_until(&tenure.stop, Lane::Ingest, run);
+                    tenure
+                });
+                tenures.by_target.insert(target, tenure);
+            }
+        }
+        old.values().for_each(|tenure| tenure.revoke());
+    }
+
+    /// The tenure that a sender means, who may have seen its grant before this node did.
+    async fn tenure(self: &Arc<Self>, target: Target) -> Result<Arc<Tenure>> {
+        let map = self.cx.view.poll_until(|seen| seen.map.generation >= target.token.0).await;
+        self.follow(&map);
+        self.tenures.lock().by_target.get(&target).cloned().ok_or_else(|| moved(target))
+    }
+
+    fn all_tenures(&self) -> Vec<Arc<Tenure>> {
+        self.tenures.lock().by_target.values().cloned().collect()
+    }
+
+    /// Starts a write, which runs to its end even if the returned future is dropped.
+    pub fn write(
+        self: &Arc<Self>,
+        head: PartHead,
+        part: Bytes,
+    ) -> BoxFuture<'static, Result<Outcome>> {
+        let admitted = match self.budget.admit(head.signal, part.len()) {
+            Ok(admitted) => admitted,
+            Err(error) => {
+                self.cx.count(|counters| counters.overload_refusals += 1);
+                return std::future::ready(Err(error)).boxed();
+            }
+        };
+        let (writer, (sender, outcome)) = (self.clone(), oneshot::channel());
+        self.cx.spawn(Lane::Ingest, async move {
+            let _ = sender.send(writer.store(head, part).await);
+            drop(admitted);
+        });
+        outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()
+    }
+
+    async fn store(self: &Arc<Self>, head: PartHead, part: Bytes) -> Result<Outcome> {
+        let ready = async {
+            let serving = self.tenure(head.target).await?.serving().await?;
+            self.cx.view.younger_than(WRITABLE_FOR).await;
+            let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
+            let placement = map.database(head.target.database).ok_or_else(|| moved(head.target))?;
+            let time = placement.bounds.time.intersect(map.writable());
+            Result::<_>::Ok((serving, Bounds { time, ..placement.bounds }))
+        };
+        let (serving, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
+        let outcome = serving.database.write(head.signal, part, bounds).await?;
+        if outcome.incomplete.is_empty() {
+            self.cx.sleep_until(serving.acknowledges_from).await;
+        }
+        Ok(outcome)
+    }
+
+    /// Flushes the larger tables early while memory is tight.
+    pub async fn keep_relieving_memory(self: Arc<Self>) {
+        let config = &self.cx.config;
+        let worthwhile_bytes = (config.flush_bytes / 8).min(config.memory_bytes / 64).max(1);
+        let mut was_tight = false;
+        loop {
+            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            let is_tight = self.budget.is_tight();
+            if is_tight {
+                // Many small tables, as in a backfill, can fill the budget with none large.
+                let tenures = self.all_tenures();
+                let share = if was_tight { tenures.len().max(1) as u64 } else { 1 };
+                for database in tenures.iter().filter_map(|tenure| tenure.database()) {
+                    database.flush_larger_than(worthwhile_bytes / share);
+                }
+            }
+            was_tight = is_tight;
+        }
+    }
+
+    /// A snapshot with every record acknowledged before the call, under any token.
+    pub async fn read(
+        self: &Arc<Self>,
+        target: Target,
+        selection: Selection,
+        known_version: Option<u64>,
+    ) -> Result<(Listed, Bytes)> {
+        let read = async {
+            let tenure = self.tenure(target).await?;
+            let (database, signal) = (tenure.serving().await?.database, selection.signal);
+            let snapshot = self.cx.run(Lane::Queries, async move { database.read(&selection) });
+            let (unflushed, manifest) = snapshot.await?;
+            // Both checks come after the snapshot, so that a pause at any point is caught.
+            if !self.cx.view.fresh().await.grants(target.database, target.token) {
+                return Err(moved(target));
+            }
+            tenure.serving().await?;
+            let table = &manifest.tables[signal as usize];
+            let files = (known_version != Some(table.version)).then(|| table.files.clone());
+            Ok((Listed { version: table.version, files }, unflushed))
+        };
+        within(READ_DEADLINE, "a database to open and the map to be confirmed", read).await?
+    }
+
+    pub async fn prepare_handoff(self: &Arc<Self>, target: Target) -> Result<()> {
+        let tenure = self.tenure(target).await?;
+        let database = tenure.serving().await?.database;
+        let prepared = tenure.stop.run_until_cancelled(database.prepare_handoff());
+        prepared.await.ok_or_else(|| moved(target))
+    }
+
+    pub async fn hand_over(self: &Arc<Self>, target: Target) -> Result<()> {
+        self.tenure(target).await?.hand_over(self).await
+    }
+
+    /// Stops and flushes what no other node took, so that the next start has little to replay.
+    pub async fn close_all(&self) {
+        join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
+    }
+
+    pub fn lease_reports(&self) -> Vec<LeaseReport> {
+        let report = |tenure: &Arc<Tenure>| LeaseReport {
+            target: tenure.target,
+            progress: tenure.progress(),
+            load_bytes_per_second: tenure.database().map_or(0, |d| d.load_bytes_per_second()),
+        };
+        self.all_tenures().iter().map(report).collect()
+    }
+
+    pub fn usage(&self) -> Vec<(Target, Usage)> {
+        let usage = |tenure: &Arc<Tenure>| Some((tenure.target, tenure.database()?.usage()));
+        self.all_tenures().iter().filter_map(usage).collect()
+    }
+}
