@@ -1,5 +1,6 @@
 //! The Prometheus query API.
 
+mod annex;
 mod lookup;
 mod query;
 mod reply;
@@ -40,6 +41,8 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/series", get(lookup::series).post(lookup::series))
         .route("/api/v1/labels", get(lookup::names).post(lookup::names))
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
+        .route("/api/v1/metadata", get(annex::metadata))
+        .route("/api/v1/query_exemplars", get(annex::exemplars).post(annex::exemplars))
         // Treering evaluates no rules, so these lists are truly empty.
         .route("/api/v1/rules", fixed(json!({ "groups": [] })))
         .route("/api/v1/alerts", fixed(json!({ "alerts": [] })))
