@@ -1,0 +1,149 @@
+//! Clients for the bucket that a URL names.
+
+mod metered;
+mod spread;
+
+use std::{fmt, str::FromStr, sync::Arc, time::Duration};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use futures::StreamExt;
+use object_store::{
+    BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    azure::{AzureConfigKey, MicrosoftAzureBuilder},
+    gcp::{GoogleCloudStorageBuilder, GoogleConfigKey},
+    path::Path,
+    prefix::PrefixStore,
+};
+use url::Url;
+
+use self::{metered::MeteredConnector, spread::Spread};
+
+/// A bucket and a prefix in it. Credentials come from the provider's usual environment variables.
+#[derive(Clone)]
+pub struct Bucket {
+    url: Url,
+    /// S3 settings that override the environment's.
+    settings: Vec<(AmazonS3ConfigKey, String)>,
+}
+
+/// What a client is for, which decides how it retries.
+#[derive(Clone, Copy)]
+pub enum Traffic {
+    /// The map, whose poller retries at once by itself.
+    Control,
+    /// Logs, manifests and files.
+    Data,
+    /// A command that a person is waiting for.
+    Command,
+}
+
+impl FromStr for Bucket {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        const EXPECTED: &str =
+            "expected s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX";
+        let url = Url::parse(text).map_err(|_| anyhow!(EXPECTED))?;
+        ensure!(matches!(url.scheme(), "s3" | "gs" | "az") && url.has_host(), EXPECTED);
+        ensure!(
+            url.username().is_empty() && url.password().is_none(),
+            "credentials go in the environment, not in the URL"
+        );
+        Ok(Self { url, settings: Vec::new() })
+    }
+}
+
+impl fmt::Display for Bucket {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.url.fmt(f)
+    }
+}
+
+impl Bucket {
+    /// The same bucket, with `AWS_*` variables that this process's environment lacks.
+    pub fn with_variables<'a>(
+        mut self,
+        variables: impl IntoIterator<Item = (&'a String, &'a String)>,
+    ) -> Self {
+        let known = |(name, value): (&String, &String)| {
+            Some((name.to_lowercase().parse().ok()?, value.clone()))
+        };
+        self.settings.extend(variables.into_iter().filter_map(known));
+        self
+    }
+
+    /// A client with connections of its own, which the current runtime drives for every caller.
+    pub fn connect(&self, traffic: Traffic) -> Result<Arc<dyn ObjectStore>> {
+        let (max_retries, timeout) = match traffic {
+            Traffic::Control => (0, "10s"),
+            Traffic::Data => (3, "60s"),
+            Traffic::Command => (5, "60s"),
+        };
+        let backoff = BackoffConfig {
+            init_backoff: Duration::from_millis(20),
+            max_backoff: Duration::from_secs(1),
+            base: 3.0,
+        };
+        let retry = RetryConfig { backoff, max_retries, retry_timeout: Duration::from_secs(10) };
+        let (url, key) = (self.url.as_str(), ClientConfigKey::Timeout);
+        let store: Arc<dyn ObjectStore> = match self.url.scheme() {
+            "s3" => {
+                let builder = AmazonS3Builder::from_env().with_url(url).with_retry(retry);
+                self.connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
+            }
+            "gs" => {
+                let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
+                let builder = builder.with_config(GoogleConfigKey::Client(key), timeout);
+                Arc::new(builder.with_http_connector(MeteredConnector::here()).build()?)
+            }
+            _ => {
+                let builder = MicrosoftAzureBuilder::from_env().with_url(url).with_retry(retry);
+                let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
+                Arc::new(builder.with_http_connector(MeteredConnector::here()).build()?)
+            }
+        };
+        Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(self.url.path())?)))
+    }
+
+    fn connect_s3(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
+        for (key, value) in &self.settings {
+            builder = builder.with_config(*key, value);
+        }
+        // Every object carries its own checksums, so hashing it again for the signature only costs CPU.
+        builder = builder.with_unsigned_payload(true).with_http_connector(MeteredConnector::here());
+        let Some(endpoints) = builder.get_config_value(&AmazonS3ConfigKey::Endpoint) else {
+            return Ok(Arc::new(builder.build()?));
+        };
+        let plain = endpoints.starts_with("http://");
+        if plain && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
+            bail!(
+                "no credentials for {endpoints}: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+            );
+        }
+        let connect = |endpoint| {
+            Ok(Arc::new(builder.clone().with_endpoint(endpoint).with_allow_http(plain).build()?)
+                as _)
+        };
+        let mut stores =
+            endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;
+        Ok(if stores.len() == 1 { stores.remove(0) } else { Arc::new(Spread(stores)) })
+    }
+
+    /// Fails, with the fix, if the bucket is absent, closed to these credentials or out of reach.
+    pub async fn probe(&self, store: &Arc<dyn ObjectStore>) -> Result<()> {
+        let Some(Err(error)) = store.list(Some(&"probe".into())).next().await else {
+            return Ok(());
+        };
+        let cause = error.to_string();
+        let fix = if cause.contains("404") {
+            "the bucket does not exist: create it, or correct --store"
+        } else if cause.contains("401") || cause.contains("403") {
+            "the credentials were refused: check them (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY \
+             on S3), and that they may list, read, write and delete under the prefix"
+        } else {
+            "the store did not answer: check its address (AWS_ENDPOINT and AWS_REGION on S3)"
+        };
+        bail!("cannot use {self}: {fix}\n{cause}")
+    }
+}

@@ -1,0 +1,63 @@
+//! The commands that talk to a running node.
+
+pub mod fsck;
+pub mod scale;
+pub mod status;
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail};
+use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
+use treering_core::Timestamp;
+use url::Url;
+
+/// Which node to ask, and as whom.
+#[derive(clap::Args)]
+pub struct Target {
+    /// Any node of the cluster. It may hold a user and password.
+    #[arg(
+        long,
+        env = "TREERING_URL",
+        hide_env_values = true,
+        default_value = "http://127.0.0.1:9400"
+    )]
+    url: Url,
+    /// A bearer token.
+    #[arg(long, env = "TREERING_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// The PEM authority that signed the node's certificate [default: the system's].
+    #[arg(long, env = "TREERING_TLS_CA")]
+    tls_ca: Option<PathBuf>,
+}
+
+impl Target {
+    fn request(&self, method: Method, path: &str) -> Result<RequestBuilder> {
+        let url = format!("{}{path}", self.url.as_str().trim_end_matches('/'));
+        let request = http_builder(self.tls_ca.as_deref())?.build()?.request(method, url);
+        Ok(self.token.iter().fold(request, RequestBuilder::bearer_auth))
+    }
+
+    async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let node = self.url.origin().ascii_serialization();
+        let response = request.send().await.map_err(reqwest::Error::without_url);
+        let response = response.with_context(|| {
+            format!("no node answers at {node}: start one, or name one with --url")
+        })?;
+        if response.status().is_success() {
+            return Ok(response);
+        }
+        bail!("{node} answered {}: {}", response.status(), response.text().await?.trim())
+    }
+}
+
+/// An HTTP client that trusts `authority`, or else the system's authorities.
+pub fn http_builder(authority: Option<&Path>) -> Result<ClientBuilder> {
+    let Some(path) = authority else { return Ok(ClientBuilder::new()) };
+    let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(ClientBuilder::new().tls_certs_only(Certificate::from_pem_bundle(&pem)?))
+}
+
+fn show_time(time: Timestamp) -> String {
+    let seconds = jiff::Timestamp::from_second(time.0.div_euclid(1_000_000_000));
+    seconds.map_or_else(|_| time.0.to_string(), |time| time.to_string())
+}

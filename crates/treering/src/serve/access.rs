@@ -1,0 +1,176 @@
+//! Who is calling, for which tenant, and whether they may.
+
+use std::{collections::HashMap, path::Path, sync::Arc};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use axum::{
+    Router,
+    extract::Request,
+    http::{HeaderMap, StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+};
+use base64::{Engine, prelude::BASE64_STANDARD};
+use serde::Deserialize;
+use sha2::{Digest, Sha256};
+use treering_core::Tenant;
+
+pub const TENANT_HEADER: &str = "x-scope-orgid";
+const ANY_TENANT: &str = "*";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Right {
+    Read,
+    Write,
+    /// Status, scaling and checks, which concern the whole cluster.
+    Admin,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    credential: Vec<Credential>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Credential {
+    token: Option<String>,
+    user: Option<String>,
+    password: Option<String>,
+    #[serde(default)]
+    tenants: Vec<String>,
+    rights: Vec<Right>,
+}
+
+struct Grant {
+    tenants: Vec<String>,
+    rights: Vec<Right>,
+}
+
+/// Secrets are looked up by digest, so the time that it takes says nothing about them.
+type Fingerprint = [u8; 32];
+
+/// Without a credentials file, everyone may do everything.
+#[derive(Clone)]
+pub struct Access(Option<Arc<HashMap<Fingerprint, Vec<Grant>>>>);
+
+fn fingerprint(scheme: &str, secret: &[u8]) -> Fingerprint {
+    Sha256::new_with_prefix(scheme).chain_update(secret).finalize().into()
+}
+
+impl Access {
+    pub fn load(path: Option<&Path>) -> Result<Self> {
+        let Some(path) = path else { return Ok(Self(None)) };
+        let text = std::fs::read_to_string(path).map_err(Into::into);
+        text.and_then(|text| Self::parse(&text))
+            .with_context(|| format!("cannot use the credentials in {}", path.display()))
+    }
+
+    fn parse(text: &str) -> Result<Self> {
+        // The parser's own message quotes the text, which may be a secret.
+        let file: File = toml::from_str(text).map_err(|error| {
+            let line = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
+            anyhow!(
+                "line {line} is wrong: each [[credential]] has a quoted token (or user and \
+                 password), a list of tenants, and a list of rights from read, write and admin"
+            )
+        })?;
+        let mut grants = HashMap::<_, Vec<_>>::new();
+        for (number, Credential { token, user, password, tenants, rights }) in
+            (1..).zip(file.credential)
+        {
+            let fingerprint = match (token, user, password) {
+                (Some(token), None, None) if !token.is_empty() => {
+                    fingerprint("bearer", token.as_bytes())
+                }
+                (None, Some(user), Some(password)) if !password.is_empty() => {
+                    fingerprint("basic", format!("{user}:{password}").as_bytes())
+                }
+                _ => bail!("credential {number} needs either a token, or a user and a password"),
+            };
+            ensure!(
+                !tenants.is_empty() || rights == [Right::Admin],
+                "credential {number} names no tenants: use [\"*\"] for all"
+            );
+            for tenant in &tenants {
+                Tenant::new(tenant).with_context(|| format!("credential {number}"))?;
+            }
+            grants.entry(fingerprint).or_default().push(Grant { tenants, rights });
+        }
+        Ok(Self(Some(Arc::new(grants))))
+    }
+
+    /// Guards the routes, and gives each request that passes its [`Tenant`].
+    pub fn require(&self, right: Right, routes: Router) -> Router {
+        let access = self.clone();
+        routes.route_layer(middleware::from_fn(move |mut request: Request, next: Next| {
+            let tenant = access.check(right, request.headers());
+            async move {
+                match tenant {
+                    Ok(tenant) => {
+                        request.extensions_mut().insert(tenant);
+                        next.run(request).await
+                    }
+                    Err((status, message)) => deny(status, &message),
+                }
+            }
+        }))
+    }
+
+    fn check(&self, right: Right, headers: &HeaderMap) -> Result<Tenant, (StatusCode, String)> {
+        let tenant = |name: &str| {
+            Tenant::new(name)
+                .map_err(|error| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {error}")))
+        };
+        let named = headers.get(TENANT_HEADER).filter(|name| !name.is_empty());
+        let named =
+            named.map(|name| tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()?;
+        let Some(known) = &self.0 else { return Ok(named.unwrap_or_default()) };
+        let grants = presented(headers).and_then(|fingerprint| known.get(&fingerprint));
+        let grants = grants.ok_or_else(|| {
+            (
+                StatusCode::UNAUTHORIZED,
+                "a known bearer token, or user and password, is needed".to_owned(),
+            )
+        })?;
+
+        let grants = grants.iter().filter(|grant| grant.rights.contains(&right));
+        let allowed: Vec<_> = grants.clone().flat_map(|grant| &grant.tenants).collect();
+        let tenant = match (named, allowed.as_slice()) {
+            (Some(named), _) => named,
+            (None, [only]) if *only != ANY_TENANT => tenant(only)?,
+            (None, _) => Tenant::default(),
+        };
+        let permitted = match right {
+            Right::Admin => grants.count() > 0,
+            _ => allowed.iter().any(|name| *name == ANY_TENANT || *name == tenant.as_str()),
+        };
+        if permitted {
+            return Ok(tenant);
+        }
+        Err((
+            StatusCode::FORBIDDEN,
+            format!("these credentials lack the {right:?} right for tenant {tenant}")
+                .to_lowercase(),
+        ))
+    }
+}
+
+fn presented(headers: &HeaderMap) -> Option<Fingerprint> {
+    let (scheme, secret) = headers.get(header::AUTHORIZATION)?.to_str().ok()?.split_once(' ')?;
+    match scheme.to_ascii_lowercase().as_str() {
+        "bearer" => Some(fingerprint("bearer", secret.trim().as_bytes())),
+        "basic" => Some(fingerprint("basic", &BASE64_STANDARD.decode(secret.trim()).ok()?)),
+        _ => None,
+    }
+}
+
+fn deny(status: StatusCode, message: &str) -> Response {
+    metrics::counter!("treering_denied_requests_total", "status" => status.as_str().to_owned())
+        .increment(1);
+    let challenge = (status == StatusCode::UNAUTHORIZED)
+        .then_some([(header::WWW_AUTHENTICATE, "Basic realm=\"treering\"")]);
+    (status, challenge, format!("{message}\n")).into_response()
+}

@@ -1,0 +1,111 @@
+//! The operator's endpoints: readiness, metrics, status, scaling and checks.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
+use axum::{
+    Json, Router,
+    extract::State,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::{get, post},
+};
+use serde::Serialize;
+use treering_cluster::{Env, Lane, Node, Scaling};
+use treering_core::{Error, MemoryPool, Result};
+
+use super::telemetry::Telemetry;
+
+pub struct Admin {
+    node: Node,
+    env: Env,
+    pool: Arc<MemoryPool>,
+    telemetry: Telemetry,
+    draining: AtomicBool,
+}
+
+type Shared = State<Arc<Admin>>;
+
+impl Admin {
+    pub fn new(node: Node, env: Env, pool: Arc<MemoryPool>, telemetry: Telemetry) -> Arc<Self> {
+        Arc::new(Self { node, env, pool, telemetry, draining: AtomicBool::new(false) })
+    }
+
+    pub fn start_draining(&self) {
+        self.draining.store(true, Ordering::Relaxed);
+    }
+
+    /// The routes that probes and scrapers call without credentials.
+    pub fn open_routes(self: &Arc<Self>) -> Router {
+        Router::new()
+            .route("/ready", get(ready))
+            .route("/-/ready", get(ready))
+            .route("/-/healthy", get("healthy\n"))
+            .route("/metrics", get(metrics))
+            .with_state(self.clone())
+    }
+
+    pub fn routes(self: &Arc<Self>) -> Router {
+        Router::new()
+            .route("/admin/status", get(status))
+            .route("/admin/scale", post(scale))
+            .route("/admin/fsck", post(fsck))
+            .with_state(self.clone())
+    }
+}
+
+async fn ready(State(admin): Shared) -> Response {
+    let reason = match admin.node.ready() {
+        _ if admin.draining.load(Ordering::Relaxed) => "this node is stopping".into(),
+        Ok(()) => return "ready\n".into_response(),
+        Err(error) => error.to_string(),
+    };
+    (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")).into_response()
+}
+
+async fn metrics(State(admin): Shared) -> String {
+    metrics::gauge!("treering_cache_bytes").set(admin.env.cache.used_bytes() as f64);
+    metrics::gauge!("treering_query_memory_bytes").set(admin.pool.held_bytes() as f64);
+    admin.telemetry.render(&admin.node.counters())
+}
+
+async fn status(State(admin): Shared) -> Response {
+    reply(admin.node.status().await)
+}
+
+async fn scale(State(admin): Shared, Json(scaling): Json<Scaling>) -> Response {
+    reply(admin.node.scale(scaling).await.map(|map| {
+        let newest = map.epochs.last();
+        crate::client::scale::Scaled {
+            epoch: newest.map_or(0, |epoch| epoch.id),
+            ranges: newest.map_or(0, |epoch| epoch.firsts.len()),
+            start: newest.map(|epoch| epoch.start).filter(|&start| start > map.time),
+        }
+    }))
+}
+
+async fn fsck(State(admin): Shared) -> Response {
+    let (mut sender, receiver) = tokio::sync::oneshot::channel();
+    let Env { store, engines, spawner, .. } = admin.env.clone();
+    let check = async move {
+        tokio::select! {
+            report = treering_cluster::fsck(store, &engines) => drop(sender.send(report)),
+            () = sender.closed() => {}
+        }
+    };
+    spawner.spawn(Lane::Queries, Box::pin(check));
+    reply(
+        receiver
+            .await
+            .unwrap_or_else(|_| Err(Error::Unavailable("the check stopped early".into()))),
+    )
+}
+
+fn reply(result: Result<impl Serialize>) -> Response {
+    match result {
+        Ok(value) => Json(value).into_response(),
+        Err(error) => (treering_eval::http::status(&error), format!("{error}\n")).into_response(),
+    }
+}

@@ -1,0 +1,221 @@
+//! A node's flags, and the budgets that follow from them.
+
+use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
+
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
+use clap::{ArgAction, ValueEnum};
+use humantime::parse_duration;
+use treering_cluster::Roles;
+use treering_core::QueryLimits;
+
+use crate::bucket::Bucket;
+
+/// More cache than this rarely pays for itself unless it is asked for.
+const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
+/// A deleted file must outlive every query that may still name it.
+const DELETION_MARGIN: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+pub enum Role {
+    Gateway,
+    Writer,
+    Querier,
+    Compactor,
+    Coordinator,
+}
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The bucket and prefix: s3://BUCKET/PREFIX, gs://BUCKET/PREFIX or az://CONTAINER/PREFIX.
+    #[arg(long, env = "TREERING_STORE")]
+    pub store: Bucket,
+    /// The one address for clients and for other nodes.
+    #[arg(long, env = "TREERING_LISTEN", default_value = "127.0.0.1:9400")]
+    pub listen: SocketAddr,
+    /// The host, or host:port, at which other nodes reach this one [default: the listen address,
+    /// or the host name if that is a wildcard].
+    #[arg(long, env = "TREERING_ADVERTISE")]
+    pub advertise: Option<String>,
+    /// The work that this node takes on [default: all].
+    #[arg(long, env = "TREERING_ROLES", value_delimiter = ',')]
+    pub roles: Vec<Role>,
+
+    /// A TOML file of tokens and passwords, with their tenants and rights.
+    #[arg(long, env = "TREERING_CREDENTIALS", help_heading = "Access")]
+    pub credentials: Option<PathBuf>,
+    /// Listen beyond loopback without credentials, open to whoever can reach the port.
+    #[arg(
+        long,
+        env = "TREERING_ALLOW_ANONYMOUS",
+        conflicts_with = "credentials",
+        help_heading = "Access"
+    )]
+    pub allow_anonymous: bool,
+    /// A PEM certificate chain. The port then speaks TLS, to other nodes too.
+    #[arg(long, env = "TREERING_TLS_CERT", requires = "tls_key", help_heading = "Access")]
+    pub tls_cert: Option<PathBuf>,
+    /// The certificate's PEM private key.
+    #[arg(long, env = "TREERING_TLS_KEY", requires = "tls_cert", help_heading = "Access")]
+    pub tls_key: Option<PathBuf>,
+    /// The PEM authority that signed the other nodes' certificates [default: the system's].
+    #[arg(long, env = "TREERING_TLS_CA", help_heading = "Access")]
+    pub tls_ca: Option<PathBuf>,
+
+    /// How long records are kept, for the whole cluster [default: unchanged; at first 30d].
+    #[arg(long, env = "TREERING_RETENTION", value_parser = parse_duration, help_heading = "Storage")]
+    pub retention: Option<Duration>,
+    /// How far ahead a record may lie, and so how soon a new epoch can start, for the whole
+    /// cluster [default: unchanged; at first 2m].
+    #[arg(long, env = "TREERING_MAX_FUTURE", value_parser = parse_duration, help_heading = "Storage")]
+    pub max_future: Option<Duration>,
+    /// The time between a database's log PUTs. Shorter acknowledges sooner and costs more.
+    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "250ms", help_heading = "Storage")]
+    pub log_interval: Duration,
+    /// The longest that a record waits in the log before it is flushed to a file.
+    #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
+    pub flush_interval: Duration,
+    /// How long a database of an ended epoch goes without writes before it is closed.
+    #[arg(long, env = "TREERING_QUIET_AFTER", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
+    pub quiet_after: Duration,
+    /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
+    #[arg(long, env = "TREERING_OTLP_SUFFIXES", default_value_t = true, action = ArgAction::Set, help_heading = "Storage")]
+    pub otlp_suffixes: bool,
+
+    /// The memory that this node may use [default: its cgroup's limit, or half the machine's].
+    #[arg(long, env = "TREERING_MEMORY", help_heading = "Limits")]
+    pub memory: Option<ByteSize>,
+    /// The part of that memory which caches files [default: a fifth, and at most 2 GiB].
+    #[arg(long, env = "TREERING_CACHE_SIZE", help_heading = "Limits")]
+    pub cache_size: Option<ByteSize>,
+    /// The cores that this node may use [default: all that it is allowed].
+    #[arg(long, env = "TREERING_CORES", help_heading = "Limits")]
+    pub cores: Option<NonZero<usize>>,
+    /// The largest write request, after decompression.
+    #[arg(
+        long,
+        env = "TREERING_MAX_REQUEST_SIZE",
+        default_value = "64MiB",
+        help_heading = "Limits"
+    )]
+    pub max_request_size: ByteSize,
+    /// The records a second that one tenant may send to this node, for each signal.
+    #[arg(
+        long,
+        env = "TREERING_TENANT_RATE",
+        default_value_t = 20_000_000,
+        help_heading = "Limits"
+    )]
+    pub tenant_rate: u64,
+    /// The active series that one tenant may have in one database.
+    #[arg(
+        long,
+        env = "TREERING_TENANT_SERIES",
+        default_value_t = 20_000_000,
+        help_heading = "Limits"
+    )]
+    pub tenant_series: usize,
+    /// The longest that a query may run.
+    #[arg(long, env = "TREERING_QUERY_TIMEOUT", value_parser = parse_duration, default_value = "2m", help_heading = "Limits")]
+    pub query_timeout: Duration,
+    /// The memory that one query may hold on one node [default: a fifth of --memory].
+    #[arg(long, env = "TREERING_QUERY_MEMORY", help_heading = "Limits")]
+    pub query_memory: Option<ByteSize>,
+
+    /// For fault tests: seconds to add to this node's time of day.
+    #[arg(
+        long,
+        env = "TREERING_CLOCK_SKEW_SECS",
+        default_value_t = 0,
+        allow_negative_numbers = true,
+        hide = true
+    )]
+    pub clock_skew_secs: i64,
+}
+
+/// How a node's memory is shared out, in bytes. What is left is for flushes, compactions and the
+/// allocator.
+pub struct Budget {
+    pub requests: u64,
+    pub tables: u64,
+    pub cache: u64,
+    pub queries: u64,
+}
+
+impl Args {
+    pub fn roles(&self) -> Roles {
+        let has = |role| self.roles.is_empty() || self.roles.contains(&role);
+        Roles {
+            gateway: has(Role::Gateway),
+            writer: has(Role::Writer),
+            querier: has(Role::Querier),
+            compactor: has(Role::Compactor),
+            coordinator: has(Role::Coordinator),
+        }
+    }
+
+    pub fn cores(&self) -> usize {
+        self.cores.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
+    }
+
+    pub fn budget(&self) -> Budget {
+        let total = self.memory.map_or_else(default_memory_bytes, |size| size.0);
+        Budget {
+            requests: total * 15 / 100,
+            tables: total * 25 / 100,
+            cache: self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0),
+            queries: self.query_memory.map_or(0, |size| size.0).max(total / 5),
+        }
+    }
+
+    pub fn query_limits(&self, budget: &Budget) -> QueryLimits {
+        let memory_bytes = self.query_memory.map_or(budget.queries, |size| size.0);
+        QueryLimits { memory_bytes, timeout: self.query_timeout, ..QueryLimits::default() }
+    }
+
+    pub fn cluster_config(
+        &self,
+        bound: SocketAddr,
+        budget: &Budget,
+    ) -> Result<treering_cluster::Config> {
+        Ok(treering_cluster::Config {
+            roles: self.roles(),
+            retention: self.retention,
+            max_future: self.max_future,
+            log_interval: self.log_interval,
+            flush_interval: self.flush_interval,
+            quiet_after: self.quiet_after,
+            memory_bytes: budget.tables,
+            compactions: self.cores().div_ceil(2).min(4),
+            delete_after: self.query_timeout + DELETION_MARGIN,
+            ..treering_cluster::Config::new(self.own_url(bound)?)
+        })
+    }
+
+    fn own_url(&self, bound: SocketAddr) -> Result<String> {
+        let scheme = if self.tls_cert.is_some() { "https" } else { "http" };
+        let host = match &self.advertise {
+            Some(host) => host.clone(),
+            None if bound.ip().is_unspecified() => {
+                sysinfo::System::host_name().context("this machine has no name: set --advertise")?
+            }
+            None => bound.to_string(),
+        };
+        let has_port = host
+            .rsplit_once(':')
+            .is_some_and(|(name, _)| !name.contains(':') || name.ends_with(']'));
+        Ok(match host.parse::<std::net::IpAddr>() {
+            Ok(ip) => format!("{scheme}://{}", SocketAddr::new(ip, bound.port())),
+            Err(_) if has_port => format!("{scheme}://{host}"),
+            Err(_) => format!("{scheme}://{host}:{}", bound.port()),
+        })
+    }
+}
+
+pub fn default_memory_bytes() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    let machine = system.total_memory();
+    let cgroup = system.cgroup_limits().map(|limits| limits.total_memory);
+    cgroup.filter(|&limit| limit < machine).unwrap_or(machine / 2)
+}

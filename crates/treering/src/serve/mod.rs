@@ -1,0 +1,156 @@
+//! `treering serve`: wires one node together, and runs it until it is told to stop.
+
+mod access;
+mod admin;
+mod args;
+mod listener;
+mod peers;
+mod queries;
+mod scatter;
+mod telemetry;
+mod threads;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use axum::Router;
+use treering_cluster::{Clock, Env, Node, Runtimes, SystemClock};
+use treering_core::{Backend, Cache, MemoryPool, Timestamp};
+use treering_ingest::Ingest;
+
+pub use self::args::{Args, default_memory_bytes};
+use self::{
+    access::{Access, Right},
+    admin::Admin,
+    args::Budget,
+    listener::Listener,
+    peers::Peers,
+    queries::Queries,
+    scatter::Scatter,
+    telemetry::Telemetry,
+    threads::Threads,
+};
+use crate::{bucket::Traffic, signals};
+
+pub fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.listen.ip().is_loopback() || args.credentials.is_some() || args.allow_anonymous,
+        "{} can be reached from other machines: give --credentials, or --allow-anonymous to let \
+         anyone read, write and administer",
+        args.listen
+    );
+    let threads = Threads::start(args.cores())?;
+    let outcome = threads.sockets.block_on(serve(&args, &threads));
+    threads.abandon();
+    outcome
+}
+
+async fn serve(args: &Args, threads: &Threads) -> Result<()> {
+    let stop = crate::stop_requested()?;
+    tokio::pin!(stop);
+    let telemetry = Telemetry::install()?;
+    let access = Access::load(args.credentials.as_deref())?;
+    let listener =
+        Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref())).await?;
+    let budget = args.budget();
+    let config = args.cluster_config(listener.address()?, &budget)?;
+    let url = config.address.clone();
+
+    let peers = Arc::new(Peers::new(args.tls_ca.as_deref())?);
+    let env = environment(args, threads, &budget, peers.clone())?;
+    let join = async {
+        args.store.probe(&args.store.connect(Traffic::Command)?).await?;
+        anyhow::Ok(Node::start(config, env.clone()).await?)
+    };
+    let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
+    peers.admit(&node.secret());
+
+    let pool = MemoryPool::new(budget.queries);
+    let scatter = Arc::new(Scatter::new(
+        node.clone(),
+        peers.clone(),
+        pool.clone(),
+        threads.queries.handle().clone(),
+    ));
+    let admin = Admin::new(node.clone(), env.clone(), pool.clone(), telemetry);
+    let mut routes = peers.routes(node.clone(), scatter.clone()).merge(admin.open_routes());
+    routes = routes.merge(access.require(Right::Admin, admin.routes()));
+    if args.roles().gateway {
+        routes = routes
+            .merge(access.require(Right::Write, write_routes(args, threads, &budget, &node, &env)));
+    }
+    if args.roles().querier {
+        let queries = Queries::new(
+            args.query_limits(&budget),
+            pool,
+            threads.queries.handle().clone(),
+            args.cores(),
+        );
+        routes = routes.merge(access.require(Right::Read, queries.govern(read_routes(scatter))));
+    }
+
+    tracing::info!(%url, store = %args.store, "serving");
+    let leave = async {
+        stop.await;
+        tracing::info!("handing over and stopping");
+        admin.start_draining();
+        node.shutdown().await;
+    };
+    listener.serve(routes, leave).await
+}
+
+fn environment(args: &Args, threads: &Threads, budget: &Budget, peers: Arc<Peers>) -> Result<Env> {
+    let control_store = {
+        let _on_control_thread = threads.control.enter();
+        args.store.connect(Traffic::Control)?
+    };
+    Ok(Env {
+        store: args.store.connect(Traffic::Data)?,
+        control_store,
+        transport: peers,
+        clock: Arc::new(SkewedClock(args.clock_skew_secs)),
+        spawner: Arc::new(Runtimes {
+            control: threads.control.handle().clone(),
+            ingest: threads.sockets.handle().clone(),
+            background: threads.background.handle().clone(),
+            queries: threads.queries.handle().clone(),
+        }),
+        seed: rand::random(),
+        cache: Cache::new(budget.cache),
+        engines: signals::engines(treering_metrics::MetricsEngine {
+            max_series_per_tenant: args.tenant_series,
+        }),
+    })
+}
+
+fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node, env: &Env) -> Router {
+    let clock = env.clock.clone();
+    let config = treering_ingest::Config {
+        max_request_bytes: args.max_request_size.0 as usize,
+        memory_bytes: budget.requests as usize,
+        tenant_records_per_sec: args.tenant_rate,
+        otlp_suffixes: args.otlp_suffixes,
+        runtime: threads.gateway.handle().clone(),
+        now: Arc::new(move || clock.wall()),
+    };
+    Ingest::router(Arc::new(node.clone()), config)
+}
+
+fn read_routes(backend: Arc<dyn Backend>) -> Router {
+    treering_promql::router(backend.clone())
+        .merge(treering_logql::router(backend.clone()))
+        .merge(treering_traceql::router(backend))
+}
+
+/// The system's clocks, with the time of day off by some seconds.
+struct SkewedClock(i64);
+
+impl Clock for SkewedClock {
+    fn monotonic(&self) -> Duration {
+        SystemClock.monotonic()
+    }
+
+    fn wall(&self) -> Timestamp {
+        SystemClock.wall().plus_nanos(Timestamp::from_secs(self.0).0)
+    }
+}

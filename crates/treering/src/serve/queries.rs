@@ -1,0 +1,112 @@
+//! What surrounds every query: its place in the queue, its threads, its time-out and its figures.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Extension, Json, Router,
+    extract::{Request, State},
+    http::{HeaderValue, StatusCode},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+};
+use metrics::histogram;
+use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
+use tokio_util::task::AbortOnDropHandle;
+use treering_core::{MemoryPool, Query, QueryLimits, Tenant};
+
+/// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
+pub const STATS_HEADER: &str = "x-treering-stats";
+/// Queries mostly wait for the store or for other nodes, so many may share a core.
+const QUERIES_PER_CORE: usize = 32;
+const MAX_QUEUE_TIME: Duration = Duration::from_secs(10);
+
+pub struct Queries {
+    limits: QueryLimits,
+    pool: Arc<MemoryPool>,
+    runtime: Handle,
+    running: Semaphore,
+}
+
+impl Queries {
+    pub fn new(limits: QueryLimits, pool: Arc<MemoryPool>, runtime: Handle, cores: usize) -> Self {
+        Self { limits, pool, runtime, running: Semaphore::new(cores * QUERIES_PER_CORE) }
+    }
+
+    /// Gives each of the routes' requests a [`Query`].
+    pub fn govern(self, routes: Router) -> Router {
+        routes.route_layer(middleware::from_fn_with_state(Arc::new(self), govern))
+    }
+}
+
+async fn govern(
+    State(queries): State<Arc<Queries>>,
+    Extension(tenant): Extension<Tenant>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let started = Instant::now();
+    let api = match request.uri().path() {
+        path if path.starts_with("/loki/") => "loki",
+        path if path.starts_with("/api/v1/") => "prometheus",
+        path if path.starts_with("/jaeger/") => "jaeger",
+        _ => "tempo",
+    };
+    let wants_stats = request.headers().contains_key(STATS_HEADER);
+    let query = Query::pooled(tenant, queries.limits, queries.pool.clone());
+    request.extensions_mut().insert(query.clone());
+
+    let mut response = queries.run(api, next.run(request)).await;
+    let status = response.status().as_str().to_owned();
+    histogram!("treering_query_duration_seconds", "api" => api, "status" => status)
+        .record(started.elapsed());
+    if wants_stats
+        && let Ok(stats) = HeaderValue::try_from(serde_json::json!(query.stats()).to_string())
+    {
+        response.headers_mut().insert(STATS_HEADER, stats);
+    }
+    response
+}
+
+impl Queries {
+    async fn run(
+        &self,
+        api: &str,
+        query: impl Future<Output = Response> + Send + 'static,
+    ) -> Response {
+        let Ok(_turn) = timeout(MAX_QUEUE_TIME, self.running.acquire()).await else {
+            return unavailable(
+                api,
+                "unavailable",
+                "overloaded: too many queries are running on this node",
+            );
+        };
+        let task = AbortOnDropHandle::new(self.runtime.spawn(query));
+        match timeout(self.limits.timeout, task).await {
+            Ok(Ok(response)) => response,
+            Ok(Err(_)) => unavailable(api, "unavailable", "the query stopped early"),
+            Err(_) => {
+                let limit = humantime::format_duration(self.limits.timeout);
+                unavailable(
+                    api,
+                    "timeout",
+                    &format!("the query ran for more than {limit} (--query-timeout)"),
+                )
+            }
+        }
+    }
+}
+
+fn unavailable(api: &str, kind: &str, message: &str) -> Response {
+    let status = StatusCode::SERVICE_UNAVAILABLE;
+    match api {
+        "prometheus" => (
+            status,
+            Json(serde_json::json!({"status": "error", "errorType": kind, "error": message})),
+        )
+            .into_response(),
+        _ => (status, format!("{message}\n")).into_response(),
+    }
+}

@@ -1,0 +1,150 @@
+//! Spreads a query's task over the queriers, one shard for each key range.
+//!
+//! The map here only chooses boundaries and workers. Each worker takes its snapshots on a fresh
+//! map of its own, so a stale choice costs time and never an answer.
+
+use std::{sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::future;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+use treering_cluster::{Map, MemberId, Node, Placement};
+use treering_core::{
+    Backend, Error, KeySet, MemoryPool, Query, QueryLimits, Result, Scope, Shard, Signal, Stats,
+    Tenant, wire,
+};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::peers::{Peers, TASK_PATH};
+use crate::signals;
+
+/// How often a task starts over after meeting a deleted file or an outdated map.
+const MAX_RESTARTS: usize = 3;
+/// How often a waiting querier looks whether its worker is still a member.
+const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
+
+pub struct Scatter {
+    node: Node,
+    peers: Arc<Peers>,
+    pool: Arc<MemoryPool>,
+    runtime: Handle,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Assignment {
+    tenant: Tenant,
+    limits: QueryLimits,
+    signal: Signal,
+    keys: KeySet,
+    task: Bytes,
+}
+
+type Reply = (Result<Bytes>, Stats);
+
+impl Scatter {
+    pub fn new(node: Node, peers: Arc<Peers>, pool: Arc<MemoryPool>, runtime: Handle) -> Self {
+        Self { node, peers, pool, runtime }
+    }
+
+    /// Runs a task that another node sent.
+    pub async fn handle(&self, request: Bytes) -> Bytes {
+        let reply: Reply = match wire::decode(&request) {
+            Ok(assignment) => self.run_here(&assignment).await,
+            Err(error) => (Err(error), Stats::default()),
+        };
+        wire::encode(&reply)
+    }
+
+    async fn run_here(&self, assignment: &Assignment) -> Reply {
+        let mut stats = Stats::default();
+        for restarts in 0.. {
+            let query =
+                Query::pooled(assignment.tenant.clone(), assignment.limits, self.pool.clone());
+            let databases = Arc::new(self.node.clone());
+            let shard = Shard { query: query.clone(), keys: assignment.keys.clone(), databases };
+            let work = signals::worker(assignment.signal)(shard, assignment.task.clone());
+            let result = AbortOnDropHandle::new(self.runtime.spawn(work))
+                .await
+                .unwrap_or_else(|error| Err(error.into()));
+            stats.merge(query.stats());
+            let stale = matches!(result, Err(Error::Stale(_)));
+            if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
+                return (result, stats);
+            }
+        }
+        unreachable!("the restarts are bounded")
+    }
+
+    /// Runs a task on `worker`. If that node dies, stalls or is overloaded, runs it here instead.
+    async fn run(
+        &self,
+        query: &Query,
+        worker: Option<MemberId>,
+        assignment: Assignment,
+    ) -> Result<Bytes> {
+        let remote = match worker.filter(|&worker| worker != self.node.id()) {
+            Some(worker) => self.run_on(worker, &assignment).await,
+            None => None,
+        };
+        let (result, stats) = match remote {
+            Some(reply) => reply,
+            None => self.run_here(&assignment).await,
+        };
+        query.record(|total| total.merge(stats));
+        result
+    }
+
+    async fn run_on(&self, worker: MemberId, assignment: &Assignment) -> Option<Reply> {
+        let address = self.node.map().address(worker)?.to_owned();
+        let expelled = async {
+            while self.node.map().address(worker).is_some() {
+                tokio::time::sleep(MEMBERSHIP_CHECK).await;
+            }
+        };
+        let call = self.peers.post(&address, TASK_PATH, vec![wire::encode(assignment)]);
+        let reply = tokio::select! { reply = call => reply.ok(), () = expelled => None };
+        let reply = reply.and_then(|bytes| wire::decode::<Reply>(&bytes).ok());
+        let reply = reply.filter(|(result, _)| !result.as_ref().is_err_and(Error::is_transient));
+        if reply.is_none() {
+            metrics::counter!("treering_query_task_retries_total").increment(1);
+        }
+        reply
+    }
+}
+
+/// A database's owner has its unflushed records, and the files that it wrote in its cache. Any
+/// other database goes by rendezvous hashing, so that it meets the same cache each time.
+fn worker_for(map: &Map, database: &Placement) -> Option<MemberId> {
+    let available =
+        |id: &MemberId| map.members.get(id).is_some_and(|m| m.roles.querier && !m.leaving);
+    let score = |id: &MemberId| {
+        xxh3_64_with_seed(map.members[id].address.as_bytes(), database.bounds.keys.first.0)
+    };
+    let owner = database.holding.owner().filter(available);
+    owner.or_else(|| map.members.keys().copied().filter(available).max_by_key(score))
+}
+
+#[async_trait]
+impl Backend for Scatter {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        let map = self.node.map();
+        let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
+        let shards: Vec<_> = (map.databases_of(newest))
+            .map(|database| (scope.keys.clip(database.bounds.keys), database))
+            .filter(|(keys, _)| !keys.is_empty())
+            .map(|(keys, database)| {
+                let (tenant, limits) = (query.tenant().clone(), *query.limits());
+                let assignment =
+                    Assignment { tenant, limits, signal: scope.signal, keys, task: task.clone() };
+                self.run(query, worker_for(&map, &database), assignment)
+            })
+            .collect();
+        if shards.is_empty() && !scope.keys.is_empty() {
+            return Err(Error::Unavailable("the cluster has no epoch yet".into()));
+        }
+        future::try_join_all(shards).await
+    }
+}
