@@ -34,22 +34,8 @@ pub fn is_attribute_char(c: char) -> bool {
 
 /// The value of the string literal at the start of `text`, and the literal's length.
 pub fn quoted(text: &str) -> Result<(String, usize), String> {
-    let (quote, mut escaped) = (text.as_bytes()[0], false);
-    let closes = |byte: u8| {
-        let closes = byte == quote && !escaped;
-        escaped = byte == b'\\' && quote == b'"' && !escaped;
-        closes
-    };
-    let length = 2 + text.bytes().skip(1).position(closes).ok_or("literal not terminated")?;
-    let value = unquote(&text[..length]);
-    Ok((value.ok_or("invalid char escape: double the backslash, or use `backticks`")?, length))
-}
-
-fn unquote(literal: &str) -> Option<String> {
-    match literal.strip_prefix('`') {
-        Some(raw) => raw.strip_suffix('`').map(Into::into),
-        None => serde_json::from_str(literal).ok(),
-    }
+    let (bytes, length) = treering_eval::text::quoted(text)?;
+    Ok((String::from_utf8(bytes).map_err(|_| "a string must be valid UTF-8")?, length))
 }
 
 pub struct Lexer<'a> {

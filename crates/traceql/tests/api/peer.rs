@@ -61,24 +61,44 @@ async fn generated_queries_are_compared_with_tempo() {
         let theirs = client.get(url.clone() + &target(path, &params)).send().await.unwrap();
         [server.json(path, &params).await, theirs.json().await.unwrap_or_default()]
     };
-    let mut equal = [0, 0];
+    let mut outcomes = BTreeMap::<_, usize>::new();
     for round in 0..500 {
-        let (query, _) = generate::query(rng, round % 2);
+        let ((query, _), function) =
+            (generate::query(rng, round % 2), generate::metrics_function(rng));
+        let mut record = |is_equal: bool, function: &str| {
+            let outcome = if is_equal { Some("equal") } else { known_cause(&query, function) };
+            let outcome =
+                outcome.unwrap_or_else(|| panic!("Tempo differs on {query} | {function}"));
+            *outcomes
+                .entry((if function.is_empty() { "search" } else { "metrics" }, outcome))
+                .or_default() += 1;
+        };
         let [ours, theirs] = both("/api/search", &query).await.each_ref().map(span_ids);
-        if ours != theirs {
-            println!("{} spans against {}: {query}", ours.len(), theirs.len());
-            continue;
-        }
-        equal[0] += 1;
-        let query = format!("{query} | {}", generate::metrics_function(rng));
-        let [ours, theirs] = both("/api/metrics/query_range", &query).await.each_ref().map(points);
-        match ours.iter().zip(&theirs).find(|(ours, theirs)| ours != theirs) {
-            None if ours.len() == theirs.len() => equal[1] += 1,
-            first => {
-                println!("{} points against {}: {query}\n  {first:?}", ours.len(), theirs.len())
-            }
+        record(ours == theirs, "");
+        if ours == theirs {
+            let replies = both("/api/metrics/query_range", &format!("{query} | {function}")).await;
+            record(points(&replies[0]) == points(&replies[1]), &function);
         }
     }
-    println!("equal: {} of 500 searches, and {} metrics queries over those", equal[0], equal[1]);
-    assert!(equal[1] >= 400);
+    for ((kind, outcome), count) in &outcomes {
+        println!("{kind}: {count} {outcome}");
+    }
+    assert!(outcomes[&("metrics", "equal")] > 250, "most queries have none of the known causes");
+}
+
+/// Why Tempo may answer a query otherwise than its documents say.
+fn known_cause(query: &str, function: &str) -> Option<&'static str> {
+    let is_tested_and_used = |field: &&str| query.contains(field) && function.contains(field);
+    let fields = ["duration", "name", "status", "span.n", "span.load", "colour", "zone"];
+    if function.starts_with("sum_over_time") {
+        Some("a span without the attribute resets the sum")
+    } else if query.contains("event") {
+        Some("several conditions on events")
+    } else if query.contains("&>>") || query.contains("&<<") {
+        Some("a union of ancestors and descendants")
+    } else if query.contains("true") && query.contains("||") {
+        Some("an alternative that tests no field")
+    } else {
+        fields.iter().any(is_tested_and_used).then_some("a field that is both tested and measured")
+    }
 }
