@@ -219,7 +219,9 @@ impl Bench {
             };
             let measured =
                 Measured { usage, store, larkspur_s, peak_scale, elapsed_s, dollars_per_gb };
-            report.add("Larkspur's month", json!(measured.bill()));
+            let mut bill = json!(measured.bill());
+            bill["covers"] = records.iter().map(|(signal, _)| signal.records()).join("+").into();
+            report.add("Larkspur's month", bill);
         }
     }
 }

@@ -88,7 +88,13 @@ impl Sender {
             self.plan.request_records,
         );
         let rounds = futures::stream::iter(batches).map(|batch| {
-            let due = began + Duration::from_nanos((batch.window_ns.end - began_ns).max(0) as u64);
+            // A generator that starts late is behind its schedule, and that counts as latency too.
+            let distance = Duration::from_nanos(batch.window_ns.end.abs_diff(began_ns));
+            let due = if batch.window_ns.end < began_ns {
+                began.checked_sub(distance).unwrap_or(began)
+            } else {
+                began + distance
+            };
             self.send_batch(batch, (self.plan.pace == Pace::OnSchedule).then_some(due))
         });
         let mut rounds = rounds.buffered(self.schedule.rounds_in_flight);
