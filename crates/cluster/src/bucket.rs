@@ -43,13 +43,13 @@ pub(crate) enum Swap {
     Lost(Object),
 }
 
-#[derive(Default)]
+#[derive(Debug, Default)]
 pub(crate) struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Debug)]
 pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub effort: Arc<Effort>,
@@ -85,7 +85,7 @@ impl Bucket {
         let mut running = FuturesUnordered::new();
         let mut failures = 0;
         loop {
-            running.push(timeout(self.attempt_timeout, attempt()));
+            running.push(timeout(self.attempt_timeout.max(hedge_after * 4), attempt()));
             let mut next_at = Instant::now() + hedge_after * running.len() as u32;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
@@ -212,6 +212,6 @@ fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
     body.iter().all(matches) && stored.is_empty()
 }
 
-fn unavailable(error: StoreError) -> Error {
+pub(crate) fn unavailable(error: StoreError) -> Error {
     Error::Unavailable(format!("object store: {error}"))
 }

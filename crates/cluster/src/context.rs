@@ -19,6 +19,7 @@ use crate::{
     bucket::Bucket,
     layout,
     message::{self, Request},
+    patient::PatientStore,
     view::View,
 };
 
@@ -28,6 +29,7 @@ pub(crate) struct Context {
     pub env: Env,
     pub control: Bucket,
     pub data: Bucket,
+    pub segments: Arc<PatientStore>,
     pub view: View,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,
@@ -61,7 +63,7 @@ impl Context {
     }
 
     pub fn files(&self, id: DatabaseId) -> Files {
-        Files::new(self.env.store.clone(), self.env.cache.clone(), layout::segments(id))
+        Files::new(self.segments.clone(), self.env.cache.clone(), layout::segments(id))
     }
 
     pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {

@@ -24,10 +24,14 @@ mod membership;
 mod message;
 mod node;
 mod owners;
+mod patient;
 mod reader;
 mod report;
 mod safeguard;
+#[cfg(test)]
+mod sim;
 mod status;
+mod store_clock;
 mod timers;
 mod view;
 mod watched;

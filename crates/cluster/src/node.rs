@@ -23,8 +23,10 @@ use crate::{
     gateway::Gateway,
     membership::Membership,
     message::{self, NodeReport, Request, ScaleRequest},
+    patient::PatientStore,
     reader::Reader,
     status,
+    store_clock::StoreClock,
     timers::{CALL_TIMEOUT, READ_DEADLINE, STORE_LEASE},
     view::View,
     writer::Writer,
@@ -56,15 +58,18 @@ impl Node {
         let mut random = StdRng::from_seed(env.seed);
         let control = Bucket::control(env.control_store.clone());
         let impatient = control.giving_up_after(PATIENCE);
+        let probed_at = env.clock.monotonic();
         let store_time = bootstrap::prove_conditions(&impatient, &mut random).await?;
         let sent_at = env.clock.monotonic();
         let map = bootstrap::load_map(&impatient, &mut random).await?;
-        let view = View::new(env.clock.clone(), &map, sent_at)?;
-        view.note_store_time(store_time);
+        let store_clock = StoreClock::new(store_time, probed_at, sent_at);
+        let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 
+        let data = Bucket::data(env.store.clone());
         let cx = Arc::new(Context {
             id: MemberId(random.random()),
-            data: Bucket::data(env.store.clone()),
+            segments: Arc::new(PatientStore::new(&data)),
+            data,
             random: Mutex::new(random),
             counters: Mutex::default(),
             stop: CancellationToken::new(),
@@ -144,7 +149,7 @@ impl Node {
             "no coordinator has admitted it yet"
         } else if !current.is_some_and(|holdings| holdings.iter().all(is_owned)) {
             "the current epoch has a range with no writer"
-        } else if map.horizon <= cx.view.store_time().min(cx.env.clock.wall()) {
+        } else if map.horizon <= cx.view.store_time().start.min(cx.env.clock.wall()) {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
         } else {
             return Ok(());

@@ -1,24 +1,23 @@
 //! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use object_store::UpdateVersion;
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep_until, timeout_at},
 };
-use treering_core::{Error, Result, Timestamp};
+use treering_core::{Error, Result, TimeRange};
 
 use crate::{
     Clock, Map,
     bucket::{Bucket, Object},
     layout,
+    store_clock::StoreClock,
     timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
     watched::Watched,
 };
-
-/// How many of the store's timestamps are kept. A wrong one is forgotten after this many more.
-const CLOCK_READINGS: usize = 16;
 
 #[derive(Clone)]
 pub(crate) struct Seen {
@@ -30,30 +29,28 @@ pub(crate) struct Seen {
     pub unchanged_since: Duration,
 }
 
-#[derive(Default)]
-struct StoreClock {
-    newest: Timestamp,
-    /// Each timestamp less the monotonic time of its arrival. None is above the true offset.
-    offsets_nanos: VecDeque<i64>,
-}
-
 pub(crate) struct View {
     clock: Arc<dyn Clock>,
     seen: Watched<Seen>,
-    store_clock: parking_lot::Mutex<StoreClock>,
+    store_clock: Mutex<StoreClock>,
     poll_wanted: Notify,
 }
 
 impl View {
     /// Starts from the answer to a request that was sent at `sent_at`.
-    pub fn new(clock: Arc<dyn Clock>, object: &Object, sent_at: Duration) -> Result<Self> {
+    pub fn new(
+        clock: Arc<dyn Clock>,
+        store_clock: StoreClock,
+        object: &Object,
+        sent_at: Duration,
+    ) -> Result<Self> {
         let seen = Watched::new(Seen {
             map: Arc::new(Map::decode(&object.bytes)?),
             version: object.version.clone(),
             confirmed_at: sent_at,
             unchanged_since: clock.monotonic(),
         });
-        Ok(Self { clock, seen, store_clock: Default::default(), poll_wanted: Notify::new() })
+        Ok(Self { clock, seen, store_clock: store_clock.into(), poll_wanted: Notify::new() })
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -121,24 +118,14 @@ impl View {
 
     pub fn install_object(&self, object: Object, sent_at: Duration) -> Result<()> {
         let map = Arc::new(Map::decode(&object.bytes)?);
-        self.note_store_time(object.modified);
+        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
         self.install(map, object.version, sent_at);
         Ok(())
     }
 
-    /// Takes in a time that the store's clock has passed.
-    pub fn note_store_time(&self, time: Timestamp) {
-        let mut store = self.store_clock.lock();
-        if std::mem::replace(&mut store.newest, time) != time || store.offsets_nanos.is_empty() {
-            store.offsets_nanos.truncate(CLOCK_READINGS - 1);
-            store.offsets_nanos.push_front(time.0.saturating_sub(nanos(self.clock.monotonic())));
-        }
-    }
-
-    /// The time by the store's clock, which reads no node's time of day.
-    pub fn store_time(&self) -> Timestamp {
-        let offset = self.store_clock.lock().offsets_nanos.iter().copied().max();
-        Timestamp(offset.unwrap_or(i64::MIN)).plus_nanos(nanos(self.clock.monotonic()))
+    /// The earliest and latest that the store's clock can now show.
+    pub fn store_time(&self) -> TimeRange {
+        self.store_clock.lock().at(self.clock.monotonic())
     }
 
     pub async fn keep_polling(&self, bucket: &Bucket, polled: impl Fn()) {
@@ -162,7 +149,7 @@ impl View {
             let cause = format!("its generation fell from {known} to {}", map.generation);
             return Err(Error::Corrupt(cause).in_object(layout::map()));
         }
-        self.note_store_time(object.modified);
+        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
         self.install(Arc::new(map), object.version, sent_at);
         Ok(())
     }

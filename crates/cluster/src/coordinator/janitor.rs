@@ -25,7 +25,7 @@ pub(super) async fn keep_tidying(cx: Arc<Context>) {
 
 /// Returns whether everything went.
 async fn tidy(cx: &Context, first_epoch: u32) -> Result<bool> {
-    let old = cx.view.store_time().plus_nanos(-nanos(SCRATCH_LIFETIME));
+    let old = cx.view.store_time().start.plus_nanos(-nanos(SCRATCH_LIFETIME));
     let mut scratch = cx.data.list(&layout::scratch()).await?;
     scratch.retain(|object| Timestamp::from_millis(object.last_modified.timestamp_millis()) < old);
     let mut is_clean = delete(cx, scratch).await;

@@ -27,7 +27,7 @@ use crate::{
     layout,
     membership::Membership,
     message::{Heartbeat, Request, Sample, ScaleRequest},
-    timers::{CALL_TIMEOUT, ELECT_AFTER, LEASE, MAP_WRITE_EVERY, STALL},
+    timers::{CALL_TIMEOUT, ELECT_AFTER, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
     view::Seen,
 };
 
@@ -98,7 +98,7 @@ impl Coordinator {
             if cx.view.map().generation != base.map.generation {
                 continue;
             }
-            let is_unheard = cx.now() >= self.membership.answered_at() + LEASE;
+            let is_unheard = cx.now() >= self.membership.answered_at() + PLEAD_AFTER;
             let suspect = base.map.coordinator.filter(|_| is_unheard).map(|lease| lease.member);
             *self.roster.lock() = Some(Roster::new(cx.now(), suspect));
             let lease = Lease { member: cx.id, token: Token(base.map.generation + 1) };
@@ -160,7 +160,7 @@ impl Coordinator {
 
         // Taken once, so that a pause within this step cannot make anyone look silent.
         let now = cx.now();
-        let store = cx.view.store_time();
+        let store = cx.view.store_time().start;
         let elapsed = now - std::mem::replace(&mut term.stepped_at, now);
         if elapsed > STALL {
             self.with_roster(|roster| roster.restart_timers(now))?;

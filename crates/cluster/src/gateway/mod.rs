@@ -82,7 +82,8 @@ impl Gateway {
             return map;
         }
         // After a long shutdown the map's own time is far behind, until a coordinator writes it.
-        let limit = |map: &Map| map.time.max(view.store_time()).plus_nanos(nanos(map.max_future));
+        let limit =
+            |map: &Map| map.time.max(view.store_time().end).plus_nanos(nanos(map.max_future));
         let holds_between = |map: &Map, last: Timestamp| {
             times().any(|time| map.writable().end <= time && time <= last)
         };

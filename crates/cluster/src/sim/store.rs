@@ -1,0 +1,297 @@
+//! A simulated S3, with its faults. It also checks every version of the map as it is written.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    future::pending,
+    ops::Range,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::BoxStream};
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload,
+    ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult,
+    Result, path::Path,
+};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, time::sleep};
+
+use super::world::{Host, World};
+use crate::{Map, layout, view::nanos};
+
+#[derive(Default)]
+pub struct Faults {
+    /// The chance that a request is refused, loses its reply, lands late or is never answered.
+    pub error_rate: f64,
+    pub is_down: bool,
+    /// Machines, with whether it is their control client, whose requests vanish.
+    pub cut_off: BTreeSet<(usize, bool)>,
+    pub clock_skew_nanos: i64,
+    pub ignores_conditions: bool,
+    /// Told of the next node to write or delete a path that holds the text.
+    pub trap: Option<(&'static str, oneshot::Sender<Arc<Host>>)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub gets: u64,
+    pub puts: u64,
+    pub lists: u64,
+    /// Of every write and its time, to compare two runs.
+    pub digest: u32,
+}
+
+pub struct Store {
+    latency_millis: Range<u64>,
+    pub objects: Mutex<BTreeMap<Path, (Bytes, ObjectMeta)>>,
+    pub faults: Mutex<Faults>,
+    pub traffic: Mutex<Traffic>,
+    map: Mutex<Option<Arc<Map>>>,
+}
+
+impl Store {
+    pub fn new(latency_millis: Range<u64>) -> Self {
+        let (objects, faults, traffic, map) = Default::default();
+        Self { latency_millis, objects, faults, traffic, map }
+    }
+
+    pub fn map(&self) -> Option<Arc<Map>> {
+        self.map.lock().clone()
+    }
+
+    fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
+        let (mut objects, faults) = (self.objects.lock(), self.faults.lock());
+        let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
+        let (name, source) = (path.to_string(), "the condition does not hold".into());
+        match mode {
+            _ if faults.ignores_conditions => {}
+            PutMode::Create if current.is_some() => {
+                return Err(Error::AlreadyExists { path: name, source });
+            }
+            PutMode::Update(expected) if current != Some(&expected.e_tag) => {
+                return Err(Error::Precondition { path: name, source });
+            }
+            _ => {}
+        }
+        if path == layout::map() {
+            let new = Arc::new(Map::decode(&bytes).expect("a map that was written can be read"));
+            if let Some(old) = self.map.lock().replace(new.clone()) {
+                check_succession(world, &old, &new);
+            }
+        }
+        let mut traffic = self.traffic.lock();
+        let mut digest = crc32fast::Hasher::new_with_initial(traffic.digest);
+        digest.update(format!("{name} {:?}", world.elapsed()).as_bytes());
+        traffic.digest = digest.finalize();
+
+        // As on S3, the tag depends on the content alone, and times are whole seconds.
+        let e_tag = Some(format!("{:x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
+        let seconds = world.now().plus_nanos(faults.clock_skew_nanos).millis() / 1000;
+        let meta = ObjectMeta {
+            location: path.clone(),
+            last_modified: chrono::DateTime::from_timestamp(seconds, 0).expect("a usual time"),
+            size: bytes.len() as u64,
+            e_tag: e_tag.clone(),
+            version: None,
+        };
+        objects.insert(path, (bytes, meta));
+        Ok(PutResult { e_tag, version: None, extensions: Default::default() })
+    }
+
+    fn list(&self, prefix: &Path) -> Vec<ObjectMeta> {
+        self.traffic.lock().lists += 1;
+        let objects = self.objects.lock();
+        let near = objects
+            .range(prefix..)
+            .take_while(|(path, _)| path.as_ref().starts_with(prefix.as_ref()));
+        near.filter(|(path, _)| path.prefix_matches(prefix))
+            .map(|(_, found)| found.1.clone())
+            .collect()
+    }
+}
+
+/// The third promise, and that no clock deletes data early.
+fn check_succession(world: &World, old: &Map, new: &Map) {
+    let is_routed_alike = new.epochs.iter().all(|epoch| {
+        match old.epochs.iter().find(|earlier| earlier.id == epoch.id) {
+            Some(earlier) => (earlier.start, &earlier.firsts) == (epoch.start, &epoch.firsts),
+            None => old.epochs.is_empty() || epoch.start >= old.horizon,
+        }
+    });
+    let rules = [
+        ("its generation follows the last", new.generation == old.generation + 1),
+        ("its horizon and floor do not fall", new.horizon >= old.horizon && new.floor >= old.floor),
+        ("it routes as the last did below the horizon", is_routed_alike),
+        (
+            "its floor keeps the retention",
+            new.floor.plus_nanos(nanos(new.retention)) <= world.now().plus_nanos(2_000_000_000),
+        ),
+    ];
+    for (rule, _) in rules.into_iter().filter(|(_, holds)| !holds) {
+        world.violate(format!("map {} breaks the rule that {rule}", new.generation));
+    }
+}
+
+#[derive(Clone)]
+pub struct Client {
+    world: Arc<World>,
+    host: Option<Arc<Host>>,
+    is_control: bool,
+}
+
+impl Client {
+    pub fn new(world: &Arc<World>, host: Option<&Arc<Host>>, is_control: bool) -> Arc<Self> {
+        Arc::new(Self { world: world.clone(), host: host.cloned(), is_control })
+    }
+
+    /// Carries out `action` at the store, whatever becomes of the caller meanwhile.
+    async fn request<T: Send + 'static>(
+        &self,
+        changes: Option<&Path>,
+        action: impl FnOnce(&World) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let world = self.world.clone();
+        let (is_cut_off, is_down, error_rate) = {
+            let mut faults = world.store.faults.lock();
+            let springs =
+                |(text, _): &mut (&str, _)| changes.is_some_and(|p| p.as_ref().contains(*text));
+            if let Some(host) = &self.host
+                && let Some((_, trap)) = faults.trap.take_if(springs)
+            {
+                let _ = trap.send(host.clone());
+            }
+            let link = self.host.as_ref().map(|host| (host.machine, self.is_control));
+            (
+                link.is_some_and(|link| faults.cut_off.contains(&link)),
+                faults.is_down,
+                faults.error_rate,
+            )
+        };
+        let failure = || Error::Generic { store: "simulated", source: "503 SlowDown".into() };
+        let latency = world.millis(world.store.latency_millis.clone());
+        let outward = latency * world.pick(0..100) as u32 / 100;
+        let fault = world.chance(error_rate).then(|| world.pick(0..8));
+        if is_cut_off || fault == Some(0) {
+            return pending().await;
+        }
+        if is_down || matches!(fault, Some(1..=4)) {
+            sleep(latency).await;
+            return Err(failure());
+        }
+        let lands_after = if fault == Some(5) { world.millis(200..30_000) } else { outward };
+        let effect = tokio::spawn(async move {
+            sleep(lands_after).await;
+            action(&world)
+        });
+        sleep(latency).await;
+        match fault {
+            Some(_) => Err(failure()),
+            None => effect.await.expect("the store does not panic"),
+        }
+    }
+}
+
+#[async_trait]
+impl ObjectStore for Client {
+    async fn put_opts(
+        &self,
+        path: &Path,
+        body: PutPayload,
+        options: PutOptions,
+    ) -> Result<PutResult> {
+        self.world.store.traffic.lock().puts += 1;
+        let at = path.clone();
+        self.request(Some(path), |world| world.store.put(world, at, body.into(), options.mode))
+            .await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.world.store.traffic.lock().gets += 1;
+        let path = path.clone();
+        let get = move |world: &World| {
+            let missing =
+                || Error::NotFound { path: path.to_string(), source: "no such key".into() };
+            let (bytes, meta) =
+                world.store.objects.lock().get(&path).cloned().ok_or_else(missing)?;
+            let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
+            let range =
+                range.map_err(|e| Error::Generic { store: "simulated", source: e.into() })?;
+            let body = bytes.slice(range.start as usize..range.end as usize);
+            let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
+            let (attributes, extensions) = Default::default();
+            Ok(GetResult { payload, meta, range, attributes, extensions })
+        };
+        self.request(None, get).await
+    }
+
+    fn delete_stream(
+        &self,
+        paths: BoxStream<'static, Result<Path>>,
+    ) -> BoxStream<'static, Result<Path>> {
+        let client = self.clone();
+        let delete = async move {
+            let paths: Vec<Path> = paths.try_collect().await?;
+            let last = paths.last().cloned();
+            let remove = move |world: &World| {
+                let mut objects = world.store.objects.lock();
+                Ok(stream::iter(
+                    paths
+                        .into_iter()
+                        .inspect(|path| drop(objects.remove(path)))
+                        .map(Ok)
+                        .collect::<Vec<_>>(),
+                ))
+            };
+            client.request(last.as_ref(), remove).await
+        };
+        delete.into_stream().try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (client, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
+        let list =
+            async move { client.request(None, move |world| Ok(world.store.list(&prefix))).await };
+        list.into_stream().map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten().boxed()
+    }
+
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let depth = prefix.map_or(0, |prefix| prefix.parts().count()) + 1;
+        let all: Vec<_> = self.list(prefix).try_collect().await?;
+        let (objects, deeper): (Vec<_>, Vec<_>) =
+            all.into_iter().partition(|object| object.location.parts().count() == depth);
+        let folders: BTreeSet<Path> =
+            deeper.iter().map(|object| object.location.parts().take(depth).collect()).collect();
+        Ok(ListResult {
+            common_prefixes: Vec::from_iter(folders),
+            objects,
+            extensions: Default::default(),
+        })
+    }
+
+    async fn put_multipart_opts(
+        &self,
+        _: &Path,
+        _: PutMultipartOptions,
+    ) -> Result<Box<dyn MultipartUpload>> {
+        Err(Error::NotSupported { source: "the protocol makes no multipart uploads".into() })
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(Error::NotSupported { source: "the protocol makes no copies".into() })
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("the simulated store")
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,205 @@
+//! The smallest engine that exercises every contract: a record is a key, a time and a number.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use treering_core::{
+    Batch, Bounds, Engine, FileBuilder, FileList, FileMeta, FileWriter, Files, Job, Key, Log,
+    Outcome, Phase, Result, Selection, Signal, Snapshot, Table, TimeRange, Timestamp, wire,
+};
+
+use crate::{
+    Engines,
+    safeguard::{self, Safeguard},
+};
+
+const FILES_PER_LEVEL: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Record {
+    pub time: Timestamp,
+    pub key: Key,
+    pub number: u64,
+}
+
+impl Record {
+    pub fn is_in(&self, selection: &Selection) -> bool {
+        selection.keys.contains(self.key) && selection.time.contains(self.time)
+    }
+}
+
+pub fn engines() -> Engines {
+    Signal::ALL.map(|signal| Arc::new(ToyEngine(signal)) as Arc<dyn Engine>)
+}
+
+pub struct ToyBatch {
+    signal: Signal,
+    records: Vec<Record>,
+    places: Vec<(Key, Timestamp)>,
+}
+
+impl ToyBatch {
+    pub fn new(signal: Signal, records: Vec<Record>) -> Arc<Self> {
+        let places = records.iter().map(|record| (record.key, record.time)).collect();
+        Arc::new(Self { signal, records, places })
+    }
+}
+
+impl Batch for ToyBatch {
+    fn signal(&self) -> Signal {
+        self.signal
+    }
+
+    fn places(&self) -> &[(Key, Timestamp)] {
+        &self.places
+    }
+
+    /// As with real series, a metric's key must be introduced to each table that has not met it.
+    fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
+        let is_complete = |at| self.signal != Signal::Metrics || complete.contains(&at);
+        let rows =
+            rows.iter().zip(0..).map(|(&row, at)| (self.records[row as usize], is_complete(at)));
+        wire::encode(&rows.collect::<Vec<_>>())
+    }
+}
+
+/// One database's records in a selection. Repeats are dropped within the database only.
+pub async fn read(snapshot: &Snapshot, selection: &Selection) -> Result<Vec<Record>> {
+    let mut files = snapshot.list.to_vec();
+    files.retain(|file| file.time.overlaps(selection.time));
+    let mut records = read_files(&snapshot.files, &files).await?;
+    if !snapshot.unflushed.is_empty() {
+        records.extend(wire::decode::<Vec<Record>>(&snapshot.unflushed)?);
+    }
+    records.retain(|record| record.is_in(selection) && record.time >= snapshot.bounds.time.start);
+    Ok(merged(records))
+}
+
+fn merged(mut records: Vec<Record>) -> Vec<Record> {
+    records.sort_unstable();
+    if safeguard::holds(Safeguard::Deduplication) {
+        records.dedup();
+    }
+    records
+}
+
+async fn read_files(files: &Files, list: &[FileMeta]) -> Result<Vec<Record>> {
+    let read = async |file: &FileMeta| {
+        wire::decode::<Vec<Record>>(&files.block(file, wire::decode(&file.summary)?).await?)
+    };
+    Ok(futures::future::try_join_all(list.iter().map(read)).await?.concat())
+}
+
+async fn write_file(
+    out: &FileWriter,
+    records: Vec<Record>,
+    meta: FileMeta,
+) -> Result<Vec<FileMeta>> {
+    let (records, mut file) = (merged(records), FileBuilder::default());
+    let summary = wire::encode(&file.push(&wire::encode(&records)));
+    let time = TimeRange::inclusive(records[0].time, records[records.len() - 1].time);
+    Ok(vec![
+        out.put(file, FileMeta { time, summary, records: records.len() as u64, ..meta }).await?,
+    ])
+}
+
+struct ToyEngine(Signal);
+
+#[async_trait]
+impl Engine for ToyEngine {
+    fn signal(&self) -> Signal {
+        self.0
+    }
+
+    async fn open(&self, _: Files, _: FileList) -> Result<Arc<dyn Table>> {
+        Ok(Arc::new(ToyTable::default()))
+    }
+
+    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+        let job = |inputs: Vec<FileMeta>| Job { inputs, detail: Bytes::new() };
+        if phase == Phase::Closed {
+            return Vec::from_iter((list.len() > 1).then(|| job(list.to_vec())));
+        }
+        let level = |level| list.iter().filter(|file| file.level == level).cloned().collect();
+        (0..3).map(level).map(job).filter(|job| job.inputs.len() >= FILES_PER_LEVEL).collect()
+    }
+
+    async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let meta = FileMeta { level: job.inputs[0].level + 1, ..job.inputs[0].clone() };
+        write_file(out, read_files(files, &job.inputs).await?, meta).await
+    }
+
+    async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+        let records = read_files(files, list).await?;
+        records.iter().try_for_each(|record| bounds.check(record.key, record.time))?;
+        Ok(records.len() as u64)
+    }
+}
+
+#[derive(Default)]
+struct ToyTable(Mutex<Head>);
+
+#[derive(Default)]
+struct Head {
+    known: BTreeSet<Key>,
+    open: Vec<Record>,
+    frozen: Vec<Record>,
+}
+
+#[async_trait]
+impl Table for ToyTable {
+    async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
+        let rows: Vec<(Record, bool)> = wire::decode(&part)?;
+        let mut incomplete = Vec::new();
+        for (&(record, is_complete), at) in rows.iter().zip(0..) {
+            bounds.check(record.key, record.time)?;
+            if !is_complete && !self.0.lock().known.contains(&record.key) {
+                incomplete.push(at);
+            }
+        }
+        if incomplete.is_empty() {
+            assert_eq!(log.append(part.clone()).await?, part, "apply's result goes to its write");
+        }
+        Ok(Outcome { incomplete, ..Outcome::default() })
+    }
+
+    fn apply(&self, record: Bytes) -> Result<Bytes> {
+        let mut head = self.0.lock();
+        for (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
+            head.known.insert(record.key);
+            head.open.push(record);
+        }
+        Ok(record)
+    }
+
+    fn freeze(&self) {
+        let mut head = self.0.lock();
+        assert!(head.frozen.is_empty(), "the last flush is committed before the next freeze");
+        head.frozen = std::mem::take(&mut head.open);
+    }
+
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let records = self.0.lock().frozen.clone();
+        write_file(out, records, FileMeta { sequence, ..FileMeta::default() }).await
+    }
+
+    fn committed(&self, _: FileList, flushed: bool) {
+        if flushed {
+            self.0.lock().frozen.clear();
+        }
+    }
+
+    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+        let head = self.0.lock();
+        let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
+        Ok(wire::encode(&records.collect::<Vec<_>>()))
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let head = self.0.lock();
+        (head.open.len() + head.frozen.len()) * size_of::<Record>()
+    }
+}
