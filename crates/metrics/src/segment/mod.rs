@@ -23,7 +23,7 @@ const FETCH_BYTES: u64 = 4 << 20;
 const PARALLEL_FETCHES: usize = 48;
 
 enum Origin {
-    File(Files, FileMeta),
+    File(Files, Box<FileMeta>),
     Message(Bytes),
 }
 
@@ -54,7 +54,7 @@ impl Segment {
             let extent = Extent { offset, length: summary.varint().map_err(blame)? as u32 };
             files.decoded(&file, extent, |block| Index::decode(&mut Cursor(&block))).await?
         };
-        Ok(Self { index, origin: Origin::File(files, file) })
+        Ok(Self { index, origin: Origin::File(files, Box::new(file)) })
     }
 
     /// Takes what a [`write::MessageWriter`] wrote from the front of `cursor`, in `message`.
