@@ -1,6 +1,6 @@
 //! Merges segments of one kind, a range of ids at a time, so that memory stays bounded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -9,11 +9,10 @@ use treering_core::{FileMeta, FileWriter, Files, Result, tiers};
 use crate::{
     codec::{Effort, Value},
     samples::{Gather, Millis, Samples, Wanted},
-    segment::{Segment, write::SegmentWriter},
+    segment::{Segment, index::Block, write::SegmentWriter},
 };
 
-/// The weight merged at once. A block that straddles two steps is opened in both, so this is
-/// many blocks for each input.
+/// A block that straddles two steps is opened in both, so a step takes several from each input.
 const STEP_BLOCKS_PER_INPUT: usize = 4;
 const MIN_STEP_WEIGHT: usize = 512 << 10;
 const MAX_STEP_WEIGHT: usize = 4 << 20;
@@ -46,32 +45,67 @@ impl Input {
         Ok(())
     }
 
-    fn decode<V: Value>(&self, wanted: Wanted<'_>, out: &mut Gather<V>) -> Result<()> {
-        for (bytes, block) in self.blocks.iter().zip(&self.segment.index.0[self.position..]) {
-            if let Some(wanted) = wanted.clip(block.first_id, block.last_id) {
-                V::decode(bytes, wanted, out).map_err(|error| self.segment.blame(error))?;
-            }
-        }
-        Ok(())
+    /// The fetched blocks that may hold wanted ids.
+    fn blocks(&self, wanted: Wanted<'_>) -> impl Iterator<Item = (&Bytes, &Block)> {
+        let blocks = self.blocks.iter().zip(&self.segment.index.0[self.position..]);
+        blocks.filter(move |(_, block)| wanted.clip(block.first_id, block.last_id).is_some())
     }
+}
+
+fn decode<V: Value>(
+    inputs: &[Input],
+    wanted: Wanted<'_>,
+    out: &mut Gather<V>,
+    mut after_block: impl FnMut(&mut Gather<V>),
+) -> Result<()> {
+    for input in inputs {
+        for (bytes, _) in input.blocks(wanted) {
+            V::decode(bytes, wanted, out).map_err(|error| input.segment.blame(error))?;
+            after_block(out);
+        }
+    }
+    Ok(())
+}
+
+/// The last id of each piece of a step. There is one piece, unless the series are so long that
+/// the few that share blocks are too much to hold.
+fn piece_ends<V: Value>(inputs: &[Input], first_id: u64, last_id: u64) -> Result<Vec<u64>> {
+    let wanted = Wanted::Between(first_id, last_id);
+    let blocks = inputs.iter().flat_map(|input| input.blocks(wanted));
+    if blocks.map(|(_, block)| block.weight as usize).sum::<usize>() <= 3 * MAX_STEP_WEIGHT {
+        return Ok(vec![last_id]);
+    }
+    let mut weights = BTreeMap::<u64, usize>::new();
+    decode(inputs, wanted, &mut Gather::<V>::new(Millis::ALL), |gather| {
+        gather.runs().for_each(|run| *weights.entry(run.id).or_default() += V::weight(run.values));
+        gather.clear();
+    })?;
+    Ok(ends(weights, MAX_STEP_WEIGHT, last_id))
+}
+
+/// Cuts rising ids after each `limit` of weight, and at `last_id`.
+fn ends(weights: BTreeMap<u64, usize>, limit: usize, last_id: u64) -> Vec<u64> {
+    let (mut ends, mut sum) = (Vec::new(), 0);
+    for (id, weight) in weights {
+        sum += weight;
+        if sum >= limit && id < last_id {
+            ends.push(id);
+            sum = 0;
+        }
+    }
+    ends.push(last_id);
+    ends
 }
 
 /// The last id of each step.
 fn step_ends(segments: &[Segment], runs: usize) -> Vec<u64> {
-    let mut blocks: Vec<_> = segments.iter().flat_map(|segment| &segment.index.0).collect();
-    blocks.sort_by_key(|block| block.last_id);
-    let total: usize = blocks.iter().map(|block| block.weight as usize).sum();
-    let step = STEP_BLOCKS_PER_INPUT * runs * total / blocks.len().max(1);
-    let (mut ends, mut weight) = (Vec::new(), 0);
-    for group in blocks.chunk_by(|a, b| a.last_id == b.last_id) {
-        if weight >= step.clamp(MIN_STEP_WEIGHT, MAX_STEP_WEIGHT) || ends.is_empty() {
-            ends.push(0);
-            weight = 0;
-        }
-        weight += group.iter().map(|block| block.weight as usize).sum::<usize>();
-        *ends.last_mut().expect("one was pushed") = group[0].last_id;
+    let (mut weights, mut blocks) = (BTreeMap::<u64, usize>::new(), 0);
+    for block in segments.iter().flat_map(|segment| &segment.index.0) {
+        *weights.entry(block.last_id).or_default() += block.weight as usize;
+        blocks += 1;
     }
-    ends
+    let step = STEP_BLOCKS_PER_INPUT * runs * weights.values().sum::<usize>() / blocks.max(1);
+    ends(weights, step.clamp(MIN_STEP_WEIGHT, MAX_STEP_WEIGHT), u64::MAX)
 }
 
 pub async fn merge<V: Value>(
@@ -92,12 +126,12 @@ pub async fn merge<V: Value>(
     let mut first_id = 0;
     for last_id in ends {
         try_join_all(readers.iter_mut().map(|r| r.advance(first_id, last_id, ahead_bytes))).await?;
-        for reader in &readers {
-            reader.decode(Wanted::Between(first_id, last_id), &mut gather)?;
+        for last_id in piece_ends::<V>(&readers, first_id, last_id)? {
+            decode(&readers, Wanted::Between(first_id, last_id), &mut gather, |_| {})?;
+            gather.drain_into(&mut samples);
+            writer.push(&samples).await?;
+            first_id = last_id.saturating_add(1);
         }
-        gather.drain_into(&mut samples);
-        writer.push(&samples).await?;
-        first_id = last_id.saturating_add(1);
     }
     writer.finish().await
 }

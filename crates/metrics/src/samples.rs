@@ -198,9 +198,12 @@ impl<V: Clone> Gather<V> {
         }
     }
 
-    /// Each piece's slot and times.
-    pub fn pieces(&self) -> impl Iterator<Item = (u64, &[i64])> {
-        self.pieces.iter().map(|p| (p.slot, &self.times[p.start as usize..p.end as usize]))
+    /// The pieces, each with its slot as its id.
+    pub fn runs(&self) -> impl Iterator<Item = Run<'_, V>> {
+        self.pieces.iter().map(|piece| {
+            let span = piece.start as usize..piece.end as usize;
+            Run { id: piece.slot, times: &self.times[span.clone()], values: &self.values[span] }
+        })
     }
 
     pub fn clear(&mut self) {

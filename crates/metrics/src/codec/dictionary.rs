@@ -262,8 +262,13 @@ impl Dictionary {
 
     /// The pairs that have this name.
     pub fn column(&self, name: &str) -> Range<u32> {
-        let mut named = self.columns.iter().skip(TENANT_COLUMN + 1);
-        named.find(|column| column.0 == name).map_or(0..0, |column| column.1.clone())
+        self.columns().find(|column| column.0 == name).map_or(0..0, |column| column.1)
+    }
+
+    /// Each label name, with its pairs.
+    pub fn columns(&self) -> impl Iterator<Item = (&str, Range<u32>)> {
+        let named = self.columns.iter().skip(TENANT_COLUMN + 1);
+        named.map(|(name, pairs)| (name.as_str(), pairs.clone()))
     }
 
     /// A row's pairs, without the tenant.

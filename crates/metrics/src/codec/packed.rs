@@ -18,10 +18,16 @@ use crate::samples::{Gather, Run, Wanted};
 const ID: usize = 0;
 /// 0 for a new column of times, else how many columns back the series' own is.
 const COLUMN: usize = 1;
-/// Twice the number of decimal digits, plus one if the series has corrections.
+/// Four times the number of decimal digits, plus the flags below.
 const SCALE: usize = 2;
 const CORRECTION: usize = 3;
 const STREAMS: usize = 4;
+
+const CORRECTED: i64 = 1;
+/// The integers are differences from those of the series before, which has the same times.
+const RELATIVE: i64 = 2;
+/// Whether to be relative is judged on this many samples.
+const TRIAL_SAMPLES: usize = 48;
 
 const POWERS_OF_TEN: [f64; 19] = [
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15, 1e16,
@@ -83,11 +89,23 @@ fn to_integers(values: &[f64], integers: &mut Vec<i64>) -> (usize, bool) {
     (digits, exact)
 }
 
+/// Whether a series moves with the one before it, as a histogram's cumulative buckets do.
+fn follows(integers: &[i64], before: &[i64]) -> bool {
+    let bends = |w: &[i64]| w[2].wrapping_sub(w[1]).wrapping_sub(w[1].wrapping_sub(w[0]));
+    let (mut alone, mut relative) = (0u64, 0u64);
+    for (own, other) in integers.windows(3).zip(before.windows(3)).take(TRIAL_SAMPLES) {
+        alone = alone.wrapping_add(bends(own).unsigned_abs());
+        relative = relative.wrapping_add(bends(own).wrapping_sub(bends(other)).unsigned_abs());
+    }
+    relative < alone
+}
+
 pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     let mut streams = StreamWriter::new(STREAMS);
     let (mut times, mut values) = (SequenceWriter::new(true), SequenceWriter::new(false));
     let mut columns = HashMap::<&[i64], usize>::with_capacity(runs.len());
-    let (mut last_id, mut integers) = (0, Vec::new());
+    let (mut last_id, mut last_column) = (0, None);
+    let (mut integers, mut before) = (Vec::new(), Vec::new());
     for run in runs {
         streams.push(ID, (run.id - last_id) as i64);
         last_id = run.id;
@@ -98,12 +116,20 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
             times.push(run.times);
         }
         let (digits, exact) = to_integers(run.values, &mut integers);
-        streams.push(SCALE, 2 * digits as i64 + i64::from(!exact));
-        values.push(&integers);
+        let mut flags = if exact { 0 } else { CORRECTED };
+        if last_column.replace(column) == Some(column) && follows(&integers, &before) {
+            flags |= RELATIVE;
+            before.iter_mut().zip(&integers).for_each(|(b, n)| *b = n.wrapping_sub(*b));
+            values.push(&before);
+        } else {
+            values.push(&integers);
+        }
+        streams.push(SCALE, 4 * digits as i64 + flags);
         if !exact {
             let pairs = run.values.iter().zip(&integers);
             streams.0[CORRECTION].extend(pairs.map(|(&value, &n)| correction(value, n, digits)));
         }
+        std::mem::swap(&mut integers, &mut before);
     }
     streams.finish(out);
     times.finish(out);
@@ -126,11 +152,12 @@ pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f6
     }
     let values = SequenceReader::new(&mut block, Some(&counts))?;
 
-    let (mut id, mut corrections_end, mut integers) = (0u64, 0, Vec::new());
+    let (mut id, mut corrections_end, mut next) = (0u64, 0, 0);
+    let (mut integers, mut before) = (Vec::new(), Vec::new());
     let (mut column_times, mut column_decoded) = (Vec::new(), None);
     for (series, (&id_step, &scale)) in ids.iter().zip(scales).enumerate() {
         id = id.wrapping_add(id_step as u64);
-        let corrected = if scale & 1 == 1 { counts[series] as usize } else { 0 };
+        let corrected = if scale & CORRECTED != 0 { counts[series] as usize } else { 0 };
         corrections_end += corrected;
         let Some(slot) = wanted.slot(id) else { continue };
 
@@ -139,10 +166,19 @@ pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f6
             times.append(columns[series], &mut column_times)?;
         }
         out.times.extend_from_slice(&column_times);
-        integers.clear();
-        values.append(series, &mut integers)?;
+        // `integers` holds the series before `next`. Resume there, or at the start of the chain.
+        let is_start = |&member: &usize| scales[member] & RELATIVE == 0;
+        for member in (next..=series).rfind(is_start).unwrap_or(next)..=series {
+            std::mem::swap(&mut integers, &mut before);
+            integers.clear();
+            values.append(member, &mut integers)?;
+            if !is_start(&member) {
+                integers.iter_mut().zip(&before).for_each(|(n, b)| *n = n.wrapping_add(*b));
+            }
+        }
+        next = series + 1;
         let start = out.values.len();
-        match scale as usize / 2 {
+        match scale as usize / 4 {
             0 => out.values.extend(integers.iter().map(|&integer| integer as f64)),
             digits @ ..BITS => out.values.extend(integers.iter().map(|&n| unscale(n, digits))),
             _ => out.values.extend(integers.iter().map(|&bits| f64::from_bits(bits as u64))),

@@ -12,7 +12,7 @@ use super::{
 
 /// Shorter lists are varints: pco's header and set-up would cost more than it saves.
 const MIN_PCO_NUMBERS: usize = 24;
-const PCO_LEVEL: usize = 4;
+const PCO_LEVEL: usize = 6;
 /// Far more than a block can hold, so that damaged counts allocate little.
 pub const MAX_NUMBERS: usize = 1 << 20;
 

@@ -4,14 +4,14 @@
 //! how the data lies in epochs and files. Segments are tried newest first, and a series is
 //! dropped as soon as it can add nothing to the answer.
 
-use std::collections::BTreeSet;
+use std::{iter, mem, ops::Range};
 
-use foldhash::{HashSet, HashSetExt};
-use treering_core::{Labels, Matcher, Query, Result, Shard, TimeRange};
+use foldhash::HashMap;
+use treering_core::{Labels, Matcher, Result, Shard, TimeRange};
 
 use super::{
     part::ids_by_source,
-    plan::{Hit, Page, Plan},
+    plan::{Hit, Page, Plan, Slice},
 };
 use crate::{
     REPLICA_LABEL,
@@ -27,15 +27,21 @@ const ENTRY_BYTES: usize = 48;
 /// The matching series that have a sample in the range, sorted.
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let plan = Plan::new(shard, matchers, time, true).await?;
-    let mut packed = String::new();
-    let found = collect(&plan, move |page, row, emit| {
-        packed.clear();
-        page.append_labels(row, &mut packed);
-        emit(&packed);
-    });
-    let mut series: Vec<_> = found.await?.iter().map(|text| Labels::from_packed(text)).collect();
-    series.sort_unstable();
-    Ok(series)
+    let (mut found, mut packed) = (Vec::new(), String::new());
+    for ids in plan.slices() {
+        let Slice { pages, mut hits } = plan.find(&ids).await?;
+        for depths in rounds(&plan) {
+            for hit in take_present(&plan, &mut hits, depths).await? {
+                packed.clear();
+                pages[hit.page as usize].append_labels(hit.row, &mut packed);
+                plan.query.charge(packed.len() + ENTRY_BYTES)?;
+                found.push(Labels::from_packed(&packed));
+            }
+        }
+    }
+    found.sort_unstable();
+    found.dedup();
+    Ok(found)
 }
 
 /// The label names of those series, sorted.
@@ -44,11 +50,7 @@ pub async fn label_names(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    let plan = Plan::new(shard, matchers, time, true).await?;
-    let names = collect(&plan, |page, row, emit| {
-        page.pairs(row).for_each(|pair| emit(page.dictionary.label(pair).0));
-    });
-    Ok(sorted(names.await?))
+    texts(&Plan::new(shard, matchers, time, true).await?, None).await
 }
 
 /// The values that those series have for one label, sorted.
@@ -60,89 +62,110 @@ pub async fn label_values(
 ) -> Result<Vec<String>> {
     let mut plan = Plan::new(shard, matchers, time, true).await?;
     plan.merges_replicas &= name != REPLICA_LABEL;
-    let values = collect(&plan, |page, row, emit| {
-        let mut labels = page.pairs(row).map(|pair| page.dictionary.label(pair));
-        labels.find(|label| label.0 == name).into_iter().for_each(|label| emit(label.1));
-    });
-    Ok(sorted(values.await?))
+    texts(&plan, Some(name)).await
 }
 
-fn sorted(texts: HashSet<String>) -> Vec<String> {
-    texts.into_iter().collect::<BTreeSet<_>>().into_iter().collect()
+/// The names or values that a look-up has met, and which of them a present series has.
+#[derive(Default)]
+struct Texts {
+    numbers: HashMap<String, usize>,
+    confirmed: Vec<bool>,
 }
 
-/// The texts that `texts_of` gives for the matching series that are present in the range.
-async fn collect(
-    plan: &Plan,
-    mut texts_of: impl FnMut(&Page, u32, &mut dyn FnMut(&str)),
-) -> Result<HashSet<String>> {
-    let mut found = HashSet::new();
-    for ids in plan.slices() {
-        let slice = plan.find(&ids).await?;
-        let mut hits = slice.hits;
-        let depth = plan.sources.iter().map(|s| s.floats.len().max(s.histograms.len())).max();
-        let (mut tried, mut width) = (0, 1);
-        while tried < depth.unwrap_or(0) && !hits.is_empty() {
-            let present = probe(plan, &hits, tried, width).await?;
-            let mut absent = Vec::new();
-            for (hit, present) in hits.into_iter().zip(present) {
-                if present {
-                    let mut bytes = 0;
-                    texts_of(&slice.pages[hit.page as usize], hit.row, &mut |text| {
-                        bytes += insert(&mut found, text);
-                    });
-                    charge(&plan.query, bytes)?;
-                } else {
-                    absent.push(hit);
+impl Texts {
+    /// The number of the text that each pair of a page would add, if any.
+    fn number(
+        &mut self,
+        page: &Page,
+        label: Option<&str>,
+        plan: &Plan,
+    ) -> Result<Vec<Option<usize>>> {
+        let dictionary = &page.dictionary;
+        let mut numbers = vec![None; dictionary.pair_count()];
+        let mut number = |text: &str| match self.numbers.get(text) {
+            Some(&number) => Ok(number),
+            None => plan.query.charge(text.len() + ENTRY_BYTES).map(|()| {
+                self.numbers.insert(text.to_owned(), self.confirmed.len());
+                self.confirmed.push(false);
+                self.confirmed.len() - 1
+            }),
+        };
+        for (name, pairs) in dictionary.columns() {
+            if label.is_none() {
+                numbers[pairs.start as usize..pairs.end as usize].fill(Some(number(name)?));
+            } else if label == Some(name) {
+                for pair in pairs {
+                    numbers[pair as usize] = Some(number(dictionary.label(pair).1)?);
                 }
             }
-            absent.retain(|hit| {
-                let mut adds = false;
-                let page = &slice.pages[hit.page as usize];
-                texts_of(page, hit.row, &mut |text| adds |= !found.contains(text));
-                adds
-            });
-            (hits, tried, width) = (absent, tried + width, width * 2);
+        }
+        Ok(numbers)
+    }
+}
+
+/// The values of `label`, or else the label names, of the series that are present.
+async fn texts(plan: &Plan, label: Option<&str>) -> Result<Vec<String>> {
+    let mut texts = Texts::default();
+    for ids in plan.slices() {
+        let Slice { pages, mut hits } = plan.find(&ids).await?;
+        let numbers = pages.iter().map(|page| texts.number(page, label, plan));
+        let numbers = numbers.collect::<Result<Vec<_>>>()?;
+        let texts_of = |hit: Hit| {
+            let numbers = &numbers[hit.page as usize];
+            pages[hit.page as usize].pairs(hit.row).filter_map(|pair| numbers[pair as usize])
+        };
+        // The newest series of each text is probably present, which settles all the others.
+        let (mut claimed, mut witnesses) = (texts.confirmed.clone(), Vec::new());
+        for &hit in hits.iter().rev() {
+            if texts_of(hit).filter(|&text| !mem::replace(&mut claimed[text], true)).count() > 0 {
+                witnesses.push(hit);
+            }
+        }
+        for (round, depths) in iter::once(0..1).chain(rounds(plan)).enumerate() {
+            let tried = if round == 0 { &mut witnesses } else { &mut hits };
+            for hit in take_present(plan, tried, depths).await? {
+                texts_of(hit).for_each(|text| texts.confirmed[text] = true);
+            }
+            hits.retain(|&hit| texts_of(hit).any(|text| !texts.confirmed[text]));
         }
     }
+    let confirmed = texts.numbers.into_iter().filter(|(_, number)| texts.confirmed[*number]);
+    let mut found: Vec<_> = confirmed.map(|(text, _)| text).collect();
+    found.sort_unstable();
     Ok(found)
 }
 
-/// Returns the memory that this took.
-fn insert(found: &mut HashSet<String>, text: &str) -> usize {
-    if found.contains(text) {
-        return 0;
-    }
-    found.insert(text.to_owned());
-    text.len() + ENTRY_BYTES
+/// Which segments of each source to try in turn, counted from the newest.
+fn rounds(plan: &Plan) -> Vec<Range<usize>> {
+    let depths = plan.sources.iter().map(|s| s.floats.len().max(s.histograms.len()));
+    let depth = depths.max().unwrap_or(0);
+    let rounds = iter::successors(Some(0..1), |last| Some(last.end..2 * last.end + 1));
+    rounds.take_while(|round| round.start < depth).collect()
 }
 
-fn charge(query: &Query, bytes: usize) -> Result<()> {
-    if bytes == 0 { Ok(()) } else { query.charge(bytes) }
-}
-
-/// Which hits have a sample in `count` segments of their source, after the `skip` newest.
-async fn probe(plan: &Plan, hits: &[Hit], skip: usize, count: usize) -> Result<Vec<bool>> {
+/// Removes and returns the hits that have a sample in some segments of their source.
+async fn take_present(plan: &Plan, hits: &mut Vec<Hit>, depths: Range<usize>) -> Result<Vec<Hit>> {
     let ids = ids_by_source(plan, hits, |index| index as u64);
     let (mut floats, mut histograms) = (Scan::default(), Scan::default());
     for (source, ids) in plan.sources.iter().zip(&ids) {
-        floats.add(newest(&source.floats, skip, count), Wanted::Listed(ids), source.window);
-        histograms.add(newest(&source.histograms, skip, count), Wanted::Listed(ids), source.window);
+        floats.add(newest(&source.floats, &depths), Wanted::Listed(ids), source.window);
+        histograms.add(newest(&source.histograms, &depths), Wanted::Listed(ids), source.window);
     }
     let mut present = vec![false; hits.len()];
     mark::<f64>(floats, &mut present).await?;
     mark::<Flat>(histograms, &mut present).await?;
-    Ok(present)
+    let mut present = present.into_iter();
+    Ok(hits.extract_if(.., |_| present.next() == Some(true)).collect())
 }
 
-fn newest(segments: &[Segment], skip: usize, count: usize) -> &[Segment] {
-    let end = segments.len().saturating_sub(skip);
-    &segments[end.saturating_sub(count)..end]
+fn newest<'a>(segments: &'a [Segment], depths: &Range<usize>) -> &'a [Segment] {
+    &segments
+        [segments.len().saturating_sub(depths.end)..segments.len().saturating_sub(depths.start)]
 }
 
 async fn mark<V: Value>(scan: Scan<'_>, present: &mut [bool]) -> Result<()> {
     scan.run(&mut Gather::<V>::new(Millis::ALL), |gather| {
-        gather.pieces().for_each(|(slot, _)| present[slot as usize] = true);
+        gather.runs().for_each(|run| present[run.id as usize] = true);
         gather.clear();
         Ok(())
     })

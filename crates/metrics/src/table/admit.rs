@@ -146,6 +146,7 @@ impl State {
         let mut out = Admission { record, refusals: Refusals::default(), met_unflushed: false };
         let (mut positions, mut doubts, mut scratch) =
             (survey.positions, Vec::new(), String::new());
+        let mut floats = Vec::with_capacity(part.rows.len());
         for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
             let (position, time_ms) = (&mut positions[*series as usize], *time_ms);
             if position.is_none() {
@@ -157,11 +158,19 @@ impl State {
             if time_ms > entry.newest_ms {
                 entry.newest_ms = time_ms;
                 out.record.sample(id, time_ms, sample);
-                self.push(id, time_ms, sample.clone());
+                match sample {
+                    Sample::Float(value) => floats.push((id, time_ms, *value)),
+                    histogram => self.push(id, time_ms, histogram.clone()),
+                }
             } else {
                 doubts.push(Doubt { id, time_ms, row });
             }
         }
+        // In a loop of their own, the cache misses of these appends overlap.
+        let record = self.staged.next();
+        floats
+            .into_iter()
+            .for_each(|(id, time_ms, value)| self.floats.push(id, record, time_ms, value));
         doubts.sort_unstable();
         for series in doubts.chunk_by(|a, b| a.id == b.id) {
             self.settle(series, &part.rows, findings, &mut out);

@@ -6,7 +6,7 @@
 use std::{mem, sync::Arc};
 
 use foldhash::HashMap;
-use treering_core::{Key, KeySet};
+use treering_core::{Key, KeySet, Labels};
 
 use crate::{
     codec::Value,
@@ -71,20 +71,21 @@ struct Family<V> {
 
 pub struct Head<V> {
     families: HashMap<u32, Family<V>>,
-    /// What active and frozen values hold outside their rows.
-    heap_bytes: [usize; 2],
+    active_bytes: usize,
+    frozen_bytes: usize,
 }
 
 impl<V> Default for Head<V> {
     fn default() -> Self {
-        Self { families: HashMap::default(), heap_bytes: [0; 2] }
+        Self { families: HashMap::default(), active_bytes: 0, frozen_bytes: 0 }
     }
 }
 
 impl<V: Value> Head<V> {
     #[inline]
     pub fn push(&mut self, id: u64, record: RecordNumber, time_ms: i64, value: V) {
-        self.heap_bytes[0] += 8 * (V::weight(std::slice::from_ref(&value)) - 1);
+        self.active_bytes +=
+            size_of::<Row<V>>() + 8 * (V::weight(std::slice::from_ref(&value)) - 1);
         let empty = || Family { active: Vec::new(), frozen: None, chains: None };
         let rows = &mut self.families.entry(family_of(id)).or_insert_with(empty).active;
         rows.push(Row { ordinal: id as u32, record, time_ms, value });
@@ -102,6 +103,10 @@ impl<V: Value> Head<V> {
 
     /// The families among `ids`, in order.
     pub fn families(&self, ids: &KeySet) -> Vec<u32> {
+        let named = ids.ranges().iter().flat_map(|r| family_of(r.first.0)..=family_of(r.last.0));
+        if named.clone().nth(self.families.len()).is_none() {
+            return named.filter(|family| self.families.contains_key(family)).collect();
+        }
         let wanted = |family: &u32| ids.contains(Key(series_id(*family, 0)));
         let mut families: Vec<_> = self.families.keys().copied().filter(wanted).collect();
         families.sort_unstable();
@@ -122,14 +127,14 @@ impl<V: Value> Head<V> {
         self.families.retain(|_, family| {
             let end = family.active.partition_point(|row| !row.record.is_after(durable));
             // The next flush will be about as large, and growing would copy the rows.
-            let mut later = Vec::with_capacity(family.active.len() * 9 / 8);
+            let mut later = Vec::with_capacity(end * 9 / 8);
             later.extend(family.active.drain(end..));
             let frozen = mem::replace(&mut family.active, later);
             family.frozen = (end > 0).then(|| Arc::new(frozen));
             family.chains = None;
             end > 0 || !family.active.is_empty()
         });
-        self.heap_bytes.swap(0, 1);
+        self.frozen_bytes = mem::take(&mut self.active_bytes);
     }
 
     /// Each family's frozen rows, in order of family.
@@ -144,17 +149,15 @@ impl<V: Value> Head<V> {
     pub fn drop_frozen(&mut self) {
         self.families.retain(|_, family| {
             (family.frozen, family.chains) = (None, None);
-            !family.active.is_empty()
+            // New series come in bursts, but samples keep coming.
+            V::KIND != Labels::KIND || !family.active.is_empty()
         });
-        self.heap_bytes[1] = 0;
+        self.frozen_bytes = 0;
     }
 
+    /// Leaves out room that is reserved for rows to come, which no flush could free.
     pub fn memory_bytes(&self) -> usize {
-        let rows = |family: &Family<V>| {
-            family.active.capacity() + family.frozen.as_ref().map_or(0, |rows| rows.len())
-        };
-        let rows: usize = self.families.values().map(rows).sum();
-        rows * size_of::<Row<V>>() + self.heap_bytes.iter().sum::<usize>()
+        self.active_bytes + self.frozen_bytes
     }
 }
 

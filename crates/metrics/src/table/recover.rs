@@ -22,7 +22,11 @@ const RECENT_WEIGHT: u64 = 24 << 20;
 const MAX_BLOCK_SERIES: u32 = 32 << 10;
 
 /// Remembers the last tenant, since series come in long runs of one.
-struct Restorer(String, Hasher, usize);
+struct Restorer {
+    tenant: String,
+    number: usize,
+    hasher: Hasher,
+}
 
 impl Restorer {
     /// Registers a series under the id that it had.
@@ -33,9 +37,11 @@ impl Restorer {
         stored: &str,
     ) -> Result<()> {
         let (tenant, labels) = unpack_stored(stored);
-        this.take_if(|last| last.0 != tenant);
-        let Self(_, hasher, number) = this.get_or_insert_with(|| {
-            Self(tenant.to_owned(), Hasher::new(tenant), registry.tenant_number(tenant))
+        this.take_if(|last| last.tenant != tenant);
+        let Self { number, hasher, .. } = this.get_or_insert_with(|| Self {
+            tenant: tenant.to_owned(),
+            number: registry.tenant_number(tenant),
+            hasher: Hasher::new(tenant),
         });
         if registry.add(*number, family_of(id), signature(stored)) != id {
             return Err(damaged("a series out of sequence"));
@@ -61,8 +67,8 @@ pub async fn registry(files: &Files, list: &[FileMeta]) -> Result<Registry> {
     let (mut scan, mut restorer) = (Scan::default(), None);
     scan.add(&labels, Wanted::ALL, Millis::ALL);
     scan.run(&mut Gather::<Labels>::new(Millis::ALL), |gather| {
-        for ((id, _), stored) in gather.pieces().zip(&gather.values) {
-            Restorer::restore(&mut restorer, &mut registry, id, stored.packed())?;
+        for run in gather.runs() {
+            Restorer::restore(&mut restorer, &mut registry, run.id, run.values[0].packed())?;
         }
         gather.clear();
         Ok(())
@@ -92,8 +98,8 @@ async fn note_recent<V: Value>(segments: &[Segment], registry: &mut Registry) ->
     let mut scan = Scan::default();
     scan.add(segments, Wanted::ALL, window);
     scan.run(&mut Gather::<V>::new(window), |gather| {
-        for (id, times) in gather.pieces() {
-            note(registry, id, times[times.len() - 1])?;
+        for run in gather.runs() {
+            note(registry, run.id, run.times[run.times.len() - 1])?;
         }
         gather.clear();
         Ok(())

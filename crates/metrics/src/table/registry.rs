@@ -108,7 +108,9 @@ impl Registry {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let bytes = |f: &Family| 16 * f.signatures.capacity() + 8 * f.recovered_ms.capacity() + 80;
-        self.map.memory_bytes() + self.families.values().map(bytes).sum::<usize>()
+        // A signature, the slack of its list, and a recovered time.
+        const SERIES_BYTES: usize = 32;
+        let families = self.families.capacity() * size_of::<Family>();
+        self.map.memory_bytes() + self.map.count() * SERIES_BYTES + families
     }
 }

@@ -43,6 +43,10 @@ impl SeriesMap {
         self.memory.len()
     }
 
+    pub fn count(&self) -> usize {
+        self.length
+    }
+
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.slots().iter().filter(|entry| entry.tag != 0)
     }

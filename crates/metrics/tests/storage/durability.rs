@@ -179,3 +179,17 @@ async fn racing_writers_agree_on_one_value_while_flushes_and_compactions_run() {
     }
     assert_eq!(total, (SERIES * TICKS) as u64);
 }
+
+#[tokio::test]
+async fn a_flushed_series_costs_the_writer_little_memory() {
+    const SERIES: usize = 50_000;
+    let database = Stepped::new().await;
+    let series = (0..SERIES).map(|n| format!("m{},pod={n:0>200}", n % 100));
+    let rows: Vec<_> = series.flat_map(|series| row(&series, 1, 1.0)).collect();
+    let _write = database.start(&rows);
+    database.store_next();
+    assert!(database.table.memory_bytes() > 200 * SERIES);
+    database.table.freeze();
+    database.table.committed(database.list_flush(1).await, true);
+    assert!(database.table.memory_bytes() < 120 * SERIES);
+}

@@ -4,6 +4,7 @@ mod damage;
 mod durability;
 mod model;
 mod reading;
+mod volume;
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -20,7 +20,7 @@ const STEP_MS: i64 = 15_000;
 fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
     let awkward =
         [STALE_NAN, f64::NAN, -0.0, f64::INFINITY, f64::MIN, 5e-324, 9.3e18, -9.3e18, 0.1 + 0.2];
-    if style % 3 == 0 && random.random_ratio(1, 25) {
+    if style.is_multiple_of(3) && random.random_ratio(1, 25) {
         return float(*awkward.choose(random).unwrap());
     }
     let (tick, noise) = (tick as f64, f64::from(random.random_range(0..50)));
