@@ -22,6 +22,7 @@ pub enum Step {
 
 /// Sends generated load, checks the answers, and prints the figures and the bill
 #[derive(Clone, Debug, clap::Args)]
+#[command(args_override_self = true)]
 pub struct Args {
     /// The steps to take [default: send,audit,queries; with --part, send]
     #[arg(long, value_delimiter = ',')]
