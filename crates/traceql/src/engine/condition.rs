@@ -52,6 +52,9 @@ impl Node {
     }
 
     pub fn value<'a>(&'a self, frame: &Frame<'a>, at: At) -> Value<'a> {
+        if frame.is_abandoned() {
+            return Value::Nil;
+        }
         let of = |node: &'a Self| node.value(frame, at);
         Value::Bool(match self {
             Self::Literal(literal) => return literal.value(),
@@ -148,12 +151,13 @@ impl Condition {
     pub fn narrow(&self, frame: &Frame, rows: &mut Vec<Row>) {
         let span = |row| At { row, items: [None; 2] };
         match &self.0 {
+            _ if rows.is_empty() || frame.is_abandoned() => rows.clear(),
             Test::Constant(true) => {}
             Test::Constant(false) => rows.clear(),
             Test::All(list) => list.iter().for_each(|condition| condition.narrow(frame, rows)),
             Test::Any(list) => {
                 let mut failing = rows.clone();
-                for condition in list {
+                for condition in list.iter().take_while(|_| !frame.is_abandoned()) {
                     let mut passing = failing.clone();
                     condition.narrow(frame, &mut passing);
                     remove_sorted(&mut failing, &passing);
@@ -178,7 +182,7 @@ impl Condition {
                 };
                 let found = itertools::iproduct!(items(counters[0]), items(counters[1]))
                     .map(|(event, link)| At { row, items: [event, link] })
-                    .find(|&at| node.value(frame, at).is_true());
+                    .find(|&at| node.value(frame, at).is_true() || frame.is_abandoned());
                 found.map(|at| frame.note_match(at)).is_some()
             }),
         }

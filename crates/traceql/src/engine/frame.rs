@@ -3,6 +3,7 @@
 use std::{
     cell::{OnceCell, RefCell},
     ops::Range,
+    sync::Weak,
 };
 
 use foldhash::HashMap;
@@ -183,6 +184,8 @@ pub struct TraceFacts {
 pub struct Frame<'a> {
     pub spans: &'a Spans,
     projection: &'a Projection,
+    /// Dead once nobody waits for the result.
+    wanted: Weak<()>,
     trace_of_row: OnceCell<Vec<u32>>,
     facts: OnceCell<Vec<TraceFacts>>,
     forest: OnceCell<RefCell<Forest>>,
@@ -194,10 +197,11 @@ impl<'a> Frame<'a> {
     /// About the most that evaluation adds to a batch.
     pub const BYTES_PER_SPAN: usize = Forest::BYTES_PER_SPAN + size_of::<[Row; 8]>();
 
-    pub fn new(spans: &'a Spans, projection: &'a Projection) -> Self {
+    pub fn new(spans: &'a Spans, projection: &'a Projection, wanted: Weak<()>) -> Self {
         let frame = Self {
             spans,
             projection,
+            wanted,
             trace_of_row: OnceCell::new(),
             facts: OnceCell::new(),
             forest: OnceCell::new(),
@@ -207,6 +211,13 @@ impl<'a> Frame<'a> {
             (0..spans.traces.len()).for_each(|trace| frame.with_tree(trace, |_| ()));
         }
         frame
+    }
+
+    /// Evaluation never yields, and a long query can take minutes over one batch. So loops ask
+    /// this, and return anything once it is true.
+    #[inline]
+    pub fn is_abandoned(&self) -> bool {
+        self.wanted.strong_count() == 0
     }
 
     pub fn rows(&self, trace: usize) -> Range<Row> {
@@ -268,7 +279,7 @@ impl<'a> Frame<'a> {
         At { row, items: items.unwrap_or_default() }
     }
 
-    #[inline]
+    #[inline(always)]
     fn code(&self, slot: Slot, at: At) -> Option<u32> {
         let column = &self.spans.columns[slot.column];
         let position = match slot.repeated().and_then(|repeated| at.items[repeated as usize]) {

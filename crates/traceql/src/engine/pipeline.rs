@@ -40,6 +40,8 @@ pub struct Program {
     pub projection: Projection,
     prefilter: treering_traces::Filter,
     filters: Vec<Condition>,
+    /// How many steps give each set an attribute.
+    annotations: usize,
     /// `None` if the one filter is the whole pipeline.
     steps: Option<Step>,
 }
@@ -65,7 +67,13 @@ impl Program {
 
     fn empty(pipeline: &[Stage]) -> Self {
         let prefilter = pushdown::prefilter(pipeline);
-        Self { projection: Projection::default(), prefilter, filters: Vec::new(), steps: None }
+        Self {
+            projection: Projection::default(),
+            prefilter,
+            filters: Vec::new(),
+            annotations: 0,
+            steps: None,
+        }
     }
 
     fn compile_all(&mut self, stages: &[Stage]) -> Result<Vec<Step>> {
@@ -73,6 +81,7 @@ impl Program {
     }
 
     fn compile(&mut self, stage: &Stage) -> Result<Step> {
+        self.annotations += usize::from(matches!(stage, Stage::By(_) | Stage::Having(..)));
         Ok(match stage {
             Stage::Filter(expr) => {
                 self.filters.push(Condition::new(expr, &mut self.projection)?);
@@ -111,7 +120,9 @@ impl Program {
 
     /// About the most memory that running it adds to a batch.
     pub fn bytes_per_span(&self) -> usize {
-        Frame::BYTES_PER_SPAN + self.filters.len()
+        // Grouping can leave each span in a set of its own.
+        let set_bytes = size_of::<SpanSet>() + size_of::<(Arc<str>, Datum)>();
+        Frame::BYTES_PER_SPAN + self.filters.len() + self.annotations * set_bytes
     }
 
     /// The spans that come out of the pipeline and start within `time`, in rising order.
@@ -181,6 +192,7 @@ impl Run<'_> {
     /// Turns most traces away before anything is allocated for them.
     fn may_pass(&self, step: &Step) -> bool {
         match step {
+            _ if self.frame.is_abandoned() => false,
             Step::Filter(filter) => {
                 self.masks[*filter][self.frame.spans.traces[self.trace].1.clone()].contains(&true)
             }
@@ -197,13 +209,15 @@ impl Run<'_> {
 
     fn apply(&self, step: &Step, mut sets: Vec<SpanSet>) -> Vec<SpanSet> {
         match step {
+            _ if self.frame.is_abandoned() => sets.clear(),
             Step::Filter(filter) => {
                 let mask = &self.masks[*filter];
                 sets.iter_mut().for_each(|set| set.rows.retain(|&row| mask[row as usize]));
             }
             Step::Join(operator, operands) => {
                 for set in &mut sets {
-                    let sides = operands.iter().map(|step| self.operand(step, &set.rows));
+                    let operands = operands.iter().take_while(|_| !self.frame.is_abandoned());
+                    let sides = operands.map(|step| self.operand(step, &set.rows));
                     let rows = sides.reduce(|left, right| self.join(*operator, left, right));
                     set.rows = rows.unwrap_or_default();
                 }

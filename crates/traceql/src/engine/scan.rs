@@ -1,15 +1,24 @@
 //! Reads a search's units in parallel, newest first, and folds what each one yields.
 
-use std::{num::NonZero, sync::Arc};
+use std::sync::Arc;
 
 use tokio::task::JoinSet;
 use treering_core::{Query, Result, Shard, TimeRange};
-use treering_traces::Reader;
+use treering_traces::{Reader, Spans};
 
 use super::{Frame, Program, Row};
 
 /// A scan that may stop early begins with this many units in flight, and widens as they finish.
 const FIRST_WIDTH: usize = 4;
+/// More than most nodes have cores, since a unit may wait for the bucket.
+const MAX_WIDTH: usize = 32;
+/// Units in flight get one of this many shares of the query's memory. Without that bound, a wide
+/// scan would fail where a narrower one succeeds.
+const MEMORY_SHARES: usize = 4;
+const EXPECTED_BATCH_SPANS: usize = 128 << 10;
+/// About what the reader holds for a span, and for each of its columns.
+const READ_SPAN_BYTES: usize = 64;
+const READ_VALUE_BYTES: usize = 12;
 
 /// Gathers the results of a scan's units, in any order.
 pub trait Fold<T> {
@@ -44,6 +53,41 @@ impl Drop for Held {
     }
 }
 
+/// Tasks that evaluate one program. Dropping this aborts them, and those that are busy give up.
+pub struct Evaluations<T> {
+    tasks: JoinSet<Result<(usize, T)>>,
+    program: Arc<Program>,
+    query: Query,
+    wanted: Arc<()>,
+}
+
+impl<T: Send + 'static> Evaluations<T> {
+    pub fn new(query: &Query, program: Program) -> Self {
+        let (program, query) = (Arc::new(program), query.clone());
+        Self { tasks: JoinSet::new(), program, query, wanted: Arc::default() }
+    }
+
+    pub fn spawn(
+        &mut self,
+        read: impl Future<Output = Result<Spans>> + Send + 'static,
+        digest: impl FnOnce(&Program, &Frame) -> Result<T> + Send + 'static,
+    ) {
+        let (program, mut held) = (self.program.clone(), Held::new(&self.query));
+        let wanted = Arc::downgrade(&self.wanted);
+        self.tasks.spawn(async move {
+            let spans = read.await?;
+            let rows = spans.span_ids.len();
+            held.grow(rows * program.bytes_per_span())?;
+            Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted))?))
+        });
+    }
+
+    /// The next result to be ready, after the size of its batch.
+    pub async fn next(&mut self) -> Result<Option<(usize, T)>> {
+        self.tasks.join_next().await.map(|joined| joined?).transpose()
+    }
+}
+
 /// Calls `digest` on each batch, with the rows that the program returns within `time`.
 pub async fn scan<T: Send + 'static>(
     shard: &Shard,
@@ -53,24 +97,23 @@ pub async fn scan<T: Send + 'static>(
     fold: &mut impl Fold<T>,
 ) -> Result<()> {
     let mut units = Reader::new(shard.clone()).search(program.search(time)).await?.into_iter();
-    let shared = Arc::new((program, digest));
-    // Twice the cores, since a unit may wait for the bucket.
-    let max_width = 2 * std::thread::available_parallelism().map_or(1, NonZero::get).clamp(8, 16);
-    let (mut running, mut width) = (JoinSet::new(), FIRST_WIDTH);
+    let columns = program.projection.fields().len();
+    let span_bytes = READ_SPAN_BYTES + columns * READ_VALUE_BYTES + program.bytes_per_span();
+    let budget_spans = shard.query.limits().memory_bytes as usize / MEMORY_SHARES / span_bytes;
+    let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
+    let (mut width, mut largest_batch) = (FIRST_WIDTH, None);
     loop {
-        while running.len() < width
+        let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
+        while running.tasks.len() < affordable.clamp(1, width)
             && let Some(unit) = units.next().filter(|unit| fold.wants(unit.time()))
         {
-            let (shared, mut held) = (shared.clone(), Held::new(&shard.query));
-            running.spawn(async move {
-                let (spans, (program, digest)) = (unit.read().await?, &*shared);
-                held.grow(spans.span_ids.len() * program.bytes_per_span())?;
-                let frame = Frame::new(&spans, &program.projection);
-                digest(&frame, program.rows(&frame, time))
-            });
+            let digest = digest.clone();
+            running
+                .spawn(unit.read(), move |program, frame| digest(frame, program.rows(frame, time)));
         }
-        let Some(part) = running.join_next().await else { return Ok(()) };
-        fold.add(part??)?;
-        width = max_width.min(2 * width);
+        let Some((spans, part)) = running.next().await? else { return Ok(()) };
+        fold.add(part)?;
+        largest_batch = largest_batch.max(Some(spans.max(EXPECTED_BATCH_SPANS / 8)));
+        width = MAX_WIDTH.min(2 * width);
     }
 }

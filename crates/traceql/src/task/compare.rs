@@ -10,7 +10,8 @@ use itertools::Itertools;
 use treering_core::{Result, Shard};
 
 use super::{
-    metrics::{Grouper, SeriesWriter, Steps, Total},
+    grouper::Grouper,
+    metrics::{SeriesWriter, Steps, Total},
     tags,
     tally::{Cells, Tally},
 };

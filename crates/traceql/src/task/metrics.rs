@@ -3,7 +3,6 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
@@ -11,12 +10,13 @@ use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
 
 use super::{
     Querier, Task, compare,
-    tally::{Cell, Cells, Exemplar, Tally},
+    grouper::Grouper,
+    tally::{Cells, Exemplar, Tally},
 };
 use crate::{
-    engine::{Fold, Frame, Held, Program, Row, Source, scan, trace_keys},
+    engine::{Fold, Frame, Held, Program, Row, scan, trace_keys},
     syntax::{Function, Metrics, Reducer, SeriesStage, Stage},
-    value::{Datum, NANOS_PER_SECOND, Value},
+    value::{Datum, NANOS_PER_SECOND},
 };
 
 /// The points of a query. Each counts the spans that start after the one before, up to itself.
@@ -100,74 +100,6 @@ impl Measure {
     }
 }
 
-/// Tallies a batch by the codes of its values, and decodes each group's key once.
-pub struct Grouper {
-    pub by: Vec<Source>,
-    pub operand: Option<Source>,
-    /// Whether the operand's bucket ends the key.
-    pub buckets: bool,
-    pub steps: Steps,
-}
-
-impl Grouper {
-    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Tally {
-        let spans = frame.spans;
-        let mut positions = HashMap::<Vec<u64>, usize>::default();
-        let mut cells = Vec::<(Vec<Datum>, usize, Cell)>::new();
-        let (mut key, mut last_key, mut position) = (Vec::new(), Vec::new(), 0);
-        for &row in rows {
-            let (at, time) = (frame.at(row), spans.starts[row as usize]);
-            let operand = self.operand.map_or(Value::Int(1), |source| frame.value(source, at));
-            let Some(value) = operand.as_measure().filter(|value| !value.is_nan()) else {
-                continue;
-            };
-            let (step, bucket) = (self.steps.index(time), self.buckets.then(|| bucket_of(operand)));
-            key.clear();
-            key.push(step as u64);
-            key.extend(bucket.map(f64::to_bits));
-            key.extend(self.by.iter().map(|&source| frame.identity(source, at)));
-            let span_id = spans.span_ids[row as usize];
-            let exemplar =
-                || Exemplar { span_id, trace_id: spans.traces[frame.trace_of(row)].0, time, value };
-            // Neighbours are in one trace, so they often share a cell.
-            if key != last_key {
-                position = positions.get(&key).copied().unwrap_or_else(|| {
-                    let labels = self.by.iter().map(|&source| frame.value(source, at).into());
-                    let labels = labels.chain(bucket.map(Datum::float)).collect();
-                    cells.push((labels, step, Cell::new(exemplar())));
-                    positions.insert(key.clone(), cells.len() - 1);
-                    cells.len() - 1
-                });
-                std::mem::swap(&mut key, &mut last_key);
-            }
-            let cell = &mut cells[position].2;
-            cell.add(value);
-            if span_id <= cell.exemplar.span_id && exemplar().rank() < cell.exemplar.rank() {
-                cell.exemplar = exemplar();
-            }
-        }
-        let mut tally = Tally::default();
-        for (labels, step, cell) in cells {
-            tally.add(labels, [(step, cell)]);
-        }
-        tally
-    }
-}
-
-/// The least power of two at or above a number, or 0 if it is not positive. A duration is
-/// rounded in nanoseconds and given in seconds.
-#[inline]
-fn bucket_of(operand: Value) -> f64 {
-    match operand {
-        Value::Duration(nanos @ 1..) => {
-            (nanos as u64).next_power_of_two() as f64 / NANOS_PER_SECOND
-        }
-        Value::Int(int @ 1..) => (int as u64).next_power_of_two() as f64,
-        Value::Float(float) if float > 0.0 => float.log2().ceil().exp2(),
-        _ => 0.0,
-    }
-}
-
 /// Estimates a quantile from rising buckets and their counts, as Tempo does.
 fn quantile_of(quantile: f64, buckets: &[(f64, u64)]) -> f64 {
     let total: u64 = buckets.iter().map(|bucket| bucket.1).sum();
@@ -206,8 +138,10 @@ impl Querier {
         }
         let mut series = writer.series;
         series.sort_by(|a, b| a.labels.cmp(&b.labels));
-        metrics.then.iter().for_each(|&stage| apply(stage, &mut series));
-        series.retain(|series| series.values.iter().any(|&value| !is_absent(value)));
+        for &stage in &metrics.then {
+            apply(stage, &mut series);
+            series.retain(|series| series.values.iter().any(|&value| !is_absent(value)));
+        }
         keep_exemplars(&mut series, steps, exemplars);
         Ok(series)
     }

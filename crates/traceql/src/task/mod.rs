@@ -4,6 +4,7 @@
 mod compare;
 mod dependencies;
 mod fetch;
+mod grouper;
 mod metrics;
 mod search;
 mod tags;

@@ -15,7 +15,7 @@ use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};
 use crate::{
-    engine::{Fold, Frame, Held, Program, Row, Source, SpanSet, scan, trace_keys},
+    engine::{Evaluations, Fold, Frame, Held, Program, Row, Source, SpanSet, scan, trace_keys},
     syntax::{Field, Intrinsic, Stage},
     value::{Datum, STATUS_ERROR, Value},
 };
@@ -167,13 +167,15 @@ impl Describe {
             status: projection.bind(&Intrinsic::Status.into()),
             service: projection.bind(&Field::service_name()),
         };
-        let reader = Reader::new(shard.clone());
-        let spans = reader.trace_columns(&self.ids, program.projection.fields()).await?;
-        let mut held = Held::new(&shard.query);
-        held.grow(spans.span_ids.len() * program.bytes_per_span())?;
-        let frame = Frame::new(&spans, &program.projection);
-        let hit = |(trace, sets)| describer.hit(&frame, trace, sets, &mut held);
-        program.sets(&frame).map(hit).collect()
+        let (reader, fields) = (Reader::new(shard.clone()), projection.fields().to_vec());
+        let read = async move { reader.trace_columns(&self.ids, &fields).await };
+        let (mut running, mut held) =
+            (Evaluations::new(&shard.query, program), Held::new(&shard.query));
+        running.spawn(read, move |program, frame| {
+            let hit = |(trace, sets)| describer.hit(frame, trace, sets, &mut held);
+            program.sets(frame).map(hit).collect()
+        });
+        Ok(running.next().await?.map(|(_, hits)| hits).unwrap_or_default())
     }
 }
 

@@ -107,3 +107,21 @@ async fn compare_marks_a_field_whose_values_it_cannot_all_count() {
     assert!(compared.contains(&"__too_many_values__ nil: 0 0 0".into()));
     assert!(compared.iter().all(|series| !series.ends_with("0 1 0")), "{compared:#?}");
 }
+
+/// A runtime waits for its busy tasks as it shuts down, so this ends only if they give up.
+#[test]
+fn an_abandoned_query_stops_in_the_middle_of_a_batch() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+    let server = runtime.block_on(Server::new());
+    let many = |id: u64| Span {
+        events: vec![("e", json!({})); 1_000],
+        links: vec![(1, 1, json!({})); 1_000],
+        ..span(1, id, 0, "a", "b")
+    };
+    runtime.block_on(server.write(&(1..=20).map(many).collect::<Vec<_>>()));
+    let endless = format!("{{ ({}false) = true }}", "event:name=link.a||".repeat(1_500));
+    let request = runtime.spawn(async move { server.span_ids(&endless).await });
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    request.abort();
+    assert!(runtime.block_on(request).unwrap_err().is_cancelled());
+}

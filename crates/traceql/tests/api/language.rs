@@ -195,7 +195,7 @@ pub async fn series(server: &Server, query: &str) -> Vec<String> {
 #[tokio::test]
 async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
     let server = shop().await;
-    let cases: [(&str, &[&str]); 13] = [
+    let cases: [(&str, &[&str]); 14] = [
         ("{} | rate()", &["rate: 0 1000 1000"]),
         ("{ false } | count_over_time()", &["count_over_time: 0 0 0"]),
         (
@@ -213,6 +213,10 @@ async fn metrics_count_each_span_in_the_step_that_ends_at_or_after_its_start() {
         ),
         ("{} | count_over_time() by (resource.service.name) > 0 | topk(1)", &["db: 2 2"]),
         ("{} | count_over_time() by (kind) > 0 | bottomk(1)", &["client: 2", "unspecified: 4"]),
+        (
+            "{} | count_over_time() by (resource.service.name) > 0 | topk(1) | bottomk(9)",
+            &["db: 2 2"],
+        ),
         ("{} | max_over_time(duration) > 10ms", &["max_over_time: 0.1"]),
         ("{ event.type != nil } | count_over_time() by (event:name)", &["exception: 0 1 0"]),
     ];

@@ -1,0 +1,141 @@
+//! Tallies a batch a column at a time. Each span's group is a number, built from the codes of its
+//! values, so a group's labels are decoded once and most queries hash nothing per span.
+
+use foldhash::HashMap;
+use itertools::Itertools;
+
+use super::{
+    metrics::Steps,
+    tally::{Cell, Exemplar, Tally},
+};
+use crate::{
+    engine::{Frame, Row, Source},
+    value::{Datum, NANOS_PER_SECOND, Value},
+};
+
+/// A table with an entry for every possible number beats hashing up to this many times the rows.
+const TABLE_TO_ROWS: u64 = 8;
+
+pub struct Grouper {
+    pub by: Vec<Source>,
+    pub operand: Option<Source>,
+    /// Whether the operand's bucket ends the key.
+    pub buckets: bool,
+    pub steps: Steps,
+}
+
+/// A number below `bound` for each row.
+struct Numbers {
+    each: Vec<u64>,
+    bound: u64,
+}
+
+impl Numbers {
+    fn new(mut each: Vec<u64>) -> Self {
+        let (least, most) = each.iter().fold((u64::MAX, 0), |(a, b), &n| (n.min(a), n.max(b)));
+        each.iter_mut().for_each(|number| *number -= least);
+        Self { each, bound: most.saturating_sub(least).saturating_add(1) }
+    }
+
+    /// Numbers again from 0, in order of first appearance.
+    fn compact(&mut self) {
+        let mut count = 0;
+        let mut fresh = || {
+            count += 1;
+            count - 1
+        };
+        if self.bound <= TABLE_TO_ROWS * self.each.len() as u64 {
+            let mut table = vec![None::<u32>; self.bound as usize];
+            for number in &mut self.each {
+                *number = (*table[*number as usize].get_or_insert_with(&mut fresh)).into();
+            }
+        } else {
+            let mut table = HashMap::default();
+            for number in &mut self.each {
+                *number = (*table.entry(*number).or_insert_with(&mut fresh)).into();
+            }
+        }
+        self.bound = count.into();
+    }
+
+    /// Two rows keep one number only if they share one in `other` too.
+    fn refine(&mut self, mut other: Self) {
+        if self.bound.checked_mul(other.bound).is_none() {
+            self.compact();
+            other.compact();
+        }
+        self.each.iter_mut().zip(other.each).for_each(|(own, n)| *own = *own * other.bound + n);
+        self.bound *= other.bound;
+    }
+}
+
+impl Grouper {
+    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Tally {
+        let (spans, mut measured, mut values, mut buckets) = (frame.spans, vec![], vec![], vec![]);
+        if let Some(source) = self.operand {
+            for &row in rows {
+                let operand = frame.value(source, frame.at(row));
+                if let Some(value) = operand.as_measure().filter(|value| !value.is_nan()) {
+                    measured.push(row);
+                    values.push(value);
+                    buckets.extend(self.buckets.then(|| bucket_of(operand).to_bits()));
+                }
+            }
+        }
+        let rows = if self.operand.is_some() { &measured } else { rows };
+        let step = |row: Row| self.steps.index(spans.starts[row as usize]);
+        let mut groups = Numbers::new(rows.iter().map(|&row| step(row) as u64).collect());
+        if self.buckets {
+            let mut buckets = Numbers::new(buckets.clone());
+            buckets.compact();
+            groups.refine(buckets);
+        }
+        for &source in self.by.iter().take_while(|_| !frame.is_abandoned()) {
+            let identities = rows.iter().map(|&row| frame.identity(source, frame.at(row)));
+            groups.refine(Numbers::new(identities.collect()));
+        }
+        groups.compact();
+
+        let value = |index: usize| values.get(index).copied().unwrap_or(1.0);
+        let exemplar = |index: usize| {
+            let row = rows[index] as usize;
+            let trace = spans.traces.partition_point(|(_, rows)| rows.end <= row);
+            let (span_id, time) = (spans.span_ids[row], spans.starts[row]);
+            Exemplar { span_id, trace_id: spans.traces[trace].0, time, value: value(index) }
+        };
+        let (mut cells, mut firsts) = (Vec::<Cell>::new(), Vec::new());
+        for (index, (&row, group)) in rows.iter().zip(groups.each).enumerate() {
+            if group as usize == cells.len() {
+                cells.push(Cell::new(exemplar(index)));
+                firsts.push(index);
+            }
+            let cell = &mut cells[group as usize];
+            cell.add(value(index));
+            if spans.span_ids[row as usize] <= cell.exemplar.span_id && cell.count > 1 {
+                cell.exemplar =
+                    std::cmp::min_by_key(cell.exemplar, exemplar(index), Exemplar::rank);
+            }
+        }
+        let mut tally = Tally::default();
+        for (first, cell) in firsts.into_iter().zip(cells) {
+            let labels = self.by.iter().map(|&by| frame.value(by, frame.at(rows[first])).into());
+            let bucket = buckets.get(first).copied().map(Datum::FloatBits);
+            tally.add(labels.chain(bucket).collect_vec(), [(step(rows[first]), cell)]);
+        }
+        tally
+    }
+}
+
+/// The least power of two at or above a number, or 0 if it is not positive. A duration is
+/// rounded in nanoseconds and given in seconds.
+#[inline]
+fn bucket_of(operand: Value) -> f64 {
+    match operand {
+        Value::Duration(nanos @ 1..) => {
+            (nanos as u64).next_power_of_two() as f64 / NANOS_PER_SECOND
+        }
+        Value::Int(int @ 1..) => (int as u64).next_power_of_two() as f64,
+        Value::Float(float) if float > 0.0 => float.log2().ceil().exp2(),
+        _ => 0.0,
+    }
+}
