@@ -78,10 +78,10 @@ impl Matching {
             return Ok(Vec::new());
         };
         let swapped = matches!(self.cardinality, Cardinality::OneToMany(_));
-        let (many, one) = if swapped { (right, left) } else { (left, right) };
+        let (many_side, one_side) = if swapped { (right, left) } else { (left, right) };
         let [fill_many, fill_one] = self.fill;
         let mut groups = Groups::<[Vec<&Series<C>>; 2]>::default();
-        for (side, all) in [many, one].into_iter().enumerate() {
+        for (side, all) in [many_side, one_side].into_iter().enumerate() {
             for series in all {
                 groups.group(&self.labels, series.labels.iter(), Default::default)[side]
                     .push(series);
@@ -92,7 +92,7 @@ impl Matching {
         for (signature, [manys, ones]) in groups {
             if ones.len() > 1 {
                 let filled = self.fill != [None; 2];
-                let any = |step| filled || many.iter().any(|series| series.values.has(step));
+                let any = |step| filled || many_side.iter().any(|series| series.values.has(step));
                 let busy = busy.get_or_insert_with(|| (0..steps).map(any).collect::<Vec<_>>());
                 check_unique(&signature, &ones, busy, swapped)?;
             }
@@ -105,7 +105,7 @@ impl Matching {
                 Some(Series { labels: signature.clone(), values })
             };
             let (extra_many, extra_one) = (stand_in(fill_many, &manys), stand_in(fill_one, &ones));
-            let mut outputs = Groups::<(C, Vec<bool>)>::default();
+            let mut outputs = Groups::<(C, Vec<bool>, usize)>::default();
             let mut matched = vec![false; steps];
             let real = manys.iter().flat_map(|&many| {
                 ones.iter().copied().chain(&extra_one).map(move |one| (many, one))
@@ -116,8 +116,9 @@ impl Matching {
                 let Some(first) = (0..steps).find(both) else { continue };
                 let labels = self.result_labels(&many.labels, &one.labels, &keeps);
                 query.charge(labels.packed().len() + steps * size_of::<f64>())?;
-                let (output, own) =
-                    outputs.entry(&labels, || (C::absent(steps), vec![false; steps]));
+                let place = many_side.element_offset(many).unwrap_or(usize::MAX);
+                let (output, own, _) =
+                    outputs.entry(&labels, || (C::absent(steps), vec![false; steps], place));
                 let taken =
                     if self.cardinality == Cardinality::OneToOne { &mut matched } else { own };
                 for (step, taken) in taken.iter_mut().enumerate().skip(first) {
@@ -130,10 +131,11 @@ impl Matching {
                     output.set(step, if swapped { combine(b, a) } else { combine(a, b) });
                 }
             }
-            let outputs = outputs.into_iter().filter(|(_, (values, _))| values.has_any());
-            results.extend(outputs.map(|(labels, (values, _))| Series { labels, values }));
+            results.extend(outputs.into_iter().filter(|(_, (values, ..))| values.has_any()));
         }
-        Ok(results)
+        // A sorted operand stays sorted.
+        results.sort_by_key(|(_, (.., place))| *place);
+        Ok(results.into_iter().map(|(labels, (values, ..))| Series { labels, values }).collect())
     }
 
     fn result_labels(&self, many: &Labels, one: &Labels, keeps: impl Fn(&str) -> bool) -> Labels {
@@ -177,7 +179,8 @@ fn check_unique<C: Column>(
                 "found duplicate series for the match group {signature} on the {side} hand-side \
                  of the operation: [{}, {}];many-to-many matching not allowed: \
                  matching labels must be unique on one side",
-                second.labels, first.labels
+                Ord::min(&first.labels, &second.labels),
+                Ord::max(&first.labels, &second.labels)
             )));
         }
     }

@@ -112,16 +112,16 @@ impl Variance {
     #[inline]
     pub fn add(&mut self, term: f64) {
         self.count += 1.0;
-        let delta = term - self.mean.total();
+        let delta = self.above_mean(term);
         self.mean.add(delta / self.count);
-        self.squares.add(delta * (term - self.mean.total()));
+        self.squares.add(delta * self.above_mean(term));
     }
 
     pub fn merge(&mut self, other: Self) {
         if self.count == 0.0 {
             *self = other;
         } else if other.count > 0.0 {
-            let delta = other.mean.total() - self.mean.total();
+            let delta = self.above_mean(other.mean.rounded) + other.mean.lost;
             let share = other.count / (self.count + other.count);
             self.mean.add(delta * share);
             self.squares.merge(other.squares);
@@ -132,6 +132,13 @@ impl Variance {
 
     pub fn value(self) -> f64 {
         self.squares.total() / self.count
+    }
+
+    /// Rounding the mean first would make the variance of large, close terms, such as
+    /// timestamps, depend on their order.
+    #[inline]
+    fn above_mean(&self, term: f64) -> f64 {
+        (term - self.mean.rounded) - self.mean.lost
     }
 }
 

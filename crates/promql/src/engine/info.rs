@@ -101,9 +101,9 @@ impl Engine<'_> {
             return Ok(Vec::new());
         }
         let extent = Extent { ends, width: self.timing.lookback, edges: Edges::Plain, lookback: 0 };
-        let (matchers, read) = ([matchers, identities].concat(), Read::LatestTime(extent));
+        let (matchers, read) = ([matchers, identities].concat(), Read::InfoTime(extent));
         let scan =
-            Scan { source: Source { matchers, read, totals_only: true }, stages: Vec::new() };
+            Scan { source: Source { matchers, read, totals_only: false }, stages: Vec::new() };
         self.reduce(Flow::Pending(Box::new(scan)), Reduce::default()).await
     }
 }

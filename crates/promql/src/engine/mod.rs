@@ -286,8 +286,9 @@ impl Engine<'_> {
 }
 
 fn pending(selector: &Selector, read: Read, frame: Frame) -> Flow {
-    let source =
-        Source { matchers: selector.matchers.clone(), read, totals_only: frame.totals_only };
+    // An interpolated edge needs buckets to tell whether it is a reset.
+    let totals_only = frame.totals_only && selector.edges == Edges::Plain;
+    let source = Source { matchers: selector.matchers.clone(), read, totals_only };
     Flow::Pending(Box::new(Scan { source, stages: Vec::new() }))
 }
 

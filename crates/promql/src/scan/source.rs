@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Matcher, Result, TimeRange};
+use treering_core::{Error, Labels, Matcher, Result, TimeRange};
 use treering_eval::{ABSENT, Column, Grid, is_absent};
 use treering_metrics::{Series as Stored, is_stale};
 
@@ -28,13 +28,17 @@ pub enum Read {
     Latest(Extent),
     /// The time of that sample.
     LatestTime(Extent),
+    /// The same, of series that must hold only floats.
+    InfoTime(Extent),
     Windows(Windows),
 }
 
 impl Source {
     pub fn time(&self) -> TimeRange {
         match &self.read {
-            Read::Latest(extent) | Read::LatestTime(extent) => extent.time(),
+            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+                extent.time()
+            }
             Read::Windows(windows) => windows.extent.time(),
         }
     }
@@ -43,7 +47,13 @@ impl Source {
         out.drops_name = false;
         let (Extent { ends, width, .. }, wants_time) = match &self.read {
             Read::Latest(extent) => (*extent, false),
-            Read::LatestTime(extent) => (*extent, true),
+            Read::InfoTime(_) if !series.histograms.is_empty() => {
+                let labels = Labels::from_packed(series.labels.packed());
+                return Err(Error::Execution(format!(
+                    "an info metric must have float samples: {labels}"
+                )));
+            }
+            Read::LatestTime(extent) | Read::InfoTime(extent) => (*extent, true),
             Read::Windows(windows) => {
                 let samples = context.buffer.live(series, self.totals_only)?;
                 return windows.fill(
@@ -115,9 +125,9 @@ impl Buffer {
             if histogram.hint != Hint::Gauge {
                 histogram.hint = Hint::Unknown;
                 histogram.hint = match before.map(|before| histogram.is_reset_since(&before)) {
-                    Some(false) => Hint::NotReset,
+                    None | Some(false) => Hint::NotReset,
                     Some(true) if totals_only => Hint::Reset,
-                    _ => Hint::Unknown,
+                    Some(true) => Hint::Unknown,
                 };
             }
             let histogram = Arc::new(histogram);

@@ -1,0 +1,265 @@
+//! Generated queries: every layout of storage, and a real Prometheus, must give the same answers,
+//! and no text may make the parser or the engine panic.
+
+use std::time::SystemTime;
+
+use prost::encoding::{bytes, double, int64, string};
+use rand::prelude::*;
+use serde_json::Value as Json;
+use treering_core::{Labels, Query, Result, local::Local};
+use treering_metrics::{Histogram, STALE_NAN, Span};
+use treering_promql::{Timing, evaluate};
+
+use crate::{
+    conformance::{Rows, rows, same},
+    store::{Data, LAYOUTS, Layout, Sample, store},
+};
+
+const SPAN_MILLIS: i64 = 50 * 60_000;
+
+/// Counters, gauges and histograms, with jitter, gaps, resets, NaNs and series that end.
+fn data(random: &mut StdRng, start: i64, native: bool) -> Data {
+    let mut all = Vec::new();
+    let names = ["hits_total", "load", "wait_bucket", "native"];
+    for (name, index) in
+        names[..3 + usize::from(native)].iter().flat_map(|&n| (0..12).map(move |i| (n, i)))
+    {
+        let own = if name == "wait_bucket" {
+            ("le", ["0.1", "1", "+Inf"][index % 3])
+        } else {
+            ("pod", ["x", "y", "z"][index % 3])
+        };
+        let labels = [
+            ("__name__", name),
+            ("job", ["a", "b"][index / 6]),
+            ("zone", ["e", "w"][index / 3 % 2]),
+            own,
+        ];
+        let mut time = start + random.random_range(1..SPAN_MILLIS / 8);
+        let (mut count, mut samples) = (0.0, Vec::new());
+        while time < start + SPAN_MILLIS {
+            count = if random.random_ratio(1, 40) { 0.0 } else { count }
+                + random.random::<f64>() * (1 + index % 3) as f64;
+            let gap = random.random_ratio(1, 50);
+            samples.push((
+                time,
+                match name {
+                    _ if gap && random.random() => Sample::Float(STALE_NAN),
+                    "load" if random.random_ratio(1, 300) => Sample::Float(f64::NAN),
+                    "load" => Sample::Float(random.random_range(-50.0..100.0)),
+                    "native" => Sample::Histogram(Box::new(Histogram {
+                        schema: index as i32 % 3,
+                        count: 3.0 * count,
+                        sum: 7.0 * count,
+                        positive_spans: vec![Span { offset: index as i32 - 4, length: 2 }],
+                        positive_buckets: vec![count, 2.0 * count],
+                        ..Histogram::default()
+                    })),
+                    _ => Sample::Float(count),
+                },
+            ));
+            time += if gap { 400_000 } else { 15_000 } + random.random_range(-90..90);
+        }
+        all.push((Labels::from_pairs(labels), samples));
+    }
+    all
+}
+
+/// Each rule's choices, with `|` between them. A capital after `$` stands for another rule, and
+/// the first choice of each ends soonest.
+const GRAMMAR: [(char, &str); 12] = [
+    ('Q', "$V|$V|$V|$V|$V|$S|stddev $G ($V)|stdvar $G ($V)"),
+    (
+        'V',
+        "$M$T|$F($R)|$F($R)|$A $G ($V)|$A $G ($V)|$K $G (2, $M)|quantile $G (0.3, $V)|($V $O $S)|($S $O $V)\
+        |($V $O $V)|($V $O on (job) group_left $A by (job) ($V))|($V $L $V)|($V $L ignoring (pod) $V)|-$V\
+        |abs($V)|clamp($V, -1, 9)|timestamp($M$T)|absent($V)|label_replace($V, 'zone', 'all', 'pod', 'x')\
+        |histogram_quantile(0.9, sum by (le, job) (rate($N[7m])))|histogram_count($V)|histogram_fraction(0, 1, $M)\
+        |quantile_over_time(0.8, $R)|count_values('value', floor($M))",
+    ),
+    ('R', "$M[2m]$T|$M[45s]$T|$M[11m]$T|($V)[6m:50s]$T|($V)[4m:]$T"),
+    ('M', "$N|$N{job='a'}|$N{pod=~'[xy]', zone!='e'}"),
+    ('N', "hits_total|load|wait_bucket|native"),
+    ('T', "|||| offset 3m| offset -70s| @ end()| @ start() offset 1m"),
+    (
+        'F',
+        "rate|rate|increase|delta|irate|idelta|changes|resets|sum_over_time|avg_over_time|min_over_time\
+        |max_over_time|count_over_time|last_over_time|present_over_time|absent_over_time",
+    ),
+    ('A', "sum|avg|min|max|count|group"),
+    ('K', "topk|bottomk"),
+    ('G', "|by (job)|by (zone, pod)|without (pod, le)"),
+    ('O', "+|-|*|/|>|<=|> bool"),
+    ('L', "and|or|unless"),
+];
+
+fn expand(random: &mut StdRng, rule: char, depth: usize) -> String {
+    let scalars = "2.5|0.37|time() / 1e9|scalar(count($V))";
+    let choices = GRAMMAR.iter().find(|known| known.0 == rule).map_or(scalars, |known| known.1);
+    let choices: Vec<_> = choices.split('|').collect();
+    let choice = if depth > 4 && "VRS".contains(rule) {
+        choices[0]
+    } else {
+        choices.choose(random).unwrap()
+    };
+    let mut pieces = choice.split('$');
+    let mut text = pieces.next().unwrap().to_owned();
+    for piece in pieces {
+        text += &(expand(random, piece.chars().next().unwrap(), depth + 1) + &piece[1..]);
+    }
+    text
+}
+
+fn timing(random: &mut StdRng, start: i64) -> Timing {
+    let from = start + random.random_range(0..SPAN_MILLIS);
+    if random.random() {
+        Timing::instant(from)
+    } else {
+        Timing::range(from, from + 1_200_000, 47_000)
+    }
+}
+
+async fn answer(local: &Local, text: &str, timing: Timing) -> Result<Rows> {
+    let mut rows = rows(evaluate(local, &Query::default(), text, timing).await?.data, timing.start);
+    rows.sort_by(|a, b| a.0.cmp(&b.0));
+    Ok(rows)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_do_not_depend_on_epochs_flushes_or_compaction() {
+    let (mut random, start) = (StdRng::seed_from_u64(7), 1_700_000_000_000);
+    let data = data(&mut random, start, true);
+    let stores = futures::future::join_all(LAYOUTS.map(|layout| store(&data, layout))).await;
+    let mut with_results = 0;
+    for _ in 0..1500 {
+        let (text, timing) = (expand(&mut random, 'Q', 0), timing(&mut random, start));
+        let wanted = answer(&stores[0], &text, timing).await;
+        with_results += usize::from(wanted.as_ref().is_ok_and(|rows| !rows.is_empty()));
+        for (local, layout) in stores.iter().zip(LAYOUTS).skip(1) {
+            match (&wanted, answer(local, &text, timing).await) {
+                (Ok(wanted), Ok(got)) if same(wanted, &got, 1e-12, true) => {}
+                (Err(wanted), Err(got)) if !wanted.to_string().contains("parse error") => drop(got),
+                (_, got) => panic!("{text} at {timing:?}, {layout:?}:\n{wanted:?}\n{got:?}"),
+            }
+        }
+    }
+    assert!(with_results > 750, "only {with_results} queries had results");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_queries_are_answered_or_refused_with_a_position() {
+    const SCRAPS: &str = "( ) [ ] { } : , @ - ^ </ \" ` \\ é \n # 0 1e308 NaN -Inf 290y 1ms 9e14 by on bool offset \
+        smoothed anchored step() fill(0) group_right info( sort( limitk( histogram_quantiles( [1ms:1y] '\\xff'";
+    let mut random = StdRng::seed_from_u64(11);
+    let local = store(&data(&mut random, 0, true), Layout::Head).await;
+    let (scraps, mut answered) = (SCRAPS.split(' ').collect::<Vec<_>>(), 0);
+    for _ in 0..20_000 {
+        let text = expand(&mut random, 'Q', 2);
+        let mut words: Vec<_> =
+            text.split_inclusive(|c: char| !c.is_alphanumeric() && c != '_').collect();
+        for _ in 0..random.random_range(1..3) {
+            let at = random.random_range(0..=words.len());
+            let end = words.len().min(at + random.random_range(0..2));
+            words.splice(at..end, [" ", scraps.choose(&mut random).unwrap(), " "]);
+        }
+        match answer(&local, &words.concat(), timing(&mut random, 0)).await {
+            Err(treering_core::Error::Invalid(cause)) => {
+                assert!(
+                    cause.contains(": parse error: ") || cause.contains("for range query"),
+                    "{cause}"
+                );
+            }
+            _ => answered += 1,
+        }
+    }
+    assert!(answered > 500, "only {answered} queries reached the engine");
+}
+
+/// Needs an empty Prometheus 3 with `--web.enable-remote-write-receiver` at `PROMETHEUS_URL`.
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_equal_those_of_a_real_prometheus() {
+    let Ok(url) = std::env::var("PROMETHEUS_URL") else {
+        return eprintln!("skipped: PROMETHEUS_URL is not set");
+    };
+    let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - SPAN_MILLIS;
+    let (mut random, client) = (StdRng::seed_from_u64(13), reqwest::Client::new());
+    let data = data(&mut random, start, false);
+    let write =
+        client.post(format!("{url}/api/v1/write")).header("content-type", "application/x-protobuf");
+    write
+        .header("content-encoding", "snappy")
+        .body(remote_write(&data))
+        .send()
+        .await
+        .unwrap()
+        .error_for_status()
+        .unwrap();
+    let (local, mut faults) = (store(&data, Layout::Scattered).await, Vec::new());
+    for _ in 0..5000 {
+        let (text, timing) = (expand(&mut random, 'Q', 0), timing(&mut random, start));
+        let times = [
+            ("time", timing.start),
+            ("start", timing.start),
+            ("end", timing.end),
+            ("step", timing.step.unwrap_or(0)),
+        ];
+        let path = if timing.step.is_some() { "query_range" } else { "query" };
+        let request = client.get(format!("{url}/api/v1/{path}")).query(&[("query", &text)]);
+        let request = request.query(&times.map(|(name, millis)| (name, millis as f64 / 1e3)));
+        let reply: Json = request.send().await.unwrap().json().await.unwrap();
+        match (json_rows(&reply["data"]), answer(&local, &text, timing).await) {
+            (Some(wanted), Ok(got)) if same(&wanted, &got, 1e-9, false) => {}
+            (None, Err(_)) => {}
+            (wanted, got) => faults.push(format!(
+                "{text} at {timing:?}\n    {} {wanted:?}\n    {got:?}",
+                reply["error"]
+            )),
+        }
+    }
+    assert!(faults.is_empty(), "{} differ:\n{}", faults.len(), faults.join("\n"));
+}
+
+fn remote_write(data: &Data) -> Vec<u8> {
+    let mut request = Vec::new();
+    for (labels, samples) in data {
+        let mut series = Vec::new();
+        for (name, value) in labels.iter() {
+            let mut label = Vec::new();
+            string::encode(1, &name.into(), &mut label);
+            string::encode(2, &value.into(), &mut label);
+            bytes::encode(1, &label, &mut series);
+        }
+        for (time, sample) in samples {
+            let (Sample::Float(value), mut sample) = (sample, Vec::new()) else {
+                panic!("only floats are sent")
+            };
+            double::encode(1, value, &mut sample);
+            int64::encode(2, time, &mut sample);
+            bytes::encode(2, &sample, &mut series);
+        }
+        bytes::encode(1, &series, &mut request);
+    }
+    snap::raw::Encoder::new().compress_vec(&request).unwrap()
+}
+
+fn json_rows(data: &Json) -> Option<Rows> {
+    let point = |pair: &Json| {
+        let value: f64 = pair[1].as_str().unwrap().parse().unwrap();
+        ((pair[0].as_f64().unwrap() * 1e3).round() as i64, value.into())
+    };
+    if data["resultType"] == "scalar" {
+        return Some(vec![(Labels::default(), vec![point(&data["result"])])]);
+    }
+    let row = |series: &Json| {
+        let labels = series["metric"]
+            .as_object()
+            .unwrap()
+            .iter()
+            .map(|(name, value)| (name, value.as_str().unwrap()));
+        let points = series["values"].as_array().into_iter().flatten().chain(series.get("value"));
+        (Labels::from_pairs(labels), points.map(point).collect())
+    };
+    let mut rows: Rows = data["result"].as_array()?.iter().map(row).collect();
+    rows.sort_by(|a, b| a.0.cmp(&b.0));
+    Some(rows)
+}
