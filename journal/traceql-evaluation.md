@@ -1,0 +1,61 @@
+# Evaluating TraceQL
+
+## The problem
+
+A TraceQL operator may need a whole trace, and a trace's spans are routed by their own start times, so one trace can lie in
+several epochs, files and heads. The answer must not depend on any of that. The best peer searches 10M spans in 86 ms on 12
+cores, which is 100 ns of CPU for a span, so gathering every trace for every query was never affordable.
+
+## What was chosen
+
+**Two kinds of program.** A pipeline of filters, `||`, `by` and `select` judges each span alone, and becomes one condition
+over columns. Only aggregates, `&&`, structure and trace-level intrinsics ask the reader for whole traces. Traces Drilldown
+puts `nestedSetParent < 0` in nearly every query, so that is rewritten as "has no parent id", and needs no tree. On 10M spans
+a quantile over roots then takes 194 CPU-ms, against 1,751 for a query that gathers most traces.
+
+**A test runs once per distinct value.** Columns arrive as codes, and a test of one column is remembered by code, so a
+regular expression costs a table look-up per span.
+
+**Search in two rounds.** The first round returns only ranked ids, and the second reads the winners whole. One round would
+save a trip between nodes, but each of 48 shards would then look up its own 20 traces, to have 940 of the 960 thrown away.
+That was decided on this arithmetic; the one-round form was not built.
+
+**A search has one right answer.** Tempo returns whichever traces it meets first. Here they are ranked by their newest
+returned span, which no layout changes. That made it possible to demand byte-equal replies from one epoch and from five,
+and it tells a scan when to stop. Exemplars are drawn by least span id for the same reason.
+
+**Structure by intervals.** Marking a trace's tree once per operator is linear, but `{} | by(span:id) | {} >> {}` runs the
+operator once per set, which is quadratic. With nested set numbers an operator costs k log k in the sizes of its operands.
+The numbering walks without recursion, and cuts a cycle where a climb meets itself.
+
+**Sparse tallies.** The shared evaluator's accumulators are dense, one slot per step. A batch of spans touches few steps and
+up to thousands of groups, so each batch in flight would have held groups x steps. Tallies here are sparse, and become dense
+series once, on the querier, where the shared `topk` takes over.
+
+## What was wrong at first
+
+- Grouping hashed a key per span. `memcmp` and the loop around it were 36% of the profile of a `rate` by service. Building a
+  dense number per span, a column at a time, took that query from 1,381 to 1,063 CPU-ms on 10M spans.
+- Either side of `A >> B` looked like a valid prefilter, and the rarer would be faster. But A may start before the range, so
+  only the side that is returned is safe. `{ name = "absent" } >> { kind = client }` therefore gathers most traces. Looking
+  for A at all times, or bounding a trace's length, would fix that, and neither is built.
+- Counting the parser's recursion does not bound the tree: chains of `+` grow it in a loop, and nested chains reach a depth
+  of 8,000 under a limit of 128. Trees are measured as they are built, and `&&` and `||` are lists.
+- Aborting a task does not stop a batch that is being evaluated, and a long query over many events and links can take hours
+  on one. Loops now ask whether anybody still waits.
+- A fixed number of batches in flight can pass the query's memory limit where fewer would succeed. The width now follows the
+  size of the batches seen.
+
+## `compare` cannot be both exact and unbounded
+
+The exact top values of an attribute need all of its values, and request ids have one per span. Tempo keeps the top few of
+each job, so its counts depend on the jobs. Here a field with over 2,000 values gets totals and an explicit marker. The
+number of distinct values does not depend on the layout, so neither does the answer.
+
+## Tempo as an oracle
+
+The first comparison agreed on 445 of 500 searches, which looked like many faults here. A plain model of the language,
+written apart from the engine, agreed with the engine on every generated query. The differences fell into five causes
+(listed in `docs/compatibility/tempo.md`). The reset of `sum_over_time` and the merge behind `&>>` can be read in Tempo's
+source. The other three are inferred from which queries differ: Tempo evaluates on what its prefilter happened to load.
+None was copied, since a user of a wrong answer is not served by the same wrong answer.
