@@ -1,7 +1,10 @@
 //! A running node: its roles put together, and the requests that reach them.
 
 use std::{
-    sync::{Arc, OnceLock, Weak, atomic::Ordering},
+    sync::{
+        Arc, OnceLock, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -32,6 +35,8 @@ use crate::{
     writer::Writer,
 };
 
+/// Generations come a second apart, so a lease this many old has served its wait.
+const OPENING_GENERATIONS: u64 = 3;
 const SCALE_DEADLINE: Duration = Duration::from_secs(20);
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
@@ -49,6 +54,7 @@ struct Parts {
     coordinator: Arc<Coordinator>,
     gateway: Gateway,
     reader: Reader,
+    was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
 
@@ -85,6 +91,7 @@ impl Node {
         let parts = Arc::new(Parts {
             gateway: Gateway::new(cx.clone(), writer.clone(), membership.clone()),
             reader: Reader::new(cx.clone(), writer.clone()),
+            was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),
             writer: writer.clone(),
@@ -140,18 +147,24 @@ impl Node {
     pub fn ready(&self) -> Result<()> {
         let (cx, map) = (&self.0.cx, self.map());
         let current = map.epoch_at(map.time).map(|index| &map.epochs[index].holdings);
-        let is_owned = |holding: &Holding| holding.owner().is_some();
+        // Only at first, or every takeover would take every node out of its load balancer.
+        let settling =
+            if self.0.was_ready.load(Ordering::Relaxed) { 0 } else { OPENING_GENERATIONS };
+        let is_open = |holding: &Holding| {
+            holding.leases().next().is_some_and(|lease| lease.token.0 + settling <= map.generation)
+        };
         let obstacle = if self.0.membership.is_leaving() {
             "it is shutting down"
         } else if cx.view.age() > STORE_LEASE {
             "it cannot read the map from the object store"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
-        } else if !current.is_some_and(|holdings| holdings.iter().all(is_owned)) {
-            "the current epoch has a range with no writer"
+        } else if !current.is_some_and(|holdings| holdings.iter().all(is_open)) {
+            "the current epoch has a range whose writer is missing or still opening it"
         } else if map.horizon <= cx.view.store_time().start.min(cx.env.clock.wall()) {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
         } else {
+            self.0.was_ready.store(true, Ordering::Relaxed);
             return Ok(());
         };
         Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))

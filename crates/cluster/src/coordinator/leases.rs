@@ -9,6 +9,9 @@ use crate::{Holding, Lease, Map, MemberId, Token, message::Progress, view::nanos
 
 /// A member takes databases from others only once it has stayed this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);
+/// With nothing owned yet, grants wait until no writer has joined for this long.
+const GATHER_GAP: Duration = Duration::from_millis(800);
+const GATHER_AT_MOST: Duration = Duration::from_secs(4);
 /// A dormant database is woken for retention when this share of the retention has passed since
 /// its first file expired, so that it is not woken for every file.
 const EXPIRY_SLACK_SHARE: u32 = 30;
@@ -54,6 +57,14 @@ pub(super) fn deal(map: &mut Map, roster: &mut Roster, now: Duration) {
             dealer.share_of(holding).into_iter().for_each(|share| share.in_all += 1);
             map.epochs[index].holdings[range] = holding;
         }
+    }
+    // When a cluster starts, the first node to be heard must not get every database.
+    let stayed = || dealer.shares.keys().map(|&id| dealer.roster.steady_for(id, now));
+    if stayed().min() < Some(GATHER_GAP)
+        && stayed().max() < Some(GATHER_AT_MOST)
+        && map.databases().all(|database| database.holding.owner().is_none())
+    {
+        return;
     }
     for index in (0..map.epochs.len()).rev() {
         dealer.fill(map, index);

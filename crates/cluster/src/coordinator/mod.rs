@@ -27,7 +27,7 @@ use crate::{
     layout,
     membership::Membership,
     message::{Heartbeat, Request, Sample, ScaleRequest},
-    timers::{CALL_TIMEOUT, ELECT_AFTER, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
+    timers::{CALL_TIMEOUT, ELECT_AFTER, HEARTBEAT_EVERY, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
     view::Seen,
 };
 
@@ -193,9 +193,13 @@ impl Coordinator {
 
     /// Whether more members are alive and cannot reach this node than can.
     async fn is_isolated(&self, map: &Map, term: Token, now: Duration) -> Result<bool> {
-        let silent = self.with_roster(|roster| roster.silent(map, now))?;
+        let (is_due, silent) = self.with_roster(|roster| {
+            // Members fall silent up to a heartbeat apart, so those about to expire count too.
+            let soon = now + HEARTBEAT_EVERY * 2;
+            (!roster.silent(map, now).is_empty(), roster.silent(map, soon))
+        })?;
         let heard = map.members.len() - silent.len();
-        if silent.len() <= heard.max(1) {
+        if !is_due || silent.len() <= heard.max(1) {
             return Ok(false);
         }
         let listing = timeout(INQUIRY_TIMEOUT, self.cx.control.list(&layout::pleas(term))).await;

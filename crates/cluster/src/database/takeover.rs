@@ -3,7 +3,6 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use object_store::UpdateVersion;
 use treering_core::{DatabaseId, Error, FileList, Result, Signal, Table};
 
 use super::{
@@ -50,19 +49,18 @@ impl Prepared {
             None => Stored::load(&cx.data, id).await?,
         };
         let stored = claim_manifest(&cx.data, target, known).await?;
-        let table = async |signal: Signal| {
-            let index = signal as usize;
-            let entry = &stored.manifest.tables[index];
-            match earlier.as_ref() {
+        let (entries, earlier) = (&stored.manifest.tables, earlier.as_ref());
+        let table = |signal: Signal| async move {
+            let (index, entry) = (signal as usize, &entries[signal as usize]);
+            match earlier {
                 Some(earlier) if earlier.stored.manifest.tables[index].version == entry.version => {
                     Ok(earlier.tables[index].clone())
                 }
                 _ => open_table(cx, id, signal, entry.files.clone()).await,
             }
         };
-        let [metrics, logs, traces] = Signal::ALL;
-        let tables = futures::try_join!(table(metrics), table(logs), table(traces))?;
-        Ok(Self { stored, tables: vec![tables.0, tables.1, tables.2] })
+        let tables = try_join_all(Signal::ALL.map(table)).await?;
+        Ok(Self { stored, tables })
     }
 }
 
@@ -91,7 +89,7 @@ async fn claim_manifest(bucket: &Bucket, target: Target, mut known: Stored) -> R
         next.version += 1;
         next.token = token;
         next.logs.push(LogEntry { token, end: None });
-        let expected: Option<&UpdateVersion> = known.version.as_ref();
+        let expected = known.version.as_ref();
         match bucket.swap(&layout::manifest(database), expected, next.encode().into()).await? {
             Swap::Done(version) => {
                 return Ok(Stored { manifest: Arc::new(next), version: Some(version) });

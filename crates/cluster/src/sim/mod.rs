@@ -6,8 +6,10 @@
 
 mod chaos;
 mod clients;
+mod cluster;
+mod lifecycle;
+mod recovery;
 mod scale;
-mod scenarios;
 mod store;
 mod toy;
 mod world;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::sleep;
 
 use super::{
-    scenarios::{Cluster, seconds},
+    cluster::{Cluster, seconds},
     simulate,
 };
 use crate::{Config, Scaling};
@@ -40,13 +40,14 @@ fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
 }
 
 #[test]
-#[ignore = "prints a table and asserts nothing new"]
+#[ignore = "a measurement, for journal/log-interval.md"]
 fn the_log_interval_trades_puts_for_latency() {
     for writers in [12, 48] {
         for interval in [100, 200, 250, 275, 300] {
             let [aligned, apart] =
                 [2_000_000, 1_000_000_000].map(|skew| acknowledgment(writers, interval, skew));
             println!("{writers} writers, {interval} ms: aligned {aligned:?}, apart {apart:?}");
+            assert!(aligned.0 < apart.0);
         }
     }
 }

@@ -87,10 +87,10 @@ fn merged(mut records: Vec<Record>) -> Vec<Record> {
 }
 
 async fn read_files(files: &Files, list: &[FileMeta]) -> Result<Vec<Record>> {
-    let read = async |file: &FileMeta| {
+    async fn read(files: &Files, file: &FileMeta) -> Result<Vec<Record>> {
         wire::decode::<Vec<Record>>(&files.block(file, wire::decode(&file.summary)?).await?)
-    };
-    Ok(futures::future::try_join_all(list.iter().map(read)).await?.concat())
+    }
+    Ok(futures::future::try_join_all(list.iter().map(|file| read(files, file))).await?.concat())
 }
 
 async fn write_file(

@@ -1,12 +1,9 @@
-//! Named situations, at the default timers and 20 to 200 ms of store latency.
-//!
-//! Each prints what it measured: run with `--nocapture`.
+//! A cluster's life apart from failures: starting, scaling, dormancy, retention and damage.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::{task::JoinSet, time::sleep};
-use tokio_util::sync::CancellationToken;
+use tokio::time::sleep;
 use treering_core::{Error, KeySet, Signal, TimeRange, Timestamp};
 
 use super::{
@@ -15,235 +12,11 @@ use super::{
     simulate,
     store::Client,
     toy,
-    world::{Host, World},
+    world::World,
 };
-use crate::{Config, Counters, DatabaseState, Holding, Node, Scaling, fsck, init};
+use crate::{Config, DatabaseState, Holding, Scaling, fsck, init};
 
-const SEEDS: u64 = 20;
-const DAY: Duration = Duration::from_secs(86_400);
-
-pub(super) fn seconds(count: u64) -> Duration {
-    Duration::from_secs(count)
-}
-
-/// A cluster that has settled, with its clients.
-pub(super) struct Cluster {
-    pub world: Arc<World>,
-    pub clients: Arc<Clients>,
-}
-
-impl Cluster {
-    pub async fn start(seed: u64, machines: usize, config: Config) -> Self {
-        let world = World::new(seed, config, 20..200);
-        world.add_machines(machines);
-        sleep(seconds(12) + world.millis(0..1000)).await;
-        Self { clients: Clients::new(&world), world }
-    }
-
-    pub fn node(&self, machine: usize) -> Node {
-        self.world.hosts()[machine].node().expect("the node runs")
-    }
-
-    pub fn total(&self, counter: impl Fn(&Counters) -> u64) -> u64 {
-        self.world
-            .hosts()
-            .iter()
-            .filter_map(|host| host.node())
-            .map(|n| counter(&n.counters()))
-            .sum()
-    }
-
-    pub fn other_than_coordinator(&self) -> Arc<Host> {
-        let coordinator = self.world.coordinator().expect("one is elected").machine;
-        self.world.hosts()[usize::from(coordinator == 0)].clone()
-    }
-
-    /// Sends a request of `records` every `gap`, and reads some back, while `action` runs.
-    /// Returns how long each waited for its acknowledgment, in rising order.
-    pub async fn under_load(
-        &self,
-        gap: Duration,
-        records: u64,
-        action: impl Future,
-    ) -> Vec<Duration> {
-        let (stop, mut requests) = (CancellationToken::new(), JoinSet::new());
-        let load = stop.run_until_cancelled(async {
-            loop {
-                let (clients, signal, now) =
-                    (self.clients.clone(), self.clients.any_signal(), self.world.now());
-                requests.spawn(async move {
-                    let records = clients.records(records, 1024, now);
-                    let just_sent =
-                        selection(signal, records[0].key.into(), TimeRange::inclusive(now, now));
-                    clients.send(signal, records).await;
-                    let _ = clients.query_any_node(just_sent).await;
-                });
-                sleep(gap).await;
-            }
-        });
-        let action = async {
-            action.await;
-            stop.cancel();
-        };
-        futures::join!(load, action);
-        requests.join_all().await;
-        let mut waits = std::mem::take(&mut self.clients.history.lock().waits);
-        waits.sort_unstable();
-        waits
-    }
-
-    /// The longest wait of a light load that touches every range.
-    pub async fn longest_wait(&self, action: impl Future) -> Duration {
-        self.under_load(Duration::from_millis(97), 30, action).await.pop().expect("some were sent")
-    }
-
-    pub async fn audit(&self, machine: usize) -> usize {
-        let records = self.clients.audit(&self.world.hosts()[machine]).await;
-        assert_eq!(self.world.violations(), Vec::<String>::new());
-        records
-    }
-
-    pub fn client_errors(&self) -> u64 {
-        let history = self.clients.history.lock();
-        history.failed_writes + history.failed_reads
-    }
-
-    fn objects_with(&self, text: &str) -> usize {
-        self.world.store.objects.lock().keys().filter(|path| path.as_ref().contains(text)).count()
-    }
-}
-
-/// The longest wait over several seeds.
-fn worst_of(name: &str, scenario: impl AsyncFn(u64) -> Duration) -> Duration {
-    let mut waits: Vec<_> = (0..SEEDS).map(|seed| simulate(scenario(seed))).collect();
-    waits.sort_unstable();
-    let worst = waits[waits.len() - 1];
-    println!("{name}: median {:.2?}, worst {worst:.2?} of {SEEDS} seeds", waits[waits.len() / 2]);
-    worst
-}
-
-async fn crash(seed: u64, victim: impl Fn(&Cluster) -> Arc<Host>) -> Duration {
-    let cluster = Cluster::start(seed, 5, Config::new("")).await;
-    let victim = victim(&cluster);
-    cluster.clients.avoided.lock().insert(victim.machine);
-    let action = async {
-        sleep(seconds(30)).await;
-        victim.kill();
-        sleep(seconds(12)).await;
-    };
-    let wait = cluster.longest_wait(action).await;
-    cluster.audit(usize::from(victim.machine == 0)).await;
-    assert_eq!(cluster.clients.history.lock().failed_reads, 0, "reads wait for the successor");
-    wait
-}
-
-#[test]
-fn writes_resume_within_7_s_of_a_writers_crash() {
-    let scenario = async |seed| crash(seed, Cluster::other_than_coordinator).await;
-    assert!(worst_of("writer crash", scenario) <= seconds(7));
-}
-
-#[test]
-fn writes_resume_within_10_s_of_the_coordinators_crash() {
-    let scenario = async |seed| crash(seed, |cluster| cluster.world.coordinator().unwrap()).await;
-    assert!(worst_of("coordinator crash", scenario) <= seconds(10));
-}
-
-#[test]
-fn a_rolling_restart_gives_no_error_and_no_wait_over_2_s() {
-    let scenario = async |seed| {
-        let cluster = Cluster::start(seed, 4, Config::new("")).await;
-        let restart_each = async {
-            for host in cluster.world.hosts() {
-                cluster.clients.avoided.lock().insert(host.machine);
-                let node = host.node().unwrap();
-                host.run(async move { node.shutdown().await }).await;
-                // The server finishes the requests that it has, before the process exits.
-                sleep(seconds(2)).await;
-                let host = cluster.world.boot(host.machine);
-                while host.node().is_none_or(|node| node.ready().is_err()) {
-                    sleep(Duration::from_millis(100)).await;
-                }
-                cluster.clients.avoided.lock().clear();
-            }
-            sleep(seconds(10)).await;
-        };
-        let wait = cluster.longest_wait(restart_each).await;
-        cluster.audit(0).await;
-        assert_eq!(cluster.client_errors(), 0);
-        let owned = (0..4).map(|machine| cluster.node(machine).counters().databases_owned);
-        assert_eq!(owned.collect::<Vec<_>>(), [1; 4], "databases are spread evenly again");
-        wait
-    };
-    assert!(worst_of("rolling restart", scenario) <= seconds(2));
-}
-
-#[test]
-fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
-    worst_of("10% of requests failing", async |seed| {
-        let cluster = Cluster::start(seed, 5, Config::new("")).await;
-        let before = cluster.world.store.map().unwrap();
-        cluster.world.store.faults.lock().error_rate = 0.1;
-        let wait = cluster.longest_wait(sleep(seconds(150))).await;
-        let after = cluster.world.store.map().unwrap();
-        assert_eq!((before.coordinator, &before.epochs), (after.coordinator, &after.epochs));
-        assert!(cluster.total(|counters| counters.flushes) > 0);
-        cluster.audit(0).await;
-        wait
-    });
-}
-
-#[test]
-fn the_cluster_recovers_unaided_from_a_60_s_outage_with_its_leases() {
-    let scenario = async |seed| {
-        let cluster = Cluster::start(seed, 5, Config::new("")).await;
-        let before = cluster.world.store.map().unwrap();
-        let outage = async {
-            cluster.world.store.faults.lock().is_down = true;
-            sleep(seconds(60)).await;
-            cluster.world.store.faults.lock().is_down = false;
-        };
-        let waits = cluster.under_load(seconds(1), 30, outage).await;
-        sleep(seconds(10)).await;
-        assert_eq!(before.epochs, cluster.world.store.map().unwrap().epochs);
-        cluster.audit(0).await;
-        waits[waits.len() - 1] - seconds(60)
-    };
-    assert!(worst_of("after a 60 s outage", scenario) <= seconds(5));
-}
-
-#[test]
-fn a_writer_paused_for_40_s_loses_nothing_and_serves_nothing_stale() {
-    worst_of("writer paused", async |seed| {
-        let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
-        let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
-        let pause = async {
-            let (trap, sprung) = tokio::sync::oneshot::channel();
-            world.store.faults.lock().trap = Some(("manifest", trap));
-            sprung.await.unwrap();
-            victim.pause();
-            sleep(seconds(40)).await;
-            assert!(cluster.total(|counters| counters.objects_deleted) > 0);
-            victim.resume();
-            cluster.clients.audit(&victim).await;
-        };
-        let waits = cluster.under_load(Duration::from_millis(300), 6, pause).await;
-        cluster.audit(victim.machine).await;
-        waits[waits.len() / 2]
-    });
-}
-
-#[test]
-fn a_coordinator_that_most_members_cannot_reach_stands_down() {
-    simulate(async {
-        let cluster = Cluster::start(1, 5, Config::new("")).await;
-        let (world, isolated) = (&cluster.world, cluster.world.coordinator().unwrap().machine);
-        world.cuts.lock().extend((0..5).flat_map(|other| [(other, isolated), (isolated, other)]));
-        sleep(seconds(15)).await;
-        assert_ne!(world.coordinator().unwrap().machine, isolated);
-        assert_eq!(world.store.map().unwrap().members.len(), 4);
-    });
-}
+use super::cluster::{Cluster, DAY, seconds, worst_of};
 
 #[test]
 fn epochs_follow_the_writers_up_and_down_but_not_a_restart() {
@@ -352,7 +125,7 @@ fn a_cluster_that_was_shut_down_for_a_weekend_takes_mondays_records() {
         let (world, clients) = (&cluster.world, &cluster.clients);
         clients.send(Signal::Logs, clients.records(10, 64, world.now())).await;
         let began = world.elapsed();
-        let shutdowns = world.hosts().into_iter().map(async |host| {
+        let shutdowns = world.hosts().into_iter().map(|host| async move {
             let node = host.node().unwrap();
             host.run(async move { node.shutdown().await }).await;
             host.kill();
@@ -395,6 +168,25 @@ fn a_history_takes_a_backfill_in_its_own_epochs() {
             10
         );
     });
+}
+
+#[test]
+fn nodes_that_start_together_share_the_databases_and_are_ready_only_once_writes_are_quick() {
+    let scenario = async |seed| {
+        let world = World::new(seed, Config::new(""), 20..200);
+        init(Client::new(&world, None, true), &[(Timestamp(0), 3)], [0; 32]).await.unwrap();
+        world.add_machines(3);
+        let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
+        while world.hosts().iter().any(|host| host.node().is_none_or(|n| n.ready().is_err())) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        assert!(world.elapsed() < seconds(9));
+        let wait = cluster.longest_wait(sleep(seconds(5))).await;
+        assert_eq!(cluster.total(|counters| counters.handoffs), 0);
+        assert!((0..3).all(|machine| cluster.node(machine).counters().databases_owned == 1));
+        wait
+    };
+    assert!(worst_of("first writes", scenario) <= Duration::from_millis(500));
 }
 
 #[test]

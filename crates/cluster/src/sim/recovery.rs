@@ -1,0 +1,136 @@
+//! How long clients wait through each kind of failure. Run with `--nocapture` for the figures.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+
+use super::{chaos::hurried, simulate, world::Host};
+use crate::Config;
+
+use super::cluster::{Cluster, DAY, SEEDS, seconds, worst_of};
+
+async fn crash(seed: u64, victim: impl Fn(&Cluster) -> Arc<Host>) -> Duration {
+    let cluster = Cluster::start(seed, 5, Config::new("")).await;
+    let victim = victim(&cluster);
+    cluster.clients.avoided.lock().insert(victim.machine);
+    let action = async {
+        sleep(seconds(30)).await;
+        victim.kill();
+        sleep(seconds(12)).await;
+    };
+    let wait = cluster.longest_wait(action).await;
+    cluster.audit(usize::from(victim.machine == 0)).await;
+    assert_eq!(cluster.clients.history.lock().failed_reads, 0, "reads wait for the successor");
+    wait
+}
+
+#[test]
+fn writes_resume_within_7_s_of_a_writers_crash() {
+    let scenario = async |seed| crash(seed, Cluster::other_than_coordinator).await;
+    assert!(worst_of("writer crash", scenario) <= seconds(7));
+}
+
+#[test]
+fn writes_resume_within_10_s_of_the_coordinators_crash() {
+    let scenario = async |seed| crash(seed, |cluster| cluster.world.coordinator().unwrap()).await;
+    assert!(worst_of("coordinator crash", scenario) <= seconds(10));
+}
+
+#[test]
+fn a_rolling_restart_gives_no_error_and_no_wait_over_2_s() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 4, Config::new("")).await;
+        let restart_each = async {
+            for host in cluster.world.hosts() {
+                cluster.clients.avoided.lock().insert(host.machine);
+                let node = host.node().unwrap();
+                host.run(async move { node.shutdown().await }).await;
+                // The server finishes the requests that it has, before the process exits.
+                sleep(seconds(2)).await;
+                let host = cluster.world.boot(host.machine);
+                while host.node().is_none_or(|node| node.ready().is_err()) {
+                    sleep(Duration::from_millis(100)).await;
+                }
+                cluster.clients.avoided.lock().clear();
+            }
+            sleep(seconds(10)).await;
+        };
+        let wait = cluster.longest_wait(restart_each).await;
+        cluster.audit(0).await;
+        assert_eq!(cluster.client_errors(), 0);
+        let owned = (0..4).map(|machine| cluster.node(machine).counters().databases_owned);
+        assert_eq!(owned.collect::<Vec<_>>(), [1; 4], "databases are spread evenly again");
+        wait
+    };
+    assert!(worst_of("rolling restart", scenario) <= seconds(2));
+}
+
+#[test]
+fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
+    worst_of("10% of requests failing", async |seed| {
+        let cluster = Cluster::start(seed, 5, Config::new("")).await;
+        let before = cluster.world.store.map().unwrap();
+        cluster.world.store.faults.lock().error_rate = 0.1;
+        let wait = cluster.longest_wait(sleep(seconds(150))).await;
+        let after = cluster.world.store.map().unwrap();
+        assert_eq!((before.coordinator, &before.epochs), (after.coordinator, &after.epochs));
+        assert!(cluster.total(|counters| counters.flushes) > 0);
+        cluster.audit(0).await;
+        wait
+    });
+}
+
+#[test]
+fn the_cluster_recovers_unaided_from_a_60_s_outage_with_its_leases() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 5, Config::new("")).await;
+        let before = cluster.world.store.map().unwrap();
+        let outage = async {
+            cluster.world.store.faults.lock().is_down = true;
+            sleep(seconds(60)).await;
+            cluster.world.store.faults.lock().is_down = false;
+        };
+        let waits = cluster.under_load(seconds(1), 30, outage).await;
+        sleep(seconds(10)).await;
+        assert_eq!(before.epochs, cluster.world.store.map().unwrap().epochs);
+        cluster.audit(0).await;
+        waits[waits.len() - 1] - seconds(60)
+    };
+    assert!(worst_of("after a 60 s outage", scenario) <= seconds(5));
+}
+
+#[test]
+fn a_writer_paused_for_40_s_loses_nothing_and_serves_nothing_stale() {
+    worst_of("writer paused", async |seed| {
+        let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+        let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+        let pause = async {
+            let (trap, sprung) = tokio::sync::oneshot::channel();
+            world.store.faults.lock().trap = Some(("manifest", trap));
+            sprung.await.unwrap();
+            victim.pause();
+            sleep(seconds(40)).await;
+            assert!(cluster.total(|counters| counters.objects_deleted) > 0);
+            victim.resume();
+            cluster.clients.audit(&victim).await;
+        };
+        let waits = cluster.under_load(Duration::from_millis(300), 6, pause).await;
+        cluster.audit(victim.machine).await;
+        waits[waits.len() / 2]
+    });
+}
+
+#[test]
+fn a_coordinator_that_most_members_cannot_reach_stands_down() {
+    for (seed, size) in (0..SEEDS).zip([3, 5].into_iter().cycle()) {
+        simulate(async {
+            let cluster = Cluster::start(seed, size, Config::new("")).await;
+            let (world, cut_off) = (&cluster.world, cluster.world.coordinator().unwrap().machine);
+            let links = (0..size).flat_map(|other| [(other, cut_off), (cut_off, other)]);
+            world.cuts.lock().extend(links);
+            sleep(seconds(15)).await;
+            assert_ne!(world.coordinator().unwrap().machine, cut_off, "seed {seed}");
+            assert_eq!(world.store.map().unwrap().members.len(), size - 1, "seed {seed}");
+        });
+    }
+}
