@@ -1,7 +1,7 @@
 //! Measures each stage of span storage on the load generator's traces, on one thread.
 //!
 //! `cargo run --release -p treering-traces --example stages [SCALE] [FLUSHES] [FLUSH_SECONDS]`.
-//! The default scale gives one database Larkspur's rate.
+//! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,6 +14,8 @@ use treering_load::{
 };
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanBatch, SpanEngine, Test};
 
+/// One database's share of Larkspur.
+const SPANS_PER_SECOND: f64 = 400_000.0 / 12.0;
 const START_NS: i64 = 1_800_000_000 * SECOND_NS;
 
 /// Adds the CPU time that `work` takes to `total`.
@@ -30,7 +32,8 @@ fn argument<T: std::str::FromStr>(position: usize, default: T) -> T {
 
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<()> {
-    let world = World::new(Spec::larkspur(argument(1, 1.0 / 12.0), START_NS));
+    let spec = Spec::larkspur(argument(1, 1.0), START_NS);
+    let world = World::new(Spec { spans_per_second: SPANS_PER_SECOND, ..spec });
     let (flushes, flush_seconds) = (argument(2, 12), argument(3, 15));
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
     let [mut decode, mut write, mut flush, mut compact] = [Duration::ZERO; 4];
@@ -46,6 +49,10 @@ async fn main() -> Result<()> {
             timed(&mut write, local.write(Arc::new(batch))).await?;
         }
         if (second + 1) % flush_seconds == 0 {
+            if second + 1 == flush_seconds {
+                println!("{spans} spans unflushed");
+                read(&local).await?;
+            }
             timed(&mut flush, local.flush()).await?;
         }
     }

@@ -14,20 +14,33 @@ use crate::{
     compact::{SectionReader, merge_segments},
     head::Head,
     index,
+    names::Names,
     rows::Rows,
     segment::directory::Directory,
     summary::{INDEX, SEGMENT, Summary},
 };
 
 const SEGMENT_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 256 << 20 };
-/// A compacted segment of this size is final: its dictionaries are already a small part of it,
-/// so encoding it again would cost more than it saves.
-const SETTLED_BYTES: u64 = 64 << 20;
+
 /// Each run of indexes costs every look-up a request, and merging them is cheap.
 const INDEX_TIERS: Tiers = Tiers { fan_in: 4, max_job_bytes: 8 << 30 };
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct SpanEngine {}
+/// Tests lower the sizes, to meet with little data what happens with much.
+#[derive(Clone, Copy, Debug)]
+pub struct SpanEngine {
+    /// A compacted segment of this size is final: its dictionaries are already a small part of
+    /// it, so encoding it again would cost more than it saves.
+    pub settled_bytes: u64,
+    /// An index file ends soon after this many entries.
+    pub index_file_entries: usize,
+}
+
+impl Default for SpanEngine {
+    fn default() -> Self {
+        // Index files are then about 16 MB, with pages of 250 kB.
+        Self { settled_bytes: 64 << 20, index_file_entries: 4 << 20 }
+    }
+}
 
 #[async_trait]
 impl Engine for SpanEngine {
@@ -43,7 +56,7 @@ impl Engine for SpanEngine {
         let mut segments: Vec<_> = list.iter().filter(|file| file.kind == SEGMENT).collect();
         segments.sort_by_key(|file| std::cmp::Reverse(file.sequence));
         let mut groups = Vec::new();
-        let stretches = segments.split(|file| file.level > 0 && file.size >= SETTLED_BYTES);
+        let stretches = segments.split(|file| file.level > 0 && file.size >= self.settled_bytes);
         for (position, stretch) in stretches.enumerate() {
             let weighed: Vec<_> = stretch.iter().map(|file| weighed(file)).collect();
             // No flush will ever join a stretch that lies before a settled segment.
@@ -72,8 +85,17 @@ impl Engine for SpanEngine {
             meta = FileMeta { level: 1, sequence: first, ..FileMeta::default() };
         }
         let time = indexed.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
-        outputs
-            .extend(index::merge(files, &indexed, sequence, FileMeta { time, ..meta }, out).await?);
+        outputs.extend(
+            index::merge(
+                files,
+                &indexed,
+                sequence,
+                self.index_file_entries,
+                FileMeta { time, ..meta },
+                out,
+            )
+            .await?,
+        );
         Ok(outputs)
     }
 
@@ -85,6 +107,7 @@ impl Engine for SpanEngine {
             if let Some(pages) = &summary.pages {
                 pages.read(files, file, 0..pages.count()).await?;
             }
+            Names::read(files, file).await?;
             if file.kind == SEGMENT {
                 records += verify_segment(files, list, file, bounds).await?;
             }

@@ -102,6 +102,15 @@ impl Field {
     pub fn service() -> Self {
         Self::new(Place::ResourceAttribute, SERVICE_KEY)
     }
+
+    pub(crate) fn is_service(&self) -> bool {
+        self.place == Place::ResourceAttribute && self.key == SERVICE_KEY
+    }
+
+    /// Whether spans that share their resource, scope, name and kind have the same values for it.
+    pub(crate) fn is_told_by_example(&self) -> bool {
+        self.place <= Place::Kind
+    }
 }
 
 pub(crate) const SERVICE_KEY: &str = "service.name";

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use treering_columns::Effort;
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Key, KeyRange, Log, Outcome, Result, Selection, Table,
@@ -28,6 +29,20 @@ pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
 const LATE_SHARE: usize = 20;
 const TIME_SAMPLES: usize = 1000;
 const ROWS_PER_YIELD: usize = 16 << 10;
+
+/// A reader's message to a head.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Wanted {
+    pub filter: Filter,
+    /// One span is enough of those that share their resource, scope, layout, name and kind.
+    pub examples_only: bool,
+}
+
+impl From<Filter> for Wanted {
+    fn from(filter: Filter) -> Self {
+        Self { filter, examples_only: false }
+    }
+}
 
 #[derive(Clone, Default)]
 struct Chunk {
@@ -124,7 +139,7 @@ impl Table for Head {
     }
 
     fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
-        let filter: Filter = wire::decode(&selection.filter)?;
+        let Wanted { filter, examples_only } = wire::decode(&selection.filter)?;
         let chunks: Vec<_> = {
             let Chunks { frozen, open } = &*self.0.lock();
             frozen.iter().chain(open).cloned().collect()
@@ -148,7 +163,7 @@ impl Table for Head {
             }
         }
 
-        let (found, mut passed) = (Arc::new(found), Vec::new());
+        let (found, mut passed) = (Arc::new(found), Vec::<&Row>::new());
         for first in (0..found.rows.len()).step_by(CHUNK_SPANS) {
             let range = first..found.rows.len().min(first + CHUNK_SPANS);
             let mut rows = (0..range.len() as u32).collect();
@@ -156,6 +171,10 @@ impl Table for Head {
                 narrow(&RowSource::new(found.clone(), range), &filter, &mut rows)?;
             }
             passed.extend(rows.into_iter().map(|row| &found.rows[first + row as usize]));
+        }
+        if examples_only {
+            let mut seen = foldhash::HashSet::default();
+            passed.retain(|row| seen.insert((row.shared, found.span(row).operation())));
         }
         if passed.is_empty() {
             return Ok(Bytes::new());

@@ -14,6 +14,7 @@ use treering_core::{
 };
 
 use crate::{
+    names::Names,
     summary::{INDEX, Summary},
     values::{put_integers, take_integers},
 };
@@ -24,8 +25,7 @@ const DROPPED_BITS: u32 = 20;
 const PAGE_ENTRIES: usize = 8 << 10;
 /// Each page costs every manifest write about three bytes.
 const MAX_PAGES: usize = 64;
-/// Makes files of about 16 MB, with pages of 250 kB.
-const FILE_ENTRIES: usize = 4 << 20;
+
 const PAGES_PER_FETCH: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -170,6 +170,7 @@ pub(crate) async fn merge(
     files: &Files,
     inputs: &[&FileMeta],
     sequence: Option<u64>,
+    file_entries: usize,
     meta: FileMeta,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
@@ -184,34 +185,42 @@ pub(crate) async fn merge(
         try_join_all(runs.iter_mut().map(|run| run.fill(files))).await?;
         // Pages split between prefixes, so up to here no run has an unread entry.
         let frontier = runs.iter().filter_map(|run| Some(run.entries.last()?.prefix)).min();
-        if let Some(frontier) = frontier {
-            let mut taken = Vec::new();
-            for Run { entries, .. } in &mut runs {
-                taken.extend(entries.drain(..entries.partition_point(|e| e.prefix <= frontier)));
-            }
-            if let Some(sequence) = sequence {
-                taken.iter_mut().for_each(|entry| entry.sequence = sequence);
-            }
-            taken.sort();
-            merged.extend(taken.into_iter().dedup());
+        let Some(frontier) = frontier else { break };
+        if merged.len() >= file_entries {
+            outputs.push(write_file(&std::mem::take(&mut merged), None, meta.clone(), out).await?);
         }
-        if merged.len() >= FILE_ENTRIES || (frontier.is_none() && !merged.is_empty()) {
-            outputs.push(write_file(&std::mem::take(&mut merged), meta.clone(), out).await?);
+        let mut taken = Vec::new();
+        for Run { entries, .. } in &mut runs {
+            taken.extend(entries.drain(..entries.partition_point(|e| e.prefix <= frontier)));
         }
-        if frontier.is_none() {
-            return Ok(outputs);
+        if let Some(sequence) = sequence {
+            taken.iter_mut().for_each(|entry| entry.sequence = sequence);
         }
+        taken.sort();
+        merged.extend(taken.into_iter().dedup());
         tokio::task::yield_now().await;
     }
+    if !merged.is_empty() {
+        outputs.push(
+            write_file(&merged, Some(&Names::union(files, &inputs).await?), meta, out).await?,
+        );
+    }
+    Ok(outputs)
 }
 
-async fn write_file(entries: &[Entry], meta: FileMeta, out: &FileWriter) -> Result<FileMeta> {
+async fn write_file(
+    entries: &[Entry],
+    names: Option<&Names>,
+    meta: FileMeta,
+    out: &FileWriter,
+) -> Result<FileMeta> {
     let mut file = FileBuilder::default();
     let pages = Some(Pages::write(entries, Effort::Tight, &mut file));
+    let names = names.map(|names| names.write(Effort::Tight, &mut file));
     let [first, last] = [0, entries.len() - 1].map(|at| entries[at].prefix << DROPPED_BITS);
     let keys = KeyRange::new(Key(first), Key(last | ((1 << DROPPED_BITS) - 1)));
     let meta = FileMeta { kind: INDEX, keys, records: 0, ..meta };
-    out.put(file, Summary { pages, ..Summary::default() }.attach_to(meta)).await
+    out.put(file, Summary { pages, names, ..Summary::default() }.attach_to(meta)).await
 }
 
 /// Reads the files of one run, which are in key order, a few pages at a time.

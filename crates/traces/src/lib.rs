@@ -12,6 +12,7 @@ mod field;
 mod filter;
 mod head;
 mod index;
+mod names;
 mod otlp;
 mod part;
 mod read;

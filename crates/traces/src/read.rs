@@ -11,7 +11,7 @@ pub use search::{Search, Unit};
 pub use spans::{Column, Spans};
 use treering_core::{Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
 
-use crate::{Field, Filter, TraceId, otlp::assemble::assemble, part::Part, rows::Rows};
+use crate::{Field, TraceId, head::Wanted, otlp::assemble::assemble, part::Part, rows::Rows};
 
 /// About how much larger a span is as OTLP structures than as a row.
 const OTLP_GROWTH: usize = 8;
@@ -59,9 +59,8 @@ impl Reader {
     }
 }
 
-/// Snapshots whose unflushed spans are those in `time` that pass `filter`.
-async fn snapshots(shard: &Shard, time: TimeRange, filter: &Filter) -> Result<Vec<Snapshot>> {
-    shard.snapshots(Signal::Traces, time, wire::encode(filter)).await
+async fn snapshots(shard: &Shard, time: TimeRange, wanted: &Wanted) -> Result<Vec<Snapshot>> {
+    shard.snapshots(Signal::Traces, time, wire::encode(wanted)).await
 }
 
 /// A snapshot's unflushed spans that retention has not hidden, in no order.

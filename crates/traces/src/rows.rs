@@ -5,7 +5,12 @@ use std::cmp::Ordering;
 use bytes::Bytes;
 use treering_core::{Key, Timestamp};
 
-use crate::{TraceId, record::Record, value::Type, values::Interner};
+use crate::{
+    TraceId,
+    record::Record,
+    value::{Type, take_sized},
+    values::Interner,
+};
 
 /// Trace id, span id, parent id, start and end.
 pub(crate) const HEADER_BYTES: usize = 48;
@@ -42,7 +47,7 @@ impl Catalog {
 }
 
 /// A span's ids in a [`Catalog`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Shared {
     pub resource: u32,
     pub scope: u32,
@@ -98,6 +103,16 @@ pub(crate) struct Span<'a> {
     pub header: Header,
     pub shared: Shared,
     pub values: &'a [u8],
+}
+
+impl<'a> Span<'a> {
+    /// The bytes of its first two values, which are its name and kind.
+    #[inline]
+    pub fn operation(&self) -> &'a [u8] {
+        let mut rest = self.values;
+        take_sized(&mut rest).and_then(|_| take_sized(&mut rest));
+        &self.values[..self.values.len() - rest.len()]
+    }
 }
 
 /// One tenant's spans.

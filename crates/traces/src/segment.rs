@@ -5,6 +5,7 @@
 //! open, so a value that a shape always has costs nothing per span.
 
 pub(crate) mod block;
+mod contexts;
 pub(crate) mod dictionary;
 pub(crate) mod directory;
 mod model;

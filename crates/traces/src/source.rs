@@ -16,7 +16,7 @@ use crate::{
 /// Stands in [`Frame::parents`] for a span without one.
 pub(crate) const NO_PARENT: u32 = u32::MAX;
 
-/// Spans in key order, each trace's together, with no repeats among them.
+/// Spans in key order. A trace may come in several pieces, and a span more than once.
 pub(crate) trait Source: Send + Sync {
     fn frame(&self) -> &Frame;
 
@@ -171,6 +171,7 @@ impl RowSource {
     pub fn new(all: Arc<Rows>, range: Range<usize>) -> Self {
         let mut frame = Frame::default();
         let (mut ids, mut parent_ids) = (Vec::new(), Vec::new());
+        all.prefetch(&all.rows[range.clone()]);
         for (index, row) in (0..).zip(&all.rows[range.clone()]) {
             let header = Header::read(all.bytes(row));
             match frame.traces.last_mut() {

@@ -20,6 +20,8 @@ pub(crate) struct Summary {
     pub directory: Extent,
     /// The trace index, in an index file or in a segment that has not been compacted.
     pub pages: Option<Pages>,
+    /// In each segment, and in the last file of each run of indexes.
+    pub names: Option<Extent>,
 }
 
 impl Summary {

@@ -112,9 +112,16 @@ impl<'a> Iterator for Elements<'a> {
     type Item = Value<'a>;
 
     fn next(&mut self) -> Option<Value<'a>> {
-        let kind = Type::from_stored(*self.0.split_off_first()?)?;
-        Some(Value::read(kind, take_sized(&mut self.0)?))
+        take_element(&mut self.0).map(|(kind, bytes)| Value::read(kind, bytes))
     }
+}
+
+pub(crate) fn raw_elements(mut bytes: &[u8]) -> impl Iterator<Item = (Type, &[u8])> {
+    std::iter::from_fn(move || take_element(&mut bytes))
+}
+
+fn take_element<'a>(bytes: &mut &'a [u8]) -> Option<(Type, &'a [u8])> {
+    Some((Type::from_stored(*bytes.split_off_first()?)?, take_sized(bytes)?))
 }
 
 /// Takes a length, and that many bytes, from the front of `bytes`.

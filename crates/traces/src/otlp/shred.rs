@@ -147,7 +147,7 @@ impl<'a> Shredder<'a> {
         self.end()
     }
 
-    /// Shreds a span, whose first value is its name. Its keys are left for the caller to check
+    /// Shreds a span, whose first values are its name and kind. Its keys are left for the caller to check
     /// for UTF-8, once per layout.
     pub fn span(&mut self, message: &'a [u8]) -> Shredded<Header> {
         self.begin();

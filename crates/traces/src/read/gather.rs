@@ -40,7 +40,7 @@ impl Reader {
         }
         let points: KeySet = keys.iter().map(|&key| KeyRange::new(key, key)).collect();
         let shard = treering_core::Shard { keys: points, ..self.shard.clone() };
-        let snapshots = snapshots(&shard, time, &Filter::All).await?;
+        let snapshots = snapshots(&shard, time, &Filter::All.into()).await?;
         let each = snapshots.iter().map(|snapshot| async {
             let keys = keys_within(&keys, snapshot.bounds.keys);
             let time = time.intersect(snapshot.bounds.time);
@@ -95,7 +95,7 @@ async fn sources(
     let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
     let mut rows = unflushed(snapshot)?;
-    rows.sort_and_drop_repeats();
+    rows.rows.sort_by_key(|row| row.key);
     let range = 0..rows.rows.len();
     all.push(Hits::unflushed(RowSource::new(Arc::new(rows), range)));
     Ok(all)

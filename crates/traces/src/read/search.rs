@@ -89,13 +89,20 @@ struct Input {
 impl Reader {
     /// Splits a search into units, in falling order of `Unit::time().end`.
     pub async fn search(&self, search: Search) -> Result<Vec<Unit>> {
-        let mut shares = Vec::new();
         if let Some(keys) = few_keys(&self.shard.keys) {
-            shares.push((search.time, Share::Keys(keys)));
-        } else {
-            for snapshot in snapshots(&self.shard, search.time, &search.filter).await? {
-                self.split(snapshot, search.time, &mut shares)?;
-            }
+            let (time, plan) = (search.time, Plan { reader: self.clone(), search, claimed: None });
+            return Ok(vec![Unit { plan: Arc::new(plan), time, share: Share::Keys(keys) }]);
+        }
+        self.units(
+            snapshots(&self.shard, search.time, &search.filter.clone().into()).await?,
+            search,
+        )
+    }
+
+    pub(super) fn units(&self, snapshots: Vec<Snapshot>, search: Search) -> Result<Vec<Unit>> {
+        let mut shares = Vec::new();
+        for snapshot in snapshots {
+            self.split(snapshot, search.time, &mut shares)?;
         }
         shares.sort_by_key(|(time, _)| Reverse(time.end));
         let is_sliced =
@@ -125,7 +132,7 @@ impl Reader {
         let starts = head.rows.iter().map(|row| head.span(row).header.start);
         let head_time =
             starts.fold(TimeRange::EMPTY, |all, at| all.hull(TimeRange::inclusive(at, at)));
-        head.sort_and_drop_repeats();
+        head.rows.sort_unstable_by_key(|row| row.key);
 
         let records = head.rows.len() as u64;
         let mut inputs =

@@ -8,7 +8,7 @@ use treering_core::{Result, Weigh};
 
 use super::{
     FIRST_RANK, LITERAL, REPEAT, TREE_CONTEXTS,
-    dictionary::{Context, Dictionary, Use},
+    dictionary::{ABSENT, Context, Dictionary, NO_SHORTCUT, Use},
     tree::Trees,
 };
 use crate::{
@@ -208,33 +208,44 @@ impl Source for BlockSource {
 
         let count = trees.shapes.len();
         let (mut ends, mut codes) = (Vec::with_capacity(count), Vec::with_capacity(count));
-        let mut items = Vec::new();
-        if field.place.in_origin() {
-            for (&shape, &resource) in trees.shapes.iter().zip(&trees.resources) {
-                let origin = match field.place.in_resource() {
-                    true => &dictionary.origins[resource as usize],
-                    false => &dictionary.origins[dictionary.shapes[shape as usize].scope as usize],
-                };
-                for used in by_layout[origin.layout as usize] {
-                    codes.push(dictionary.origin_values[(origin.first_value + used.slot) as usize]);
-                }
-                ends.push(codes.len() as u32);
-            }
+        let (mut items, has_items) = (Vec::new(), field.place.item_opener().is_some());
+        let (shortcuts, in_origin) = (dictionary.shortcuts(id), field.place.in_origin());
+        let scopes: Vec<_>;
+        let owners = if field.place.in_resource() {
+            &trees.resources
+        } else if in_origin {
+            scopes =
+                trees.shapes.iter().map(|&shape| dictionary.shapes[shape as usize].scope).collect();
+            &scopes
         } else {
-            let has_items = field.place.item_opener().is_some();
-            for (row, &shape) in (0..).zip(&trees.shapes) {
-                let (shape, ordinal) =
-                    (&dictionary.shapes[shape as usize], first_span.wrapping_add(row));
-                for used in by_layout[shape.layout as usize] {
-                    let context = shape.first_context + TREE_CONTEXTS + used.slot;
-                    let context = dictionary.contexts[context as usize];
-                    codes.push(cursor.next(dictionary, context, ordinal, column.values.len())?);
-                    if has_items {
-                        items.push(used.item);
+            &trees.shapes
+        };
+        for (row, &owner) in (0..).zip(owners) {
+            match shortcuts[owner as usize] {
+                ABSENT => {}
+                NO_SHORTCUT if in_origin => {
+                    let origin = &dictionary.origins[owner as usize];
+                    let values = &dictionary.origin_values[origin.first_value as usize..];
+                    let uses = by_layout[origin.layout as usize].iter();
+                    codes.extend(uses.map(|used| values[used.slot as usize]));
+                }
+                NO_SHORTCUT => {
+                    let (shape, ordinal) =
+                        (&dictionary.shapes[owner as usize], first_span.wrapping_add(row));
+                    for used in by_layout[shape.layout as usize] {
+                        let context = dictionary.slot_context(shape, used.slot);
+                        codes.push(cursor.next(
+                            dictionary,
+                            context,
+                            ordinal,
+                            column.values.len(),
+                        )?);
+                        items.extend(has_items.then_some(used.item));
                     }
                 }
-                ends.push(codes.len() as u32);
+                value => codes.push(value),
             }
+            ends.push(codes.len() as u32);
         }
         Ok(Cells { ends, codes, items, shared: Some(&column.values), own: cursor.literals })
     }

@@ -1,6 +1,9 @@
 //! A section's dictionary, as readers hold it. Decoding checks every position in it.
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
+};
 
 use treering_columns::cursor::damaged;
 use treering_core::{Result, Weigh};
@@ -35,6 +38,18 @@ pub(crate) struct Column {
     pub values: Values,
     /// In layout order.
     pub uses: Vec<Use>,
+    shortcuts: OnceLock<Vec<u32>>,
+}
+
+/// Shortcuts other than a value.
+pub(crate) const ABSENT: u32 = u32::MAX;
+pub(crate) const NO_SHORTCUT: u32 = u32::MAX - 1;
+
+impl Column {
+    pub fn uses_in(&self, layout: u32) -> &[Use] {
+        let rest = &self.uses[self.uses.partition_point(|used| used.layout < layout)..];
+        &rest[..rest.iter().take_while(|used| used.layout == layout).count()]
+    }
 }
 
 /// A slot that holds a column.
@@ -126,7 +141,11 @@ impl Dictionary {
         let (mut lists, mut columns) = (Vec::new(), Vec::new());
         for _ in 0..fields.len() {
             lists.push(Lists::take(input)?);
-            columns.push(Column { values: Values::decode(input)?, uses: Vec::new() });
+            columns.push(Column {
+                values: Values::decode(input)?,
+                uses: Vec::new(),
+                shortcuts: OnceLock::new(),
+            });
         }
 
         let mut layouts = Vec::new();
@@ -200,6 +219,37 @@ impl Dictionary {
 
     pub fn column_of(&self, field: &Field) -> Option<usize> {
         self.fields.iter().position(|own| own == field)
+    }
+
+    /// For each origin (if the column is of origins) or shape, its one steady value in the column.
+    /// A scan then touches one small table, where it would miss the cache on each context.
+    pub fn shortcuts(&self, id: usize) -> &[u32] {
+        let (column, place) = (&self.columns[id], self.fields[id].place);
+        let shortcut = |layout: u32, value: &dyn Fn(u32) -> u32| match column.uses_in(layout) {
+            [] => ABSENT,
+            [only] if place.item_opener().is_none() => value(only.slot),
+            _ => NO_SHORTCUT,
+        };
+        let of_origin = |origin: &Origin| {
+            shortcut(origin.layout, &|slot| {
+                self.origin_values[(origin.first_value + slot) as usize]
+            })
+        };
+        let of_shape = |shape: &Shape| {
+            shortcut(shape.layout, &|slot| match self.slot_context(shape, slot) {
+                Context { varies_from: NEVER_VARIES, entry, length: 1 } => entry,
+                _ => NO_SHORTCUT,
+            })
+        };
+        column.shortcuts.get_or_init(|| match place.in_origin() {
+            true => self.origins.iter().map(of_origin).collect(),
+            false => self.shapes.iter().map(of_shape).collect(),
+        })
+    }
+
+    #[inline(always)]
+    pub fn slot_context(&self, shape: &Shape, slot: u32) -> Context {
+        self.contexts[(shape.first_context + TREE_CONTEXTS + slot) as usize]
     }
 
     #[inline(always)]

@@ -4,16 +4,18 @@
 use std::hash::BuildHasher;
 
 use foldhash::{HashMap, fast::FixedState};
-use treering_columns::Encoder;
+use treering_columns::{Encoder, cursor::put_bytes};
 
 use super::{
     FIRST_RANK, FIRST_VALUE, FRESH_VALUE, LITERAL, NEVER_VARIES, REPEAT, SAME_VALUE, SCOPE_GROUP,
     TREE_CONTEXTS,
+    contexts::{Context, Contexts, Entry, Found, Tag},
     tree::{NO_CLASS, Quantity},
 };
 use crate::{
     Field, Place,
     field::SERVICE_KEY,
+    names::TenantNames,
     record::slots,
     rows::{Catalog, Span},
     value::{Type, take_sized},
@@ -31,67 +33,6 @@ const HITS_PER_LISTING: u32 = 2;
 /// contain ids.
 const TRUSTED_SHAPES: usize = 20_000;
 const SPANS_PER_SHAPE: usize = 8;
-
-#[derive(Clone, Copy)]
-struct Context {
-    varies_from: u32,
-    first: u32,
-    /// The position in [`Contexts::more`] of the rest of the list.
-    more: u32,
-}
-
-#[derive(Default)]
-struct Contexts {
-    all: Vec<Context>,
-    more: Vec<Vec<u32>>,
-}
-
-enum Found {
-    /// Needs no code.
-    Usual,
-    /// The context's first use, which needs no code either.
-    Unset,
-    Rank(usize),
-    Unlisted {
-        listed: usize,
-    },
-}
-
-impl Contexts {
-    #[inline(always)]
-    fn find(&mut self, context: u32, ordinal: u32, is: impl Fn(u32) -> bool) -> Found {
-        let Context { varies_from, first, more } = &mut self.all[context as usize];
-        let steady = *varies_from == NEVER_VARIES;
-        if *first == NONE {
-            return if steady { Found::Unset } else { Found::Unlisted { listed: 0 } };
-        } else if is(*first) {
-            return if steady { Found::Usual } else { Found::Rank(0) };
-        }
-        *varies_from = ordinal.min(*varies_from);
-        let more = self.more.get(*more as usize).map_or(&[][..], Vec::as_slice);
-        match more.iter().position(|&entry| is(entry)) {
-            Some(position) => Found::Rank(1 + position),
-            None => Found::Unlisted { listed: 1 + more.len() },
-        }
-    }
-
-    fn list(&mut self, context: u32, entry: u32) {
-        let Context { first, more, .. } = &mut self.all[context as usize];
-        if *first == NONE {
-            *first = entry;
-        } else if *more == NONE {
-            *more = self.more.len() as u32;
-            self.more.push(vec![entry]);
-        } else {
-            self.more[*more as usize].push(entry);
-        }
-    }
-
-    fn entries(&self, context: Context) -> impl Iterator<Item = u32> {
-        let first = (context.first != NONE).then_some(context.first);
-        first.into_iter().chain(self.more.get(context.more as usize).into_iter().flatten().copied())
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Column {
@@ -151,9 +92,9 @@ impl Model {
     #[inline]
     pub fn place(&mut self, catalog: &Catalog, span: &Span, ordinal: u32) -> (u32, Placed) {
         let resource = self.origin(catalog, span.shared.resource, false);
-        let name = take_sized(&mut { span.values }).unwrap_or_default();
+
         // Names that collide share a shape, which is harmless: the name is also a value.
-        let name_hash = FixedState::default().hash_one(name) as u32;
+        let name_hash = FixedState::default().hash_one(span.operation()) as u32;
         let mut key = (resource.group, span.shared.scope, span.shared.layout, name_hash);
         if let Some(&shape) = self.shape_ids.get(&key) {
             return (shape, resource);
@@ -171,16 +112,17 @@ impl Model {
     /// The code for a shape's child or sibling, if the block needs one.
     #[inline(always)]
     pub fn relative(&mut self, context: u32, ordinal: u32, symbol: u32) -> Option<i64> {
-        match self.contexts.find(context, ordinal, |entry| entry == symbol) {
+        let entry = Entry { id: symbol, tag: Tag::OF_SYMBOL };
+        match self.contexts.find(context, ordinal, |listed| listed.id == symbol) {
             Found::Usual => None,
             Found::Unset => {
-                self.contexts.list(context, symbol);
+                self.contexts.list(context, entry);
                 None
             }
             Found::Rank(rank) => Some(FIRST_RANK + rank as i64),
-            Found::Unlisted { listed: MAX_LISTED_SHAPES.. } => Some(LITERAL),
-            Found::Unlisted { listed } => {
-                self.contexts.list(context, symbol);
+            Found::Unlisted { listed: MAX_LISTED_SHAPES.., .. } => Some(LITERAL),
+            Found::Unlisted { listed, .. } => {
+                self.contexts.list(context, entry);
                 Some(FIRST_RANK + listed as i64)
             }
         }
@@ -194,20 +136,24 @@ impl Model {
         for (context, &(id, kind)) in contexts.zip(&self.layouts[shape.layout as usize]) {
             let value = take_sized(&mut values).unwrap_or_default();
             let column = &mut self.columns[id as usize];
-            let was_steady = self.contexts.all[context as usize].varies_from == NEVER_VARIES;
+            let tag = Tag::of(value);
             // A context has one type, so comparing bytes is enough.
-            let is = |entry| column.listed.values.bytes(entry) == value;
+            let is = |entry: Entry| {
+                entry.tag == tag
+                    && (tag.is_exact() || column.listed.values.bytes(entry.id) == value)
+            };
             let code = match self.contexts.find(context, ordinal, is) {
                 Found::Usual => continue,
                 Found::Unset => {
-                    self.contexts.list(context, column.listed.intern(kind, value));
+                    self.contexts
+                        .list(context, Entry { id: column.listed.intern(kind, value), tag });
                     continue;
                 }
                 Found::Rank(rank) => {
                     column.hits += 1;
                     FIRST_RANK + rank as i64
                 }
-                Found::Unlisted { listed } => {
+                Found::Unlisted { listed, was_steady } => {
                     column.varying_contexts += u32::from(was_steady);
                     let last = (column.literals.len() as u32).checked_sub(1);
                     let allowed = TRUSTED_LISTINGS + column.hits / HITS_PER_LISTING;
@@ -215,7 +161,8 @@ impl Model {
                         REPEAT
                     } else if listed < MAX_LISTED_VALUES && column.listings < allowed {
                         column.listings += 1;
-                        self.contexts.list(context, column.listed.intern(kind, value));
+                        self.contexts
+                            .list(context, Entry { id: column.listed.intern(kind, value), tag });
                         FIRST_RANK + listed as i64
                     } else {
                         column.literals.push(kind, value);
@@ -244,13 +191,14 @@ impl Model {
         let time_classes = [NO_CLASS; Quantity::COUNT];
         self.shapes.push(Shape { layout, scope, group, first_context, time_classes });
 
-        let steady = Context { varies_from: NEVER_VARIES, first: NONE, more: NONE };
+        let steady = Context::new(NEVER_VARIES);
         self.contexts.all.extend([steady; TREE_CONTEXTS as usize]);
         for &(column, _) in &self.layouts[layout as usize] {
+            let is_operation = self.fields[column as usize].is_told_by_example();
             let column = &mut self.columns[column as usize];
             // Where contexts tend to vary, a code costs less than saying when they began to.
-            if column.varying_contexts > 8 + column.contexts / 4 {
-                self.contexts.all.push(Context { varies_from: 0, ..steady });
+            if !is_operation && column.varying_contexts > 8 + column.contexts / 4 {
+                self.contexts.all.push(Context::new(0));
             } else {
                 column.contexts += 1;
                 self.contexts.all.push(steady);
@@ -289,20 +237,44 @@ impl Model {
     fn add_origin(&mut self, catalog: &Catalog, id: u32, is_scope: bool) -> Placed {
         let record = catalog.origin(id);
         let layout = self.layout(record.layout);
-        let (mut service, mut values) = (&b""[..], Vec::new());
+        let (mut service, mut values) = (Vec::new(), Vec::new());
         for ((slot, bytes), &(column, kind)) in record.cells().zip(&self.layouts[layout as usize]) {
             values.push(self.columns[column as usize].listed.intern(kind, bytes));
             if slot.key == SERVICE_KEY.as_bytes() {
-                service = bytes;
+                service.push(kind as u8);
+                put_bytes(&mut service, bytes);
             }
         }
         let group =
-            if is_scope { SCOPE_GROUP } else { 1 + self.services.intern(Type::Bytes, service) };
+            if is_scope { SCOPE_GROUP } else { 1 + self.services.intern(Type::Bytes, &service) };
         self.groups.resize_with(self.groups.len().max(group as usize + 1), Vec::new);
         let placed = Placed { group, rank: self.groups[group as usize].len() as u32 };
         self.groups[group as usize].push(Origin { layout, values });
         self.known_origins.resize(self.known_origins.len().max(id as usize + 1), None);
         *self.known_origins[id as usize].insert(placed)
+    }
+
+    pub fn names(&self) -> TenantNames {
+        let mut services = vec![Some(Vec::new()); self.services.values.len()];
+        for shape in &self.shapes {
+            let steady = |slot: usize| {
+                let &(column, _) = self.layouts[shape.layout as usize].get(slot)?;
+                let context =
+                    self.contexts.all[(shape.first_context + TREE_CONTEXTS) as usize + slot];
+                let listed = &self.columns[column as usize].listed.values;
+                context.steady().map(|value| listed.get(value))
+            };
+            let operation = || Some((steady(0)?.as_str()?.into(), steady(1)?.as_int()?));
+            let listed = &mut services[shape.group as usize - 1];
+            match (&mut *listed, operation()) {
+                (Some(listed), Some(operation)) => listed.push(operation),
+                _ => *listed = None,
+            }
+        }
+        let services = (0..).zip(services).map(|(service, operations)| {
+            (self.services.values.bytes(service).into(), operations.map(FromIterator::from_iter))
+        });
+        TenantNames { fields: self.fields.iter().cloned().collect(), services: services.collect() }
     }
 
     /// About what the dictionary takes in memory, here and once read.

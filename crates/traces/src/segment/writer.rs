@@ -13,6 +13,7 @@ use super::{
     tree::TreeWriter,
 };
 use crate::{
+    names::Names,
     rows::{Catalog, Row, Rows, Span},
     summary::{SEGMENT, Summary},
     values::put_integers,
@@ -28,15 +29,17 @@ const PREFETCH_ROWS: usize = 128;
 pub(crate) struct SegmentWriter {
     pub file: FileBuilder,
     encoder: Encoder,
+    effort: Effort,
     directory: Directory,
+    names: Names,
     records: u64,
     dictionary_bytes: u64,
 }
 
 impl SegmentWriter {
     pub fn new(effort: Effort) -> Self {
-        let (file, directory) = Default::default();
-        Self { file, encoder: Encoder::new(effort), directory, records: 0, dictionary_bytes: 0 }
+        let (encoder, (file, directory, names)) = (Encoder::new(effort), Default::default());
+        Self { file, encoder, effort, directory, names, records: 0, dictionary_bytes: 0 }
     }
 
     pub fn section(&mut self, tenant: &Tenant, late: bool) -> SectionWriter<'_> {
@@ -73,6 +76,7 @@ impl SegmentWriter {
             main_start: hull(false).start,
             dictionary_bytes: self.dictionary_bytes,
             directory: self.file.push(&wire::encode(&self.directory)),
+            names: Some(self.names.write(self.effort, &mut self.file)),
             ..Summary::default()
         };
         (self.file, meta, summary)
@@ -95,10 +99,6 @@ pub(crate) struct SectionWriter<'a> {
 impl SectionWriter<'_> {
     /// Writes rows, given in key order, and drops repeats among them.
     pub fn write(&mut self, from: &Rows, rows: &[Row]) {
-        // A trace that goes on from the last call may repeat a span, which one block must not.
-        if self.open.zip(rows.first()).is_some_and(|(open, row)| open.keys.last == row.key) {
-            self.end_block();
-        }
         let (mut spans, mut done, mut prefetched) = (Vec::new(), 0, 0);
         for of_key in rows.chunk_by(|a, b| a.key == b.key) {
             done += of_key.len();
@@ -170,6 +170,7 @@ impl SectionWriter<'_> {
         }
         let mut dictionary = Vec::new();
         model.encode(&mut segment.encoder, &mut dictionary);
+        segment.names.add(&tenant, Some(&model.names()));
         segment.records += u64::from(span_count);
         segment.dictionary_bytes += model.memory_bytes() as u64;
         segment.directory.sections.push(Section {

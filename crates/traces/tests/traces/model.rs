@@ -1,6 +1,9 @@
 //! Compares the store with a plain set of spans, through random writes, retries and upkeep.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use opentelemetry_proto::tonic::common::v1::{AnyValue, KeyValue, any_value::Value};
 use prost::Message;
@@ -8,7 +11,7 @@ use treering_core::{
     Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Shard, Tenant, TimeRange, Timestamp,
     local::Local,
 };
-use treering_traces::{Field, Filter, Place, Reader, Search, Spans, Test, TraceId};
+use treering_traces::{Field, Filter, Place, Reader, Search, SpanEngine, Spans, Test, TraceId};
 
 use crate::{
     random::{KEYS, Random, TIME_SPAN, WORDS},
@@ -45,6 +48,7 @@ fn values(single: &Single, field: &Field) -> Vec<(Option<u32>, AnyValue)> {
             (0..).zip(&span.links).flat_map(|(n, link)| of(Some(n), &link.attributes)).collect()
         }
         Place::Name => vec![one(None, Value::StringValue(span.name.clone()))],
+        Place::Kind => vec![one(None, Value::IntValue(span.kind.into()))],
         Place::ScopeName => vec![one(None, Value::StringValue(scope.name.clone()))],
         Place::StatusCode => {
             vec![one(None, Value::IntValue(span.status.as_ref().unwrap().code.into()))]
@@ -120,7 +124,14 @@ fn rows(spans: &Spans) -> Vec<Row> {
 fn field(random: &mut Random) -> Field {
     match random.below(4) {
         0 => random
-            .pick(&[Place::Name, Place::ScopeName, Place::StatusCode, Place::EventName])
+            .pick(&[
+                Place::Name,
+                Place::Name,
+                Place::Kind,
+                Place::ScopeName,
+                Place::StatusCode,
+                Place::EventName,
+            ])
             .into(),
         1 => Field::service(),
         _ => Field::new(random.pick(&PLACES), random.pick(&KEYS)),
@@ -232,11 +243,17 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
             (time(random), filter(random, 2), vec![field(random), field(random)]);
         check_search(&reader, &spans, Search { time, filter, fields, whole_traces }).await;
     }
-    check_tags(&reader, &spans, random).await;
+    let (reader, spans) =
+        (Reader::new(local.shard(&query(tenant))), Vec::from_iter(model.values()));
+    for _ in 0..4 {
+        check_tags(&reader, &spans, random).await;
+    }
 }
 
 async fn run(seed: u64) {
-    let (mut random, local) = (Random::new(seed), store().await);
+    let small = SpanEngine { settled_bytes: 20_000, index_file_entries: 10 };
+    let engine = if seed.is_multiple_of(3) { small } else { SpanEngine::default() };
+    let (mut random, local) = (Random::new(seed), Local::new(Arc::new(engine)).await.unwrap());
     for epoch in 1..=random.below(3) {
         let start = Timestamp((START + epoch * TIME_SPAN / 3) as i64);
         local.scale(start, 1 + random.below(3) as u32).await.unwrap();
@@ -281,7 +298,11 @@ async fn run(seed: u64) {
     let distinct = models.iter().map(|model| model.len() as u64).sum();
     assert!(local.verify().await.unwrap() >= distinct);
     local.compact(Phase::Closed).await.unwrap();
-    assert_eq!(local.verify().await.unwrap(), distinct);
+    // Only a single segment is sure to hold no repeat.
+    let stored = local.verify().await.unwrap();
+    assert!(
+        stored == distinct || (stored > distinct && engine.settled_bytes == small.settled_bytes)
+    );
     for (tenant, model) in tenants.iter().zip(&models) {
         check(&local.cold(), tenant, model, &mut random).await;
     }

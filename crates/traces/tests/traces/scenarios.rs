@@ -1,7 +1,9 @@
 //! Cases that other stores have got wrong, and limits on requests.
 
-use treering_core::{Error, Phase, Query, QueryLimits, Tenant, TimeRange, Timestamp, local::Local};
-use treering_traces::{Filter, Reader, Search};
+use treering_core::{
+    Error, Matcher, Phase, Query, QueryLimits, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_traces::{Field, Filter, Place, Reader, Search, Test, Value};
 
 use crate::support::*;
 
@@ -70,7 +72,7 @@ async fn a_trace_of_200_000_spans_over_two_hours_and_two_epochs_survives() {
 }
 
 #[tokio::test]
-async fn a_cold_look_up_costs_one_request_an_epoch_and_three_more_if_the_trace_exists() {
+async fn look_ups_and_listings_without_a_time_range_cost_one_request_a_database() {
     let local = store().await;
     for epoch in 0..11 {
         let start = START + epoch * 3600 * SECOND;
@@ -84,6 +86,18 @@ async fn a_cold_look_up_costs_one_request_an_epoch_and_three_more_if_the_trace_e
     let (present, absent) = (look_up(&local, 4321).await, look_up(&local, 99_999).await);
     assert!(present.0 == 1 && present.1 <= 11 + 3, "{present:?}");
     assert!(absent.0 == 0 && absent.1 <= 11, "{absent:?}");
+
+    let query = Query::default();
+    let reader = Reader::new(local.cold().shard(&query));
+    let cart = Filter::Field(Field::service(), Test::Text(Matcher::equal("", "cart")));
+    for (field, filter, only) in
+        [(Field::service(), Filter::All, "cart"), (Place::Name.into(), cart, "work")]
+    {
+        let values = reader.tag_values(TimeRange::ALL, &field, &filter, 10).await.unwrap();
+        assert!(values.iter().eq([Value::Str(only)]));
+    }
+    assert_eq!(reader.tag_names(TimeRange::ALL).await.unwrap(), [Field::service()].into());
+    assert_eq!((query.stats().requests, query.stats().records_scanned), (22, 0));
 }
 
 #[tokio::test]
@@ -131,4 +145,8 @@ async fn spans_with_ids_in_their_names_and_keys_are_all_kept() {
     let ids: Vec<_> = spans.iter().map(Single::trace_id).collect();
     let found = reader(&local).traces(&ids).await.unwrap();
     assert!(found.into_iter().flat_map(split).eq(spans));
+    let names = reader(&local)
+        .tag_values(TimeRange::ALL, &Place::Name.into(), &Filter::All, usize::MAX)
+        .await;
+    assert_eq!(names.unwrap().len(), 60_000);
 }

@@ -1,0 +1,166 @@
+//! Each tenant's attribute names, services and operations, kept in every file and rolled up with
+//! the trace index. Jaeger and Grafana ask for them with no time range.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use treering_columns::{Effort, Encoder, decode_bytes};
+use treering_core::{Extent, FileBuilder, FileMeta, Files, Result, Tenant, Weigh, wire};
+
+use crate::{
+    Field, Filter, Place, Value, Values,
+    summary::Summary,
+    value::{Type, put_number_bytes, raw_elements},
+};
+
+/// Past these, names probably contain ids. They are then not listed, and readers scan instead.
+const MAX_OPERATIONS_PER_SERVICE: usize = 5000;
+const MAX_ENTRIES_PER_TENANT: usize = 1 << 20;
+const ENTRY_BYTES: usize = 96;
+
+/// Span names and kinds, or `None` if there are too many.
+pub(crate) type Operations = Option<BTreeSet<(String, i64)>>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct TenantNames {
+    pub fields: BTreeSet<Field>,
+    /// By a resource's values for `service.name`, in the form of an array's elements.
+    pub services: BTreeMap<Vec<u8>, Operations>,
+}
+
+/// A tenant with too many names has `None`.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Names(BTreeMap<Tenant, Option<TenantNames>>);
+
+impl Names {
+    pub async fn read(files: &Files, file: &FileMeta) -> Result<Arc<Self>> {
+        let Some(extent) = Summary::of(files, file)?.names else { return Ok(Arc::default()) };
+        files.decoded(file, extent, |bytes| wire::decode(&decode_bytes(&mut &bytes[..])?)).await
+    }
+
+    pub async fn union(files: &Files, inputs: &[&FileMeta]) -> Result<Self> {
+        let mut all = Self::default();
+        for names in try_join_all(inputs.iter().map(|file| Self::read(files, file))).await? {
+            names.0.iter().for_each(|(tenant, names)| all.add(tenant, names.as_ref()));
+        }
+        Ok(all)
+    }
+
+    pub fn write(&self, effort: Effort, file: &mut FileBuilder) -> Extent {
+        let mut block = Vec::new();
+        Encoder::new(effort).bytes(&wire::encode(self), &mut block);
+        file.push(&block)
+    }
+
+    /// `None` if the tenant's names are not listed.
+    pub fn of(&self, tenant: &Tenant) -> Option<&TenantNames> {
+        static NO_SPANS: TenantNames =
+            TenantNames { fields: BTreeSet::new(), services: BTreeMap::new() };
+        self.0.get(tenant).map_or(Some(&NO_SPANS), Option::as_ref)
+    }
+
+    pub fn add(&mut self, tenant: &Tenant, more: Option<&TenantNames>) {
+        let listed = self.0.entry(tenant.clone()).or_insert_with(|| Some(TenantNames::default()));
+        *listed = listed.take().zip(more).and_then(|(mut names, more)| {
+            extend(&mut names.fields, &more.fields);
+            for (service, more) in &more.services {
+                let own = names.services.entry(service.clone()).or_insert(Some(BTreeSet::new()));
+                *own = own.take().zip(more.as_ref()).and_then(|(mut own, more)| {
+                    extend(&mut own, more);
+                    (own.len() <= MAX_OPERATIONS_PER_SERVICE).then_some(own)
+                });
+            }
+            (names.entry_count() <= MAX_ENTRIES_PER_TENANT).then_some(names)
+        });
+    }
+}
+
+fn extend<T: Clone + Ord>(set: &mut BTreeSet<T>, more: &BTreeSet<T>) {
+    set.extend(more.difference(set).cloned().collect::<Vec<_>>());
+}
+
+impl Weigh for Names {
+    fn weight_bytes(&self) -> usize {
+        self.0.values().flatten().map(|names| ENTRY_BYTES * (1 + names.entry_count())).sum()
+    }
+}
+
+/// What is known of some spans: their service, and perhaps their name and kind.
+#[derive(Clone, Copy)]
+struct Outline<'a> {
+    service: &'a [u8],
+    operation: Option<&'a (String, i64)>,
+}
+
+impl Outline<'_> {
+    /// Shows `visit` the field's values, or returns `None` if they are not known.
+    fn visit(self, field: &Field, mut visit: impl FnMut(Type, &[u8])) -> Option<()> {
+        match field.place {
+            _ if field.is_service() => raw_elements(self.service).for_each(|(k, v)| visit(k, v)),
+            Place::Name => visit(Type::Str, self.operation?.0.as_bytes()),
+            Place::Kind => {
+                let mut bytes = Vec::new();
+                put_number_bytes(&mut bytes, self.operation?.1 as u64);
+                visit(Type::Int, &bytes);
+            }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    /// `None` if that depends on more than is known.
+    fn passes(self, filter: &Filter) -> Option<bool> {
+        let decide = |branches: &[Filter], decisive: bool| {
+            let mut verdict = Some(!decisive);
+            for passes in branches.iter().map(|branch| self.passes(branch)) {
+                match passes {
+                    Some(passes) if passes == decisive => return Some(decisive),
+                    other => verdict = other.and(verdict),
+                }
+            }
+            verdict
+        };
+        match filter {
+            Filter::All => Some(true),
+            Filter::And(all) => decide(all, false),
+            Filter::Or(any) => decide(any, true),
+            Filter::Field(field, test) => {
+                let mut passes = false;
+                self.visit(field, |kind, bytes| passes |= test.passes(Value::read(kind, bytes)))?;
+                Some(passes)
+            }
+            Filter::Duration { .. } | Filter::Root => None,
+        }
+    }
+}
+
+impl TenantNames {
+    fn entry_count(&self) -> usize {
+        let operations = self.services.values().flatten().map(BTreeSet::len);
+        self.fields.len() + self.services.len() + operations.sum::<usize>()
+    }
+
+    /// The field's values, with repeats, among the spans that pass `filter`, if names can tell.
+    pub fn values(&self, field: &Field, filter: &Filter) -> Option<Values> {
+        let mut values = Values::default();
+        if !self.fields.contains(field) {
+            return Some(values);
+        }
+        let mut collect = |outline: Outline| match outline.passes(filter)? {
+            true => outline.visit(field, |kind, bytes| _ = values.push(kind, bytes)),
+            false => Some(()),
+        };
+        for (service, operations) in &self.services {
+            if collect(Outline { service, operation: None }).is_none() {
+                let mut operations = operations.as_ref()?.iter();
+                operations
+                    .try_for_each(|one| collect(Outline { service, operation: Some(one) }))?;
+            }
+        }
+        Some(values)
+    }
+}
