@@ -5,7 +5,7 @@
 use regex::Regex;
 use serde::{Deserialize, Serialize};
 use treering_core::re2;
-use treering_eval::text::parse_duration;
+use treering_eval::text::{parse_duration, quoted};
 
 pub const SECOND: i64 = 1_000_000_000;
 
@@ -90,35 +90,7 @@ pub fn bytes(text: &str) -> Result<u64, String> {
 
 /// The value of a Go string literal, given with its quotes.
 pub fn unquote(literal: &str) -> Option<String> {
-    let body = literal.get(1..literal.len().checked_sub(1)?)?;
-    if literal.starts_with('`') {
-        return Some(body.to_owned());
-    }
-    let mut out = Vec::with_capacity(body.len());
-    let mut rest = body;
-    while let Some((plain, escaped)) = rest.split_once('\\') {
-        out.extend_from_slice(plain.as_bytes());
-        let number = |from, to, radix| u32::from_str_radix(escaped.get(from..to)?, radix).ok();
-        let mut length = 1;
-        match *escaped.as_bytes().first()? {
-            letter @ (b'u' | b'U') => {
-                length = if letter == b'u' { 5 } else { 9 };
-                let character = char::from_u32(number(1, length, 16)?)?;
-                out.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
-            }
-            letter @ (b'x' | b'0'..=b'3') => {
-                length = 3;
-                out.push(if letter == b'x' { number(1, 3, 16)? } else { number(0, 3, 8)? } as u8);
-            }
-            letter => {
-                let index = br#"abfnrtv\"'"#.iter().position(|&known| known == letter)?;
-                out.push(b"\x07\x08\x0c\n\r\t\x0b\\\"'"[index]);
-            }
-        }
-        rest = &escaped[length..];
-    }
-    out.extend_from_slice(rest.as_bytes());
-    String::from_utf8(out).ok()
+    String::from_utf8(quoted(literal).ok()?.0).ok()
 }
 
 /// A string as a literal that [`unquote`] reads back.

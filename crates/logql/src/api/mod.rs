@@ -2,6 +2,7 @@
 
 mod fields;
 mod labels;
+mod patterns;
 mod query;
 mod request;
 mod streams;
@@ -41,6 +42,7 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/index/stats", json(volume::stats))
         .route("/index/volume", json(volume::instant))
         .route("/index/volume_range", json(volume::range))
+        .route("/patterns", json(patterns::mined))
         .route("/drilldown-limits", json(drilldown_limits))
         .route("/status/buildinfo", json(build_info))
         .route("/tail", get(tail::open));

@@ -178,14 +178,13 @@ impl Tail {
     async fn changed_seconds(&self, present: i64) -> Result<Vec<(i64, f64)>> {
         let first = present - REACH_SECONDS;
         let grid =
-            Grid { start: (first + 1) * SECOND - 1, step: SECOND, len: 2 * REACH_SECONDS as usize };
+            Grid { start: (first + 1) * SECOND, step: SECOND, len: 2 * REACH_SECONDS as usize };
         // Leading line filters narrow the count, and cannot fail as the other stages can.
         let filters = self.logs.stages.iter().take_while(|stage| matches!(stage, Stage::Line(_)));
         let logs =
             LogQuery { matchers: self.logs.matchers.clone(), stages: filters.cloned().collect() };
-        let (op, grouping) = (RangeOp::Count, Some(Grouping::default()));
         let count =
-            Metric::Range(RangeQuery { op, logs, range_nanos: SECOND, offset_nanos: 0, grouping });
+            Metric::Range(RangeQuery::by_bucket(RangeOp::Count, logs, Grouping::default(), grid));
         let Some(series) = evaluate(self.request.source(), &count, grid).await?.pop() else {
             return Ok(Vec::new());
         };

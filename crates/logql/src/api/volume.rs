@@ -2,11 +2,9 @@
 //!
 //! Loki estimates these from its index. Here they are exact, and count the bytes of lines.
 
-use std::collections::BTreeSet;
-
 use serde_json::json;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result};
-use treering_eval::{Aggregation, Aggregator, Grid, Grouping, Order, Series, sort_by_value, top_k};
+use treering_eval::{Aggregation, Aggregator, Grouping, Order, Series, sort_by_value, top_k};
 
 use super::{Request, query};
 use crate::{
@@ -44,29 +42,21 @@ pub async fn instant(request: Request) -> Result<String> {
 
 /// Each point holds the step that ends at it.
 pub async fn range(request: Request) -> Result<String> {
-    let (breakdown, starts) = (Breakdown::new(&request)?, request.grid()?);
-    let (time, step) = (request.time()?, starts.step);
-    let len = starts.len - usize::from(starts.end() == time.end.0 && starts.len > 1);
-    let grid = Grid { start: starts.time(1), step, len };
+    let (breakdown, time, grid) =
+        (Breakdown::new(&request)?, request.time()?, request.bucket_ends()?);
     let matchers = breakdown.matchers.clone();
     let names = match &breakdown.names {
         Some(names) => names.clone(),
         None => {
             let task = Streams { selectors: vec![matchers.clone()], time, shape: Shape::Names };
-            let found: BTreeSet<_> = task.fetch(request.source()).await?;
+            let found = task.fetch(request.source()).await?;
             found.iter().flat_map(Labels::iter).map(|(name, _)| name.to_owned()).collect()
         }
     };
-    let range = RangeQuery {
-        op: RangeOp::Bytes,
-        logs: LogQuery { matchers, stages: Vec::new() },
-        range_nanos: step,
-        // Windows include their end, and these steps their start.
-        offset_nanos: 1,
-        grouping: Some(Grouping::By(names)),
-    };
+    let logs = LogQuery { matchers, stages: Vec::new() };
+    let range = RangeQuery::by_bucket(RangeOp::Bytes, logs, Grouping::By(names), grid);
     let groups = evaluate(request.source(), &Metric::Range(range), grid).await?;
-    query::matrix(&request, &breakdown.apply(&request, groups.into_iter(), len)?, grid)
+    query::matrix(&request, &breakdown.apply(&request, groups.into_iter(), grid.len)?, grid)
 }
 
 /// How streams' sizes are summed.

@@ -6,6 +6,7 @@ mod json;
 mod label_filter;
 mod line_filter;
 mod logfmt;
+pub mod outline;
 mod pattern;
 mod prefilter;
 mod record;

@@ -13,6 +13,7 @@ use super::{
     label_filter::LabelTest,
     line_filter::LineTest,
     logfmt::Logfmt,
+    outline::outline,
     pattern::Pattern,
     record::{ERROR, Record},
 };
@@ -50,6 +51,7 @@ pub enum Step {
     Drop(Vec<LabelChoice>),
     Keep(Vec<LabelChoice>),
     Unwrap(String, Unit),
+    Outline(String),
 }
 
 impl Step {
@@ -74,6 +76,7 @@ impl Step {
                 Template::new(text).map_err(|cause| format!("invalid line template: {cause}"))?,
             ),
             Stage::LabelFormat(labels) => Self::LabelFormat(assignments(labels)?),
+            Stage::Outline(label) => Self::Outline(label.clone()),
             Stage::Decolorize => Self::Decolorize,
             Stage::Drop(labels) => Self::Drop(labels.clone()),
             Stage::Keep(labels) => Self::Keep(labels.clone()),
@@ -108,6 +111,7 @@ impl Step {
                 let outcome = pattern.extract(record, wanted);
                 finish(record, "PatternParserErr", outcome);
             }
+            Self::Outline(label) => record.set(label, outline(record.line, record.arena)),
             Self::Unpack => json::unpack(record),
             Self::LineFormat(template) => {
                 let line = template.render(record)?;

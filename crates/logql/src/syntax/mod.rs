@@ -7,7 +7,7 @@ mod tokens;
 
 use serde::{Deserialize, Serialize};
 use treering_core::{MatchOp, Matcher, QueryLimits, Result};
-use treering_eval::{Aggregation, BinaryOp, Grouping, Matching, Order, OverTime, SetOp};
+use treering_eval::{Aggregation, BinaryOp, Grid, Grouping, Matching, Order, OverTime, SetOp};
 
 use self::tokens::Parser;
 use crate::convert::Unit;
@@ -61,6 +61,8 @@ pub enum Stage {
     Keep(Vec<LabelChoice>),
     /// Only label filters may follow it.
     Unwrap(String, Unit),
+    /// Sets this label to the line's outline. It serves the `patterns` API, and has no syntax.
+    Outline(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -143,6 +145,11 @@ pub struct RangeQuery {
 }
 
 impl RangeQuery {
+    /// For each step, the lines from the step before it up to, but not including, itself.
+    pub fn by_bucket(op: RangeOp, logs: LogQuery, grouping: Grouping, grid: Grid) -> Self {
+        Self { op, logs, range_nanos: grid.step, offset_nanos: 1, grouping: Some(grouping) }
+    }
+
     pub fn unwrapped(&self) -> Option<&str> {
         self.logs.stages.iter().find_map(|stage| match stage {
             Stage::Unwrap(label, _) => Some(label.as_str()),

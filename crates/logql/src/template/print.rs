@@ -1,5 +1,7 @@
 //! `print`, `println` and `printf`, with Go's verbs.
 
+use treering_eval::text::general;
+
 use super::{Outcome, functions::Call, value::Value};
 use crate::convert;
 
@@ -84,7 +86,7 @@ fn formatted(
         (Value::Int(number), 'c') => char::from_u32(u32::try_from(number).ok()?)?.into(),
         (Value::Float(number), 'f' | 'F') if number.is_finite() => format!("{number:.digits$}"),
         (Value::Float(number), 'e' | 'E') => padded_exponent(&format!("{number:.digits$e}")),
-        (Value::Float(number), 'g' | 'G' | 'v' | 'f' | 'F') => general(number, precision),
+        (Value::Float(number), 'g' | 'G' | 'v' | 'f' | 'F') => significant(number, precision),
         (Value::Bool(_), 't') | (_, 'v') => value.to_string(),
         (Value::Time(_) | Value::List(_) | Value::Map(_), 's') => value.to_string(),
         (_, 'T') => value.kind().into(),
@@ -96,20 +98,10 @@ fn formatted(
     Some(if unsigned && flags.contains('+') { format!("+{text}") } else { text })
 }
 
-/// Go's `%g`, which without a precision is how `{{ }}` prints a number.
-pub fn general(number: f64, precision: Option<usize>) -> String {
-    if number.is_infinite() {
-        return if number > 0.0 { "+Inf" } else { "-Inf" }.into();
-    }
+/// Go's `%g`.
+fn significant(number: f64, precision: Option<usize>) -> String {
     let rounded = precision.map(|digits| format!("{number:.*e}", digits.saturating_sub(1)));
-    let number = rounded.and_then(|text| text.parse().ok()).unwrap_or(number);
-    let scientific = format!("{number:e}");
-    let exponent = scientific.split_once('e').and_then(|(_, exponent)| exponent.parse().ok());
-    match (-4..precision.map_or(6, |digits| digits.max(1) as i32)).contains(&exponent.unwrap_or(0))
-    {
-        true => number.to_string(),
-        false => padded_exponent(&scientific),
-    }
+    general(rounded.and_then(|text| text.parse().ok()).unwrap_or(number))
 }
 
 /// Turns `1e6` into `1e+06`.

@@ -138,7 +138,7 @@ impl fmt::Display for Value<'_> {
             Self::Nil => f.write_str("<nil>"),
             Self::Bool(value) => write!(f, "{value}"),
             Self::Int(value) => write!(f, "{value}"),
-            Self::Float(value) => f.write_str(&super::print::general(value, None)),
+            Self::Float(value) => f.write_str(&treering_eval::text::general(value)),
             Self::Text(text) => f.write_str(text),
             Self::Time(time) => {
                 f.write_str(&time.format("2006-01-02 15:04:05.999999999 -0700 MST"))

@@ -1,0 +1,195 @@
+//! Generated queries: the answer depends on neither the layout nor the plan, and nothing panics.
+
+use rand::Rng;
+use serde_json::Value;
+
+use crate::{
+    generate::Generator,
+    support::{Layout, Line, START, Store, items, same},
+};
+
+type Answer = Result<Value, (u16, String)>;
+
+fn agree(a: &Answer, b: &Answer) -> bool {
+    match (a, b) {
+        (Ok(a), Ok(b)) => same(a, b),
+        // Which failing line is met first may differ.
+        (Err(a), Err(b)) => a.0 == b.0,
+        _ => false,
+    }
+}
+
+fn query(generator: &mut Generator) -> (String, [(&'static str, &'static str); 3]) {
+    let text = if generator.0.random_bool(0.4) { generator.logs() } else { generator.metric(2) };
+    let params = [
+        ("step", generator.pick(&["60", "5m", "420"])),
+        ("limit", generator.pick(&["1", "17", "5000"])),
+        ("direction", generator.pick(&["forward", "backward"])),
+    ];
+    (text, params)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_the_same_on_one_epoch_and_on_many() {
+    let mut generator = Generator::new(2);
+    let lines = generator.lines(START, 1500, true);
+    let stores =
+        futures::future::join_all(Layout::ALL.map(|layout| Store::new(layout, &lines))).await;
+    let mut with_data = 0;
+    for _ in 0..400 {
+        let (text, params) = query(&mut generator);
+        let expected = stores[0].range(&text, &params).await;
+        with_data += usize::from(expected.as_ref().is_ok_and(|result| !items(result).is_empty()));
+        for (store, layout) in stores.iter().zip(Layout::ALL).skip(1) {
+            let actual = store.range(&text, &params).await;
+            assert!(
+                agree(&expected, &actual),
+                "{layout:?} {text} {params:?}\n{expected:?}\n{actual:?}"
+            );
+        }
+    }
+    assert!(with_data > 150, "only {with_data} queries found anything");
+}
+
+/// A stage that rewrites each line as itself keeps filters and counts out of storage.
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_the_same_without_prefilters_or_index_counts() {
+    let mut generator = Generator::new(3);
+    let store = Store::new(Layout::Compacted, &generator.lines(START, 1500, true)).await;
+    let selector = regex::Regex::new(r#"\{(namespace|service_name|format)=[^}]*\}"#).unwrap();
+    for _ in 0..400 {
+        let (text, params) = query(&mut generator);
+        let plain = selector.replace_all(&text, r#"$0 | line_format "{{__line__}}""#);
+        let (planned, unplanned) =
+            (store.range(&text, &params).await, store.range(&plain, &params).await);
+        assert!(agree(&planned, &unplanned), "{text} {params:?}\n{planned:?}\n{unplanned:?}");
+    }
+}
+
+const FRAGMENTS: &[&str] = &[
+    "(",
+    ")",
+    "{",
+    "}",
+    "{{",
+    "}}",
+    "[",
+    "]",
+    "\"",
+    "`",
+    "\\",
+    "|",
+    ",",
+    "=",
+    "-",
+    " ",
+    ".",
+    "$",
+    "é",
+    "<",
+    ">",
+    "<_>",
+    "#",
+    "\n",
+    ":",
+    "0",
+    "9223372036854775807",
+    "1e308",
+    "292y",
+    "\\u",
+    "\\ud83d",
+    " or ",
+    " offset ",
+    "%",
+];
+
+fn mutate(generator: &mut Generator, text: &mut String) {
+    for _ in 0..generator.0.random_range(0..3) {
+        let start = text.floor_char_boundary(generator.0.random_range(0..=text.len()));
+        let end = text.floor_char_boundary(start + generator.0.random_range(0..4));
+        text.replace_range(start..end, generator.pick(FRAGMENTS));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_queries_are_refused_or_run_and_format_stably() {
+    let mut generator = Generator::new(4);
+    let mut lines = generator.lines(START, 60, true);
+    lines.iter_mut().for_each(|line| mutate(&mut generator, &mut line.text));
+    let store = Store::new(Layout::Head, &lines).await;
+    for _ in 0..5000 {
+        let (mut text, params) = query(&mut generator);
+        mutate(&mut generator, &mut text);
+        if let Err((status, cause)) = store.range(&text, &params).await {
+            assert!(matches!(status, 400 | 422), "{text}: {status} {cause}");
+        }
+        let Ok(first) = store.call("format_query", &[("query", &text)]).await else { continue };
+        let again = store.call("format_query", &[("query", first["data"].as_str().unwrap())]).await;
+        assert_eq!(again, Ok(first), "{text}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn damaged_lines_pass_through_every_parser() {
+    let mut generator = Generator::new(5);
+    let mut lines = generator.lines(START, 10_000, true);
+    for line in &mut lines {
+        (0..3).for_each(|_| mutate(&mut generator, &mut line.text));
+    }
+    let store = Store::new(Layout::Head, &lines).await;
+    for parser in
+        ["json", "logfmt --strict", "unpack", r#"json a="req.tags[1]""#, "pattern `<a> <b>é<c>`"]
+    {
+        let query = format!(
+            "sum(count_over_time({{namespace=`prod`}} | {parser} | drop __error__ | a!=`\t` [2h]))"
+        );
+        let result = store.range(&query, &[("step", "1h")]).await;
+        let last = items(&result.as_ref().unwrap()[0]["values"]).last().unwrap();
+        assert_eq!(last[1], "10000", "{parser}");
+    }
+    let params = [("start", &*START.to_string()), ("line_limit", "10000"), ("step", "1000h")];
+    store.call("detected_fields", &params).await.unwrap();
+    store.call("patterns", &params).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn functions_take_any_arguments_without_a_panic() {
+    const FUNCTIONS: &str = "not eq ne lt ge default len index slice fromJson print printf title trunc substr indent \
+        alignLeft alignRight repeat replace Replace trimAll count regexReplaceAll b64dec urldecode int bytes \
+        duration add div mod divf maxf round date toDate toDateInZone unixToTime unixEpochNanos and or";
+    const ARGUMENTS: &[&str] = &[
+        "0",
+        "-1",
+        "3",
+        "9223372036854775807",
+        "-9223372036854775808",
+        "1e308",
+        "nil",
+        ".",
+        ".app",
+        "__line__",
+        "__timestamp__",
+        "\"\"",
+        "\"é%é\"",
+        "\"%-+9.99f%099999999999d%.3s%c%\"",
+        "\"$1${a}(\"",
+        "\"99999\"",
+        "\"2006-01-02 15:04:05.000,999 MST Z07:00 _2\"",
+        "(fromJson __line__)",
+        "\"Europe/Oslo\"",
+    ];
+    let store =
+        Store::new(Layout::Head, &[Line::new(r#"app="é""#, START, r#"{"é":[1,null,"x"]}"#, "")])
+            .await;
+    let (mut generator, functions) =
+        (Generator::new(6), FUNCTIONS.split_whitespace().collect::<Vec<_>>());
+    for _ in 0..10_000 {
+        let count = generator.0.random_range(1..5);
+        let arguments: Vec<_> = (0..count).map(|_| generator.pick(ARGUMENTS)).collect();
+        let template = format!("{{{{{} {}}}}}", generator.pick(&functions), arguments.join(" "));
+        match store.range(&format!("{{app=`é`}} | line_format `{template}`"), &[]).await {
+            Ok(result) => assert_eq!(items(&result).len(), 1, "{template}"),
+            Err((status, cause)) => assert_eq!(status, 422, "{template}: {cause}"),
+        }
+    }
+}

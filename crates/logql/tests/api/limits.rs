@@ -1,0 +1,111 @@
+//! Bad and oversized queries get a quick refusal that names the cause.
+
+use treering_core::QueryLimits;
+
+use crate::{
+    generate::well_formed_lines,
+    support::{Layout, Line, START, Store},
+};
+
+#[tokio::test]
+async fn a_bad_query_is_refused_with_its_place_and_cause() {
+    let store = Store::new(Layout::Head, &[]).await;
+    for (query, message) in [
+        ("", "line 1, col 1: syntax error: unexpected $end"),
+        ("{app=\"a\"}\n  | jsn \"x\"", "line 2, col 9: syntax error: unexpected \"x\""),
+        (
+            r#"{app=~".*"}"#,
+            "line 1, col 1: queries require at least one regexp or equality matcher",
+        ),
+        (r#"{app="a"} |~ "\d""#, "line 1, col 14: invalid char escape"),
+        (r#"{app="a"} |~ "(""#, "line 1, col 11: error parsing regexp"),
+        (r#"{app="a} "#, "line 1, col 6: literal not terminated"),
+        (r#"rate({app="a"})"#, "line 1, col 15: syntax error: unexpected ), expecting [range]"),
+        (r#"rate({app="a"}[$__auto])"#, "line 1, col 16: syntax error: unexpected $"),
+        (
+            r#"sum({app="a"})"#,
+            "line 1, col 5: syntax error: unexpected {, expecting a metric query",
+        ),
+    ] {
+        let (status, text) = store.range(query, &[]).await.unwrap_err();
+        assert!(
+            status == 400 && text.starts_with(&format!("parse error at {message}")),
+            "{query}: {text}"
+        );
+    }
+    for (param, message) in [
+        (("limit", "0"), "positive"),
+        (("limit", "100001"), "max entries limit"),
+        (("start", "yesterday"), "\"start\""),
+        (("end", "1"), "must not be before"),
+        (("direction", "up"), "direction"),
+    ] {
+        let (status, text) = store.range("{app=`a`}", &[param]).await.unwrap_err();
+        assert!(status == 400 && text.contains(message), "{param:?}: {text}");
+    }
+}
+
+#[tokio::test]
+async fn depth_is_refused_past_the_limit_and_works_up_to_it() {
+    let store = Store::new(Layout::Head, &[Line::new(r#"a="b""#, START, "x", "")]).await;
+    let nested = |depth: usize| {
+        let wrap =
+            |open: &str, inner: &str| format!("{}{inner}{}", open.repeat(depth), ")".repeat(depth));
+        [
+            wrap("sum(", "rate({a=`b`}[1m])"),
+            wrap("(", "{a=`b`}"),
+            format!("{{a=`b`}} | {}", wrap("(a=`c` or ", "a=`b`")),
+            format!("vector(1){}", "+vector(1)".repeat(depth)),
+            format!("1{}", "^1".repeat(depth)),
+            format!("{{a=`b`}} | {}", "a=`b` ".repeat(depth)),
+            format!(
+                "{{a=`b`}} | line_format `{{{{{}}}}}`",
+                wrap("(", ".a").replace("((", "(").replace("))", ")")
+            ),
+            format!("{{a=`b`}} | line_format `{{{{.a{}}}}}`", "|trim".repeat(depth / 2)),
+        ]
+    };
+    for query in nested(120) {
+        store.range(&query, &[]).await.unwrap();
+    }
+    for query in nested(8000) {
+        let (status, text) = store.range(&query, &[]).await.unwrap_err();
+        assert!(status == 400 && text.contains("deep"), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn work_past_a_limit_is_refused_by_name() {
+    let mut store = Store::new(Layout::Flushed, &well_formed_lines()).await;
+    store.limits = QueryLimits { memory_bytes: 64 << 10, ..store.limits };
+    let all = "{namespace=`prod`}";
+    for (query, message) in [
+        (format!("{all} |= `{}`", "x".repeat(200_000)), "over the limit of 131072"),
+        (format!("{all}{}", " |~ `a`".repeat(300)), "256 regular expressions"),
+        (format!("count_over_time({all} | logfmt [1m])"), "--query-memory"),
+        (all.into(), "--query-memory"),
+    ] {
+        let (_, text) = store.range(&query, &[("limit", "1000")]).await.unwrap_err();
+        assert!(text.contains(message), "{text}");
+    }
+    store.limits = QueryLimits::default();
+    for (template, message) in [
+        ("{{repeat 999999999 .pod}}", "64 MiB"),
+        ("{{$a := .pod}}{{range 99}}{{$a = print $a $a}}{{end}}", "64 MiB"),
+        ("{{range 99999}}{{range 99999}}{{end}}{{end}}", "steps"),
+    ] {
+        let (status, text) =
+            store.range(&format!("{all} | line_format `{template}`"), &[]).await.unwrap_err();
+        assert!(status == 422 && text.contains(message), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_line_too_deep_or_wide_to_parse_is_marked() {
+    let wide: String = (0..20_000).map(|n| format!(r#""k{n}":1,"#)).collect();
+    for text in [r#"{"a":"#.repeat(40_000), format!("{{{wide}}}")] {
+        let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
+        let result = store.range("{app=`a`} | json", &[]).await.unwrap();
+        assert_eq!(result[0]["stream"]["__error__"], "JSONParserErr");
+    }
+}

@@ -1,0 +1,11 @@
+//! The Loki API, tested from outside: through its router, the real engine and real storage.
+
+mod corpus;
+mod generate;
+mod generated;
+mod grafana;
+mod limits;
+mod peer;
+mod pipelines;
+mod support;
+mod tail;

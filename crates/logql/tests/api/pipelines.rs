@@ -1,0 +1,186 @@
+//! What log queries return: each stage's effect on a line, and limits in both directions.
+
+use serde_json::{Value, json};
+
+use crate::support::{Layout, Line, SECOND, START, Store, items};
+
+/// Each template with the text that Go gives for [`templated_line`].
+pub const TEMPLATES: &[(&str, &str)] = &[
+    ("{{.app}}-{{.missing}}-{{.user_name | upper}}", "shop--ADA LOVELACE"),
+    ("a {{- .app -}} b{{/* note */}}", "ashopb"),
+    ("{{if eq .app `x` `shop`}}y{{else}}n{{end}}{{if .missing}}1{{else if .n}}2{{end}}", "y2"),
+    ("{{with $n := .user_name}}{{. | title}}/{{len $n}}{{end}}", "Ada Lovelace/12"),
+    ("{{range $i, $t := (fromJson __line__).tags}}{{if $i}},{{end}}{{$t}}{{end}}", "x,2,true"),
+    ("{{range (fromJson __line__).tags}}{{.}}{{break}}{{end}}{{index . `app`}}", "xshop"),
+    (
+        r#"{{printf "%-6s|%5.1f|%03d|%q|%v" .app (float64 .n) (int .n) .app 1000000.0}}"#,
+        r#"shop  | 42.0|042|"shop"|1e+06"#,
+    ),
+    (
+        "{{add .n 1 2}} {{div .n 5}} {{mod .n 5}} {{addf 0.1 0.2}} {{divf .n 8}} {{round 2.345 2}}",
+        "45 8 2 0.3 5.25 2.35",
+    ),
+    (
+        "{{max 1 .n}} {{minf 1.5 2}} {{ceil 1.2}} {{.took | duration}} {{bytes `2KiB`}}",
+        "42 1.5 2 1.5 2048",
+    ),
+    ("{{trunc 2 .app}}{{trunc -2 .app}} {{substr 1 3 .app}} {{repeat 2 .app}}", "shop ho shopshop"),
+    ("[{{alignLeft 6 .app}}][{{alignRight 2 .app}}][{{indent 2 .app}}]", "[shop  ][op][  shop]"),
+    (
+        "{{replace `o` `0` .app}} {{Replace .user_name `a` `A` 1}} {{trimAll `sp` .app}}",
+        "sh0p Ada lovelace ho",
+    ),
+    (
+        "{{regexReplaceAll `(a)(.)` .user_name `${2}${1}`}} {{count `a` .user_name}}",
+        "da alovelcae 3",
+    ),
+    (
+        "{{b64enc .app}} {{b64dec `c2hvcA`}} {{urlencode `a b&c`}} {{urldecode `a+b%26`}}",
+        "c2hvcA== shop a+b%26c a b&",
+    ),
+    (
+        "{{.missing | default `none`}} {{and .app .n}} {{or .missing `b`}} {{not .app}}",
+        "none 42 b false",
+    ),
+    (
+        "{{contains `ho` .app}} {{hasPrefix `x` .app}} {{lt 1 2}} {{print 1 2 `a`}}",
+        "true false true 1 2a",
+    ),
+    (
+        "{{unixToTime `1699999200123` | date `2006-01-02T15:04:05.000Z07:00`}}",
+        "2023-11-14T22:00:00.123Z",
+    ),
+    (
+        "{{toDate `2006-01-02T15:04:05Z07:00` `2023-11-14T23:00:00.5+01:00` | unixEpochMillis}}",
+        "1699999200500",
+    ),
+    ("{{toDate `2006-01-02T15:04:05Z07:00` `2023-11-14T22:00:00Z` | unixEpoch}}", "1699999200"),
+    (
+        "{{toDate `Jan _2 2006 3:04PM` `Nov  4 2023 1:05PM` | date `Mon, 02/01/06 15h`}}",
+        "Sat, 04/11/23 13h",
+    ),
+    ("{{toDateInZone `2006-01-02` `America/New_York` `2023-11-14` | unixEpoch}}", "1699938000"),
+    (
+        "{{(unixToTime `1699999200`).UTC.Format `2006-1-2`}} {{gt __timestamp__.Unix 0}}",
+        "2023-11-14 true",
+    ),
+];
+
+pub fn templated_line(time: i64) -> Line {
+    let text = r#"{"user":{"name":"ada lovelace"},"n":42,"took":"1.5s","tags":["x",2,true]}"#;
+    Line::new(r#"app="shop""#, time, text, "")
+}
+
+pub fn template_query(template: &str) -> String {
+    format!("{{app=`shop`}} | json | line_format {}", Value::from(template))
+}
+
+#[tokio::test]
+async fn templates_give_what_they_give_in_go() {
+    let store = Store::new(Layout::Head, &[templated_line(START)]).await;
+    for (template, expected) in TEMPLATES {
+        let result = store.range(&template_query(template), &[]).await.unwrap();
+        assert_eq!(result[0]["values"][0][1], *expected, "{template}: {result}");
+    }
+}
+
+#[tokio::test]
+async fn stages_change_lines_and_labels() {
+    let bad_json = "Value looks like object, but can't find closing '}' symbol";
+    for (text, stages, line, added) in [
+        (
+            r#"{"a":"x\n\ud83d\ude00","b c":{"1":1.50}}"#,
+            "| json",
+            None,
+            json!({"a": "x\n😀", "b_c_1": "1.50"}),
+        ),
+        (
+            r#"{"a":1,"#,
+            "| json",
+            None,
+            json!({"a": "1", "__error__": "JSONParserErr", "__error_details__": bad_json}),
+        ),
+        (
+            r#"{"a b":[{"c":[1, 2]}]}"#,
+            r#"| json x="[\"a b\"][0].c", y="z""#,
+            None,
+            json!({"x": "[1, 2]", "y": ""}),
+        ),
+        (r#"a=1 b=x=y c="q\"r" d"#, "| logfmt", None, json!({"a": "1", "c": "q\"r"})),
+        (r#"{"_entry":"in","k":"v"}"#, r#"| unpack |= "in""#, Some("in"), json!({"k": "v"})),
+        ("\x1b[1;31mred\x1b[0m text", r#"| decolorize |= "red text""#, Some("red text"), json!({})),
+        (
+            "a=1 b=2",
+            r#"| logfmt | label_format a="{{.b}}", b="{{.a}}""#,
+            None,
+            json!({"a": "2", "b": "1"}),
+        ),
+        ("a=1", "| logfmt | label_format b=a | a=`` # comment", None, json!({"b": "1"})),
+        (
+            "x",
+            "| line_format `{{div 1 0}}` | drop __error_details__",
+            None,
+            json!({"__error__": "TemplateFormatErr"}),
+        ),
+    ] {
+        let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, text, "")]).await;
+        let mut stream = added;
+        stream["app"] = "a".into();
+        let expected =
+            json!([{"stream": stream, "values": [[START.to_string(), line.unwrap_or(text)]]}]);
+        assert_eq!(
+            store.range(&format!("{{app=`a`}} {stages}"), &[]).await,
+            Ok(expected),
+            "{stages}"
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_keeps_the_first_lines_in_its_direction_over_all_streams() {
+    let line = |n: i64| {
+        Line::new(&format!(r#"app="a" pod="{}""#, n % 7), START + n * SECOND, &n.to_string(), "")
+    };
+    let lines: Vec<_> = (-5..3605).map(line).collect();
+    for layout in Layout::ALL {
+        let store = Store::new(layout, &lines).await;
+        for (direction, interval, expected) in [
+            ("FORWARD", "0", ["0", "1", "2"]),
+            ("backward", "0", ["3599", "3598", "3597"]),
+            ("forward", "10s", ["0", "10", "20"]),
+            ("backward", "1500ms", ["3599", "3597", "3595"]),
+        ] {
+            let params = [("limit", "3"), ("direction", direction), ("interval", interval)];
+            let result = store.range("{app=`a`} | drop pod", &params).await.unwrap();
+            let texts: Vec<_> = items(&result[0]["values"]).iter().map(|entry| &entry[1]).collect();
+            assert_eq!(texts, expected, "{layout:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn equal_lines_count_once_each_through_a_resend_a_flush_and_a_compaction() {
+    let lines = vec![Line::new(r#"app="a""#, START + SECOND, "same", ""); 1000];
+    let store = Store::new(Layout::Head, &lines).await;
+    for step in 0..6 {
+        for query in ["count_over_time({app=`a`}[1h])", "sum(count_over_time({app=`a`}[1h]))"] {
+            let result = store.range(query, &[("step", "1h")]).await.unwrap();
+            assert_eq!(result[0]["values"][0][1], "1000", "step {step}: {query}");
+        }
+        let listed = store.range("{app=`a`}", &[("limit", "5000")]).await.unwrap();
+        assert_eq!(items(&listed[0]["values"]).len(), 1000, "step {step}");
+        match step {
+            0 | 2 => store.write(&lines).await,
+            1 | 3 => store.local.flush().await.unwrap(),
+            _ => store.compact().await,
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_tenant_sees_only_its_own_lines() {
+    let store = Store::new(Layout::Flushed, &[templated_line(START)]).await;
+    let other = Store { tenant: treering_core::Tenant::new("other").unwrap(), ..store };
+    assert_eq!(other.range("{app=`shop`}", &[]).await, Ok(json!([])));
+    assert_eq!(other.call("labels", &[("start", "0")]).await.unwrap()["data"], json!([]));
+}
