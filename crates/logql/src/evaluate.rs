@@ -4,8 +4,8 @@ use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result};
 use treering_eval::{
-    ABSENT, Aggregation, Aggregator, Column, Grid, Grouping, LabelReplace, Order, OverTime, Series,
-    merge_duplicates, sort_by_value, top_k,
+    ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Order,
+    OverTime, Series, merge_duplicates, sort_by_value, top_k,
 };
 
 use crate::{
@@ -56,11 +56,22 @@ pub fn evaluate<'a>(
             match (left_side, right_side) {
                 (&Metric::Scalar(scalar), _) => Ok(mapped(right, |own| apply([scalar, own], own))),
                 (_, &Metric::Scalar(scalar)) => Ok(mapped(left, |own| apply([own, scalar], own))),
-                _ => {
-                    matching.join(source.query, [&left, &right], |_| true, |a, b| apply([a, b], a))
-                }
+                _ => matching
+                    .join(source.query, [&left, &right], |_| true, |a, b| apply([a, b], a))
+                    .map_err(|error| in_lokis_words(error, &matching.cardinality)),
             }
         }),
+    }
+}
+
+/// Loki names the side with duplicate series first, where Prometheus names their group.
+fn in_lokis_words(error: Error, cardinality: &Cardinality) -> Error {
+    let side = if matches!(cardinality, Cardinality::OneToMany(_)) { "left" } else { "right" };
+    match error.to_string().strip_prefix("found duplicate series for ") {
+        Some(rest) => {
+            Error::Execution(format!("found duplicate series on the {side} hand-side: {rest}"))
+        }
+        None => error,
     }
 }
 

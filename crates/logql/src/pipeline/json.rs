@@ -34,7 +34,13 @@ fn flatten<'a>(
     scanner.object(arena, |scanner, key| {
         let name = label_name(arena, prefix, key);
         if scanner.peek() == Some(b'{') && wanted.includes_prefix(name) {
-            return flatten(scanner, record, wanted, name, depth + 1);
+            let (mut opening, count) = (*scanner, record.added_count());
+            return flatten(scanner, record, wanted, name, depth + 1).inspect_err(|stop| {
+                // As in Loki, an object that is cut short gives none of its fields.
+                if matches!(stop, Stop::Malformed(_)) && opening.value().is_err() {
+                    record.truncate_added(count);
+                }
+            });
         }
         match scanner.value()? {
             Value::Null | Value::Nested(_) => Ok(()),
@@ -89,25 +95,25 @@ impl Path {
         Some(Self(steps))
     }
 
-    fn find<'a>(&self, line: &'a str, arena: &'a Bump) -> Option<Value<'a>> {
+    fn find<'a>(&self, line: &'a str, arena: &'a Bump) -> Option<Result<Value<'a>, Stop<'a>>> {
         let mut scanner = Scanner::new(line);
         for step in &self.0 {
             match step {
                 Step::Key(sought) => {
                     let outcome = scanner.object(arena, |scanner, key| {
-                        if key == sought { Err(Stop::Done) } else { scanner.value().map(drop) }
+                        if key == sought { Err(Stop::Done) } else { scanner.skip() }
                     });
                     matches!(outcome, Err(Stop::Done)).then_some(())?;
                 }
                 Step::Index(index) => {
                     scanner.take(b'[').then_some(())?;
                     for _ in 0..*index {
-                        scanner.value().ok().filter(|_| scanner.take(b','))?;
+                        scanner.skip().ok().filter(|_| scanner.take(b','))?;
                     }
                 }
             }
         }
-        scanner.value().ok()
+        Some(scanner.value())
     }
 }
 
@@ -119,11 +125,15 @@ pub fn chosen_fields<'a>(record: &mut Record<'a>, fields: &'a [(String, Path)]) 
         Some(_) => return record.fail(FAILURE, ""),
     }
     for (name, path) in fields {
-        match path.find(record.line, record.arena) {
+        match path.find(record.line, record.arena).transpose() {
             _ if record.room_for(0).is_err() => return,
-            Some(value) => record.set(record.parsed_name(name), text(value, record.arena)),
-            None if record.get(name).is_none() => record.set(name, ""),
-            None => {}
+            Ok(Some(value)) => record.set(record.parsed_name(name), text(value, record.arena)),
+            missing => {
+                finish(record, FAILURE, missing.map(drop));
+                if record.get(name).is_none() {
+                    record.set(name, "");
+                }
+            }
         }
     }
 }

@@ -142,6 +142,11 @@ impl<'a> Record<'a> {
         self.added.len()
     }
 
+    /// Takes back the labels that were added after the first `count`.
+    pub fn truncate_added(&mut self, count: usize) {
+        self.added.truncate(count);
+    }
+
     pub fn fail(&mut self, kind: &'static str, details: &'a str) {
         self.error = kind;
         self.error_details = details;

@@ -74,6 +74,7 @@ pub enum Value<'a> {
     Nested(&'a str),
 }
 
+#[derive(Clone, Copy)]
 pub struct Scanner<'a> {
     text: &'a str,
     at: usize,
@@ -144,6 +145,14 @@ impl<'a> Scanner<'a> {
                     _ => Err(Stop::Malformed(BAD_VALUE)),
                 }
             }
+        }
+    }
+
+    /// Passes over a value, which may be a word that JSON lacks, such as `NaN`.
+    pub fn skip(&mut self) -> Result<(), Stop<'a>> {
+        match self.value() {
+            Ok(_) | Err(Stop::Malformed(BAD_VALUE)) => Ok(()),
+            Err(fault) => Err(fault),
         }
     }
 

@@ -109,9 +109,9 @@ impl Parser<'_> {
     }
 
     fn logfmt(&mut self) -> Result<Stage> {
-        let strict = self.take("--strict");
-        let keep_empty = self.take("--keep-empty");
-        let strict = self.take("--strict") || strict;
+        let strict = self.take_flag("--strict");
+        let keep_empty = self.take_flag("--keep-empty");
+        let strict = self.take_flag("--strict") || strict;
         Ok(Stage::Logfmt { strict, keep_empty, fields: self.extractions()? })
     }
 

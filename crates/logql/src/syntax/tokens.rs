@@ -23,7 +23,7 @@ pub enum Kind {
     /// A number, a duration or a size.
     #[regex(r"\.?[0-9]([0-9A-Za-zµμ_.]|[eEpP][+-])*")]
     Numeric,
-    #[regex(r"[(){}\[\],+\-*/%^]|[=<>]=?|=~|![=~>]|\|[=~>]?|--strict|--keep-empty")]
+    #[regex(r"[(){}\[\],+\-*/%^]|[=<>]=?|=~|![=~>]|\|[=~>]?")]
     Symbol,
     End,
 }
@@ -105,6 +105,16 @@ impl<'s> Parser<'s> {
     pub fn take(&mut self, text: &str) -> bool {
         let found = self.peek().is(text);
         self.next += usize::from(found);
+        found
+    }
+
+    /// Takes a flag such as `--keep-empty`, which is several tokens.
+    pub fn take_flag(&mut self, flag: &str) -> bool {
+        let start = self.peek().offset;
+        let found = self.source[start..].starts_with(flag);
+        while found && self.peek().offset < start + flag.len() {
+            self.next += 1;
+        }
         found
     }
 

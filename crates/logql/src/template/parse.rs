@@ -15,7 +15,7 @@ enum Token {
     CloseTrimming,
     #[token("}}")]
     Close,
-    #[regex(r"/\*([^*]|\*+[^*/])*\*+/")]
+    #[token("/*", |lexer| lexer.remainder().find("*/").map(|end| lexer.bump(end + 2)).is_some())]
     Comment,
     #[regex(r"[A-Za-z_][A-Za-z0-9_]*")]
     Word,

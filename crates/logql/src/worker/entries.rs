@@ -19,11 +19,14 @@ use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
 
 use super::{LINES_PER_TURN, Source, Task, each_unit};
 use crate::{
+    convert::SECOND,
     pipeline::{Origin, Pipeline, Record, Wanted},
     syntax::LogQuery,
 };
 
 const FIRST_UNITS: usize = 4;
+const NEAR_FRACTION: i64 = 64;
+const MIN_NEAR_NANOS: i64 = 3600 * SECOND;
 const ENTRY_OVERHEAD_BYTES: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,8 +74,30 @@ impl Entry {
 }
 
 impl Entries {
-    /// The entries, in the task's order.
+    /// The entries, in the task's order. The near end of a long range is tried first: it often
+    /// has enough, and then the indexes of the other days are never read.
     pub async fn fetch(self, source: Source<'_>) -> Result<Vec<Entry>> {
+        let TimeRange { start, end } = self.time;
+        let length = end.0.saturating_sub(start.0);
+        if length < 4 * MIN_NEAR_NANOS {
+            return self.fetch_at_once(source).await;
+        }
+        let near = (length / NEAR_FRACTION).max(MIN_NEAR_NANOS);
+        let split = |middle| [TimeRange::new(start, middle), TimeRange::new(middle, end)];
+        let [first, second] = match self.order {
+            Order::OldestFirst => split(start.plus_nanos(near)),
+            Order::NewestFirst => {
+                let [older, newer] = split(end.plus_nanos(-near));
+                [newer, older]
+            }
+        };
+        let mut entries = Self { time: first, ..self.clone() }.fetch_at_once(source).await?;
+        let rest = Self { time: second, limit: self.limit - entries.len(), ..self };
+        entries.extend(rest.fetch_at_once(source).await?);
+        Ok(entries)
+    }
+
+    async fn fetch_at_once(self, source: Source<'_>) -> Result<Vec<Entry>> {
         let (time, order, limit) = (self.time, self.order, self.limit);
         if limit == 0 {
             return Ok(Vec::new());

@@ -102,14 +102,14 @@ fn time(offset: &str) -> i64 {
 
 fn load(entry: &str) -> Vec<Line> {
     static SHAPE: std::sync::LazyLock<Regex> = std::sync::LazyLock::new(|| {
-        let repeat = r"(?:\s*\[repeat every (\S+) for (\d+)\])?";
+        let repeat = r"(?:\s*\[repeat\s+every\s+(\S+)\s+for\s+(\d+)\s*\])?";
         Regex::new(&format!(r#"^(\{{.*?\}})\s+["`](.*)["`]\s+@\s*(\S+){repeat}(.*)$"#)).unwrap()
     });
     let parts = SHAPE.captures(entry).unwrap_or_else(|| panic!("cannot read {entry}"));
     let step = parts.get(4).map_or(0, |step| parse_duration(step.as_str()).unwrap());
     let count = parts.get(5).map_or(1, |count| count.as_str().parse().unwrap());
-    // As in a push, an empty value is no label.
-    let [stream, metadata] = [1, 6].map(|part| Labels::from_pairs(labels(&parts[part]).iter()));
+    // An empty value is no label in a stream's name, but it is one in metadata.
+    let (stream, metadata) = (Labels::from_pairs(labels(&parts[1]).iter()), labels(&parts[6]));
     let line = |index: i64| Line {
         stream: stream.clone(),
         time: time(&parts[3]) + index * step,

@@ -3,6 +3,7 @@
 //! It must run with `auth_enabled`, and without splitting, sharding or caching of queries, or
 //! discovery of levels and service names: these align steps, estimate, or add labels.
 
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rand::Rng;
 use serde_json::{Map, Value, json};
@@ -81,9 +82,10 @@ async fn answers_equal_lokis() {
     let (first, last) = (start.to_string(), (start + 3600 * SECOND).to_string());
     let params = [("start", &*first), ("end", &*last), ("step", "300"), ("limit", "200")];
     let mut differences = 0;
+    let mut replies = stream::iter(&queries).map(|query| peer.range(query, &params)).buffered(16);
     for query in &queries {
         let ours = store.range(query, &params).await.map(|result| canonical(&result));
-        let theirs = peer.range(query, &params).await.map(|result| canonical(&result));
+        let theirs = replies.next().await.unwrap().map(|result| canonical(&result));
         let difference = match (&ours, &theirs) {
             (Err(_), Err(_)) => continue,
             (Ok(ours), Ok(theirs)) => {

@@ -106,6 +106,7 @@ async fn stages_change_lines_and_labels() {
             None,
             json!({"x": "[1, 2]", "y": ""}),
         ),
+        (r#"{"a":NaN,"b":2}"#, "| json b", None, json!({"b": "2"})),
         (r#"a=1 b=x=y c="q\"r" d"#, "| logfmt", None, json!({"a": "1", "c": "q\"r"})),
         (r#"{"_entry":"in","k":"v"}"#, r#"| unpack |= "in""#, Some("in"), json!({"k": "v"})),
         ("\x1b[1;31mred\x1b[0m text", r#"| decolorize |= "red text""#, Some("red text"), json!({})),
@@ -155,6 +156,22 @@ async fn a_limit_keeps_the_first_lines_in_its_direction_over_all_streams() {
             let texts: Vec<_> = items(&result[0]["values"]).iter().map(|entry| &entry[1]).collect();
             assert_eq!(texts, expected, "{layout:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_limit_over_days_reads_on_past_the_near_end() {
+    let line =
+        |hour: i64| Line::new(r#"app="a""#, START + hour * 3600 * SECOND, &hour.to_string(), "");
+    let store = Store::new(Layout::Spread, &(0..24).map(line).collect::<Vec<_>>()).await;
+    let end = (START + 24 * 3600 * SECOND).to_string();
+    for (direction, expected) in [("forward", ["0", "1", "2"]), ("backward", ["23", "22", "21"])] {
+        let result = store
+            .range("{app=`a`}", &[("limit", "3"), ("direction", direction), ("end", &end)])
+            .await
+            .unwrap();
+        let texts: Vec<_> = items(&result[0]["values"]).iter().map(|entry| &entry[1]).collect();
+        assert_eq!(texts, expected);
     }
 }
 

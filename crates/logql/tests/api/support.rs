@@ -96,7 +96,7 @@ impl Store {
     }
 
     pub async fn compact(&self) {
-        self.local.compact(Phase::Ended).await.unwrap();
+        self.local.compact(Phase::Closed).await.unwrap();
     }
 
     pub async fn write(&self, lines: impl IntoIterator<Item = &Line>) {

@@ -1,5 +1,7 @@
 //! Live tail, over a real socket.
 
+use std::net::SocketAddr;
+
 use futures::{Stream, StreamExt};
 use serde_json::Value;
 use tokio_tungstenite::{connect_async, tungstenite};
@@ -31,7 +33,9 @@ async fn each_line_is_sent_once_however_late_or_often_it_arrives() {
     let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
     let history = [line(2000, "too old"), line(1000, "old"), line(20, "recent"), line(20, "skip")];
     let store = Store::new(Layout::Head, &history).await;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let ports: Vec<_> =
+        (26900..27000).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
+    let listener = tokio::net::TcpListener::bind(&*ports).await.unwrap();
     let params = encoded(&[("query", "{app=`a`} != `skip`"), ("limit", "2")]);
     let address = format!("ws://{}/loki/api/v1/tail?{params}", listener.local_addr().unwrap());
     let server = tokio::spawn(axum::serve(listener, store.router()).into_future());
