@@ -3,7 +3,7 @@
 use treering_core::Result;
 
 use crate::{
-    Effort, Encoder, Needle, Sieve, Strings, Verdict,
+    Dictionary, Effort, Encoder, Needle, Sieve, Strings, Verdict,
     compress::USUAL_LEVEL,
     strings::{TEMPLATES, decode_plain},
     template::{Split, Templates},
@@ -62,6 +62,17 @@ impl Text {
         match &self.form {
             Form::Templates { templates, variables } => templates.search(variables, needle),
             _ => Ok(vec![Verdict::Maybe; self.row_count]),
+        }
+    }
+
+    /// Each row's text between `opening` and the next `closing`, or nothing if it has no `opening`.
+    /// `None` unless the templates alone can say. `opening` starts and ends outside ASCII.
+    pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
+        match &self.form {
+            Form::Templates { templates, .. } if !opening.iter().any(u8::is_ascii_digit) => {
+                templates.fixed_field(opening, closing)
+            }
+            _ => None,
         }
     }
 

@@ -136,7 +136,7 @@ fn any_rows_of_a_text_come_back_and_no_search_is_wrong() {
         for _ in 0..30 {
             let Some(row) = rows.choose(rng) else { break };
             let rest = &row[rng.random_range(0..=row.len())..];
-            let part = &rest[..rest.len().min(*[1, 4, 6, 12, 16, 32, 40].choose(rng).unwrap())];
+            let part = &rest[..rest.len().min(*[1, 4, 6, 12, 16, 32, 40, 70].choose(rng).unwrap())];
             assert!(admits(&sieve, part), "seed {seed}: {}", part.escape_ascii());
             let stop = (!part.contains(&0xff) && rng.random()).then_some(0xff);
             let needle = Needle::new(part, stop);
@@ -158,6 +158,7 @@ fn a_sieve_rules_out_most_absent_ids_and_words() {
     let (stored, _, sieve) = encode_text(Effort::Tight, &rows);
     assert!(stored.len() < 4000 * 16 + 300, "an id takes its 16 bytes and no more");
     assert!((0..2000).filter(|_| admits(&sieve, id().as_bytes())).count() < 20);
+    assert!((0..2000).filter(|_| admits(&sieve, &id().as_bytes()[..16])).count() < 30);
     assert!(!admits(&sieve, b"OutOfMemory") && !admits(&sieve, b"k3x9q2z"));
 }
 

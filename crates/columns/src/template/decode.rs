@@ -7,10 +7,10 @@ use treering_core::Result;
 
 use super::{END, variable::Kind};
 use crate::{
-    MAX_BYTES, MAX_ROWS, Needle, Strings, Verdict,
+    Dictionary, MAX_BYTES, MAX_ROWS, Needle, Strings, Verdict,
     cursor::{damaged, take_bytes, take_count},
     decode_bytes, decode_integers,
-    references::{References, decode_references},
+    references::{Interner, References, decode_references},
     strings::decode_plain,
 };
 
@@ -119,6 +119,24 @@ impl Templates {
             + 12 * self.kinds.len()
             + self.piece_texts.memory_bytes()
             + self.words.memory_bytes()
+    }
+
+    /// See [`crate::Text::fixed_field`].
+    pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
+        let (finder, mut values) = (Finder::new(opening), Interner::default());
+        values.refer(&[][..]);
+        let pieces = self.piece_texts.iter().map(|text| {
+            let Some(at) = finder.find(text) else { return Some(None) };
+            let rest = &text[at + opening.len()..];
+            Some(Some(values.refer(&rest[..memchr::memchr(closing, rest)?]).id))
+        });
+        let pieces: Vec<_> = pieces.collect::<Option<_>>()?;
+        let first = |template| self.pieces_of(template).iter().find_map(|&p| pieces[p as usize]);
+        let ids: Vec<_> = (0..self.starts.len() - 1).map(|t| first(t).unwrap_or(0)).collect();
+        let mut field = Dictionary::default();
+        values.values().iter().for_each(|value| field.values.push(value));
+        field.ids = self.rows.iter().map(|&template| ids[template as usize]).collect();
+        Some(field)
     }
 
     /// Whether each row holds the needle. Only hex ids among the variables are ever decoded.

@@ -1,0 +1,182 @@
+//! CPU time and bytes of each stage of storing and searching Larkspur's logs, in one database.
+//!
+//! `cargo run --release -p treering-logs --example stages -- [FLUSHES] [SHARE OF LARKSPUR]`
+
+use std::{sync::Arc, time::Duration};
+
+use cpu_time::ProcessTime;
+use treering_core::{
+    Labels, LabelsRef, Matcher, Phase, Query, Result, SERVICE_NAME, Sink, Tenant, TimeRange,
+    Timestamp, local::Local,
+};
+use treering_load::data::{Line, Pod, SECOND_NS, Spec, World};
+use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const START_NS: i64 = 1_799_151_747 * SECOND_NS;
+const FLUSH_SECONDS: i64 = 20;
+const REQUEST_LINES: usize = 1000;
+
+type Request = Vec<(Labels, Vec<Line>)>;
+
+fn requests(world: &World, second: i64) -> Vec<Request> {
+    let window = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
+    let (mut requests, mut room, mut pod) = (Vec::new(), 0, Pod::default());
+    for slot in 0..world.slot_count() {
+        let lines = world.lines(slot).within(&window).map(|number| {
+            let mut line = Line::default();
+            world.line(slot, number, &mut line);
+            line
+        });
+        let lines: Vec<_> = lines.collect();
+        if room == 0 {
+            requests.push(Request::new());
+            room = REQUEST_LINES;
+        }
+        room = room.saturating_sub(lines.len());
+        world.pod(slot, window.start, &mut pod);
+        let labels = Labels::from_sorted(world.stream_labels(&pod));
+        requests.last_mut().expect("one is open").push((labels, lines));
+    }
+    requests
+}
+
+async fn timed<T>(total: &mut Duration, work: impl Future<Output = T>) -> T {
+    let start = ProcessTime::now();
+    let result = work.await;
+    *total += start.elapsed();
+    result
+}
+
+fn stored_bytes(local: &Local) -> f64 {
+    local.list().iter().map(|file| file.size as f64).sum()
+}
+
+/// Counts a selection's entries, from the index where it can.
+async fn count(local: &Local, query: &Query, select: Select) -> Result<u64> {
+    let (mut entries, counts_only) = (0, !select.lines);
+    for mut unit in scan(&local.shard(query), select, Order::NewestFirst).await?.units {
+        unit.take_tallies(|tally| {
+            entries += if counts_only { tally.entries } else { 0 };
+            counts_only
+        });
+        for block in unit.read().await? {
+            entries += block?.times().len() as u64;
+        }
+    }
+    Ok(entries)
+}
+
+async fn report_queries(local: &Local, service: &str, needles: &[(&str, String)]) -> Result<()> {
+    let all = Select {
+        matchers: Vec::new(),
+        time: TimeRange::ALL,
+        prefilter: Prefilter::All,
+        lines: false,
+        metadata: false,
+    };
+    let contains = |text: &str, lines| Select {
+        prefilter: Prefilter::Contains(text.into()),
+        lines,
+        ..all.clone()
+    };
+    let mut queries = vec![
+        ("count", all.clone()),
+        ("count of \"failed\"", contains("failed", false)),
+        ("lines with \"status=503\"", contains("status=503", true)),
+        ("all lines", Select { lines: true, ..all.clone() }),
+        ("absent word", contains("OutOfMemory", true)),
+    ];
+    queries.extend(needles.iter().map(|(name, needle)| (*name, contains(needle, true))));
+    let matchers = vec![Matcher::equal(SERVICE_NAME, service)];
+    queries.push(("one service's lines", Select { matchers, lines: true, ..all.clone() }));
+
+    println!(
+        "{:26} {:>9} {:>8} {:>8} {:>8} {:>6}",
+        "CPU ms", "entries", "cold", "warm", "requests", "read %"
+    );
+    for (name, select) in queries {
+        let (local, query) = (local.cold(), Query::default());
+        let [mut cold, mut warm] = [Duration::ZERO; 2];
+        let entries = timed(&mut cold, count(&local, &query, select.clone())).await?;
+        timed(&mut warm, count(&local, &Query::default(), select)).await?;
+        let [cold, warm] = [cold, warm].map(|time| time.as_secs_f64() * 1e3);
+        let (requests, share) =
+            (query.stats().requests, query.stats().bytes_fetched as f64 / stored_bytes(&local));
+        println!("{name:26} {entries:9} {cold:8.1} {warm:8.1} {requests:8} {:6.1}", share * 100.0);
+    }
+    Ok(())
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let flushes: i64 = arguments.next().map_or(Ok(16), |text| text.parse())?;
+    let share = arguments.next().map_or(Ok(1.0 / 12.0), |text| text.parse())?;
+    let world = World::new(Spec::larkspur(share, START_NS));
+    let local = Local::new(Arc::new(LogEngine)).await?;
+
+    let [mut build, mut write, mut flush, mut compact, mut close] = [Duration::ZERO; 5];
+    let (mut lines, mut line_bytes, mut trace_id, mut word) = (0.0, 0.0, None, None);
+    for second in 0..flushes * FLUSH_SECONDS {
+        for request in requests(&world, second) {
+            let building = async {
+                let mut builder = LogBatchBuilder::new(&Tenant::default());
+                builder.reserve(REQUEST_LINES * 256);
+                for (labels, lines) in &request {
+                    builder.stream(labels.iter());
+                    for line in lines {
+                        builder.push(Timestamp(line.time_ns), &line.text, LabelsRef::default());
+                    }
+                }
+                Arc::new(builder.finish())
+            };
+            timed(&mut write, local.write(timed(&mut build, building).await)).await?;
+            for line in request.iter().flat_map(|(_, lines)| lines) {
+                (lines, line_bytes) = (lines + 1.0, line_bytes + line.text.len() as f64);
+                trace_id = trace_id.or(line.trace_id);
+                let short = line.unique_word.clone().filter(|place| place.len() == 16);
+                word = word.or_else(|| short.map(|place| line.text[place].to_owned()));
+            }
+        }
+        if (second + 1) % FLUSH_SECONDS == 0 {
+            timed(&mut flush, local.flush()).await?;
+            timed(&mut compact, local.compact(Phase::Live)).await?;
+        }
+    }
+
+    let needles = [
+        ("trace id", format!("{:032x}", trace_id.unwrap_or_default())),
+        ("16-digit id", word.unwrap_or_default()),
+    ];
+    let service = &world.services[world.services.len() / 2].name;
+    println!("{lines} lines of {:.0} bytes in {} pods", line_bytes / lines, world.slot_count());
+    println!(
+        "\nlive: {:.2} bytes a line in {} files",
+        stored_bytes(&local) / lines,
+        local.list().len()
+    );
+    report_queries(&local, service, &needles).await?;
+    timed(&mut close, local.compact(Phase::Closed)).await?;
+    println!(
+        "\nclosed: {:.2} bytes a line in {} files",
+        stored_bytes(&local) / lines,
+        local.list().len()
+    );
+    report_queries(&local, service, &needles).await?;
+
+    println!("\nCPU ns a line");
+    let stages = [
+        ("build", build),
+        ("write", write),
+        ("flush", flush),
+        ("compact", compact),
+        ("close", close),
+    ];
+    for (stage, time) in stages {
+        println!("{stage:8} {:6.0}", time.as_nanos() as f64 / lines);
+    }
+    Ok(())
+}
