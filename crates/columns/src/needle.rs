@@ -36,27 +36,21 @@ pub struct Needle {
     stop: Option<u8>,
     /// Parts that can only lie in fixed text or in a word variable.
     pub(crate) words: Vec<Finder<'static>>,
-    /// Parts that can only lie in a word variable or a hex id.
-    pub(crate) mixed_runs: Vec<Finder<'static>>,
+    /// The longest part that can only lie in a word variable or a hex id.
+    pub(crate) mixed_run: Option<Finder<'static>>,
 }
 
 impl Needle {
     /// With a `stop`, which must not be ASCII, only the text before a row's first such byte counts.
     pub fn new(text: &[u8], stop: Option<u8>) -> Self {
-        let longest = |mut runs: Vec<&[u8]>| {
-            runs.sort_by_key(|run| std::cmp::Reverse(run.len()));
-            runs.into_iter().take(MAX_WORDS).map(|run| Finder::new(run).into_owned()).collect()
-        };
-        let mixed_runs =
-            text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|run| is_mixed(run));
-        let words =
-            text.chunk_by(|&a, &b| word_class(a) == word_class(b)).filter(|run| is_word(run));
-        Self {
-            finder: Finder::new(text).into_owned(),
-            stop,
-            words: longest(words.collect()),
-            mixed_runs: longest(mixed_runs.collect()),
-        }
+        let finder = |text: &[u8]| Finder::new(text).into_owned();
+        let runs = text.split(|byte| !byte.is_ascii_alphanumeric());
+        let mixed_run = runs.filter(|run| is_mixed(run)).max_by_key(|run| run.len()).map(finder);
+        let runs = text.chunk_by(|&a, &b| word_class(a) == word_class(b));
+        let mut words: Vec<_> = runs.filter(|run| is_word(run)).collect();
+        words.sort_by_key(|word| std::cmp::Reverse(word.len()));
+        let words = words.into_iter().take(MAX_WORDS).map(finder).collect();
+        Self { finder: finder(text), stop, words, mixed_run }
     }
 
     #[inline]

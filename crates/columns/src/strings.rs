@@ -160,8 +160,13 @@ impl Strings {
 
     #[inline]
     pub fn get(&self, row: usize) -> &[u8] {
+        &self.bytes[self.span(row)]
+    }
+
+    #[inline]
+    pub(crate) fn span(&self, row: usize) -> std::ops::Range<usize> {
         let start = row.checked_sub(1).map_or(0, |previous| self.ends[previous]);
-        &self.bytes[start as usize..self.ends[row] as usize]
+        start as usize..self.ends[row] as usize
     }
 
     pub fn iter(&self) -> impl ExactSizeIterator<Item = &[u8]> + Clone {

@@ -1,8 +1,10 @@
 //! A block: the entries of some streams, one run after another, as three columns.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use treering_columns::{Effort, Encoder, LANES, Strings, Text, cursor::damaged, decode_integers};
-use treering_core::{Result, Timestamp, Weigh};
+use treering_core::{Result, TimeRange, Timestamp, Weigh};
 
 use crate::{
     entry::{Entry, Form},
@@ -20,6 +22,7 @@ pub(crate) struct Draft {
     times: Vec<i64>,
     ordinals: Vec<i64>,
     texts: Strings,
+    label_bytes: usize,
 }
 
 /// A block as a file holds it.
@@ -54,7 +57,9 @@ impl Draft {
         rows: usize,
     ) -> bool {
         let (row, mut line_bytes) = (self.rows(), 0);
-        let is_full = |draft: &Self| draft.rows() >= rows || draft.text_bytes() >= MAX_TEXT_BYTES;
+        let is_full = |draft: &Self| {
+            draft.rows() >= rows || draft.text_bytes().max(draft.label_bytes) >= MAX_TEXT_BYTES
+        };
         while !is_full(self)
             && let Some(entry) = entries.split_off_first()
         {
@@ -65,6 +70,7 @@ impl Draft {
         }
         if let Some(&first) = self.times.get(row) {
             let (first, last) = (Timestamp(first), Timestamp(self.times[self.rows() - 1]));
+            self.label_bytes += stream.labels.packed().len();
             let (row, count) = (row as u32, (self.rows() - row) as u32);
             self.runs.push((
                 stream.clone(),
@@ -123,6 +129,12 @@ impl Rows {
         }
         let ordinals = decode_integers(&mut input, count)?;
         Ok(Self::new(times, ordinals, Text::open(input, count)?))
+    }
+
+    /// The rows of `run` that lie in `time`.
+    pub fn within(&self, run: &RunEntry, time: TimeRange) -> Range<usize> {
+        let before = |end: Timestamp| self.times[run.rows()].partition_point(|&own| own < end.0);
+        run.row as usize + before(time.start)..run.row as usize + before(time.end)
     }
 
     #[inline]

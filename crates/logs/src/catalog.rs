@@ -83,7 +83,7 @@ pub async fn volumes(
     }
     let mut rest = read(units);
     while let Some(mut blocks) = rest.try_next().await? {
-        while let Some(kept) = blocks.next_as(Ok).transpose()? {
+        while let Some(kept) = blocks.next_as(|kept, _| Ok(kept)).transpose()? {
             for run in &kept.runs {
                 let line_bytes = run.rows.clone().map(|row| kept.form.line_bytes(kept.text(row)));
                 add(run.stream, run.rows.len() as u64, line_bytes.sum());

@@ -37,6 +37,11 @@ pub(crate) fn put_label(name: &str, value: &str, out: &mut Vec<u8>) {
     out.push(END);
 }
 
+/// What comes before the value of the metadata `name`.
+pub(crate) fn label_opening(name: &str) -> Vec<u8> {
+    [&[END], name.as_bytes(), &[EQUALS]].concat()
+}
+
 #[inline]
 pub(crate) fn line_of(text: &[u8]) -> &[u8] {
     &text[..memchr::memchr(END, text).unwrap_or(text.len())]

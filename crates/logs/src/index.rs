@@ -85,6 +85,7 @@ impl RunEntry {
 #[derive(Default)]
 pub(crate) struct IndexBuilder {
     pub index: Index,
+    pub label_bytes: usize,
     numbers: hashbrown::HashMap<Stream, u32>,
 }
 
@@ -93,6 +94,7 @@ impl IndexBuilder {
         let (start, index) = (self.index.runs.len(), &mut self.index);
         for (stream, run) in runs {
             let stream = *self.numbers.entry(stream).or_insert_with_key(|stream| {
+                self.label_bytes += stream.labels.packed().len();
                 index.streams.push(stream.clone());
                 index.streams.len() as u32 - 1
             });
@@ -224,5 +226,58 @@ impl Weigh for Index {
         let labels: usize =
             self.streams.iter().map(|stream| 16 + stream.labels.packed().len()).sum();
         labels + size_of_val(&*self.streams) + size_of_val(&*self.blocks) + size_of_val(&*self.runs)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+    use crate::{
+        block::{Draft, Rows},
+        entry::{Entry, Form},
+    };
+
+    /// Checksums catch damage first. This is for what a faulty writer would have checksummed.
+    #[test]
+    fn a_damaged_index_or_block_never_panics() {
+        let (mut draft, mut builder) = (Draft::default(), IndexBuilder::default());
+        let texts: Vec<_> =
+            (0..40).map(|n| format!("took {n}ms id={:016x}", n * 0xabcdef)).collect();
+        for pod in 0..30 {
+            let (tenant, labels) =
+                (Tenant::default(), Labels::from_pairs([("pod", format!("p{pod}"))]));
+            let stream =
+                Stream { id: StreamId::new(tenant.seed(), &labels.iter()), tenant, labels };
+            let entries = (0..).zip(&texts[pod..]).map(|(n, text)| Entry {
+                time: n * n,
+                ordinal: 0,
+                text: text.as_bytes(),
+            });
+            draft.fill(
+                &stream,
+                &mut &entries.collect::<Vec<_>>()[..],
+                Form::Whole,
+                block::MAX_ROWS,
+            );
+        }
+        let encoded = draft.encode(Effort::Tight, false);
+        builder.push(BlockEntry::default(), encoded.runs);
+        let sound = [builder.index.encode(), encoded.data.to_vec()];
+
+        let (rng, mut refused) = (&mut StdRng::seed_from_u64(1), 0);
+        for round in 0..6000 {
+            let mut stored = sound.clone();
+            let at = rng.random_range(0..stored[round % 2].len());
+            stored[round % 2][at] = rng.random();
+            let texts = Index::decode(&stored[0]).and_then(|index| {
+                let runs = index.blocks.first().map_or(&[][..], |_| index.runs_of(0));
+                let rows = Rows::decode(&stored[1], runs)?;
+                rows.texts(&(0..rows.times.len() as u32).collect::<Vec<_>>())
+            });
+            refused += usize::from(texts.is_err());
+        }
+        assert!(refused > 1000);
     }
 }

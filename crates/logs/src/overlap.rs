@@ -102,7 +102,13 @@ pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
 
     let mut contests = Vec::new();
     for (at, piece) in pieces.iter().enumerate() {
-        contests.extend(piece.rivals.iter().map(|rival| (rival, at)));
+        // One very late entry stretches a run over many others, none of which need be opened.
+        let is_reached = |rival: &&Rival| {
+            let own = &first.source.index.runs[rival.own_run as usize];
+            let time = rival.source.index.runs[rival.run as usize].time();
+            !opened[at].rows.within(own, time).is_empty()
+        };
+        contests.extend(piece.rivals.iter().filter(is_reached).map(|rival| (rival, at)));
     }
     let address = |rival: &Rival| Arc::as_ptr(&rival.source).addr();
     contests.sort_by_key(|&(rival, at)| (address(rival), rival.block, at));
@@ -133,8 +139,10 @@ fn shared_rows<'a>(
     // For each side, the rows that tie with one on the other side, and the first side's run.
     let mut ties = [Vec::new(), Vec::new()];
     for rival in rivals {
-        let [mut own, mut theirs] = [(0, rival.own_run), (1, rival.run)]
-            .map(|(side, run)| sides[side].0.index.runs[run as usize].rows());
+        let runs = [(0, rival.own_run), (1, rival.run)]
+            .map(|(side, run)| &sides[side].0.index.runs[run as usize]);
+        let [mut own, mut theirs] =
+            [0, 1].map(|side| sides[side].1.within(runs[side], runs[1 - side].time()));
         let times = sides.map(|(_, rows)| &rows.times);
         while !own.is_empty() && !theirs.is_empty() {
             let (time, their_time) = (times[0][own.start], times[1][theirs.start]);

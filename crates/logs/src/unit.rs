@@ -1,12 +1,13 @@
 //! Runs a planned read: fetches a unit's blocks, and decodes no more of each than is wanted.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
-use treering_columns::{Strings, Verdict, cursor::damaged};
-use treering_core::{Labels, LabelsRef, Result, TimeRange, Timestamp};
+use treering_columns::Verdict;
+use treering_core::{Result, TimeRange, Timestamp};
 
 use crate::{
-    entry::{Form, labels_of, line_of},
+    Block, Run,
+    output::{Kept, Projection},
     overlap::{self, Opened},
     scan::Context,
     source::Piece,
@@ -17,6 +18,7 @@ pub struct Unit {
     context: Arc<Context>,
     pub(crate) pieces: Vec<Piece>,
     pub(crate) time: TimeRange,
+    projection: Projection,
 }
 
 /// Some entries of one stream, summed.
@@ -32,7 +34,8 @@ pub struct Tally {
 impl Unit {
     pub(crate) fn new(context: Arc<Context>, pieces: Vec<Piece>, within: TimeRange) -> Self {
         let time = pieces.iter().map(Piece::time).fold(TimeRange::EMPTY, TimeRange::hull);
-        Self { context, pieces, time: time.intersect(within) }
+        let projection = Projection::of(&context.select);
+        Self { context, pieces, time: time.intersect(within), projection }
     }
 
     /// Covers every entry of the unit.
@@ -44,6 +47,12 @@ impl Unit {
     pub fn narrow(&mut self, time: TimeRange) {
         self.time = self.time.intersect(time);
         self.pieces.retain(|piece| piece.time().overlaps(self.time));
+    }
+
+    /// Leaves out the lines unless `lines`, and all metadata but `names` if those are given. It
+    /// cannot add what the scan did not select. A level or the like then costs no decoding.
+    pub fn project(&mut self, lines: bool, names: Option<&[String]>) {
+        self.projection.narrow(lines, names);
     }
 
     /// Offers each group of entries whose totals the index knows exactly. Those that `take`
@@ -73,7 +82,8 @@ impl Unit {
     pub async fn read(self) -> Result<Blocks> {
         let opened = overlap::open(&self.pieces.iter().collect::<Vec<_>>()).await?;
         let pieces: Vec<_> = self.pieces.into_iter().zip(opened).collect();
-        Ok(Blocks { context: self.context, pieces: pieces.into_iter(), time: self.time })
+        let Self { context, time, projection, .. } = self;
+        Ok(Blocks { context, pieces: pieces.into_iter(), time, projection })
     }
 }
 
@@ -82,22 +92,7 @@ pub struct Blocks {
     context: Arc<Context>,
     pieces: std::vec::IntoIter<(Piece, Opened)>,
     time: TimeRange,
-}
-
-/// The wanted entries of one block.
-pub(crate) struct Kept {
-    pub runs: Vec<Run>,
-    times: Vec<Timestamp>,
-    /// Each entry's place in `texts`. Both are empty if no text was selected.
-    places: Vec<u32>,
-    texts: Strings,
-    pub form: Form,
-}
-
-impl Kept {
-    pub fn text(&self, row: usize) -> &[u8] {
-        self.texts.get(self.places[row] as usize)
-    }
+    projection: Projection,
 }
 
 impl Blocks {
@@ -107,31 +102,29 @@ impl Blocks {
     }
 
     /// The next block that has a wanted entry, in the form that `shape` gives it.
-    pub(crate) fn next_as<T>(&mut self, shape: impl Fn(Kept) -> Result<T>) -> Option<Result<T>> {
+    pub(crate) fn next_as<T>(
+        &mut self,
+        shape: impl Fn(Kept, &Projection) -> Result<T>,
+    ) -> Option<Result<T>> {
         loop {
             let (piece, opened) = self.pieces.next()?;
             let shaped = match self.keep(&piece, &opened) {
                 Ok(kept) if kept.runs.is_empty() => continue,
-                kept => kept.and_then(&shape),
+                kept => kept.and_then(|kept| shape(kept, &self.projection)),
             };
             return Some(shaped.map_err(|error| piece.source.blame(error)));
         }
     }
 
     fn keep(&self, piece: &Piece, Opened { rows, repeats }: &Opened) -> Result<Kept> {
-        let Context { query, select, test, .. } = &*self.context;
-        let wants_text = select.lines || select.metadata;
-        let spans = piece.picks.iter().filter_map(|pick| {
-            let all = piece.run(pick).rows();
-            let before = |end: Timestamp| {
-                all.start + rows.times[all.clone()].partition_point(|&t| t < end.0)
-            };
-            Some((pick, before(self.time.start)..before(self.time.end)))
-                .filter(|span| !span.1.is_empty())
-        });
-        let spans: Vec<_> = spans.collect();
+        let Context { query, test, .. } = &*self.context;
+        let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), self.time)));
+        let spans: Vec<_> = spans.filter(|(_, span)| !span.is_empty()).collect();
         let scanned: usize = spans.iter().map(|(_, span)| span.len()).sum();
         query.record(|stats| stats.records_scanned += scanned as u64);
+
+        let fields = self.projection.fixed_fields(&rows.text);
+        let wants_text = fields.is_none();
 
         // First what the templates say, then the text of the rows that they leave open.
         let is_tested = scanned > 0 && !piece.source.is_filtered();
@@ -162,7 +155,8 @@ impl Blocks {
         let mut kept = Kept {
             runs: Vec::new(),
             times: Vec::with_capacity(candidates.len()),
-            places: Vec::new(),
+            places: Vec::with_capacity(candidates.len()),
+            fields,
             texts: rows.texts(&needed)?,
             form: piece.source.form,
         };
@@ -171,7 +165,7 @@ impl Blocks {
             for &(row, place, verdict) in &candidates[span] {
                 if verdict == Verdict::Yes || test.passes(kept.texts.get(place as usize)) {
                     kept.times.push(Timestamp(rows.times[row as usize]));
-                    kept.places.extend(wants_text.then_some(place));
+                    kept.places.push(if wants_text { place } else { row });
                 }
             }
             if kept.times.len() > start {
@@ -186,73 +180,6 @@ impl Iterator for Blocks {
     type Item = Result<Block>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let (lines, metadata) = (self.context.select.lines, self.context.select.metadata);
-        self.next_as(|kept| Block::new(kept, lines, metadata))
-    }
-}
-
-/// Entries in columns. A stream's entries may be spread over blocks that overlap in time.
-pub struct Block {
-    runs: Vec<Run>,
-    times: Vec<Timestamp>,
-    /// Each row's line, then its packed metadata.
-    text: String,
-    /// Zero, then where each of those ends.
-    bounds: Vec<u32>,
-}
-
-/// The rows of one stream in a block, oldest first.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Run {
-    pub stream: usize,
-    pub rows: Range<usize>,
-}
-
-impl Block {
-    fn new(kept: Kept, lines: bool, metadata: bool) -> Result<Self> {
-        let utf8 = |bytes| simdutf8::basic::from_utf8(bytes).map_err(|_| damaged("a line's text"));
-        let room = if lines && !kept.places.is_empty() { kept.texts.total_bytes() } else { 0 };
-        let (mut text, mut bounds) = (String::with_capacity(room), vec![0]);
-        for row in 0..kept.places.len() {
-            let line = line_of(kept.text(row));
-            if lines {
-                text.push_str(utf8(line)?);
-            }
-            bounds.push(text.len() as u32);
-            if metadata {
-                for (name, value) in labels_of(&kept.text(row)[line.len()..]) {
-                    Labels::pack(&mut text, utf8(name)?, utf8(value)?);
-                }
-            }
-            bounds.push(text.len() as u32);
-        }
-        Ok(Self { runs: kept.runs, times: kept.times, text, bounds })
-    }
-
-    pub fn runs(&self) -> &[Run] {
-        &self.runs
-    }
-
-    pub fn times(&self) -> &[Timestamp] {
-        &self.times
-    }
-
-    /// Empty unless lines were selected.
-    #[inline]
-    pub fn line(&self, row: usize) -> &str {
-        self.field(2 * row)
-    }
-
-    /// Empty unless metadata was selected.
-    #[inline]
-    pub fn metadata(&self, row: usize) -> LabelsRef<'_> {
-        LabelsRef::from_packed(self.field(2 * row + 1))
-    }
-
-    #[inline]
-    fn field(&self, index: usize) -> &str {
-        self.bounds
-            .get(index..index + 2)
-            .map_or("", |at| &self.text[at[0] as usize..at[1] as usize])
+        self.next_as(Block::new)
     }
 }

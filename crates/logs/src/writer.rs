@@ -23,8 +23,9 @@ const SETTLED_ROWS: usize = 4096;
 const SETTLED_TEXT_BYTES: usize = 2 << 20;
 const LOOSE_ROWS: usize = 8192;
 const FILE_BYTES: usize = 64 << 20;
-/// Keeps an index small enough to cache, however few entries each stream has.
+/// These keep an index small enough to cache, however few entries each stream has.
 const FILE_RUNS: usize = 100_000;
+const FILE_LABEL_BYTES: usize = 16 << 20;
 /// Blocks being encoded at once, so that one busy database can use several cores.
 const PARALLEL_BLOCKS: usize = 4;
 
@@ -112,7 +113,10 @@ impl<'a> SegmentWriter<'a> {
         file.index.push(entry, runs);
         // A moved block's lanes are slices of whole replies from the store.
         file.filters.push(lanes.map(|lane| Bytes::copy_from_slice(&lane)));
-        if file.bytes.size() >= FILE_BYTES || file.index.index.runs.len() >= FILE_RUNS {
+        if file.bytes.size() >= FILE_BYTES
+            || file.index.index.runs.len() >= FILE_RUNS
+            || file.index.label_bytes >= FILE_LABEL_BYTES
+        {
             self.close_file().await?;
         }
         Ok(())

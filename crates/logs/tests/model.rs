@@ -168,6 +168,8 @@ impl World {
 
     async fn check(&mut self) {
         let (tenant, select) = (self.tenant(), self.select());
+        let names =
+            self.pick(&[None, None, Some(&[][..]), Some(&["level"]), Some(&["trace_id", "level"])]);
         let order = self.pick(&[Order::OldestFirst, Order::NewestFirst]);
         let local = if self.rng.random() { self.local.cold() } else { self.local.clone() };
         let shard = local.shard(&Query::new(tenant.clone(), QueryLimits::default()));
@@ -193,9 +195,14 @@ impl World {
             "volumes of {select:?}"
         );
 
+        let names =
+            names.map(|names| names.iter().map(|&name| name.to_owned()).collect::<Vec<_>>());
+        let wanted = |name: &str| {
+            select.metadata && names.as_ref().is_none_or(|all| all.iter().any(|own| own == name))
+        };
         let projected = selected.filter(|line| passes(&select.prefilter, line)).map(|line| Line {
             line: if select.lines { line.line.clone() } else { String::new() },
-            metadata: if select.metadata { line.metadata.clone() } else { Labels::default() },
+            metadata: line.metadata.retain(wanted),
             ..line.clone()
         });
         let mut expected: Vec<_> = projected.collect();
@@ -211,6 +218,7 @@ impl World {
                 tallied += tally.entries as usize;
                 takes_tallies
             });
+            unit.project(true, names.as_deref());
             let time = unit.time();
             for block in unit.read().await.unwrap().map(Result::unwrap) {
                 assert!(block.times().iter().all(|&own| time.contains(own)));

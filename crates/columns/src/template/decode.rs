@@ -139,14 +139,16 @@ impl Templates {
         Some(field)
     }
 
-    /// Whether each row holds the needle. Only hex ids among the variables are ever decoded.
+    /// Whether each row holds the needle. No number is decoded, and no row put together.
     pub fn search(&self, variables: &[u8], needle: &Needle) -> Result<Vec<Verdict>> {
         let in_words = |finder: &Finder<'_>| finder.find(&self.words.bytes).is_some();
-        for mixed in needle.mixed_runs.iter().filter(|mixed| !in_words(mixed)) {
-            if !self.ids_may_hold(variables, mixed)? {
-                return Ok(vec![Verdict::No; self.rows.len()]);
-            }
-        }
+        let holders = match &needle.mixed_run {
+            Some(run) => match self.rows_holding(variables, run)? {
+                None => return Ok(vec![Verdict::No; self.rows.len()]),
+                holders => holders,
+            },
+            None => None,
+        };
 
         // For each piece: which of the needle's words it may supply, and what it says of the whole.
         let all_words = (1u32 << needle.words.len()) - 1;
@@ -177,6 +179,10 @@ impl Templates {
             if words == all_words { Verdict::Maybe } else { Verdict::No }
         });
         let verdicts: Vec<_> = verdicts.collect();
-        Ok(self.rows.iter().map(|&template| verdicts[template as usize]).collect())
+        let mut rows: Vec<_> = self.rows.iter().map(|&t| verdicts[t as usize]).collect();
+        rows.iter_mut()
+            .zip(holders.into_iter().flatten())
+            .for_each(|(row, own)| *row = own.min(*row));
+        Ok(rows)
     }
 }

@@ -6,12 +6,13 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::{
     END,
+    ids::put_ids,
     scan::next_variable,
-    variable::{Kind, MAX_CLOCK_SCALE, POWERS, UUID_BYTES},
+    variable::{Kind, MAX_CLOCK_SCALE, POWERS},
 };
 use crate::{
     Encoder,
-    compress::{USUAL_LEVEL, put_raw},
+    compress::USUAL_LEVEL,
     cursor::{put_bytes, put_varint},
     integers::estimate_bits,
     references::{Interner, Reference},
@@ -285,50 +286,4 @@ fn time_digits(kind: Kind, value: i64, nanos: i64) -> Option<usize> {
         }),
         _ => None,
     }
-}
-
-/// Writes hex ids as binary, one byte position at a time, so that a position which holds a
-/// counter, a time or a version compresses and a random one is left alone.
-fn put_ids(ids: &[&[u8]], width: usize, encoder: &mut Encoder, out: &mut Vec<u8>) {
-    const MIN_PLANE_ROWS: usize = 64;
-    let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
-    let mut planes = vec![0; ids.len() * width];
-    for (row, &id) in ids.iter().enumerate() {
-        let undashed;
-        let digits = match id.as_array::<UUID_BYTES>() {
-            Some(uuid) if uuid[8] == b'-' => {
-                undashed = undash(uuid);
-                &undashed
-            }
-            _ => id,
-        };
-        for (position, pair) in digits.chunks(2).enumerate() {
-            planes[position * ids.len() + row] =
-                nibble(pair[0]) << 4 | nibble(pair[pair.len() - 1]);
-        }
-    }
-    let split = ids.len() >= MIN_PLANE_ROWS;
-    out.push(split.into());
-    for plane in planes.chunks(if split { ids.len() } else { planes.len().max(1) }) {
-        if split && looks_random(plane) {
-            put_raw(plane, out)
-        } else {
-            encoder.bytes_at(1, plane, out)
-        }
-    }
-}
-
-fn undash(uuid: &[u8; UUID_BYTES]) -> [u8; 32] {
-    let mut digits = [0; 32];
-    for (to, from, length) in [(0, 0, 8), (8, 9, 4), (12, 14, 4), (16, 19, 4), (20, 24, 12)] {
-        digits[to..to + length].copy_from_slice(&uuid[from..from + length]);
-    }
-    digits
-}
-
-/// 64 random bytes have about 57 distinct values. With 6 bits of entropy they have about 41.
-fn looks_random(plane: &[u8]) -> bool {
-    let mut seen = [false; 256];
-    plane.iter().take(64).for_each(|&byte| seen[usize::from(byte)] = true);
-    seen.iter().filter(|&&seen| seen).count() >= 50
 }

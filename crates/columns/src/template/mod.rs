@@ -7,6 +7,7 @@
 
 mod decode;
 mod encode;
+mod ids;
 mod render;
 mod scan;
 mod variable;

@@ -149,12 +149,47 @@ fn two_digits(value: u64) -> [u8; 2] {
     [b'0' + value / 10, b'0' + value % 10]
 }
 
-#[inline]
+/// Appends the start of `chunk`. Copying it whole takes no call and no branch on the length.
+#[inline(always)]
+pub(super) fn put_short<const N: usize>(chunk: &[u8; N], length: usize, out: &mut Vec<u8>) {
+    let end = out.len() + length;
+    out.extend_from_slice(chunk);
+    out.truncate(end);
+}
+
+#[inline(always)]
 fn put_digits(value: u64, width: usize, out: &mut Vec<u8>) {
-    let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(value).as_bytes();
-    if width > digits.len() {
-        out.resize(out.len() + width - digits.len(), b'0');
+    if value >= POWERS[8] || width > 8 {
+        return put_many_digits(value, width, out);
     }
-    out.extend_from_slice(digits);
+    // Halves, quarters, then single digits, all lanes of the word at once.
+    let halves = (value / 10_000) | ((value % 10_000) << 32);
+    let high = ((halves * 10_486) >> 20) & 0x7f_0000_007f;
+    let quarters = high | ((halves - 100 * high) << 16);
+    let tens = ((quarters * 103) >> 10) & 0x000f_000f_000f_000f;
+    let digits = tens | ((quarters - 10 * tens) << 8);
+    let zeros = (digits.trailing_zeros() as usize / 8).min(8 - width.max(1));
+    put_short(&((digits | 0x3030_3030_3030_3030) >> (8 * zeros)).to_le_bytes(), 8 - zeros, out);
+}
+
+fn put_many_digits(value: u64, width: usize, out: &mut Vec<u8>) {
+    put_digits(value / POWERS[8], width.saturating_sub(8), out);
+    put_digits(value % POWERS[8], 8, out);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digits_are_written_as_the_standard_library_writes_them() {
+        let edges = POWERS.iter().flat_map(|&power| [power - 1, power, power + 1]);
+        for value in (0..100_000).chain((0..10_000).map(|half| half * 10_001)).chain(edges) {
+            for width in [0, 2, 8, 9, 19] {
+                let mut out = Vec::new();
+                put_digits(value, width, &mut out);
+                assert_eq!(out, format!("{value:0width$}").as_bytes());
+            }
+        }
+    }
 }

@@ -1,0 +1,128 @@
+//! Columns of hex ids and UUIDs.
+
+use memchr::memmem::Finder;
+use treering_core::Result;
+
+use super::variable::{Kind, UUID_BYTES};
+use crate::{
+    Encoder,
+    compress::put_raw,
+    cursor::{damaged, take_byte},
+    decode_bytes,
+};
+
+/// Where each group starts without and with dashes, and its length.
+const UUID_GROUPS: [(usize, usize, usize); 5] =
+    [(0, 0, 8), (8, 9, 4), (12, 14, 4), (16, 19, 4), (20, 24, 12)];
+
+/// Writes hex ids as binary, one byte position at a time, so that a position which holds a
+/// counter, a time or a version compresses and a random one is left alone.
+pub(super) fn put_ids(ids: &[&[u8]], width: usize, encoder: &mut Encoder, out: &mut Vec<u8>) {
+    const MIN_PLANE_ROWS: usize = 64;
+    let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
+    let mut planes = vec![0; ids.len() * width];
+    for (row, &id) in ids.iter().enumerate() {
+        let undashed;
+        let digits = match id.as_array::<UUID_BYTES>() {
+            Some(uuid) if uuid[8] == b'-' => {
+                undashed = undash(uuid);
+                &undashed
+            }
+            _ => id,
+        };
+        for (position, pair) in digits.chunks(2).enumerate() {
+            planes[position * ids.len() + row] =
+                nibble(pair[0]) << 4 | nibble(pair[pair.len() - 1]);
+        }
+    }
+    let split = ids.len() >= MIN_PLANE_ROWS;
+    out.push(split.into());
+    for plane in planes.chunks(if split { ids.len() } else { planes.len().max(1) }) {
+        if split && looks_random(plane) {
+            put_raw(plane, out)
+        } else {
+            encoder.bytes_at(1, plane, out)
+        }
+    }
+}
+
+fn undash(uuid: &[u8; UUID_BYTES]) -> [u8; 32] {
+    let mut digits = [0; 32];
+    for (to, from, length) in UUID_GROUPS {
+        digits[to..to + length].copy_from_slice(&uuid[from..from + length]);
+    }
+    digits
+}
+
+/// 64 random bytes have about 57 distinct values. With 6 bits of entropy they have about 41.
+fn looks_random(plane: &[u8]) -> bool {
+    let mut seen = [false; 256];
+    plane.iter().take(64).for_each(|&byte| seen[usize::from(byte)] = true);
+    seen.iter().filter(|&&seen| seen).count() >= 50
+}
+
+/// One column's ids, decoded.
+pub(super) struct Ids {
+    pub count: usize,
+    is_uuid: bool,
+    digits: usize,
+    /// Every id's digits, padded to an even number.
+    text: Vec<u8>,
+}
+
+impl Ids {
+    pub fn decode(input: &mut &[u8], kind: Kind, count: usize) -> Result<Self> {
+        let (digits, upper) = kind.hex_digits().ok_or_else(|| damaged("a kind of id"))?;
+        let width = digits.div_ceil(2);
+        let parts = if take_byte(input)? == 0 { count.min(1) } else { width };
+        let mut planes = Vec::new();
+        for _ in 0..parts {
+            planes.extend(decode_bytes(input)?);
+            if planes.len() > count * width {
+                break;
+            }
+        }
+        if planes.len() != count * width {
+            return Err(damaged("ids"));
+        }
+        let mut binary = vec![0; planes.len()];
+        for (position, plane) in planes.chunks(count.max(1)).enumerate() {
+            binary.chunks_exact_mut(width).zip(plane).for_each(|(id, &byte)| id[position] = byte);
+        }
+        let letters = if upper { b'A' } else { b'a' } - 10;
+        let digit = |nibble: u8| nibble + if nibble < 10 { b'0' } else { letters };
+        let text: Vec<_> =
+            binary.iter().map(|&byte| [digit(byte >> 4), digit(byte & 15)]).collect();
+        Ok(Self {
+            count,
+            is_uuid: matches!(kind, Kind::Uuid { .. }),
+            digits,
+            text: text.into_flattened(),
+        })
+    }
+
+    #[inline]
+    pub fn write(&self, index: usize, out: &mut Vec<u8>) {
+        let digits = &self.text[index * self.digits.next_multiple_of(2)..][..self.digits];
+        if !self.is_uuid {
+            return out.extend_from_slice(digits);
+        }
+        let mut uuid = [b'-'; UUID_BYTES];
+        for (from, to, length) in UUID_GROUPS {
+            uuid[to..to + length].copy_from_slice(&digits[from..from + length]);
+        }
+        out.extend_from_slice(&uuid);
+    }
+
+    /// The rising positions of the ids that may contain a run of letters and digits.
+    pub fn containing(&self, run: &Finder<'_>) -> Vec<usize> {
+        let stride = self.digits.next_multiple_of(2);
+        let (mut found, mut from) = (Vec::new(), 0);
+        while let Some(at) = run.find(&self.text[from..]) {
+            let index = (from + at) / stride;
+            found.push(index);
+            from = (index + 1) * stride;
+        }
+        found
+    }
+}

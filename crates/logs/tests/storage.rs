@@ -1,0 +1,147 @@
+//! What files must do beyond giving the right lines: stay cheap to read, and show their damage.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt, future::BoxFuture};
+use object_store::{ObjectStoreExt, memory::InMemory};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use treering_core::{
+    Batch, Bounds, Cache, Engine, Error, Files, Labels, LabelsRef, Log, Phase, Query, Result,
+    SERVICE_NAME, Sink, Table, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_logs::{
+    LogBatch, LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, volumes,
+};
+
+fn trace_id(number: i64) -> String {
+    format!("{:032x}", StdRng::seed_from_u64(number as u64).random::<u128>())
+}
+
+fn batch(lines: impl IntoIterator<Item = (i64, String)>) -> Arc<LogBatch> {
+    let mut builder = LogBatchBuilder::new(&Tenant::default());
+    builder.stream(Labels::from_pairs([(SERVICE_NAME, "cart")]).iter());
+    for (time, line) in lines {
+        builder.push(Timestamp(time), &line, LabelsRef::default());
+    }
+    Arc::new(builder.finish())
+}
+
+fn requests(numbers: Range<i64>) -> Arc<LogBatch> {
+    batch(numbers.map(|n| (n, format!("served in {}ms trace_id={}", n * n % 977, trace_id(n)))))
+}
+
+async fn stored(flushes: impl IntoIterator<Item = Arc<LogBatch>>) -> Local {
+    let local = Local::new(Arc::new(LogEngine)).await.unwrap();
+    for batch in flushes {
+        local.write(batch).await.unwrap();
+        local.flush().await.unwrap();
+    }
+    local
+}
+
+async fn lines_with(local: &Local, query: &Query, text: &str) -> Result<Vec<String>> {
+    let prefilter = Prefilter::Contains(text.into());
+    let select = Select {
+        matchers: Vec::new(),
+        time: TimeRange::ALL,
+        prefilter,
+        lines: true,
+        metadata: true,
+    };
+    let mut lines = Vec::new();
+    for unit in scan(&local.cold().shard(query), select, Order::OldestFirst).await?.units {
+        for block in unit.read().await? {
+            let block = block?;
+            lines.extend((0..block.times().len()).map(|row| block.line(row).to_owned()));
+        }
+    }
+    Ok(lines)
+}
+
+#[tokio::test]
+async fn a_thousand_equal_lines_count_a_thousand_however_often_they_are_resent() {
+    let equal = batch((0..1000).map(|_| (7, "tick".to_owned())));
+    let local = stored([equal.clone(), equal.clone()]).await;
+    for phase in [Phase::Live, Phase::Closed] {
+        local.compact(phase).await.unwrap();
+        local.write(equal.clone()).await.unwrap();
+        let sizes = volumes(&local.shard(&Query::default()), &[], TimeRange::ALL).await.unwrap();
+        assert_eq!((sizes[0].entries, sizes[0].line_bytes), (1000, 4000));
+    }
+}
+
+#[tokio::test]
+async fn lines_of_one_instant_keep_the_order_they_were_sent_in() {
+    let trace = ["panic: oops", "at main", "at boot", "at main"];
+    let local = stored([batch(trace.map(|line| (7, line.to_owned())))]).await;
+    local.compact(Phase::Closed).await.unwrap();
+    assert_eq!(lines_with(&local, &Query::default(), "").await.unwrap(), trace);
+}
+
+#[tokio::test]
+async fn counts_and_searches_for_ids_read_a_small_share_of_a_file() {
+    let local = stored((0..60).map(|flush| requests(flush * 5000..(flush + 1) * 5000))).await;
+    local.compact(Phase::Closed).await.unwrap();
+    let size: u64 = local.list().iter().map(|file| file.size).sum();
+
+    let query = Query::default();
+    let sizes = volumes(&local.cold().shard(&query), &[], TimeRange::ALL).await.unwrap();
+    assert_eq!((sizes[0].entries, query.stats().requests), (300_000, 1));
+
+    let id = trace_id(123_456);
+    for (needle, found) in [(&id[..], 1), (&id[5..21], 1), ("OutOfMemory", 0)] {
+        let query = Query::default();
+        assert_eq!(lines_with(&local, &query, needle).await.unwrap().len(), found);
+        let stats = query.stats();
+        assert!(stats.requests <= 4 && stats.bytes_fetched < size / 10, "{needle}: {stats:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_damaged_file_is_named_and_never_gives_a_wrong_answer() {
+    let (local, rng) = (stored([requests(0..5000)]).await, &mut StdRng::seed_from_u64(1));
+    let path = local.store().list(None).try_next().await.unwrap().unwrap().location;
+    let sound = local.store().get(&path).await.unwrap().bytes().await.unwrap();
+    let expected = lines_with(&local, &Query::default(), &trace_id(9)).await.unwrap();
+    for _ in 0..100 {
+        let mut damaged = sound.to_vec();
+        let near_end = rng.random_range(sound.len() - 300..sound.len());
+        let at = if rng.random() { near_end } else { rng.random_range(8..sound.len()) };
+        damaged[at] ^= rng.random_range(1..=255);
+        local.store().put(&path, damaged.into()).await.unwrap();
+        let names_it =
+            |error| matches!(error, Error::Corrupt(cause) if cause.contains(path.as_ref()));
+        assert!(local.cold().verify().await.is_err_and(names_it));
+        let found = lines_with(&local, &Query::default(), &trace_id(9)).await;
+        assert!(found.map_or_else(names_it, |lines| lines == expected));
+    }
+}
+
+struct DirectLog(Arc<dyn Table>);
+
+impl Log for DirectLog {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        std::future::ready(self.0.apply(record)).boxed()
+    }
+}
+
+#[tokio::test]
+async fn a_bad_or_misrouted_part_is_refused_before_it_can_block_a_flush() {
+    let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
+    let log = DirectLog(LogEngine.open(files.clone(), Arc::default()).await.unwrap());
+    let part = requests(0..3).encode(&[0, 1, 2], &[]);
+    let later = Bounds { time: TimeRange::new(Timestamp(1), Timestamp::MAX), ..Bounds::ALL };
+    assert!(matches!(log.0.write(part.clone(), later, &log).await, Err(Error::Stale(_))));
+
+    let (rng, mut refused) = (&mut StdRng::seed_from_u64(2), 0);
+    for _ in 0..5000 {
+        let mut damaged = part.to_vec();
+        damaged[rng.random_range(0..part.len())] = rng.random();
+        refused += usize::from(log.0.write(damaged.into(), Bounds::ALL, &log).await.is_err());
+    }
+    assert!(refused > 500);
+    log.0.freeze();
+    let list = log.0.flush(1, &files.writer("1".into())).await.unwrap();
+    assert!(LogEngine.verify(&files, &list, Bounds::ALL).await.unwrap() >= 3);
+}
