@@ -1,0 +1,46 @@
+# The deterministic simulation
+
+The protocol has to be tested at pauses and lost replies that real processes hit once in thousands of runs.
+
+## Why not turmoil
+
+Turmoil simulates sockets, and steps every host's runtime in fixed ticks. The protocol needs only a request and a reply,
+and the runs include 480 hosts and a weekend's shutdown. So all nodes share one paused tokio runtime, whose clock jumps
+to the next timer. Every task starts through the node's `Spawner`, where the simulation can stop polling it (a pause) or
+drop it (a crash). The product code has no test hooks but the safeguard switches. A seed of 100 s of faults takes about
+0.15 s of CPU.
+
+Replay needs ordered maps, `biased` in every `select!`, and no `tokio::sync::watch`, which spreads its waiters over
+notifiers at random. A test runs one seed twice and compares a digest of every write and its time.
+
+Random timing seldom hits a window of one request, so half the faults strike the next node to write a manifest, a
+segment, a slot or the map.
+
+## What it found
+
+| Fault | Fix |
+| --- | --- |
+| A segment PUT that was never answered stalled a table's flushes, until backpressure refused its writes for good. Logs and manifests were hedged, but engines had the bare store. | Engines get a store that times out, retries and hedges. |
+| A current record was refused as too new, in one seed of the first 612. A timestamp from the store is only a lower bound on its clock, and can be many seconds old when a node that starts among store errors reads it. | The refusal uses an upper bound, from when the request before was sent. |
+| An isolated coordinator expelled members one by one as each fell silent, so it never saw a majority against it. The first test passed on its one seed, and failed on 20. | Members about to expire count as silent. |
+
+One failure was the test's own: the final audit asked a process that the last fault had started a moment before. The
+run now first requires every node to be ready, within the time allowed for recovery.
+
+No seed has lost or doubled a record with all safeguards on.
+
+## The checks can fail
+
+Each safeguard was removed in turn, and counts as caught only when a client gets a wrong answer.
+
+| Removed | First seed to fail | The answer |
+| --- | --- | --- |
+| the seal | 11 | lacks an acknowledged record |
+| the manifest's token | 30 | lacks an acknowledged record |
+| the horizon | 0 | lacks an acknowledged record |
+| the wait L | 1 | lacks an acknowledged record |
+| acknowledging only the stored prefix | 5 | lacks an acknowledged record |
+| deduplication, in the toy engine | 0 | repeats a record |
+
+Code takes no time in the simulation, so it says nothing of a starved heartbeat or a slow replay. A pause begins only
+where a task awaits.
