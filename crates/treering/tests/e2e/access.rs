@@ -1,0 +1,130 @@
+//! Tenants, credentials and TLS.
+
+use std::process::{Command, Stdio};
+
+use reqwest::blocking::{Client, RequestBuilder};
+use serde_json::json;
+
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, output, write_file,
+    },
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
+};
+
+const CREDENTIALS: &str = r#"
+[[credential]]
+token = "red-token"
+tenants = ["red"]
+rights = ["read", "write"]
+
+[[credential]]
+user = "grafana"
+password = "grafana-password"
+tenants = ["*"]
+rights = ["read"]
+
+[[credential]]
+token = "admin-token"
+rights = ["admin"]
+"#;
+
+#[test]
+fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let cluster = Cluster::start_in(
+        dir,
+        2,
+        &[("TREERING_CREDENTIALS", &file), ("TREERING_FLUSH_INTERVAL", "1s")],
+    );
+    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let sample = || remote_write(url, vec![series(&[("__name__", "scarlet")], &[(now, 1.0)])]);
+    let line = loki_push(
+        url,
+        json!([{"stream": {"app": "scarlet"}, "values": [[nanos(now), "scarlet"]]}]),
+    );
+    for write in [sample(), line, otlp_spans(url, vec![span("scarlet", 9, now)])] {
+        assert!(deliver(write.bearer_auth("red-token")).0 < 300);
+    }
+
+    let get = |path: &str| HTTP.get(format!("{}{path}", cluster.url(1)));
+    let grafana = |request: RequestBuilder, tenant| {
+        request.basic_auth("grafana", Some("grafana-password")).header("X-Scope-OrgID", tenant)
+    };
+    for path in [
+        "/api/v1/query?query={__name__=~\"s.*\"}",
+        "/api/v1/label/__name__/values",
+        "/loki/api/v1/query_range?query={app=~\"s.*\"}",
+        "/loki/api/v1/label/app/values",
+        "/api/traces/9",
+        "/api/search?q={}",
+        "/api/v2/search/tag/resource.service.name/values",
+        "/jaeger/api/services",
+    ] {
+        assert!(deliver(get(path).bearer_auth("red-token")).1.contains("scarlet"), "{path}");
+        assert!(deliver(grafana(get(path), "red")).1.contains("scarlet"), "{path}");
+        assert!(!deliver(grafana(get(path), "blue")).1.contains("scarlet"), "{path}");
+    }
+
+    for (request, status) in [
+        (sample(), 401),
+        (sample().bearer_auth("guess"), 401),
+        (grafana(sample(), "red"), 403),
+        (sample().bearer_auth("red-token").header("X-Scope-OrgID", "blue"), 403),
+        (grafana(get("/api/v1/labels"), "red/exemplars"), 400),
+        (get("/api/v1/labels").bearer_auth("admin-token"), 403),
+        (get("/admin/status").bearer_auth("red-token"), 403),
+        (get("/admin/status").bearer_auth("admin-token"), 200),
+        (HTTP.post(format!("{url}/internal/v1/task")).bearer_auth("admin-token"), 401),
+        (get("/ready"), 200),
+    ] {
+        assert_eq!(deliver(request).0, status);
+    }
+    let told =
+        deliver(get("/admin/status").bearer_auth("admin-token")).1 + &deliver(get("/metrics")).1;
+    let logged = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();
+    for secret in ["red-token", "grafana-password", "secret"] {
+        assert!(!told.contains(secret) && !logged.contains(secret), "{secret}");
+    }
+}
+
+#[test]
+fn nodes_speak_tls_to_clients_and_to_each_other() {
+    let cluster = Cluster::start(1, &[]);
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    let cert = write_file(cluster.dir.path(), "cert.pem", &identity.cert.pem());
+    let key = write_file(cluster.dir.path(), "key.pem", &identity.signing_key.serialize_pem());
+    let addresses = [free_ports(1), free_ports(1)].map(|port| format!("127.0.0.1:{port}"));
+    let _nodes =
+        [(&addresses[0], "writer,coordinator,compactor"), (&addresses[1], "gateway,querier")].map(
+            |(address, roles)| {
+                let mut serve = Command::new(TREERING);
+                serve.args([
+                    "serve",
+                    "--store",
+                    "s3://treering/tls",
+                    "--listen",
+                    address,
+                    "--roles",
+                    roles,
+                ]);
+                serve.args(["--tls-cert", &cert, "--tls-key", &key, "--tls-ca", &cert]);
+                Running::start(serve.envs(&cluster.nodes[0].env).stderr(Stdio::null()))
+            },
+        );
+
+    let authority = reqwest::Certificate::from_pem(identity.cert.pem().as_bytes()).unwrap();
+    let client = Client::builder().no_proxy().tls_certs_only([authority]).build().unwrap();
+    let url = format!("https://{}", addresses[1]);
+    eventually("the gateway", || {
+        client.get(format!("{url}/ready")).send().ok()?.error_for_status().ok()
+    });
+    let write =
+        remote_write(&url, vec![series(&[("__name__", "m")], &[(now_millis() - 1000, 42.0)])]);
+    assert_eq!(deliver(RequestBuilder::from_parts(client.clone(), write.build().unwrap())).0, 204);
+    assert!(deliver(client.get(format!("{url}/api/v1/query?query=m"))).1.contains("\"42\""));
+    let status = output(Command::new(TREERING).args(["status", "--url", &url, "--tls-ca", &cert]));
+    assert!(status.contains(&format!("https://{}", addresses[0])), "{status}");
+    assert!(HTTP.get(format!("http://{}/ready", addresses[0])).send().is_err());
+}

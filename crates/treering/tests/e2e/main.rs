@@ -1,0 +1,11 @@
+//! Runs the `treering` binary as users do: real node processes, sockets and clients, over a store
+//! that answers in 20 to 200 ms.
+
+mod access;
+mod clients;
+mod harness;
+mod lifecycle;
+mod otlp_metrics;
+mod remote_write;
+mod senders;
+mod writes;

@@ -1,0 +1,98 @@
+//! How OTLP metrics become Prometheus series.
+
+use std::collections::BTreeMap;
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, HTTP, now_millis, only_value, promql},
+    senders::{deliver, nanos},
+};
+
+fn text(key: &str, value: &str) -> Value {
+    json!({"key": key, "value": {"stringValue": value}})
+}
+
+fn export(url: &str, metrics: Value) {
+    let attributes =
+        [text("service.name", "api"), text("service.namespace", "shop"), text("host.name", "h1")];
+    let request = json!({"resourceMetrics": [{"resource": {"attributes": attributes}, "scopeMetrics": [{"metrics": metrics}]}]});
+    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&request)), (200, "{}".into()));
+}
+
+#[test]
+fn each_kind_of_point_gets_prometheus_names() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let time = nanos(millis);
+    export(
+        url,
+        json!([
+            {"name": "sent", "unit": "By", "sum": {"isMonotonic": true, "aggregationTemporality": 2, "dataPoints": [
+                {"timeUnixNano": time, "asInt": "7", "attributes": [text("a.b", "2"), text("a_b", "1"), text("0", "z")]}]}},
+            {"name": "odd", "gauge": {"dataPoints": [{"timeUnixNano": time, "asDouble": "NaN", "exemplars": [{"asInt": 1}]}]}},
+            {"name": "gone", "gauge": {"dataPoints": [{"timeUnixNano": nanos(millis - 5), "asInt": 1}, {"timeUnixNano": time, "flags": 1}]}},
+            {"name": "wait", "unit": "s", "histogram": {"aggregationTemporality": 2, "dataPoints": [
+                {"timeUnixNano": time, "count": 6, "sum": 4.5, "explicitBounds": [0.5, 1], "bucketCounts": ["1", 2, 3]}]}},
+            {"name": "size", "summary": {"dataPoints": [
+                {"timeUnixNano": time, "count": 2, "sum": 3, "quantileValues": [{"quantile": 0.99, "value": 2}]}]}},
+            {"name": "fine", "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [
+                {"timeUnixNano": time, "count": 7, "sum": 7, "scale": 9, "positive": {"offset": -1, "bucketCounts": [1, 2, 4]}}]}},
+        ]),
+    );
+
+    let result = promql(url, r#"{job="shop/api", __name__!="fine"}"#, millis);
+    let describe = |series: &Value| {
+        let labels =
+            series["metric"].as_object().unwrap().iter().filter(|(name, _)| *name != "job");
+        let labels: BTreeMap<_, _> =
+            labels.map(|(name, value)| (name, value.as_str().unwrap())).collect();
+        format!(
+            "{} {}",
+            labels.into_values().collect::<Vec<_>>().join(" "),
+            series["value"][1].as_str().unwrap()
+        )
+    };
+    let mut found: Vec<_> = result.as_array().unwrap().iter().map(describe).collect();
+    found.sort();
+    assert_eq!(
+        found,
+        [
+            "odd NaN",
+            "sent_bytes_total 1;2 z 7",
+            "size 0.99 2",
+            "size_count 2",
+            "size_sum 3",
+            "target_info h1 1",
+            "wait_seconds_bucket +Inf 6",
+            "wait_seconds_bucket 0.5 1",
+            "wait_seconds_bucket 1 3",
+            "wait_seconds_count 6",
+            "wait_seconds_sum 4.5",
+        ]
+    );
+    // Scale 9 is one finer than Prometheus has: the two buckets just above 1 become one.
+    let buckets = &promql(url, "fine", millis)[0]["histogram"][1]["buckets"];
+    assert_eq!(
+        [&buckets[0][2], &buckets[0][3], &buckets[1][1], &buckets[1][3]],
+        ["1", "1", "1", "6"]
+    );
+}
+
+#[test]
+fn a_resent_delta_counts_once() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (millis, delta) in [(now - 2000, 5), (now - 1000, 7), (now - 1000, 7)] {
+        let points = json!([{"timeUnixNano": nanos(millis), "asInt": delta}]);
+        export(
+            url,
+            json!([
+                {"name": "jobs", "sum": {"isMonotonic": true, "aggregationTemporality": 1, "dataPoints": points}},
+                {"name": "depth", "gauge": {"dataPoints": points}},
+            ]),
+        );
+    }
+    assert_eq!(only_value(&promql(url, "sum_over_time(jobs[1m])", now)), 12.0);
+    assert_eq!(only_value(&promql(url, "depth", now)), 7.0);
+}

@@ -1,0 +1,167 @@
+//! What remote write 1.0 and 2.0 store and refuse.
+
+use prost::Message;
+use serde_json::json;
+
+use crate::{
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
+    senders::{Sample, deliver, remote_write, series},
+};
+
+const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
+
+#[test]
+fn labels_are_put_in_order_and_a_bad_series_does_not_sink_its_neighbours() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let at = |seconds: i64| now - 10_000 + seconds * 1000;
+    let mut not_utf8 = series(&[("__name__", "m"), ("a", "")], &[(now, 1.0)]);
+    not_utf8.labels[1].value = vec![0xff];
+    let (status, text) = deliver(remote_write(
+        url,
+        vec![
+            series(&[("__name__", "m"), ("a", "1"), ("b.c", "é")], &[(at(0), 1.0), (at(1), STALE)]),
+            series(
+                &[("b.c", "é"), ("empty", ""), ("a", "1"), ("__name__", "m")],
+                &[(at(2), 2.0), (at(3), f64::NAN)],
+            ),
+            series(&[("a", "1")], &[(now, 1.0)]),
+            series(&[("__name__", "m"), ("a", "1"), ("a", "2")], &[(now, 1.0)]),
+            not_utf8,
+            series(&[("__name__", "m"), ("a", &"x".repeat(40_000))], &[(now, 1.0)]),
+            series(&[("__name__", "m")], &[(0, 1.0)]),
+        ],
+    ));
+    assert_eq!(status, 400);
+    for part in ["5 refused", "3 malformed", "1 too_large", "1 no_timestamp"] {
+        assert!(text.contains(part), "{text}");
+    }
+    let result = promql(url, "m[1m]", now);
+    assert_eq!(result[0]["metric"], json!({"__name__": "m", "a": "1", "b.c": "é"}));
+    let values: Vec<_> =
+        result[0]["values"].as_array().unwrap().iter().map(|point| &point[1]).collect();
+    assert_eq!((values, result.get(1)), (vec![&json!("1"), &json!("2"), &json!("NaN")], None));
+
+    let (status, text) = deliver(remote_write(
+        url,
+        vec![series(&[("__name__", "m"), ("a", "1"), ("b.c", "é")], &[(at(0), 9.0)])],
+    ));
+    assert!(status == 400 && text.contains("1 conflict"), "{text}");
+    assert_eq!(only_value(&promql(url, "m", at(0))), 1.0);
+}
+
+#[derive(Message)]
+struct Request {
+    #[prost(string, repeated, tag = "4")]
+    symbols: Vec<String>,
+    #[prost(message, repeated, tag = "5")]
+    series: Vec<Series>,
+}
+
+#[derive(Message)]
+struct Series {
+    #[prost(uint32, repeated, tag = "1")]
+    labels: Vec<u32>,
+    #[prost(message, repeated, tag = "2")]
+    samples: Vec<Sample>,
+    #[prost(message, optional, tag = "3")]
+    histogram: Option<Histogram>,
+    #[prost(message, optional, tag = "4")]
+    exemplar: Option<Exemplar>,
+    #[prost(message, optional, tag = "5")]
+    metadata: Option<Metadata>,
+}
+
+#[derive(Message)]
+struct Histogram {
+    #[prost(uint64, tag = "1")]
+    count: u64,
+    #[prost(double, tag = "3")]
+    sum: f64,
+    #[prost(message, optional, tag = "11")]
+    span: Option<Span>,
+    #[prost(sint64, repeated, tag = "12")]
+    deltas: Vec<i64>,
+    #[prost(int64, tag = "15")]
+    millis: i64,
+}
+
+#[derive(Message)]
+struct Span {
+    #[prost(sint32, tag = "1")]
+    offset: i32,
+    #[prost(uint32, tag = "2")]
+    length: u32,
+}
+
+#[derive(Message)]
+struct Exemplar {
+    #[prost(uint32, repeated, tag = "1")]
+    labels: Vec<u32>,
+    #[prost(double, tag = "2")]
+    value: f64,
+    #[prost(int64, tag = "3")]
+    millis: i64,
+}
+
+#[derive(Message)]
+struct Metadata {
+    #[prost(uint32, tag = "1")]
+    kind: u32,
+    #[prost(uint32, tag = "3")]
+    help: u32,
+}
+
+#[test]
+fn version_two_stores_histograms_exemplars_and_metadata_and_counts_a_resend_as_written() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let symbols = ["", "__name__", "hits_total", "wait", "trace_id", "abc", "Hits <so> far."];
+    let span = Some(Span { offset: -1, length: 2 });
+    let request = Request {
+        symbols: symbols.map(String::from).into(),
+        series: vec![
+            Series {
+                labels: vec![1, 2],
+                samples: vec![Sample { value: 3.0, millis }],
+                exemplar: Some(Exemplar { labels: vec![4, 5], value: 0.5, millis }),
+                metadata: Some(Metadata { kind: 1, help: 6 }),
+                histogram: None,
+            },
+            Series {
+                labels: vec![1, 3],
+                histogram: Some(Histogram {
+                    count: 5,
+                    sum: 2.5,
+                    span,
+                    deltas: vec![3, -1],
+                    millis,
+                }),
+                ..Series::default()
+            },
+        ],
+    };
+    for _ in 0..2 {
+        let post = HTTP.post(format!("{url}/api/v1/write")).header("content-encoding", "zstd");
+        let post = post
+            .header("content-type", "application/x-protobuf;proto=io.prometheus.write.v2.Request");
+        let response =
+            post.body(zstd::encode_all(&request.encode_to_vec()[..], 1).unwrap()).send().unwrap();
+        assert_eq!(response.status(), 204);
+        for kind in ["samples", "histograms", "exemplars"] {
+            assert_eq!(
+                response.headers()[format!("x-prometheus-remote-write-{kind}-written")],
+                "1"
+            );
+        }
+    }
+    let histogram = json!({"count": "5", "sum": "2.5", "buckets": [[0, "0.25", "0.5", "3"], [0, "0.5", "1", "2"]]});
+    assert_eq!(promql(url, "wait", millis)[0]["histogram"][1], histogram);
+    let metadata =
+        json!({"hits_total": [{"type": "counter", "help": "Hits <so> far.", "unit": ""}]});
+    assert_eq!(get_json(url, "/api/v1/metadata", &[])["data"], metadata);
+    let exemplars = get_json(url, "/api/v1/query_exemplars", &[("query", "rate(hits_total[5m])")]);
+    assert_eq!(exemplars["data"][0]["seriesLabels"], json!({"__name__": "hits_total"}));
+    let exemplars = exemplars["data"][0]["exemplars"].as_array().unwrap();
+    assert_eq!((exemplars.len(), &exemplars[0]["labels"]), (1, &json!({"trace_id": "abc"})));
+}
