@@ -4,12 +4,12 @@ Usage: send_otlp.py http|grpc URL
 """
 
 import importlib
-import logging
 import sys
 from typing import Any
 
-from opentelemetry.sdk._logs import LoggerProvider, LoggingHandler
-from opentelemetry.sdk._logs.export import BatchLogRecordProcessor
+from opentelemetry.logs import SeverityNumber
+from opentelemetry.sdk.logs import LoggerProvider
+from opentelemetry.sdk.logs.export import BatchLogRecordProcessor
 from opentelemetry.sdk.metrics import Histogram, MeterProvider
 from opentelemetry.sdk.metrics.export import PeriodicExportingMetricReader
 from opentelemetry.sdk.metrics.view import ExponentialBucketHistogramAggregation
@@ -29,7 +29,7 @@ def main(protocol: str, url: str) -> None:
     span_exporter = exporter("trace_exporter", "OTLPSpanExporter", "/v1/traces")
     traces.add_span_processor(BatchSpanProcessor(span_exporter))
     logs = LoggerProvider(resource=resource)
-    log_exporter = exporter("_log_exporter", "OTLPLogExporter", "/v1/logs")
+    log_exporter = exporter("log_exporter", "OTLPLogExporter", "/v1/logs")
     logs.add_log_record_processor(BatchLogRecordProcessor(log_exporter))
     exponential = {Histogram: ExponentialBucketHistogramAggregation()}
     metric_exporter = exporter(
@@ -37,13 +37,12 @@ def main(protocol: str, url: str) -> None:
     )
     metrics = MeterProvider([PeriodicExportingMetricReader(metric_exporter)], resource)
 
-    logger = logging.getLogger("shop")
-    logger.addHandler(LoggingHandler(logger_provider=logs))
+    logger = logs.get_logger("shop")
     tracer, meter = traces.get_tracer("shop"), metrics.get_meter("shop")
     with tracer.start_as_current_span("checkout") as root:
         with tracer.start_as_current_span("charge", attributes={"amount": 42}) as charge:
             charge.set_status(StatusCode.ERROR)
-            logger.warning("card declined")
+            logger.emit(body="card declined", severity_number=SeverityNumber.WARN)
         meter.create_counter("orders").add(3, {"shop.region": "north"})
         duration = meter.create_histogram("checkout.duration", unit="s")
         duration.record(0.25)

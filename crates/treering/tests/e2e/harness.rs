@@ -68,13 +68,11 @@ impl Process {
 
 #[derive(Deserialize)]
 struct Description {
-    store: Process,
     nodes: Vec<Process>,
 }
 
 /// A running `treering dev`.
 pub struct Cluster {
-    pub store: Process,
     pub nodes: Vec<Process>,
     _dev: Running,
     pub dir: TempDir,
@@ -96,8 +94,8 @@ impl Cluster {
             assert!(dev.0.try_wait().unwrap().is_none(), "treering dev stopped");
             fs::read(dir.path().join("cluster.json")).ok()
         });
-        let Description { store, nodes } = serde_json::from_slice(&description).unwrap();
-        Self { store, nodes, _dev: dev, dir }
+        let Description { nodes } = serde_json::from_slice(&description).unwrap();
+        Self { nodes, _dev: dev, dir }
     }
 
     pub fn url(&self, node: usize) -> &str {
