@@ -41,7 +41,7 @@ series once, on the querier, where the shared `topk` takes over.
   for A at all times, or bounding a trace's length, would fix that, and neither is built.
 - Counting the parser's recursion does not bound the tree: chains of `+` grow it in a loop, and nested chains reach a depth
   of 8,000 under a limit of 128. Trees are measured as they are built, and `&&` and `||` are lists.
-- Aborting a task does not stop a batch that is being evaluated, and a long query over many events and links can take hours
+- Aborting a task does not stop a batch that is being evaluated, and a long query over many events and links can take minutes
   on one. Loops now ask whether anybody still waits.
 - A fixed number of batches in flight can pass the query's memory limit where fewer would succeed. The width now follows the
   size of the batches seen.

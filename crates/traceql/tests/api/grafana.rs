@@ -8,7 +8,7 @@ use treering_core::Tenant;
 
 use crate::{
     language::{series, shop},
-    server::{Server, items, span_ids},
+    server::{Server, Span, items, span, span_ids},
 };
 
 type Pairs = &'static [(&'static str, &'static str)];
@@ -149,6 +149,23 @@ async fn autocompletion_is_scoped_typed_and_narrowed_by_the_query_so_far() {
         let values =
             items(&reply["tagValues"]).iter().map(|v| format!("{} {}", v["type"], v["value"]));
         assert_eq!(itertools::join(values, ", ").replace('"', ""), expected, "{tag}");
+    }
+}
+
+#[tokio::test]
+async fn without_a_range_values_come_from_the_last_hour_if_it_has_any() {
+    let server = shop().await;
+    let start_nanos = treering_eval::http::now().0 as u64;
+    let fresh =
+        Span { start_nanos, resource: json!({ "zone": "asia" }), ..span(0xc, 9, 0, "new", "x") };
+    server.write(&[fresh]).await;
+    for (tag, expected) in [
+        ("zone", json!(["asia"])),
+        ("http.method", json!(["GET"])),
+        ("service.name", json!(["cart", "db", "job", "new", "web"])),
+    ] {
+        let reply = server.json(&format!("/api/search/tag/{tag}/values"), &[]).await;
+        assert_eq!(reply["tagValues"], expected);
     }
 }
 
