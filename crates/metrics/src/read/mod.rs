@@ -46,7 +46,7 @@ async fn plan_slice(plan: Arc<Plan>, ids: KeySet) -> Result<Vec<Part>> {
     let mut task = JoinSet::new();
     task.spawn(async move {
         let slice = plan.find(&ids).await?;
-        Ok(part::parts(plan, slice))
+        part::parts(plan, slice).await
     });
     task.join_next().await.expect("a task was spawned")?
 }

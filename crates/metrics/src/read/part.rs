@@ -19,14 +19,17 @@ use crate::{
 };
 
 /// Small enough to stay near the processor's cache and to give every core a part.
-const PART_WEIGHT: f64 = (256 << 10) as f64;
-/// Epochs and replicas number their series differently, so each part of a joined slice opens many
-/// of the same blocks. Fewer, larger parts do that less often.
-const JOINED_PART_WEIGHT: f64 = (2 << 20) as f64;
-/// Long series share blocks 64 at a time.
-const MIN_PART_SERIES: usize = 64;
-/// A time and a value, gathered and then sorted.
-const BYTES_PER_WEIGHT: usize = 32;
+const MIN_PART_WEIGHT: f64 = (256 << 10) as f64;
+/// A part opens at least one block of every segment. It takes this many times their weight, so
+/// that most of what it opens is its own.
+const BLOCKS_PER_PART: f64 = 3.0;
+/// This many of the largest parts fit in a query's memory: 16 from each of a name's four shards,
+/// with room left for results.
+const PARTS_IN_MEMORY: u64 = 96;
+/// A time and a value.
+const BYTES_PER_WEIGHT: usize = 16;
+/// Up to this much is fetched once for all the parts of a slice, which would else repeat requests.
+const PREFETCH_BYTES: u64 = 32 << 20;
 
 /// Memory counted against a query until this is dropped.
 struct Charge {
@@ -55,23 +58,46 @@ pub struct Part {
 }
 
 /// Cuts a slice into parts.
-pub fn parts(plan: Arc<Plan>, mut slice: Slice) -> Vec<Part> {
-    let budget = if slice.join() { JOINED_PART_WEIGHT } else { PART_WEIGHT };
-    let weights = estimate_weights(&plan, &slice.hits);
+pub async fn parts(plan: Arc<Plan>, mut slice: Slice) -> Result<Vec<Part>> {
+    let joined = slice.join();
+    let ids = ids_by_source(&plan, &slice.hits, |index| index as u64);
+    let (weights, opened) = estimate_weights(&plan, &ids);
+    let most = plan.query.limits().memory_bytes / PARTS_IN_MEMORY / BYTES_PER_WEIGHT as u64;
+    // Epochs and replicas number their series differently, so the parts of a joined slice open
+    // many of the same blocks. Larger parts do that less often.
+    let wished = if joined { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
+    let budget = wished.min(most as f64);
+
     let slice = Arc::new(slice);
-    let (mut parts, mut start, mut end, mut weight, mut count) = (Vec::new(), 0, 0, 0.0, 0);
+    let (mut parts, mut start, mut end, mut weight) = (Vec::new(), 0, 0, 0.0);
     for series in slice.hits.chunk_by(|a, b| a.series == b.series) {
         weight += weights[end..end + series.len()].iter().sum::<f64>();
-        (end, count) = (end + series.len(), count + 1);
-        let full = weight >= if count < MIN_PART_SERIES { JOINED_PART_WEIGHT } else { budget };
-        if full || end == slice.hits.len() {
+        end += series.len();
+        if weight >= budget || end == slice.hits.len() {
             if weight > 0.0 {
                 parts.push(Part { plan: plan.clone(), slice: slice.clone(), hits: start..end });
             }
-            (start, weight, count) = (end, 0.0, 0);
+            (start, weight) = (end, 0.0);
         }
     }
-    parts
+    if parts.len() > 1 {
+        let floats = scan(&plan, &ids, |source| &source.floats).prefetch(PREFETCH_BYTES);
+        let histograms = scan(&plan, &ids, |source| &source.histograms).prefetch(PREFETCH_BYTES);
+        futures::try_join!(floats, histograms)?;
+    }
+    Ok(parts)
+}
+
+fn scan<'a>(
+    plan: &'a Plan,
+    ids: &'a [Vec<(u64, u64)>],
+    segments: fn(&Source) -> &Vec<Segment>,
+) -> Scan<'a> {
+    let mut scan = Scan::default();
+    for (source, ids) in plan.sources.iter().zip(ids) {
+        scan.add(segments(source), Wanted::Listed(ids), source.window);
+    }
+    scan
 }
 
 /// For each source, the rising ids of its hits, each with the number that `slot` gives its hit.
@@ -88,23 +114,26 @@ pub fn ids_by_source(
     lists
 }
 
-/// Guesses each hit's weight from the blocks that may hold it. It is 0 only if there are none.
-fn estimate_weights(plan: &Plan, hits: &[Hit]) -> Vec<f64> {
-    let mut weights = vec![0.0; hits.len()];
-    for (source, ids) in plan.sources.iter().zip(ids_by_source(plan, hits, |index| index as u64)) {
-        for segment in source.floats.iter().chain(&source.histograms) {
-            for (block, wanted) in segment.blocks(Wanted::Listed(&ids), source.window) {
-                let Wanted::Listed(wanted) = wanted else { continue };
-                let length = |first: i64, last: i64| last as f64 - first as f64 + 1.0;
-                let (time, window) = (block.time, source.window);
+/// Guesses each hit's weight from the blocks that may hold it, which is 0 only if there are none.
+/// Also sums the weight of the largest such block of each segment.
+fn estimate_weights(plan: &Plan, ids: &[Vec<(u64, u64)>]) -> (Vec<f64>, f64) {
+    let (mut weights, mut opened) = (vec![0.0; ids.iter().map(Vec::len).sum()], 0.0);
+    let length = |first: i64, last: i64| last as f64 - first as f64 + 1.0;
+    for (Source { window, floats, histograms, .. }, ids) in plan.sources.iter().zip(ids) {
+        for segment in floats.iter().chain(histograms) {
+            let mut largest = 0;
+            for (block, wanted) in segment.blocks(Wanted::Listed(ids), *window) {
+                let (Wanted::Listed(wanted), time) = (wanted, block.time) else { continue };
                 let share = length(time.first.max(window.first), time.last.min(window.last))
                     / length(time.first, time.last);
                 let each = 1.0 + share * f64::from(block.weight) / f64::from(block.series.max(1));
                 wanted.iter().for_each(|&(_, index)| weights[index as usize] += each);
+                largest = largest.max(block.weight);
             }
+            opened += f64::from(largest);
         }
     }
-    weights
+    (weights, opened)
 }
 
 impl Part {
@@ -119,8 +148,8 @@ impl Part {
         let ids = ids_by_source(plan, hits, |index| slots[index]);
 
         let mut charge = Charge { query: plan.query.clone(), bytes: 0 };
-        let floats = gather::<f64>(plan, &ids, |source| &source.floats, &mut charge).await?;
-        let flat = gather::<Flat>(plan, &ids, |source| &source.histograms, &mut charge).await?;
+        let floats = gather::<f64>(scan(plan, &ids, |s| &s.floats), &mut charge).await?;
+        let flat = gather::<Flat>(scan(plan, &ids, |s| &s.histograms), &mut charge).await?;
         let scanned = floats.times.len() + flat.times.len();
         plan.query.record(|stats| stats.records_scanned += scanned as u64);
 
@@ -151,16 +180,7 @@ impl Part {
     }
 }
 
-async fn gather<V: Value>(
-    plan: &Plan,
-    ids: &[Vec<(u64, u64)>],
-    segments: fn(&Source) -> &Vec<Segment>,
-    charge: &mut Charge,
-) -> Result<Samples<V>> {
-    let mut scan = Scan::default();
-    for (source, ids) in plan.sources.iter().zip(ids) {
-        scan.add(segments(source), Wanted::Listed(ids), source.window);
-    }
+async fn gather<V: Value>(scan: Scan<'_>, charge: &mut Charge) -> Result<Samples<V>> {
     let (mut gather, mut charged) = (Gather::<V>::new(Millis::ALL), 0);
     scan.run(&mut gather, |gather| {
         let added = &gather.values[std::mem::replace(&mut charged, gather.values.len())..];

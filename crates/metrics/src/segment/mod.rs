@@ -7,7 +7,11 @@ pub mod write;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::BoxFuture, stream};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, try_join_all},
+    stream,
+};
 use treering_core::{Error, Extent, FileMeta, Files, Result};
 
 use crate::{
@@ -133,6 +137,14 @@ impl<'a> Scan<'a> {
                 fetch.bytes += u64::from(block.extent.length);
             }
         }
+    }
+
+    /// Brings the blocks into the cache, unless they are more than `max_bytes`.
+    pub async fn prefetch(self, max_bytes: u64) -> Result<()> {
+        if self.0.iter().map(|fetch| fetch.bytes).sum::<u64>() <= max_bytes {
+            try_join_all(self.0.iter().map(|fetch| fetch.segment.fetch(&fetch.extents))).await?;
+        }
+        Ok(())
     }
 
     /// Decodes into `out`, and calls `after_block` on it after each block.

@@ -36,7 +36,7 @@ async fn very_long_series_survive_compaction_and_keep_their_identity_after_a_tak
     local.flush().await.unwrap();
     assert_eq!(local.verify().await.unwrap(), (SERIES * TICKS + 10) as u64);
 
-    let shard = shard(&local, &Tenant::default());
+    let shard = shard(&local.cold(), &Tenant::default());
     let (mut parts, mut samples) = (select(&shard, &[], TimeRange::ALL).await.unwrap(), 0);
     while let Some(part) = parts.try_next().await.unwrap() {
         for series in part.read().await.unwrap().iter() {
@@ -48,4 +48,5 @@ async fn very_long_series_survive_compaction_and_keep_their_identity_after_a_tak
         }
     }
     assert_eq!(samples, SERIES * TICKS + 10);
+    assert!(shard.query.stats().requests <= 3, "the parts share their requests");
 }
