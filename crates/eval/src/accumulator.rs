@@ -37,8 +37,7 @@ enum Cells {
 }
 
 impl Accumulator {
-    /// The most memory that one step takes.
-    pub const STEP_BYTES: usize = size_of::<u64>() + size_of::<Mean>();
+    
 
     pub fn new(aggregation: Aggregation, steps: usize) -> Self {
         use Aggregation as A;
@@ -52,7 +51,18 @@ impl Accumulator {
         Self { aggregation, counts: vec![0; steps], cells }
     }
 
-    /// Adds a series' column.
+    pub fn memory_bytes(&self) -> usize {
+let cells = match &self.cells {
+Cells::None => 0,
+Cells::Sums(cells) => size_of_val(&**cells),
+Cells::Means(cells) => size_of_val(&**cells),
+Cells::Extremes(cells) => size_of_val(&**cells),
+Cells::Variances(cells) => size_of_val(&**cells),
+};
+size_of::<Self>() + size_of_val(&*self.counts) + cells
+}
+
+/// Adds a series' column.
     pub fn add(&mut self, values: &[f64]) {
         self.add_from(0, values);
     }

@@ -23,8 +23,9 @@ impl Aggregator {
         let mut bytes = 0;
         let label_bytes = labels.packed().len();
         let group = self.groups.group(&self.grouping, labels, || {
-            bytes = label_bytes + size_of::<Accumulator>() + self.steps * Accumulator::STEP_BYTES;
-            Accumulator::new(self.aggregation, self.steps)
+            let group = Accumulator::new(self.aggregation, self.steps);
+bytes = label_bytes + group.memory_bytes();
+group
         });
         if bytes > 0 {
             query.charge(bytes)?;

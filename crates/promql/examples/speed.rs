@@ -1,6 +1,7 @@
 //! Times dashboard queries on an hour of 100,000 series, through the HTTP routes.
 //!
-//! `cargo run --release --example speed` measures this engine on in-memory storage. With
+//! `cargo run --release --example speed` measures this engine on in-memory storage, for the
+//! queries that contain its argument. With
 //! `PEER_URL` and `PEER_PID` it also loads an empty VictoriaMetrics with the same samples,
 //! and measures it in turn. CPU time is read from `/proc`.
 
@@ -12,6 +13,10 @@ use treering_eval::http::now;
 use treering_metrics::{MetricsEngine, SampleBatch};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+/// As in the server.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SERIES: usize = 100_000;
 const SAMPLES: i64 = 240;
@@ -37,7 +42,7 @@ async fn main() -> Result<()> {
     let client = reqwest::Client::new();
     let end = now().millis() / 60_000 * 60 - 600;
     let local = load(&client, peer.as_ref().map(|peer| &*peer.0), end * 1000).await?;
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:25000").await?;
     let own = (format!("http://{}", listener.local_addr()?), "self".to_owned());
     let router = treering_promql::router(Arc::new(local));
     let router =
@@ -47,7 +52,8 @@ async fn main() -> Result<()> {
         }));
     tokio::spawn(axum::serve(listener, router).into_future());
 
-    for (query, is_range) in QUERIES {
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+for (query, is_range) in QUERIES.into_iter().filter(|query| query.0.contains(&wanted)) {
         println!("{query} ({})", if is_range { "one hour, step 15s" } else { "instant" });
         for (url, process) in [&own].into_iter().chain(&peer) {
             let path = if is_range { "query_range" } else { "query" };

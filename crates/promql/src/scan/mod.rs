@@ -29,6 +29,7 @@ use crate::{Points, notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy while others wait for the store.
 const PARTS_IN_FLIGHT: usize = 16;
+const STRIPES: usize = 32;
 /// How long a task computes before it lets others run, or itself be cancelled.
 const TIME_SLICE: Duration = Duration::from_millis(2);
 
@@ -121,18 +122,23 @@ struct Job {
     /// The partial results that no task is using. A task takes one only once its part is read, so
     /// there are about as many as cores, however many parts there are.
     idle: Mutex<Vec<(Reduce, Context)>>,
+/// Where series go once a task's own partial result is full. Each group has one stripe, so
+/// many groups are held once, not once a core.
+shared: [Mutex<Reduce>; STRIPES],
 }
 
 async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
     let parts = metrics::select(shard, &scan.source.matchers, scan.source.time()).await?;
     let (query, deadline) = (shard.query.clone(), Context::deadline(&shard.query));
-    let job = Arc::new(Job { query, scan, empty, deadline, idle: Mutex::default() });
+    let shared = std::array::from_fn(|_| Mutex::new(empty.clone()));
+let job = Arc::new(Job { query, scan, empty, deadline, idle: Mutex::default(), shared });
     let spawn =
         |part| AbortOnDropHandle::new(tokio::spawn(job.clone().run(part))).map(|done| done?);
     parts.try_for_each_concurrent(PARTS_IN_FLIGHT, spawn).await?;
 
     let (mut all, mut notes) = (job.empty.clone(), Notes::default());
-    for (reduce, context) in job.idle.lock().drain(..) {
+    job.shared.iter().for_each(|stripe| all.merge(std::mem::take(&mut stripe.lock())));
+for (reduce, context) in job.idle.lock().drain(..) {
         all.merge(reduce);
         notes.merge(context.notes);
     }
@@ -155,7 +161,11 @@ impl Job {
             for stage in &scan.stages {
                 stage.apply(&series.labels, &mut values, &mut context)?;
             }
-            reduce.add(query, series.labels, &mut values, &mut context.notes)?;
+            let (values, notes) = (&mut values, &mut context.notes);
+match reduce.overflow(&series.labels) {
+None => reduce.add(query, series.labels, values, notes)?,
+Some(hash) => self.shared[hash % STRIPES].lock().add(query, series.labels, values, notes)?,
+}
             if slice_start.elapsed() > TIME_SLICE {
                 tokio::task::yield_now().await;
                 slice_start = Instant::now();

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, Query, Result};
 use treering_eval::{Accumulator, Aggregation, Column, Grouping, Groups, Order, top_k};
 
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
 use crate::{
     histogram::Total,
     notes::{Note, Notes},
@@ -14,6 +16,8 @@ use crate::{
 
 /// `topk` gathers at least this many series before it drops the beaten ones.
 const TOP_BATCH: usize = 512;
+/// The groups that one task keeps to itself: about what stays in a core's cache.
+const PRIVATE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reduce {
@@ -64,7 +68,14 @@ impl Reduce {
         self.fold.is_none() && self.top.is_none()
     }
 
-    /// Takes in one series. What is left in `values` is scrap.
+    /// The hash of a series' group, if this already holds as many groups as one task should.
+pub fn overflow(&self, labels: &LabelsRef<'_>) -> Option<usize> {
+let fold = self.fold.as_ref().filter(|_| self.charged_bytes > PRIVATE_BYTES && self.groups.len() > 1)?;
+let kept = labels.clone().filter(|(name, _)| fold.grouping.keeps(name));
+Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) as usize)
+}
+
+/// Takes in one series. What is left in `values` is scrap.
     pub fn add(
         &mut self,
         query: &Query,
@@ -79,8 +90,8 @@ impl Reduce {
         let mut bytes = 0;
         if let Some(Fold { aggregation, grouping }) = &self.fold {
             let group = self.groups.group(grouping, labels, || {
-                bytes = label_bytes + size_of::<Group>() + values.steps() * Accumulator::STEP_BYTES;
                 let floats = Accumulator::new(*aggregation, values.steps());
+bytes = label_bytes + size_of::<Group>() + floats.memory_bytes();
                 Group { floats, histograms: Vec::new(), drops_name: false }
             });
             bytes += group.add(*aggregation, values, notes);
