@@ -1,6 +1,7 @@
 //! What every parser does with a field that it finds: name it, and keep it if the query needs it.
 
 use bumpalo::{Bump, collections::String as ArenaString};
+use itertools::Itertools;
 
 use super::record::{CLASH_SUFFIX, Origin, Record};
 
@@ -16,13 +17,21 @@ pub enum Wanted {
 }
 
 impl Wanted {
-    /// Whether the field or metadata `name` can end up under a wanted name.
+    /// Whether the field `name` can end up under a wanted name.
     pub fn includes_field(&self, name: &str) -> bool {
         self.any(|wanted| wanted.strip_prefix(name).is_some_and(|s| matches!(s, "" | CLASH_SUFFIX)))
     }
 
     pub fn includes_prefix(&self, prefix: &str) -> bool {
         self.any(|wanted| wanted.starts_with(prefix))
+    }
+
+    /// The metadata that can matter, or `None` for all. It cannot take a name that the stream has.
+    pub fn metadata(&self, in_stream: impl Fn(&str) -> bool) -> Option<Vec<String>> {
+        let Self::Only(names) = self else { return None };
+        let own = names.iter().map(String::as_str).filter(|name| !in_stream(name));
+        let clashing = names.iter().filter_map(|name| name.strip_suffix(CLASH_SUFFIX));
+        Some(own.chain(clashing).sorted().dedup().map(str::to_owned).collect())
     }
 
     /// Whether a parser has nothing left to find.

@@ -21,7 +21,7 @@ use self::line_filter::LineTest;
 pub use self::{
     extract::Wanted,
     json::keys_of,
-    record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Origin, Record},
+    record::{ERROR, ERROR_DETAILS, Origin, Record, StreamLabels},
     step::Step,
 };
 use crate::syntax::Stage;

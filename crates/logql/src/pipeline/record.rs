@@ -6,8 +6,6 @@
 use bumpalo::{Bump, collections::Vec};
 use treering_core::{Error, LabelsRef, Result, Timestamp};
 
-use super::Wanted;
-
 pub const ERROR: &str = "__error__";
 pub const ERROR_DETAILS: &str = "__error_details__";
 /// Added to a name that the stream or its metadata already has.
@@ -74,8 +72,8 @@ impl<'a> Record<'a> {
         record
     }
 
-    pub fn add_metadata(&mut self, metadata: LabelsRef<'a>, wanted: &Wanted) {
-        for (name, value) in metadata.filter(|(name, _)| wanted.includes_field(name)) {
+    pub fn add_metadata(&mut self, metadata: LabelsRef<'a>) {
+        for (name, value) in metadata {
             let name = if self.in_stream(name) { self.clashing(name) } else { name };
             self.put(Label { name, value, origin: Origin::Metadata });
         }

@@ -151,8 +151,9 @@ impl Entries {
             best: Mutex::default(),
             bound: AtomicI64::new(bound),
         });
-        let start = |unit: Unit| {
-            search.open_time().overlaps(unit.time()).then(|| search.clone().read(unit))
+        let start = |mut unit: Unit| {
+            unit.narrow(search.open_time());
+            (!unit.time().is_empty()).then(|| search.clone().read(unit))
         };
         each_unit(scan.units, FIRST_UNITS, start, Ok).await?;
         let best = std::mem::take(&mut search.best.lock().entries);
@@ -220,7 +221,7 @@ impl Search {
                 }
                 arena.reset();
                 let mut record = Record::new(arena, &stream, time, line);
-                record.add_metadata(block.metadata(row), &Wanted::All);
+                record.add_metadata(block.metadata(row));
                 if self.pipeline.run(&mut record)? {
                     self.offer(Entry::new(&record, stored))?;
                 }

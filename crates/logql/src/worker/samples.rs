@@ -1,7 +1,8 @@
 //! Range aggregations: lines become samples, and samples become each group's panes.
 //!
 //! The work depends on what the query reads. If a stream's labels settle the outcome, its lines
-//! are counted from the index, or else from their times. Otherwise each runs the pipeline.
+//! are counted from the index, or else from their times. If its metadata is needed too, the
+//! pipeline runs once for each kind of it. Only otherwise does it run for each line.
 
 use std::{ops::Range, sync::Arc};
 
@@ -9,16 +10,18 @@ use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp};
 use treering_eval::{Grid, Grouping, Groups};
-use treering_logs::{Block, Order, Run, Select, Tally, Unit, scan, selector_keys};
+use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
 use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, each_unit};
 use crate::{
     panes::{Pane, Panes, Windows},
-    pipeline::{CLASH_SUFFIX, ERROR, Pipeline, Record, Wanted},
+    pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
 };
 
 const GROUP_OVERHEAD_BYTES: usize = 128;
+/// How many kinds of metadata are summed at once, which are searched one by one.
+const MAX_KINDS: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Samples {
@@ -99,35 +102,26 @@ impl Samples {
         };
         let windows = Windows::new(&range, grid);
         let uses_line = pipeline.steps_use_line();
-        let matchers = range.logs.matchers;
-        let in_every_stream =
-            |name: &str| matchers.iter().any(|m| m.name() == name && !m.matches(""));
-        let select = Select {
-            time: windows.time(),
-            prefilter: pipeline.prefilter(),
-            lines: uses_line || pipeline.tests_line() || measure == Measure::Bytes,
-            metadata: !ignores_metadata(&pipeline, in_every_stream),
-            matchers,
-        };
-        let scan = scan(shard, select, Order::OldestFirst).await?;
-        let (query, op, streams) = (shard.query.clone(), range.op, scan.streams);
+        let lines = uses_line || pipeline.tests_line() || measure == Measure::Bytes;
+        let (matchers, prefilter) = (range.logs.matchers, pipeline.prefilter());
+        let select = Select { matchers, time: windows.time(), prefilter, lines, metadata: true };
+        let Scan { streams, mut units } = scan(shard, select, Order::OldestFirst).await?;
+        let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
+        let metadata = pipeline.wanted().metadata(in_all);
+        units.iter_mut().for_each(|unit| unit.project(lines, metadata.as_deref()));
+
+        let (query, op, settled) = (shard.query.clone(), range.op, Vec::new());
+        let by_labels = !uses_line && measure != Measure::Value;
         let mut plan =
-            Plan { query, op, measure, windows, grouping, pipeline, streams, settled: Vec::new() };
-        plan.settled = plan.settle(uses_line);
+            Plan { query, op, measure, by_labels, windows, grouping, pipeline, streams, settled };
+        plan.settled = plan.settle();
         let plan = Arc::new(plan);
         let mut total = Partials::default();
         let start = |unit| Some(plan.clone().read(unit));
-        each_unit(scan.units, MAX_PARALLEL_UNITS, start, |part| total.merge(part, &shard.query))
-            .await?;
+        each_unit(units, MAX_PARALLEL_UNITS, start, |part| total.merge(part, &shard.query)).await?;
         shard.query.release(total.bytes[1]);
         Ok(total)
     }
-}
-
-/// Metadata cannot take a name that the stream has, so it matters only for other names.
-fn ignores_metadata(pipeline: &Pipeline, in_stream: impl Fn(&str) -> bool) -> bool {
-    let shadowed = |name: &String| in_stream(name) && !name.ends_with(CLASH_SUFFIX);
-    matches!(pipeline.wanted(), Wanted::Only(names) if names.iter().all(shadowed))
 }
 
 /// What a line adds to its series.
@@ -149,6 +143,8 @@ struct Plan {
     query: Query,
     op: RangeOp,
     measure: Measure,
+    /// Whether a line's labels alone decide whether it passes, and its group.
+    by_labels: bool,
     windows: Windows,
     grouping: Grouping,
     pipeline: Pipeline,
@@ -166,11 +162,11 @@ struct Scratch {
 }
 
 impl Plan {
-    fn settle(&self, uses_line: bool) -> Vec<Settled> {
+    fn settle(&self) -> Vec<Settled> {
         let Scratch { mut arena, mut group, .. } = Scratch::default();
         let settle = |labels: &Labels| {
-            let by_labels = ignores_metadata(&self.pipeline, |name| labels.get(name).is_some());
-            if uses_line || self.measure == Measure::Value || !by_labels {
+            let metadata = self.pipeline.wanted().metadata(|name| labels.get(name).is_some());
+            if !self.by_labels || metadata.is_none_or(|names| !names.is_empty()) {
                 return Settled::Open;
             }
             arena.reset();
@@ -217,41 +213,42 @@ impl Plan {
     }
 
     async fn read_run(&self, block: &Block, run: &Run, scratch: &mut Scratch) -> Result<()> {
-        let times = block.times();
-        let mut spans =
-            std::iter::successors(Some((None, run.rows.start..run.rows.start)), |(_, done)| {
-                let rest = &times[done.end..run.rows.end];
-                let (pane, last) = self.windows.locate(*rest.first()?);
-                Some((pane, done.end..done.end + rest.partition_point(|&time| time <= last)))
-            })
-            .filter_map(|(pane, rows)| Some((pane?, rows)));
-        match &self.settled[run.stream] {
-            Settled::Dropped => {}
-            Settled::Group(labels) => {
-                let Some(first) =
-                    spans.find_map(|(pane, rows)| Some((pane, self.total(block, rows)?)))
-                else {
-                    return Ok(());
-                };
-                let rest = spans.filter_map(|(pane, rows)| Some((pane, self.total(block, rows)?)));
-                scratch.partials.update(labels.iter(), |panes| {
-                    for (pane, amount) in [first].into_iter().chain(rest) {
-                        panes.add(self.op, pane, times[run.rows.start], amount as f64);
-                    }
-                });
-            }
-            Settled::Open => {
-                let stream: Vec<_> = self.streams[run.stream].iter().collect();
-                for (pane, rows) in spans {
-                    for row in rows {
-                        self.read_line(block, row, &stream, pane, scratch)?;
-                        scratch.lines_since_turn += 1;
-                        if scratch.lines_since_turn == LINES_PER_TURN {
-                            scratch.lines_since_turn = 0;
-                            tokio::task::yield_now().await;
-                        }
+        let settled = match &self.settled[run.stream] {
+            Settled::Dropped => return Ok(()),
+            Settled::Group(labels) => Some(labels),
+            Settled::Open => None,
+        };
+        let stream: Vec<_> =
+            if settled.is_none() { self.streams[run.stream].iter().collect() } else { Vec::new() };
+        let mut start = run.rows.start;
+        while start < run.rows.end {
+            let times = &block.times()[start..run.rows.end];
+            let (pane, last) = self.windows.locate(times[0]);
+            let rows =
+                start..start + times.partition_point(|&time| time <= last).min(LINES_PER_TURN);
+            start = rows.end;
+            scratch.lines_since_turn += rows.len();
+            match (pane, settled) {
+                (None, _) => {}
+                (Some(pane), Some(labels)) => {
+                    if let Some(total) = self.total(block, rows) {
+                        scratch.partials.update(labels.iter(), |panes| {
+                            panes.add(self.op, pane, last, total as f64)
+                        });
                     }
                 }
+                (Some(pane), None) if self.by_labels => {
+                    self.read_kinds(block, rows, &stream, pane, scratch)?
+                }
+                (Some(pane), None) => {
+                    for row in rows.filter(|&row| self.pipeline.admits(block.line(row))) {
+                        self.read_line((block, row), &stream, pane, None, scratch)?;
+                    }
+                }
+            }
+            if scratch.lines_since_turn >= LINES_PER_TURN {
+                scratch.lines_since_turn = 0;
+                tokio::task::yield_now().await;
             }
         }
         scratch.partials.charge(&self.query)
@@ -262,33 +259,61 @@ impl Plan {
         if self.measure == Measure::One && !self.pipeline.tests_line() {
             return Some(rows.len());
         }
-        let lines = rows.map(|row| block.line(row)).filter(|line| self.pipeline.admits(line));
-        lines
-            .map(|line| if self.measure == Measure::One { 1 } else { line.len() })
-            .reduce(|a, b| a + b)
+        rows.filter_map(|row| self.amount(block.line(row))).reduce(|a, b| a + b)
     }
 
     #[inline]
-    fn read_line(
+    fn amount(&self, line: &str) -> Option<usize> {
+        self.pipeline
+            .admits(line)
+            .then(|| if self.measure == Measure::One { 1 } else { line.len() })
+    }
+
+    /// Sums the rows with equal metadata, and lets the first of each kind stand for them all.
+    fn read_kinds(
         &self,
         block: &Block,
-        row: usize,
-        stream: &[(&str, &str)],
+        mut rows: Range<usize>,
+        stream: &StreamLabels<'_>,
         pane: Pane,
         scratch: &mut Scratch,
     ) -> Result<()> {
-        let (time, line) = (block.times()[row], block.line(row));
-        if !self.pipeline.admits(line) {
-            return Ok(());
+        while !rows.is_empty() {
+            let (mut kinds, mut count) = ([("", 0, 0); MAX_KINDS], 0);
+            while count < MAX_KINDS
+                && let Some(row) = rows.next()
+            {
+                let Some(amount) = self.amount(block.line(row)) else { continue };
+                let metadata = block.metadata(row).packed();
+                match kinds[..count].iter_mut().find(|(own, ..)| *own == metadata) {
+                    Some((.., total)) => *total += amount,
+                    None => (kinds[count], count) = ((metadata, row, amount), count + 1),
+                }
+            }
+            for &(_, row, total) in &kinds[..count] {
+                self.read_line((block, row), stream, pane, Some(total as f64), scratch)?;
+            }
         }
-        let Scratch { partials, arena, group, .. } = scratch;
+        Ok(())
+    }
+
+    /// Adds a line's sample, or `total` in its place.
+    #[inline]
+    fn read_line(
+        &self,
+        (block, row): (&Block, usize),
+        stream: &StreamLabels<'_>,
+        pane: Pane,
+        total: Option<f64>,
+        Scratch { partials, arena, group, .. }: &mut Scratch,
+    ) -> Result<()> {
+        let time = block.times()[row];
         arena.reset();
-        let mut record = Record::new(arena, stream, time, line);
-        record.add_metadata(block.metadata(row), self.pipeline.wanted());
+        let mut record = Record::new(arena, stream, time, block.line(row));
+        record.add_metadata(block.metadata(row));
         if let Some(value) = self.sample(record, group)? {
-            partials.update(LabelsRef::from_packed(group), |panes| {
-                panes.add(self.op, pane, time, value)
-            });
+            let add = |panes: &mut Panes| panes.add(self.op, pane, time, total.unwrap_or(value));
+            partials.update(LabelsRef::from_packed(group), add);
         }
         partials.charge(&self.query)
     }

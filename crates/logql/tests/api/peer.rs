@@ -6,6 +6,7 @@
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rand::Rng;
+use regex::Regex;
 use serde_json::{Map, Value, json};
 use treering_core::Labels;
 
@@ -14,6 +15,16 @@ use crate::{
     pipelines::{TEMPLATES, template_query, templated_line},
     support::{Layout, Line, SECOND, Store, items, same},
 };
+
+/// The differences that the manual lists, by the query and its report.
+const KNOWN: &[(&str, &str)] = &[
+    (r#"ours   None\s+theirs Some\("found duplicate series"#, "the other side is empty"),
+    (
+        r#"(json|logfmt|pattern|regexp|label_format).*\| logfmt level, code="status""#,
+        "the key was parsed before",
+    ),
+    (r#"(json|logfmt).*\| (drop level|keep).*\| (json|logfmt)"#, "a dropped label is parsed again"),
+];
 
 struct Peer {
     url: String,
@@ -100,8 +111,11 @@ async fn answers_equal_lokis() {
             }
             _ => format!("ours   {:?}\n  theirs {:?}", ours.err(), theirs.err()),
         };
-        println!("{query}\n  {difference}");
-        differences += 1;
+        let known = KNOWN.iter().find(|(pattern, _)| {
+            Regex::new(pattern).unwrap().is_match(&format!("{query} {difference}"))
+        });
+        println!("{query}\n  {difference}\n  {}", known.map_or("UNEXPLAINED", |(_, cause)| cause));
+        differences += usize::from(known.is_none());
     }
     assert_eq!(differences, 0, "of {} queries", queries.len());
 }
