@@ -10,7 +10,7 @@ loaded any series dictionary.
 So the map names a successor beside the owner, and everything slow happens while the owner still serves: the map write,
 the flush, and the successor's opening of the tables. The owner then holds its manifest still, so that those tables stay
 valid. Clients wait only for the drain, the claim, the seal and the recording of the log's end. In the simulation, the
-longest wait of a four-node rolling restart is 0.98 s for the median seed and 1.16 s for the worst of 20.
+longest wait of a four-node rolling restart is 0.98 s for the median seed and 1.08 s for the worst of 20.
 
 A gateway that the owner turns away tries the successor at once, from the map that it already has.
 

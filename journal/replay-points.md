@@ -20,6 +20,9 @@ Remembering which files died would miss those of a crashed flush, a lost compact
 lists its folder every 150 s instead (about $0.10 a month for each page of the listing) and deletes what its committed
 manifest cannot need. One rule then covers every case, and a fenced-out owner may run it safely.
 
+Flushed slots are also deleted at once, by number. In a 90 s run of real nodes the bucket held 1.2 GB, of which 92 MiB
+were files: a log is many times the size of what it becomes.
+
 ## The map stays one object
 
 With 480 members and two epochs of 480 ranges it is 30 KB, measured. Each further dormant epoch of that size adds about

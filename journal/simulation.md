@@ -22,7 +22,7 @@ segment, a slot or the map.
 | --- | --- |
 | A segment PUT that was never answered stalled a table's flushes, until backpressure refused its writes for good. Logs and manifests were hedged, but engines had the bare store. | Engines get a store that times out, retries and hedges. |
 | A current record was refused as too new, in one seed of the first 612. A timestamp from the store is only a lower bound on its clock, and can be many seconds old when a node that starts among store errors reads it. | The refusal uses an upper bound, from when the request before was sent. |
-| An isolated coordinator expelled members one by one as each fell silent, so it never saw a majority against it. The first test passed on its one seed, and failed on 20. | Members about to expire count as silent. |
+| An isolated coordinator expelled members one by one as each fell silent, so it never saw a majority against it. The first test passed on its one seed, and failed when given 20. | Members about to expire count as silent. |
 
 One failure was the test's own: the final audit asked a process that the last fault had started a moment before. The
 run now first requires every node to be ready, within the time allowed for recovery.
@@ -35,11 +35,11 @@ Each safeguard was removed in turn, and counts as caught only when a client gets
 
 | Removed | First seed to fail | The answer |
 | --- | --- | --- |
-| the seal | 11 | lacks an acknowledged record |
-| the manifest's token | 30 | lacks an acknowledged record |
+| the seal | 8 | lacks an acknowledged record |
+| the manifest's token | 0 | lacks an acknowledged record |
 | the horizon | 0 | lacks an acknowledged record |
-| the wait L | 1 | lacks an acknowledged record |
-| acknowledging only the stored prefix | 5 | lacks an acknowledged record |
+| the wait L | 13 | lacks an acknowledged record |
+| acknowledging only the stored prefix | 0 | lacks an acknowledged record |
 | deduplication, in the toy engine | 0 | repeats a record |
 
 Code takes no time in the simulation, so it says nothing of a starved heartbeat or a slow replay. A pause begins only

@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
 use serde::de::DeserializeOwned;
@@ -64,6 +65,14 @@ impl Context {
 
     pub fn files(&self, id: DatabaseId) -> Files {
         Files::new(self.segments.clone(), self.env.cache.clone(), layout::segments(id))
+    }
+
+    /// Tries once to delete garbage, and returns whether all of it went.
+    pub async fn delete(&self, paths: Vec<Path>) -> bool {
+        let wanted = paths.len();
+        let deleted = self.data.delete(paths).await;
+        self.count(|counters| counters.objects_deleted += deleted as u64);
+        deleted == wanted
     }
 
     pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {

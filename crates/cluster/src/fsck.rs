@@ -13,7 +13,7 @@ use crate::{
     bucket::Bucket,
     database::{
         list_slots,
-        manifest::{LogEntry, Manifest, Stored},
+        manifest::{LogEntry, Manifest, Position, Stored},
         slot,
     },
     layout,
@@ -88,13 +88,15 @@ struct Checker<'a> {
 impl Checker<'_> {
     async fn check(&self, database: Placement) -> Result<FsckReport> {
         let mut stored = Stored::load(&self.bucket, database.id).await;
-        for attempt in 1.. {
+        let mut attempts = 0;
+        loop {
+            attempts += 1;
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
             let Some(Stored { manifest, version }) = report.note(stored)? else {
                 return Ok(report);
             };
             self.check_manifest(database, &manifest, &mut report).await?;
-            if report.problems.is_empty() || attempt == ATTEMPTS {
+            if report.problems.is_empty() || attempts == ATTEMPTS {
                 return Ok(report);
             }
             stored = Stored::load(&self.bucket, database.id).await;
@@ -102,7 +104,6 @@ impl Checker<'_> {
                 return Ok(report);
             }
         }
-        unreachable!("the last attempt returns")
     }
 
     async fn check_manifest(
@@ -168,7 +169,15 @@ impl Checker<'_> {
         };
         let check = |number: u64| async move {
             let path = layout::slot(id, log.token, number);
-            let is_seal = slot::read(&self.bucket, &path, [true; 3]).await?.is_none();
+            let found = slot::read(&self.bucket, &path, [true; 3]).await;
+            if matches!(found, Err(Error::Stale(_))) {
+                // A running owner deletes slots as soon as it has flushed them.
+                let manifest = Stored::load(&self.bucket, id).await?.manifest;
+                if manifest.outlived(Position { token: log.token, slot: number }) {
+                    return Ok(());
+                }
+            }
+            let is_seal = found?.is_none();
             if log.end.is_some_and(|end| is_seal != (number == end)) {
                 let cause = "the manifest puts its log's seal elsewhere";
                 return Err(Error::Corrupt(cause.into()).in_object(path));

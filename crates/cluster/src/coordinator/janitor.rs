@@ -38,8 +38,5 @@ async fn tidy(cx: &Context, first_epoch: u32) -> Result<bool> {
 }
 
 async fn delete(cx: &Context, objects: Vec<object_store::ObjectMeta>) -> bool {
-    let wanted = objects.len();
-    let deleted = cx.data.delete(objects.into_iter().map(|object| object.location).collect()).await;
-    cx.count(|counters| counters.objects_deleted += deleted as u64);
-    deleted == wanted
+    cx.delete(objects.into_iter().map(|object| object.location).collect()).await
 }

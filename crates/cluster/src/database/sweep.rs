@@ -2,13 +2,17 @@
 //!
 //! Garbage is found by listing, so whatever a crash or a late PUT leaves behind is found too.
 
-use std::{collections::BTreeMap, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use object_store::path::Path;
 use treering_core::{Phase, Result, Timestamp};
 
 use super::{Database, Manifest, State, manifest::Position};
-use crate::layout;
+use crate::{layout, message::Target};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -19,8 +23,10 @@ impl Database {
     pub(super) async fn keep_sweeping(self: Arc<Self>) -> Result<()> {
         let delete_after = self.cx.config.delete_after;
         let (mut dead, mut sweep_at) = (Dead::new(), self.cx.now() + delete_after);
+        let mut trimmed_below = 0;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            self.trim_log(&mut trimmed_below).await;
             let map = self.cx.view.map();
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
@@ -46,6 +52,15 @@ impl Database {
                 return Ok(());
             }
         }
+    }
+
+    /// Deletes this token's newly flushed slots without waiting for a sweep: they are many times
+    /// the size of their files, and no query reads them. A sweep finds any that this misses.
+    async fn trim_log(&self, trimmed_below: &mut u64) {
+        let Target { database, token } = self.target;
+        let needed = self.manifest().first_needed(token).unwrap_or(0);
+        let slots = std::mem::replace(trimmed_below, needed)..needed;
+        self.cx.delete(slots.map(|slot| layout::slot(database, token, slot)).collect()).await;
     }
 
     async fn expire(&self, floor: Timestamp) -> Result<()> {
@@ -100,10 +115,7 @@ impl Database {
                 }
             }
         }
-        let wanted = due.len();
-        let deleted = self.cx.data.delete(due).await;
-        self.cx.count(|counters| counters.objects_deleted += deleted as u64);
-        Ok(!is_waiting && deleted == wanted)
+        Ok(self.cx.delete(due).await && !is_waiting)
     }
 }
 

@@ -263,6 +263,22 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
 }
 
 #[test]
+fn fsck_finds_no_fault_in_a_cluster_that_is_flushing_and_compacting() {
+    simulate(async {
+        let config = Config { delete_after: seconds(150), ..hurried(DAY) };
+        let cluster = Cluster::start(13, 3, config).await;
+        let checks = async {
+            for _ in 0..40 {
+                let report = fsck(Client::new(&cluster.world, None, false), &toy::engines()).await;
+                assert_eq!(report.unwrap().problems, Vec::<String>::new());
+            }
+        };
+        cluster.longest_wait(checks).await;
+        assert!(cluster.total(|counters| counters.objects_deleted) > 100);
+    });
+}
+
+#[test]
 fn a_damaged_log_gives_an_error_that_names_it_and_never_a_short_answer() {
     simulate(async {
         let cluster = Cluster::start(11, 1, Config::new("")).await;
