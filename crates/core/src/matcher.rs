@@ -32,7 +32,34 @@ pub struct Matcher {
     name: String,
     op: MatchOp,
     value: String,
-    regex: Option<Regex>,
+    test: Test,
+}
+
+/// Most patterns need no regex, which takes longer to compile than a small query takes to run.
+#[derive(Clone, Debug)]
+enum Test {
+    Equal,
+    /// Sorted.
+    OneOf(Vec<String>),
+    Prefix(String),
+    NotEmpty,
+    Regex(Regex),
+}
+
+impl Test {
+    fn of_pattern(pattern: &str) -> Result<Self> {
+        let prefix = pattern.strip_suffix(".*").and_then(re2::alternatives);
+        Ok(match (re2::alternatives(pattern), prefix) {
+            (Some(mut texts), _) => {
+                texts.sort_unstable();
+                texts.dedup();
+                Self::OneOf(texts)
+            }
+            (_, Some(mut prefix)) if prefix.len() == 1 => Self::Prefix(prefix.remove(0)),
+            _ if pattern == ".+" => Self::NotEmpty,
+            _ => Self::Regex(re2::compile_anchored(pattern)?),
+        })
+    }
 }
 
 type Parts = (String, MatchOp, String);
@@ -41,14 +68,13 @@ impl Matcher {
     /// A regular expression must match the whole value, and its `.` matches newlines.
     pub fn new(name: impl Into<String>, op: MatchOp, value: impl Into<String>) -> Result<Self> {
         let (name, value) = (name.into(), value.into());
-        let regex = matches!(op, MatchOp::Regex | MatchOp::NotRegex)
-            .then(|| re2::compile_anchored(&value))
-            .transpose()?;
-        Ok(Self { name, op, value, regex })
+        let is_pattern = matches!(op, MatchOp::Regex | MatchOp::NotRegex);
+        let test = if is_pattern { Test::of_pattern(&value)? } else { Test::Equal };
+        Ok(Self { name, op, value, test })
     }
 
     pub fn equal(name: impl Into<String>, value: impl Into<String>) -> Self {
-        Self { name: name.into(), op: MatchOp::Equal, value: value.into(), regex: None }
+        Self { name: name.into(), op: MatchOp::Equal, value: value.into(), test: Test::Equal }
     }
 
     pub fn name(&self) -> &str {
@@ -65,9 +91,12 @@ impl Matcher {
 
     /// Tests a label's value. An absent label has the empty value.
     pub fn matches(&self, value: &str) -> bool {
-        let found = match &self.regex {
-            Some(regex) => regex.is_match(value),
-            None => self.value == value,
+        let found = match &self.test {
+            Test::Equal => self.value == value,
+            Test::OneOf(texts) => texts.binary_search_by(|text| text.as_str().cmp(value)).is_ok(),
+            Test::Prefix(prefix) => value.starts_with(prefix),
+            Test::NotEmpty => !value.is_empty(),
+            Test::Regex(regex) => regex.is_match(value),
         };
         found == matches!(self.op, MatchOp::Equal | MatchOp::Regex)
     }
@@ -78,11 +107,16 @@ impl Matcher {
 
     /// The values that the operand stands for, if it is one value or a plain list such as `a|b`.
     pub fn literals(&self) -> Option<Vec<&str>> {
-        if self.regex.is_none() {
-            return Some(vec![&self.value]);
+        match &self.test {
+            Test::Equal => Some(vec![&self.value]),
+            Test::OneOf(texts) => Some(texts.iter().map(String::as_str).collect()),
+            _ => None,
         }
-        let plain = |c: char| c.is_alphanumeric() || "|_-:/ ".contains(c);
-        self.value.chars().all(plain).then(|| self.value.split('|').collect())
+    }
+
+    /// See [`re2::is_costly`].
+    pub fn is_costly(&self) -> bool {
+        matches!(self.test, Test::Regex(_)) && re2::is_costly(&self.value)
     }
 }
 
@@ -109,5 +143,33 @@ impl PartialEq for Matcher {
 impl fmt::Display for Matcher {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}{}{:?}", self.name, self.op.symbol(), self.value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_short_pattern_matches_as_its_regex_does() {
+        let pieces = ["", "a", "|", "(", ")", ".", "*", ".*", ".+", "\\", "-"];
+        let count = pieces.len();
+        for number in 0..count.pow(4) {
+            let pattern =
+                [0, 1, 2, 3].map(|place| pieces[number / count.pow(place) % count]).concat();
+            let matcher = Matcher::new("label", MatchOp::Regex, &pattern);
+            match (matcher, re2::compile_anchored(&pattern)) {
+                (Ok(matcher), Ok(regex)) => {
+                    for value in ["", "a", "aa", "a-", "a\n", ".", "..", "|", ")", "\\", "*"] {
+                        assert_eq!(
+                            matcher.matches(value),
+                            regex.is_match(value),
+                            "{pattern} {value}"
+                        );
+                    }
+                }
+                (matcher, regex) => assert!(matcher.is_err() && regex.is_err(), "{pattern}"),
+            }
+        }
     }
 }

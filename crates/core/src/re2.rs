@@ -5,9 +5,39 @@
 
 use std::fmt::Write;
 
-use regex::Regex;
+use regex::{Regex, RegexBuilder};
 
 use crate::{Error, Result};
+
+/// What a compiled pattern may take: enough for `.{1000}`, and for a list of any length.
+const BASE_SIZE_BYTES: usize = 2 << 20;
+const SIZE_BYTES_PER_BYTE: usize = 256;
+/// How many [`is_costly`] patterns one query may have.
+pub const MAX_COSTLY_PATTERNS: usize = 64;
+
+/// Whether a pattern can compile to far more than its length: it counts repeats or names a
+/// Unicode class.
+pub fn is_costly(pattern: &str) -> bool {
+    pattern.split('{').skip(1).any(starts_repeat)
+        || pattern.contains(r"\p")
+        || pattern.contains(r"\P")
+}
+
+/// The texts that a pattern stands for, if it is only a list such as `(a\.b|c)`, as dashboards
+/// make of their variables.
+pub fn alternatives(pattern: &str) -> Option<Vec<String>> {
+    let inner = pattern.strip_prefix('(').and_then(|rest| rest.strip_suffix(')'));
+    let (mut characters, mut texts) = (inner.unwrap_or(pattern).chars(), vec![String::new()]);
+    while let Some(next) = characters.next() {
+        match next {
+            '|' => texts.push(String::new()),
+            '\\' => texts.last_mut()?.push(characters.next().filter(char::is_ascii_punctuation)?),
+            _ if ".+*?()[]{}^$".contains(next) => return None,
+            _ => texts.last_mut()?.push(next),
+        }
+    }
+    Some(texts)
+}
 
 /// Compiles a pattern that may match anywhere in a text.
 pub fn compile(pattern: &str) -> Result<Regex> {
@@ -20,7 +50,8 @@ pub fn compile_anchored(pattern: &str) -> Result<Regex> {
 }
 
 fn build(pattern: &str, translated: &str) -> Result<Regex> {
-    Regex::new(translated).map_err(|error| {
+    let size_limit = BASE_SIZE_BYTES + SIZE_BYTES_PER_BYTE * pattern.len();
+    RegexBuilder::new(translated).size_limit(size_limit).build().map_err(|error| {
         // The lines before the last quote the translation, which the user never wrote.
         let text = error.to_string();
         let cause = text.lines().last().unwrap_or_default();
@@ -200,6 +231,7 @@ mod tests {
             (r"\p{^Greek}\pL", "aλ", "λa"),
             (r"a\b.\B.", "aéé", "abc"),
             ("a.b", "a\nb", "a\nbc"),
+            ("a|.{1000}", "a", "aa"),
         ] {
             let regex = compile_anchored(pattern).unwrap();
             assert!(regex.is_match(yes) && !regex.is_match(no), "{pattern}");

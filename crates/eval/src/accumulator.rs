@@ -37,8 +37,6 @@ enum Cells {
 }
 
 impl Accumulator {
-    
-
     pub fn new(aggregation: Aggregation, steps: usize) -> Self {
         use Aggregation as A;
         let cells = match aggregation {
@@ -52,17 +50,17 @@ impl Accumulator {
     }
 
     pub fn memory_bytes(&self) -> usize {
-let cells = match &self.cells {
-Cells::None => 0,
-Cells::Sums(cells) => size_of_val(&**cells),
-Cells::Means(cells) => size_of_val(&**cells),
-Cells::Extremes(cells) => size_of_val(&**cells),
-Cells::Variances(cells) => size_of_val(&**cells),
-};
-size_of::<Self>() + size_of_val(&*self.counts) + cells
-}
+        let cells = match &self.cells {
+            Cells::None => 0,
+            Cells::Sums(cells) => size_of_val(&**cells),
+            Cells::Means(cells) => size_of_val(&**cells),
+            Cells::Extremes(cells) => size_of_val(&**cells),
+            Cells::Variances(cells) => size_of_val(&**cells),
+        };
+        size_of::<Self>() + size_of_val(&*self.counts) + cells
+    }
 
-/// Adds a series' column.
+    /// Adds a series' column.
     pub fn add(&mut self, values: &[f64]) {
         self.add_from(0, values);
     }

@@ -24,8 +24,8 @@ impl Aggregator {
         let label_bytes = labels.packed().len();
         let group = self.groups.group(&self.grouping, labels, || {
             let group = Accumulator::new(self.aggregation, self.steps);
-bytes = label_bytes + group.memory_bytes();
-group
+            bytes = label_bytes + group.memory_bytes();
+            group
         });
         if bytes > 0 {
             query.charge(bytes)?;

@@ -37,8 +37,8 @@ impl OverTime {
                 each.for_each(|value| mean.add(value));
                 mean.value()
             }
-            Self::Min => each.fold(first, f64::min),
-            Self::Max => each.fold(first, f64::max),
+            Self::Min => extreme(values, f64::min),
+            Self::Max => extreme(values, f64::max),
             Self::Count => values.len() as f64,
             Self::Present => 1.0,
             Self::First => first,
@@ -64,4 +64,15 @@ impl OverTime {
     pub fn column(self, grid: Grid, width: i64, times: &[i64], values: &[f64]) -> Vec<f64> {
         grid.windows(times, width).map(|window| self.apply(&values[window])).collect()
     }
+}
+
+/// Folds in several lanes, because each step of one fold must wait for the last.
+#[inline]
+fn extreme(values: &[f64], pick: impl Fn(f64, f64) -> f64) -> f64 {
+    let (chunks, rest) = values.as_chunks::<4>();
+    let lanes = chunks.iter().fold([f64::NAN; 4], |lanes, chunk| {
+        std::array::from_fn(|lane| pick(lanes[lane], chunk[lane]))
+    });
+    let halves = pick(pick(lanes[0], lanes[1]), pick(lanes[2], lanes[3]));
+    rest.iter().fold(halves, |best, &value| pick(best, value))
 }

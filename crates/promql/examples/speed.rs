@@ -53,7 +53,7 @@ async fn main() -> Result<()> {
     tokio::spawn(axum::serve(listener, router).into_future());
 
     let wanted = std::env::args().nth(1).unwrap_or_default();
-for (query, is_range) in QUERIES.into_iter().filter(|query| query.0.contains(&wanted)) {
+    for (query, is_range) in QUERIES.into_iter().filter(|query| query.0.contains(&wanted)) {
         println!("{query} ({})", if is_range { "one hour, step 15s" } else { "instant" });
         for (url, process) in [&own].into_iter().chain(&peer) {
             let path = if is_range { "query_range" } else { "query" };

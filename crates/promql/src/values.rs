@@ -16,6 +16,16 @@ pub enum Value {
     Histogram(Arc<Histogram>),
 }
 
+impl Value {
+    #[inline]
+    pub fn heap_bytes(&self) -> usize {
+        match self {
+            Self::Float(_) => 0,
+            Self::Histogram(histogram) => histogram.memory_bytes(),
+        }
+    }
+}
+
 impl From<f64> for Value {
     fn from(value: f64) -> Self {
         Self::Float(value)

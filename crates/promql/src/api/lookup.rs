@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     scan::{Lookup, Task, union},
-    syntax::parse_selector,
+    syntax::{costly_patterns, parse_selector},
 };
 
 /// Each selector is a separate search of the index.
@@ -61,6 +61,8 @@ impl Call {
                 return refuse(&format!("the limit is {MAX_SELECTORS} selectors"));
             }
             selectors.push(matchers);
+            let costly = selectors.iter().flatten().filter(|matcher| matcher.is_costly());
+            costly_patterns(costly.count()).map_err(|cause| invalid("match[]", cause))?;
         }
         if selectors.is_empty() {
             selectors.push(Vec::new());

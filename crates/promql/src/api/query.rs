@@ -17,6 +17,8 @@ use crate::{Answer, Data, Histogram, Points, Timing, Value, evaluate, syntax};
 
 /// About what one point takes as JSON.
 const POINT_BYTES: usize = 32;
+/// About how much longer a histogram is as JSON than in memory.
+const TEXT_PER_BYTE: usize = 4;
 
 pub(super) async fn instant(call: Call) -> Result<Reply, Failure> {
     let time = call.time("time")?.unwrap_or_else(|| now().millis());
@@ -71,7 +73,9 @@ async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
         }
         Data::Matrix(all) => {
             reply.truncate(all, limit);
-            let bytes = all.iter().map(|series| series.points.len() * POINT_BYTES).sum();
+            let points = all.iter().flat_map(|series| &series.points);
+            let bytes =
+                points.map(|point| POINT_BYTES + TEXT_PER_BYTE * point.1.heap_bytes()).sum();
             call.query.charge(bytes)?;
             reply.body.reserve(bytes);
             "matrix"

@@ -86,10 +86,18 @@ impl Engine<'_> {
         let mut notes = Notes::default();
         notes.at(position);
         let keeps = |label: &str| !(operation.drops_name() && describes_metric(label));
-        let combine = |left, right| operation.apply(left, right, &mut notes);
+        // One histogram joined to many floats is many histograms.
+        let mut charged = Ok(());
+        let combine = |left, right| {
+            let value = charged.is_ok().then(|| operation.apply(left, right, &mut notes))??;
+            if value.heap_bytes() > 0 {
+                charged = self.query.charge(value.heap_bytes());
+            }
+            Some(value)
+        };
         let joined = link.matching.join(self.query, [&sides[0], &sides[1]], keeps, combine)?;
         self.notes.lock().merge(notes);
-        Ok(joined)
+        charged.map(|()| joined)
     }
 
     /// An operator with a scalar on at least one side.

@@ -10,8 +10,6 @@ mod chain;
 mod info;
 mod relabel;
 
-use std::time::Instant;
-
 use futures::{FutureExt, future::BoxFuture, future::try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -23,7 +21,7 @@ use crate::{
     functions::Evaluation,
     notes::{Notes, WARNING},
     operator::Operation,
-    scan::{Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
+    scan::{Budget, Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
     syntax::{self, Edges, Expr, Kind, Operator, Position, Reduction, Selector, Subquery, Type},
     values::{Series, Value, settle},
 };
@@ -73,8 +71,9 @@ pub async fn evaluate(
             expr.returns.describe()
         )));
     }
-    let deadline = Context::deadline(query);
-    let engine = Engine { backend, query, timing, deadline, notes: Mutex::default() };
+
+    let engine =
+        Engine { backend, query, timing, budget: Budget::new(query), notes: Mutex::default() };
     let data = engine.answer(expr.bare(), Frame { grid, totals_only: false }).await?;
     let notes = engine.notes.into_inner();
     let (warnings, infos) = notes.render(text).partition(|note| note.starts_with(WARNING));
@@ -85,7 +84,7 @@ struct Engine<'a> {
     backend: &'a dyn Backend,
     query: &'a Query,
     timing: Timing,
-    deadline: Instant,
+    budget: Budget,
     notes: Mutex<Notes>,
 }
 
@@ -242,7 +241,7 @@ impl Engine<'_> {
 
     /// Does something to each series of a vector: later if it is pending, and otherwise now.
     fn then(&self, mut flow: Flow, position: Position, step: Step) -> Result<Flow> {
-        let (stage, mut context) = (Stage(position, step), Context::new(self.deadline));
+        let (stage, mut context) = (Stage(position, step), Context::new(self.budget.clone()));
         match &mut flow {
             Flow::Scalar(_) => unreachable!("the parser checked the type"),
             Flow::Pending(scan) => scan.stages.push(stage),
@@ -250,6 +249,7 @@ impl Engine<'_> {
                 for Series { labels, values } in all {
                     let before = values.memory_bytes();
                     stage.apply(&labels.iter(), values, &mut context)?;
+                    self.budget.check(0)?;
                     self.query.charge(values.memory_bytes().saturating_sub(before))?;
                 }
                 self.notes.lock().merge(context.notes);

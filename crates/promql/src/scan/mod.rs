@@ -1,5 +1,6 @@
 //! The half of a query that runs beside the data, and the messages that reach it.
 
+mod budget;
 mod reduce;
 mod source;
 mod stage;
@@ -10,6 +11,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use budget::Budget;
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
@@ -50,6 +52,17 @@ pub enum Task {
 pub struct Scan {
     pub source: Source,
     pub stages: Vec<Stage>,
+}
+
+impl Scan {
+    /// What a task holds for the columns of subqueries, and for their times and values as samples.
+    fn scratch_bytes(&self) -> usize {
+        let steps = self.stages.iter().map(|stage| match stage.1 {
+            Step::Subquery(grid, _) => grid.len,
+            _ => 0,
+        });
+        steps.max().unwrap_or_default() * 3 * size_of::<f64>()
+    }
 }
 
 /// A question about the series that match any of some selectors.
@@ -118,27 +131,27 @@ struct Job {
     query: Query,
     scan: Scan,
     empty: Reduce,
-    deadline: Instant,
+    budget: Budget,
     /// The partial results that no task is using. A task takes one only once its part is read, so
     /// there are about as many as cores, however many parts there are.
     idle: Mutex<Vec<(Reduce, Context)>>,
-/// Where series go once a task's own partial result is full. Each group has one stripe, so
-/// many groups are held once, not once a core.
-shared: [Mutex<Reduce>; STRIPES],
+    /// Where series go once a task's own partial result is full. Each group has one stripe, so
+    /// many groups are held once, not once a core.
+    shared: [Mutex<Reduce>; STRIPES],
 }
 
 async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
     let parts = metrics::select(shard, &scan.source.matchers, scan.source.time()).await?;
-    let (query, deadline) = (shard.query.clone(), Context::deadline(&shard.query));
+    let (query, budget) = (shard.query.clone(), Budget::new(&shard.query));
     let shared = std::array::from_fn(|_| Mutex::new(empty.clone()));
-let job = Arc::new(Job { query, scan, empty, deadline, idle: Mutex::default(), shared });
+    let job = Arc::new(Job { query, scan, empty, budget, idle: Mutex::default(), shared });
     let spawn =
         |part| AbortOnDropHandle::new(tokio::spawn(job.clone().run(part))).map(|done| done?);
     parts.try_for_each_concurrent(PARTS_IN_FLIGHT, spawn).await?;
 
     let (mut all, mut notes) = (job.empty.clone(), Notes::default());
     job.shared.iter().for_each(|stripe| all.merge(std::mem::take(&mut stripe.lock())));
-for (reduce, context) in job.idle.lock().drain(..) {
+    for (reduce, context) in job.idle.lock().drain(..) {
         all.merge(reduce);
         notes.merge(context.notes);
     }
@@ -152,9 +165,11 @@ impl Job {
     async fn run(self: Arc<Self>, part: Part) -> Result<()> {
         let batch = part.read().await?;
         let Self { query, scan, .. } = &*self;
+        let scratch_bytes = scan.scratch_bytes();
+        query.charge(scratch_bytes)?;
         let idle = self.idle.lock().pop();
         let (mut reduce, mut context) =
-            idle.unwrap_or_else(|| (self.empty.clone(), Context::new(self.deadline)));
+            idle.unwrap_or_else(|| (self.empty.clone(), Context::new(self.budget.clone())));
         let (mut values, mut slice_start) = (Values::default(), Instant::now());
         for series in batch.iter() {
             scan.source.read(&series, &mut values, &mut context)?;
@@ -162,15 +177,18 @@ impl Job {
                 stage.apply(&series.labels, &mut values, &mut context)?;
             }
             let (values, notes) = (&mut values, &mut context.notes);
-match reduce.overflow(&series.labels) {
-None => reduce.add(query, series.labels, values, notes)?,
-Some(hash) => self.shared[hash % STRIPES].lock().add(query, series.labels, values, notes)?,
-}
+            match reduce.overflow(&series.labels) {
+                None => reduce.add(query, series.labels, values, notes)?,
+                Some(hash) => {
+                    self.shared[hash % STRIPES].lock().add(query, series.labels, values, notes)?
+                }
+            }
             if slice_start.elapsed() > TIME_SLICE {
                 tokio::task::yield_now().await;
                 slice_start = Instant::now();
             }
         }
+        query.release(scratch_bytes);
         self.idle.lock().push((reduce, context));
         Ok(())
     }
@@ -179,12 +197,15 @@ Some(hash) => self.shared[hash % STRIPES].lock().add(query, series.labels, value
 async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<Points>> {
     let parts = metrics::select(shard, matchers, extent.time()).await?;
     let mut batches = parts.map_ok(Part::read).try_buffer_unordered(PARTS_IN_FLIGHT);
-    let mut context = Context::new(Context::deadline(&shard.query));
+    let mut buffer = source::Buffer::default();
     let mut all = Vec::new();
     while let Some(batch) = batches.try_next().await? {
         for series in batch.iter() {
-            let points = extent.points(context.buffer.live(&series, false)?)?;
-            shard.query.charge(series.labels.packed().len() + size_of_val(&*points))?;
+            let points = extent.points(buffer.live(&series, false)?)?;
+            let histogram_bytes: usize = points.iter().map(|point| point.1.heap_bytes()).sum();
+            shard
+                .query
+                .charge(series.labels.packed().len() + size_of_val(&*points) + histogram_bytes)?;
             all.push(Points { labels: Labels::from_packed(series.labels.packed()), points });
         }
     }

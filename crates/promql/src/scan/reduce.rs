@@ -69,13 +69,16 @@ impl Reduce {
     }
 
     /// The hash of a series' group, if this already holds as many groups as one task should.
-pub fn overflow(&self, labels: &LabelsRef<'_>) -> Option<usize> {
-let fold = self.fold.as_ref().filter(|_| self.charged_bytes > PRIVATE_BYTES && self.groups.len() > 1)?;
-let kept = labels.clone().filter(|(name, _)| fold.grouping.keeps(name));
-Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) as usize)
-}
+    pub fn overflow(&self, labels: &LabelsRef<'_>) -> Option<usize> {
+        let fold = self
+            .fold
+            .as_ref()
+            .filter(|_| self.charged_bytes > PRIVATE_BYTES && self.groups.len() > 1)?;
+        let kept = labels.clone().filter(|(name, _)| fold.grouping.keeps(name));
+        Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) as usize)
+    }
 
-/// Takes in one series. What is left in `values` is scrap.
+    /// Takes in one series. What is left in `values` is scrap.
     pub fn add(
         &mut self,
         query: &Query,
@@ -91,7 +94,7 @@ Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) 
         if let Some(Fold { aggregation, grouping }) = &self.fold {
             let group = self.groups.group(grouping, labels, || {
                 let floats = Accumulator::new(*aggregation, values.steps());
-bytes = label_bytes + size_of::<Group>() + floats.memory_bytes();
+                bytes = label_bytes + size_of::<Group>() + floats.memory_bytes();
                 Group { floats, histograms: Vec::new(), drops_name: false }
             });
             bytes += group.add(*aggregation, values, notes);

@@ -61,7 +61,7 @@ impl Source {
                     samples,
                     out,
                     &mut context.notes,
-                    context.deadline,
+                    &context.budget,
                 );
             }
         };
@@ -97,7 +97,8 @@ impl Source {
                 out.set(step, value);
             }
         }
-        Ok(())
+        // Steps share a histogram for now, but a stage may give each its own.
+        context.budget.check(out.memory_bytes())
     }
 }
 

@@ -1,12 +1,10 @@
 //! The operations that need only one series, and so can run wherever it is.
 
-use std::time::Instant;
-
 use serde::{Deserialize, Serialize};
-use treering_core::{LabelsRef, Query, Result};
+use treering_core::{LabelsRef, Result};
 use treering_eval::{ABSENT, Column, Grid, is_absent};
 
-use super::{Windows, source::Buffer};
+use super::{Budget, Windows, source::Buffer};
 use crate::{
     functions::{Evaluation, Function, arguments_at, date_field, seconds},
     notes::Notes,
@@ -19,16 +17,12 @@ use crate::{
 pub struct Context {
     pub notes: Notes,
     pub buffer: Buffer,
-    pub deadline: Instant,
+    pub budget: Budget,
 }
 
 impl Context {
-    pub fn new(deadline: Instant) -> Self {
-        Self { notes: Notes::default(), buffer: Buffer::default(), deadline }
-    }
-
-    pub fn deadline(query: &Query) -> Instant {
-        Instant::now() + query.limits().timeout
+    pub fn new(budget: Budget) -> Self {
+        Self { notes: Notes::default(), buffer: Buffer::default(), budget }
     }
 }
 
@@ -69,7 +63,7 @@ impl Stage {
             }
             Step::Subquery(grid, windows) => {
                 let samples = context.buffer.of_column(*grid, values);
-                windows.fill(labels, samples, values, notes, context.deadline)?;
+                windows.fill(labels, samples, values, notes, &context.budget)?;
             }
         }
         Ok(())

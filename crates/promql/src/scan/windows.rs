@@ -1,11 +1,10 @@
 //! Slides a range function along one series.
 
-use std::time::Instant;
-
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, LabelsRef, Result, TimeRange, Timestamp};
 use treering_eval::{Column, Grid, is_absent};
 
+use super::Budget;
 use crate::{
     functions::{Evaluation, Function, Samples, Window, arguments_at, rate::Change},
     notes::{Note, Notes},
@@ -13,8 +12,8 @@ use crate::{
     values::{Value, Values, metric_name},
 };
 
-/// A series cannot be cancelled midway, so the deadline is checked after this many samples.
-const SAMPLES_PER_CLOCK_READ: usize = 1 << 20;
+/// The budget is checked after about this many samples are read, or bytes are made.
+const WORK_PER_CHECK: usize = 1 << 20;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
 /// Each step's window.
@@ -79,7 +78,7 @@ impl Windows {
         all: Samples<'_>,
         out: &mut Values,
         notes: &mut Notes,
-        deadline: Instant,
+        budget: &Budget,
     ) -> Result<()> {
         let Extent { ends, width, edges, .. } = self.extent;
         let (metric, notes) = (metric_name(labels), notes.at(self.position));
@@ -99,7 +98,7 @@ impl Windows {
             let slices = wide_ends
                 .windows(all.times, wide)
                 .zip(wide_ends.windows(all.histogram_times, wide));
-            let mut unclocked = 0;
+            let (mut unchecked, mut made_bytes) = (0, 0);
             for (step, (floats, histograms)) in slices.enumerate() {
                 let (samples, end, now) =
                     (all.slice(floats, histograms), ends.time(step), self.steps.time(step));
@@ -109,11 +108,7 @@ impl Windows {
                     out.set(step, out.get(0));
                     continue;
                 }
-                unclocked += samples.len();
-                if unclocked > SAMPLES_PER_CLOCK_READ {
-                    unclocked = 0;
-                    check_deadline(deadline)?;
-                }
+
                 let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
                 let mut window =
                     Window { samples, start, end, edges, now, arguments, metric, notes };
@@ -122,6 +117,12 @@ impl Windows {
                     Some(Evaluation::Rate(kind)) => window.change(*kind),
                     _ => window.smoothed_value(),
                 };
+                let bytes = value.as_ref().map_or(0, Value::heap_bytes);
+                (unchecked, made_bytes) = (unchecked + samples.len() + bytes, made_bytes + bytes);
+                if unchecked > WORK_PER_CHECK {
+                    unchecked = 0;
+                    budget.check(made_bytes)?;
+                }
                 out.set(step, value);
             }
         }
@@ -134,11 +135,4 @@ impl Windows {
         }
         Ok(())
     }
-}
-
-fn check_deadline(deadline: Instant) -> Result<()> {
-    if Instant::now() < deadline {
-        return Ok(());
-    }
-    Err(Error::Limit("the query ran past its time limit in a range function".into()))
 }

@@ -1,5 +1,6 @@
 //! The rules that a query must keep beyond its grammar: types, counts and fitting modifiers.
 
+use treering_core::re2::MAX_COSTLY_PATTERNS;
 use treering_eval::{Cardinality, Grouping};
 
 use super::{
@@ -160,6 +161,16 @@ pub(super) fn set_edges(expr: &mut Expr, edges: Edges) -> Parsed<()> {
         return fault(expr.position, "anchored and smoothed modifiers cannot be used together");
     }
     Ok(())
+}
+
+/// Bounds the memory that a request's regular expressions take once compiled.
+pub fn costly_patterns(count: usize) -> Result<(), String> {
+    if count <= MAX_COSTLY_PATTERNS {
+        return Ok(());
+    }
+    Err(format!(
+        "more than {MAX_COSTLY_PATTERNS} regular expressions count repeats or name Unicode classes"
+    ))
 }
 
 /// Refuses a selector of every series, except as the labels that `info` asks for.

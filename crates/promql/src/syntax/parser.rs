@@ -74,7 +74,8 @@ fn run<T>(
         )));
     }
     let parsed = lexer::tokens(query).and_then(|tokens| {
-        let mut parser = Parser { query, tokens, next: 0, depth: 0, limits, timing };
+        let mut parser =
+            Parser { query, tokens, next: 0, depth: 0, costly_patterns: 0, limits, timing };
         let parsed = parse(&mut parser)?;
         if parser.peek().class == Class::End { Ok(parsed) } else { parser.unexpected("") }
     });
@@ -88,6 +89,7 @@ pub(super) struct Parser<'a> {
     tokens: Vec<Token<'a>>,
     next: usize,
     depth: usize,
+    costly_patterns: usize,
     limits: &'a QueryLimits,
     pub timing: Timing,
 }
@@ -374,7 +376,12 @@ impl<'a> Parser<'a> {
         match operators.into_iter().find(|(symbol, _)| self.eat(symbol)) {
             Some((_, op)) => {
                 let value = self.string(" in label matching, expected string")?;
-                Matcher::new(name, op, value).or_else(|error| fault(position, error.to_string()))
+                let matcher = Matcher::new(name, op, value)
+                    .or_else(|error| fault(position, error.to_string()))?;
+                self.costly_patterns += usize::from(matcher.is_costly());
+                check::costly_patterns(self.costly_patterns)
+                    .or_else(|cause| fault(position, cause))?;
+                Ok(matcher)
             }
             None if quoted => Ok(Matcher::equal(METRIC_NAME, name)),
             None => self.unexpected(" in label matching, expected label matching operator"),

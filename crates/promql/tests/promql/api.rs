@@ -169,8 +169,7 @@ async fn autocomplete_lists_names_values_and_series() {
 
 #[tokio::test]
 async fn exemplars_and_metadata_come_from_their_annexes() {
-    let local =
-        Local::new(Arc::new(LogEngine)).await.unwrap().with_worker(treering_logql::work);
+    let local = Local::new(Arc::new(LogEngine)).await.unwrap().with_worker(treering_logql::work);
     let series = Labels::from_pairs([("__name__", "wait_bucket"), ("le", "1")]);
     let exemplar =
         Exemplar { series, labels: Labels::from_pairs([("trace_id", "ab")]), value: 0.25 };
@@ -261,6 +260,8 @@ async fn limits_refuse_what_is_past_them_and_nothing_short_of_them() {
     assert_eq!(client.post("query", &long).await.1["data"]["result"].as_array().unwrap().len(), 2);
     assert!(client.refusal(&nest("up or ", "", 30_000)).await.contains("the limit is 131072"));
     assert!(client.refusal("max_over_time(up[10y:1ms])").await.contains("raise its step"));
+    let patterns = format!("up{{{}}}", "job=~'.{1,9}',".repeat(65));
+    assert!(client.refusal(&patterns).await.contains("more than 64 regular expressions"));
     let squaring =
         nest("label_replace(", &format!(", 'job', '{}', 'job', '(.*)')", "$1".repeat(100)), 9);
     client.2.memory_bytes = 16 << 20;
@@ -270,6 +271,9 @@ async fn limits_refuse_what_is_past_them_and_nothing_short_of_them() {
             .refusal("count_values('v', timestamp(-up))[10m:10ms]")
             .await
             .contains("--query-memory")
+    );
+    assert!(
+        client.refusal("count_over_time((latency * 2)[10m:4ms])").await.contains("--query-memory")
     );
     client.2 = QueryLimits { timeout: Duration::ZERO, ..QueryLimits::default() };
     let slow = "max_over_time(stddev_over_time(up[5m:1ms])[10m:10ms])";

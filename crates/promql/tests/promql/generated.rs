@@ -7,9 +7,9 @@ use prost::encoding::{bytes, double, int64, string};
 use rand::prelude::*;
 use regex::Regex;
 use serde_json::Value as Json;
-use treering_core::{Labels, Query, Result, local::Local};
+use treering_core::{Labels, Query, QueryLimits, Result, local::Local};
 use treering_metrics::{Histogram, STALE_NAN, Span};
-use treering_promql::{Timing, evaluate};
+use treering_promql::{Timing, Value, evaluate};
 
 use crate::{
     conformance::{Rows, rows, same},
@@ -176,6 +176,35 @@ async fn damaged_queries_are_answered_or_refused_with_a_position() {
     assert!(answered > 500, "only {answered} queries reached the engine");
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn many_groups_are_exact_and_held_only_once() {
+    let series = (0..40_000).map(|n| {
+        let labels =
+            [("__name__", "load".into()), ("group", (n % 500).to_string()), ("n", n.to_string())];
+        (
+            Labels::from_pairs(labels),
+            (0..10).map(|step| (step * 20_000, Sample::Float(f64::from(n % 500)))).collect(),
+        )
+    });
+    let local = store(&series.collect(), Layout::Flushed).await;
+    // The groups take 24 MB, and a copy for each of four threads would not fit.
+    let query = Query::new(
+        Default::default(),
+        QueryLimits { memory_bytes: 96 << 20, ..Default::default() },
+    );
+    let answer =
+        evaluate(&local, &query, "sum by (group) (load)", Timing::range(0, 199_900, 100)).await;
+    let rows = rows(answer.unwrap().data, 0);
+    assert_eq!(rows.len(), 500);
+    for (labels, points) in rows {
+        let sum = labels.get("group").unwrap().parse::<f64>().unwrap() * 80.0;
+        assert!(
+            points.len() == 2000
+                && points.iter().all(|point| matches!(point.1, Value::Float(got) if got == sum))
+        );
+    }
+}
+
 /// Needs an empty Prometheus 3 with `--web.enable-remote-write-receiver` at `PROMETHEUS_URL`.
 /// A server that takes writes at another path, as Mimir does, also needs `PROMETHEUS_WRITE_URL`.
 #[tokio::test(flavor = "multi_thread")]
@@ -187,8 +216,7 @@ async fn answers_equal_those_of_a_real_prometheus() {
     let (mut random, client) = (StdRng::seed_from_u64(13), reqwest::Client::new());
     let data = data(&mut random, start, false);
     let write_url = std::env::var("PROMETHEUS_WRITE_URL").unwrap_or(format!("{url}/api/v1/write"));
-let write =
-        client.post(write_url).header("content-type", "application/x-protobuf");
+    let write = client.post(write_url).header("content-type", "application/x-protobuf");
     write
         .header("content-encoding", "snappy")
         .body(remote_write(&data))
@@ -198,17 +226,11 @@ let write =
         .error_for_status()
         .unwrap();
     let (local, mut faults) = (store(&data, Layout::Scattered).await, Vec::new());
-    let (ignored_offset, mut explained) = (Regex::new(r"timestamp\([^(]* @ start\(\) offset").unwrap(), 0);
-for _ in 0..5000 {
+    let (ignored_offset, mut explained) =
+        (Regex::new(r"timestamp\([^(]* @ start\(\) offset").unwrap(), [0, 0]);
+    for _ in 0..5000 {
         let (text, timing) = (expand(&mut random, 'Q', 0), timing(&mut random, start));
-        // Prometheus ignores the offset in `timestamp(x @ t offset d)`, and loses digits in the
-// variance of large, close values. Neither is copied.
-let is_lossy = text.starts_with("std") && text.contains("timestamp(");
-if is_lossy || ignored_offset.is_match(&text) {
-explained += 1;
-continue;
-}
-let times = [
+        let times = [
             ("time", timing.start),
             ("start", timing.start),
             ("end", timing.end),
@@ -221,14 +243,34 @@ let times = [
         match (json_rows(&reply["data"]), answer(&local, &text, timing).await) {
             (Some(wanted), Ok(got)) if same(&wanted, &got, 1e-9, false) => {}
             (None, Err(_)) => {}
+            // Prometheus ignores the offset in `timestamp(x @ t offset d)`.
+            _ if ignored_offset.is_match(&text) => explained[0] += 1,
+            // It also loses digits in the variance of close values.
+            (Some(wanted), Ok(got))
+                if text.starts_with("std")
+                    && same(&plus_one(&wanted), &plus_one(&got), 1e-6, false) =>
+            {
+                explained[1] += 1;
+            }
             (wanted, got) => faults.push(format!(
                 "{text} at {timing:?}\n    {} {wanted:?}\n    {got:?}",
                 reply["error"]
             )),
         }
     }
-    println!("{explained} of 5000 queries meet a known difference");
-assert!(faults.is_empty(), "{} differ:\n{}", faults.len(), faults.join("\n"));
+    println!("of 5000 queries, {explained:?} differ in the two known ways");
+    assert!(faults.is_empty(), "{} differ:\n{}", faults.len(), faults.join("\n"));
+}
+
+/// Makes a relative tolerance an absolute one near zero.
+fn plus_one(rows: &Rows) -> Rows {
+    let mut rows = rows.clone();
+    for (_, value) in rows.iter_mut().flat_map(|row| &mut row.1) {
+        if let Value::Float(value) = value {
+            *value += 1.0;
+        }
+    }
+    rows
 }
 
 fn remote_write(data: &Data) -> Vec<u8> {
