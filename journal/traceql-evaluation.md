@@ -46,6 +46,22 @@ series once, on the querier, where the shared `topk` takes over.
 - A fixed number of batches in flight can pass the query's memory limit where fewer would succeed. The width now follows the
   size of the batches seen.
 
+## Stopping early
+
+Units come newest first, but those of one slice of time differ by key, and overlapping files make a slice eight files or
+more. So even `{}` read most of the data to find its 20 traces. A search now first reads the newest sixteenth of that slice,
+and goes on only if that was not enough. CPU-ms on 10M spans, both builds run at the same time on a busy machine:
+
+| Query | Whole slices | Sliver first |
+| --- | --- | --- |
+| `{}` | 827 | 29 |
+| Errors with a status code of 500 or more | 684 | 78 |
+| One service's slow spans | 172 | 202 |
+| An absent value | 492 | 560 |
+| A structural query with few matches | 471 | 652 |
+
+A miss pays for the sliver twice. That was accepted, because Explore and Drilldown open with queries that match plenty.
+
 ## `compare` cannot be both exact and unbounded
 
 The exact top values of an attribute need all of its values, and request ids have one per span. Tempo keeps the top few of

@@ -113,6 +113,8 @@ impl Newest {
 }
 
 impl Fold<Vec<Ranked>> for Newest {
+    const WANTS_NEWEST: bool = true;
+
     fn add(&mut self, part: Vec<Ranked>) -> Result<()> {
         for (time, id) in part {
             if self.threshold().is_some_and(|&worst| (time, id) <= worst) {
