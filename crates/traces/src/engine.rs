@@ -131,10 +131,12 @@ async fn verify_segment(
     let fault = |cause: &str| Err(files.blame(file, Error::Corrupt(cause.into())));
     let flushes = file.sequence..=Summary::of(files, file)?.last_sequence;
     let listed = Bounds { keys: file.keys, time: file.time };
-    // An index file expires with the newest of its spans, which a merged segment may outlive.
-    let newest = Timestamp(file.time.end.0.saturating_sub(1));
+    // A segment that was compacted twice can outlive the index of its oldest spans, but not of
+    // those as new as the last span of the file that will expire next.
+    let next_expiry = list.iter().map(|other| other.time.end).min().filter(|_| file.level > 1);
+    let indexed_from = next_expiry.map_or(Timestamp::MIN, |end| end.plus_nanos(-1));
     let indexes = list.iter().filter(|other| other.name == file.name || other.kind == INDEX);
-    let indexes: Vec<_> = indexes.filter(|other| other.time.overlaps(file.time)).collect();
+    let indexes: Vec<_> = indexes.collect();
     let mut records = 0;
     for section in &Directory::read(files, file).await?.sections {
         let (mut reader, mut all) =
@@ -150,7 +152,7 @@ async fn verify_segment(
                         "a span lies outside the keys and times of its block, file or database",
                     );
                 }
-                if start == newest || indexes.iter().any(|index| index.time.contains(start)) {
+                if start >= indexed_from {
                     due.push(row.key);
                 }
             }

@@ -29,13 +29,15 @@ impl Reader {
 
     /// Every span of each trace, in the order of `ids`. Empty if absent or outside the shard.
     pub async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Vec<ResourceSpans>>> {
-        let mut all = Rows::default();
+        let (mut all, mut charge) = (Rows::default(), Charge::new(self.query()));
         for hits in self.gather_ids(ids).await? {
-            hits.expand(&hits.rows, &mut all)?;
-            self.query().charge(OTLP_GROWTH * all.buffers.last().map_or(0, |bytes| bytes.len()))?;
+            hits.expand(&hits.rows, &mut all, &mut charge)?;
             tokio::task::yield_now().await;
         }
         all.sort_and_drop_repeats();
+        // The reply lives until the query ends.
+        self.query()
+            .charge(OTLP_GROWTH * all.rows.iter().map(|row| row.length as usize).sum::<usize>())?;
         let trace_of = |row: &crate::rows::Row| (row.key, all.span(row).header.trace_id);
         let each = ids.iter().map(|id| {
             let wanted = (self.key(id), *id);

@@ -25,6 +25,8 @@ use crate::{
 /// A unit reads about this many spans of each file, so that few of its blocks are shared.
 const UNIT_SPANS_PER_FILE: u64 = 64 << 10;
 const MAX_UNIT_SPANS: u64 = 512 << 10;
+/// A larger span counts as several.
+const USUAL_SPAN_BYTES: u64 = 64;
 /// Files that a cut between slices passes through are read twice. A slice is this many times
 /// larger than they are, unless it has reached `MAX_SLICE_FILES`.
 const SLICE_TO_OVERLAP: u64 = 8;
@@ -67,6 +69,7 @@ pub struct Unit {
     share: Share,
 }
 
+#[derive(Clone)]
 enum Share {
     Keys(Vec<Key>),
     /// `files` are positions in the snapshot's list.
@@ -142,7 +145,8 @@ impl Reader {
             let main_start = Summary::of(&snapshot.files, file)?.main_start;
             match (file.kind, file.keys.intersect(hull)) {
                 (SEGMENT, Some(shared)) if file.time.overlaps(time) => {
-                    let records = (file.records as f64 * width(shared) / width(file.keys)) as u64;
+                    let records = file.records.max(file.size / USUAL_SPAN_BYTES);
+                    let records = (records as f64 * width(shared) / width(file.keys)) as u64;
                     inputs.push(Input {
                         file: Some(position),
                         time: file.time,
@@ -221,6 +225,12 @@ impl Unit {
         self.time
     }
 
+    /// The part of this unit within `time`. A whole trace may come in more than one such part.
+    #[must_use]
+    pub fn narrow(&self, time: TimeRange) -> Self {
+        Self { plan: self.plan.clone(), time: self.time.intersect(time), share: self.share.clone() }
+    }
+
     pub async fn read(self) -> Result<Spans> {
         let Plan { reader, search, claimed } = &*self.plan;
         let mut matches = Vec::new();
@@ -254,9 +264,10 @@ impl Unit {
             Share::Interval { database, files, keys } => (&**database, files, keys),
         };
         let wants = |entry: &BlockEntry| entry.time.overlaps(time) && keys.overlaps(entry.keys);
-        let each = (files.iter()).map(|&file| {
-            load_blocks(reader.query(), snapshot, &snapshot.list[file], &search.filter, &wants)
-        });
+        let files = files.iter().map(|&file| &snapshot.list[file]);
+        let each = files
+            .filter(|file| file.time.overlaps(time))
+            .map(|file| load_blocks(reader.query(), snapshot, file, &search.filter, &wants));
         let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
         for range in keys.ranges() {

@@ -94,7 +94,7 @@ impl Spans {
         charge.add(ROW_BYTES * all.iter().map(|hits| hits.rows.len()).sum::<usize>())?;
         let (mut traces, mut picks, has_ties) = order(all);
         if has_ties {
-            picks = settle_ties(all, &mut traces, picks)?;
+            picks = settle_ties(query, all, &mut traces, picks)?;
         }
         let frames: Vec<_> = all.iter().map(|hits| hits.source.frame()).collect();
         let each = || picks.iter().map(|pick| (frames[pick.source as usize], pick.row as usize));
@@ -110,9 +110,9 @@ impl Spans {
             charge,
         };
         for field in fields {
-            let column = project(all, &picks, field)?;
+            let column = project(all, &picks, field, &mut spans.charge)?;
             let integers = column.ends.len() + column.codes.len() + column.items.len();
-            spans.charge.add(4 * integers + column.values.memory_bytes())?;
+            spans.charge.add(4 * integers)?;
             spans.columns.push(column);
         }
         Ok(spans)
@@ -154,15 +154,20 @@ fn order(all: &[Hits]) -> (Traces, Vec<Pick>, bool) {
 }
 
 /// Orders tied rows by their whole content, and keeps one of those that are equal.
-fn settle_ties(all: &[Hits], traces: &mut Traces, picks: Vec<Pick>) -> Result<Vec<Pick>> {
+fn settle_ties(
+    query: &Query,
+    all: &[Hits],
+    traces: &mut Traces,
+    picks: Vec<Pick>,
+) -> Result<Vec<Pick>> {
     let runs = traces.iter().flat_map(|(_, rows)| picks[rows.clone()].chunk_by(Pick::ties_with));
     let tied = runs.filter(|run| run.len() > 1).flatten();
     let mut tied: Vec<_> = tied.map(|pick| (pick.source, pick.row)).collect();
     tied.sort_unstable();
-    let mut full = Rows::default();
+    let (mut full, mut charge) = (Rows::default(), Charge::new(query));
     for of_source in tied.chunk_by(|a, b| a.0 == b.0) {
         let rows: Vec<_> = of_source.iter().map(|&(_, row)| row).collect();
-        all[of_source[0].0 as usize].expand(&rows, &mut full)?;
+        all[of_source[0].0 as usize].expand(&rows, &mut full, &mut charge)?;
     }
     let content =
         |pick: &Pick| &full.rows[tied.partition_point(|&at| at < (pick.source, pick.row))];
@@ -185,12 +190,12 @@ fn settle_ties(all: &[Hits], traces: &mut Traces, picks: Vec<Pick>) -> Result<Ve
     Ok(kept)
 }
 
-fn project(all: &[Hits], picks: &[Pick], field: &Field) -> Result<Column> {
+fn project(all: &[Hits], picks: &[Pick], field: &Field, charge: &mut Charge) -> Result<Column> {
     let (mut values, has_items) = (Interner::default(), field.place.item_opener().is_some());
     // One source at a time, so that only the chosen rows' values are ever held.
     let (mut by_source, mut known) = (Vec::new(), Vec::new());
     for hits in all {
-        let cells = hits.cells(field)?;
+        let (cells, held) = (hits.cells(field)?, values.values.memory_bytes());
         known.clear();
         known.resize(cells.code_count(), UNKNOWN);
         let mut codes = vec![UNKNOWN; cells.codes.len()];
@@ -204,6 +209,7 @@ fn project(all: &[Hits], picks: &[Pick], field: &Field) -> Result<Column> {
                 *code = known[own as usize];
             }
         }
+        charge.add(values.values.memory_bytes() - held)?;
         by_source.push(Column {
             ends: cells.ends,
             codes,

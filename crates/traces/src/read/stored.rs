@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use treering_core::{Error, FileMeta, Files, Query, Result, Snapshot, Weigh};
 
@@ -39,8 +40,10 @@ impl Hits {
         self.source.cells(field).map_err(|error| self.blame(error))
     }
 
-    pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
-        self.source.expand(rows, out).map_err(|error| self.blame(error))
+    pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
+        let held = out.catalog.memory_bytes();
+        self.source.expand(rows, out).map_err(|error| self.blame(error))?;
+        charge.add(out.catalog.memory_bytes() - held + out.buffers.last().map_or(0, Bytes::len))
     }
 
     fn blame(&self, error: Error) -> Error {
@@ -91,9 +94,8 @@ async fn load_section(
         std::task::Poll::Pending => futures::try_join!(loading, files.blocks(file, &extents))?.0,
     };
     let seed = section.tenant.seed();
-    let decode = |at: usize, bytes: bytes::Bytes| {
-        Block::decode(&bytes, &dictionary, seed, entries[at].first_span)
-    };
+    let decode =
+        |at: usize, bytes: Bytes| Block::decode(&bytes, &dictionary, seed, entries[at].first_span);
     let blocks = files.decoded_many(file, &extents, decode).await?;
     let file = Some(Arc::new((files.clone(), file.clone())));
     let each = blocks.into_iter().map(|block| {

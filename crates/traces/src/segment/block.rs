@@ -7,7 +7,7 @@ use treering_columns::cursor::{damaged, put_bytes, take_bytes, take_count};
 use treering_core::{Result, Weigh};
 
 use super::{
-    FIRST_RANK, LITERAL, REPEAT, TREE_CONTEXTS,
+    FIRST_RANK, LITERAL, REPEAT,
     dictionary::{ABSENT, Context, Dictionary, NO_SHORTCUT, Use},
     tree::Trees,
 };
@@ -19,6 +19,7 @@ use crate::{
     values::{Stream, Values, position},
 };
 
+const PREFETCH_ROWS: usize = 64;
 const UNKNOWN: u32 = u32::MAX;
 
 /// It does not hold its dictionary, which the cache weighs and drops separately.
@@ -149,9 +150,12 @@ impl BlockSource {
             let offset = buffer.len();
             trees.frame.header(trace, wanted).put(&mut buffer);
             for row in unread..=wanted {
+                if (row as usize).is_multiple_of(PREFETCH_ROWS) {
+                    let ahead = trees.shapes[row as usize..].iter().take(PREFETCH_ROWS);
+                    dictionary.prefetch(ahead.copied());
+                }
                 let shape = &dictionary.shapes[trees.shapes[row as usize] as usize];
-                let contexts =
-                    &dictionary.contexts[(shape.first_context + TREE_CONTEXTS) as usize..];
+                let contexts = &dictionary.contexts[shape.first_context as usize..];
                 let ordinal = first_span.wrapping_add(row);
                 for (&(column, _), &context) in
                     dictionary.layouts[shape.layout as usize].iter().zip(contexts)

@@ -4,6 +4,11 @@ use super::NEVER_VARIES;
 use crate::value::read_number;
 
 const NONE: u32 = u32::MAX;
+/// A context's score rises with each miss and falls with each hit. One that mostly misses holds
+/// ids or measurements: it stops listing them, and then stops searching its list.
+const HIT_SCORE: u8 = 2;
+const STOP_LISTING_SCORE: u8 = 8;
+const STOP_SEARCHING_SCORE: u8 = 24;
 /// Set in a tag that is only a hint.
 const HINT: u32 = 1 << 31;
 
@@ -48,11 +53,12 @@ pub(super) struct Context {
     first: Entry,
     /// The position in [`Contexts::more`] of the rest of the list.
     more: u32,
+    score: u8,
 }
 
 impl Context {
     pub fn new(varies_from: u32) -> Self {
-        Self { varies_from, first: Entry { id: NONE, tag: Tag(0) }, more: NONE }
+        Self { varies_from, first: Entry { id: NONE, tag: Tag(0) }, more: NONE, score: 0 }
     }
 
     /// The only entry that it has ever needed, if there is one.
@@ -76,6 +82,7 @@ pub(super) enum Found {
     Unlisted {
         listed: usize,
         was_steady: bool,
+        is_promising: bool,
     },
 }
 
@@ -83,23 +90,39 @@ impl Contexts {
     /// `ordinal` is the span's, from which on the context varies if it did not before.
     #[inline(always)]
     pub fn find(&mut self, context: u32, ordinal: u32, is: impl Fn(Entry) -> bool) -> Found {
-        let Context { varies_from, first, more } = &mut self.all[context as usize];
+        let Context { varies_from, first, more, score } = &mut self.all[context as usize];
         let was_steady = *varies_from == NEVER_VARIES;
-        if first.id == NONE {
-            return if was_steady {
-                Found::Unset
-            } else {
-                Found::Unlisted { listed: 0, was_steady }
-            };
-        } else if is(*first) {
-            return if was_steady { Found::Usual } else { Found::Rank(0) };
+        match (first.id, was_steady) {
+            (NONE, true) => return Found::Unset,
+            (_, true) if is(*first) => return Found::Usual,
+            (_, true) => *varies_from = ordinal,
+            (NONE, false) => return Found::Unlisted { listed: 0, was_steady, is_promising: true },
+            _ if *score >= STOP_SEARCHING_SCORE => {
+                return Found::Unlisted { listed: usize::MAX, was_steady, is_promising: false };
+            }
+            _ if is(*first) => {
+                *score = score.saturating_sub(HIT_SCORE);
+                return Found::Rank(0);
+            }
+            _ => {}
         }
-        *varies_from = ordinal.min(*varies_from);
         let more = self.more.get(*more as usize).map_or(&[][..], Vec::as_slice);
-        match more.iter().position(|&entry| is(entry)) {
-            Some(position) => Found::Rank(1 + position),
-            None => Found::Unlisted { listed: 1 + more.len(), was_steady },
+        if let Some(position) = more.iter().position(|&entry| is(entry)) {
+            *score = score.saturating_sub(HIT_SCORE);
+            return Found::Rank(1 + position);
         }
+        *score += 1;
+        Found::Unlisted {
+            listed: 1 + more.len(),
+            was_steady,
+            is_promising: *score < STOP_LISTING_SCORE,
+        }
+    }
+
+    /// Reads a word of each cache line of some contexts, in loads that overlap.
+    #[inline(always)]
+    pub fn prefetch(&self, contexts: std::ops::Range<usize>) -> u32 {
+        self.all[contexts].iter().step_by(3).fold(0, |sum, context| sum ^ context.varies_from)
     }
 
     pub fn list(&mut self, context: u32, entry: Entry) {

@@ -24,8 +24,7 @@ pub(crate) struct Dictionary {
     pub columns: Vec<Column>,
     /// Each slot's column and type.
     pub layouts: Vec<Vec<(u32, Type)>>,
-    /// The origins of each group.
-    pub groups: Vec<Range<u32>>,
+
     pub origins: Vec<Origin>,
     pub origin_values: Vec<u32>,
     pub shapes: Vec<Shape>,
@@ -66,15 +65,20 @@ pub(crate) struct Origin {
     pub first_value: u32,
 }
 
+/// Decoding a tree goes from shape to shape, so all that it needs is in one cache line.
+#[repr(align(64))]
 pub(crate) struct Shape {
     pub layout: u32,
     pub scope: u32,
-    pub group: u32,
+    /// The origins of its service.
+    pub resources: Range<u32>,
+    pub relatives: [Context; TREE_CONTEXTS as usize],
+    /// That of its first slot.
     pub first_context: u32,
     pub time_classes: [u8; Quantity::COUNT],
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Context {
     /// The first span of the section that stores a code for it.
     pub varies_from: u32,
@@ -181,21 +185,19 @@ impl Dictionary {
             let mut shape = Shape {
                 layout: shape_layouts.below(layouts.len())?,
                 scope: shape_scopes.below(scopes)?,
-                group: shape_groups.below(groups.len())?,
+                resources: groups[shape_groups.below(groups.len())? as usize].clone(),
+                relatives: Default::default(),
                 first_context: contexts.len() as u32,
                 time_classes: Default::default(),
             };
             for (class, stream) in shape.time_classes.iter_mut().zip(&mut classes) {
                 *class = stream.below(TIME_CLASSES)? as u8;
             }
-            for lists in &mut tree {
-                contexts.push(lists.context(
-                    &mut entries,
-                    |lists| match lists.entries.next()? {
-                        0 => Ok(0),
-                        relative => Ok(((relative >> 1) + 2 * id + 1) as u32),
-                    },
-                )?);
+            for (lists, context) in tree.iter_mut().zip(&mut shape.relatives) {
+                *context = lists.context(&mut entries, |lists| match lists.entries.next()? {
+                    0 => Ok(0),
+                    relative => Ok(((relative >> 1) + 2 * id + 1) as u32),
+                })?;
             }
             for &(column, _) in &layouts[shape.layout as usize] {
                 let values = &columns[column as usize].values;
@@ -204,17 +206,7 @@ impl Dictionary {
             shapes.push(shape);
         }
         let fields = fields.clone();
-        Ok(Self {
-            fields,
-            columns,
-            layouts,
-            groups,
-            origins,
-            origin_values,
-            shapes,
-            contexts,
-            entries,
-        })
+        Ok(Self { fields, columns, layouts, origins, origin_values, shapes, contexts, entries })
     }
 
     pub fn column_of(&self, field: &Field) -> Option<usize> {
@@ -247,9 +239,18 @@ impl Dictionary {
         })
     }
 
+    /// Reads the first cache lines of each shape's contexts, in loads that overlap.
+    pub fn prefetch(&self, shapes: impl Iterator<Item = u32>) {
+        let each = shapes.flat_map(|shape| {
+            let contexts = &self.contexts[self.shapes[shape as usize].first_context as usize..];
+            contexts.iter().step_by(5).take(3)
+        });
+        std::hint::black_box(each.fold(0, |sum, context| sum ^ context.entry));
+    }
+
     #[inline(always)]
     pub fn slot_context(&self, shape: &Shape, slot: u32) -> Context {
-        self.contexts[(shape.first_context + TREE_CONTEXTS + slot) as usize]
+        self.contexts[(shape.first_context + slot) as usize]
     }
 
     #[inline(always)]

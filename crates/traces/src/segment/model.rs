@@ -73,6 +73,10 @@ pub(super) struct Model {
     /// The columns of which the open block holds anything.
     pub open_columns: Vec<u32>,
     pub shapes: Vec<Shape>,
+    /// Of all shapes and origins.
+    pub slot_count: usize,
+    /// What the origins take as rows, which is how a compaction holds them.
+    origin_bytes: usize,
     /// Each slot's column and type.
     layouts: Vec<Vec<(u32, Type)>>,
     groups: Vec<Vec<Origin>>,
@@ -107,6 +111,16 @@ impl Model {
             self.add_shape(catalog, span, resource.group);
         }
         (shape, resource)
+    }
+
+    /// Brings shapes and their contexts into the processor's cache, all at once.
+    pub fn prefetch(&self, shapes: impl Iterator<Item = u32>) {
+        let each = shapes.map(|shape| {
+            let next = self.shapes.get(shape as usize + 1);
+            let end = next.map_or(self.contexts.all.len(), |next| next.first_context as usize);
+            self.contexts.prefetch(self.shapes[shape as usize].first_context as usize..end)
+        });
+        std::hint::black_box(each.fold(0, |sum, word| sum ^ word));
     }
 
     /// The code for a shape's child or sibling, if the block needs one.
@@ -153,13 +167,16 @@ impl Model {
                     column.hits += 1;
                     FIRST_RANK + rank as i64
                 }
-                Found::Unlisted { listed, was_steady } => {
+                Found::Unlisted { listed, was_steady, is_promising } => {
                     column.varying_contexts += u32::from(was_steady);
                     let last = (column.literals.len() as u32).checked_sub(1);
                     let allowed = TRUSTED_LISTINGS + column.hits / HITS_PER_LISTING;
                     if last.is_some_and(|last| column.literals.holds(last, kind, value)) {
                         REPEAT
-                    } else if listed < MAX_LISTED_VALUES && column.listings < allowed {
+                    } else if is_promising
+                        && listed < MAX_LISTED_VALUES
+                        && column.listings < allowed
+                    {
                         column.listings += 1;
                         self.contexts
                             .list(context, Entry { id: column.listed.intern(kind, value), tag });
@@ -186,6 +203,7 @@ impl Model {
             self.known_layouts[known] = self.layout(catalog.layout(span.shared.layout));
         }
         let layout = self.known_layouts[known];
+        self.slot_count += self.layouts[layout as usize].len();
         let scope = self.origin(catalog, span.shared.scope, true).rank;
         let first_context = self.contexts.all.len() as u32;
         let time_classes = [NO_CLASS; Quantity::COUNT];
@@ -237,6 +255,8 @@ impl Model {
     fn add_origin(&mut self, catalog: &Catalog, id: u32, is_scope: bool) -> Placed {
         let record = catalog.origin(id);
         let layout = self.layout(record.layout);
+        self.slot_count += self.layouts[layout as usize].len();
+        self.origin_bytes += record.layout.len() + record.values.len();
         let (mut service, mut values) = (Vec::new(), Vec::new());
         for ((slot, bytes), &(column, kind)) in record.cells().zip(&self.layouts[layout as usize]) {
             values.push(self.columns[column as usize].listed.intern(kind, bytes));
@@ -277,12 +297,12 @@ impl Model {
         TenantNames { fields: self.fields.iter().cloned().collect(), services: services.collect() }
     }
 
-    /// About what the dictionary takes in memory, here and once read.
+    /// About what the dictionary takes in memory while it is merged.
     pub fn memory_bytes(&self) -> usize {
         let values = self.columns.iter().map(|column| column.listed.values.memory_bytes());
-        let origins = self.groups.iter().flatten().map(|origin| 16 + 4 * origin.values.len());
+
         let contexts = size_of_val(&self.contexts.all[..]);
-        values.chain(origins).sum::<usize>() + contexts + self.layout_ids.values.memory_bytes()
+        values.sum::<usize>() + self.origin_bytes + contexts + self.layout_ids.values.memory_bytes()
     }
 
     pub fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {

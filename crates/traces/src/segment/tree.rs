@@ -223,6 +223,7 @@ impl TreeWriter {
                 visitor,
             });
         }
+        model.prefetch(nodes.iter().map(|node| node.shape));
         for span in 0..spans.len() as u32 {
             let mut at = span;
             while let Some(node) = nodes.get_mut(at as usize).filter(|node| node.visitor == NONE) {
@@ -379,7 +380,7 @@ impl TreeReader<'_> {
     ) -> Result<()> {
         let Self { dictionary, columns, trees: Trees { frame, shapes, resources }, .. } = self;
         let (row, shape) = (frame.len() as u32, &dictionary.shapes[id as usize]);
-        let group = &dictionary.groups[shape.group as usize];
+        let group = &shape.resources;
         resources.push(match resources.get(near as usize).filter(|near| group.contains(near)) {
             Some(&near) => match columns.resource_changes.below(group.len() + 1)? {
                 0 => near,
@@ -390,7 +391,7 @@ impl TreeReader<'_> {
 
         let ordinal = self.first_span.wrapping_add(row);
         let mut relate = |which: u32, parent: u32| {
-            let context = dictionary.contexts[(shape.first_context + which) as usize];
+            let context = shape.relatives[which as usize];
             let code = match ordinal >= context.varies_from {
                 true => columns.relative_codes[which as usize].next()?,
                 false => FIRST_RANK,

@@ -24,6 +24,8 @@ const BLOCK_SPANS: usize = 16 << 10;
 const BLOCK_ROW_BYTES: usize = 8 << 20;
 /// A trace that reaches this, or [`MAX_BLOCK_SPANS`], goes on in the next block.
 const MAX_BLOCK_ROW_BYTES: usize = 32 << 20;
+/// A dictionary with this many slots ends its section, which keeps every column readable.
+const MAX_SECTION_SLOTS: usize = 8 << 20;
 const PREFETCH_ROWS: usize = 128;
 
 pub(crate) struct SegmentWriter {
@@ -140,6 +142,9 @@ impl SectionWriter<'_> {
             if held + piece.len() >= BLOCK_SPANS || self.open_bytes >= BLOCK_ROW_BYTES {
                 self.end_block();
             }
+            if self.model.slot_count > MAX_SECTION_SLOTS {
+                self.end_section();
+            }
         }
     }
 
@@ -163,19 +168,23 @@ impl SectionWriter<'_> {
     }
 
     pub fn finish(mut self) {
+        self.end_section();
+    }
+
+    fn end_section(&mut self) {
         self.end_block();
-        let Self { segment, tenant, late, model, blocks, span_count, .. } = self;
+        let (model, blocks) = (std::mem::take(&mut self.model), std::mem::take(&mut self.blocks));
         if blocks.is_empty() {
             return;
         }
-        let mut dictionary = Vec::new();
+        let (segment, mut dictionary) = (&mut *self.segment, Vec::new());
         model.encode(&mut segment.encoder, &mut dictionary);
-        segment.names.add(&tenant, Some(&model.names()));
-        segment.records += u64::from(span_count);
+        segment.names.add(&self.tenant, Some(&model.names()));
+        segment.records += u64::from(std::mem::take(&mut self.span_count));
         segment.dictionary_bytes += model.memory_bytes() as u64;
         segment.directory.sections.push(Section {
-            tenant,
-            late,
+            tenant: self.tenant.clone(),
+            late: self.late,
             time: blocks.iter().fold(TimeRange::EMPTY, |hull, block| hull.hull(block.time)),
             fields: model.fields.into(),
             dictionary: segment.file.push(&dictionary),

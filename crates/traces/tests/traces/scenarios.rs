@@ -1,7 +1,10 @@
 //! Cases that other stores have got wrong, and limits on requests.
 
+use std::sync::Arc;
+
 use treering_core::{
-    Error, Matcher, Phase, Query, QueryLimits, Tenant, TimeRange, Timestamp, local::Local,
+    Databases, Error, Matcher, Phase, Query, QueryLimits, Selection, Shard, Snapshot, Tenant,
+    TimeRange, Timestamp, local::Local,
 };
 use treering_traces::{Field, Filter, Place, Reader, Search, Test, Value};
 
@@ -149,4 +152,48 @@ async fn spans_with_ids_in_their_names_and_keys_are_all_kept() {
         .tag_values(TimeRange::ALL, &Place::Name.into(), &Filter::All, usize::MAX)
         .await;
     assert_eq!(names.unwrap().len(), 60_000);
+}
+
+#[tokio::test]
+async fn spans_with_more_slots_than_one_dictionary_holds_are_all_kept() {
+    let local = store().await;
+    for (number, mut single) in traces(0..100, START).into_iter().enumerate() {
+        single.span_mut().attributes = vec![pair("", None); 90_000 + number];
+        write(&local, &[single]).await;
+    }
+    local.flush().await.unwrap();
+    assert_eq!(local.verify().await.unwrap(), 100);
+    let found = split(reader(&local).traces(&[trace_id(99)]).await.unwrap().remove(0));
+    assert_eq!(found[0].span().attributes.len(), 90_099);
+}
+
+/// Databases with a retention floor.
+struct Floored(Local, Timestamp);
+
+#[async_trait::async_trait]
+impl Databases for Floored {
+    async fn snapshots(
+        &self,
+        query: &Query,
+        selection: Selection,
+    ) -> treering_core::Result<Vec<Snapshot>> {
+        let mut snapshots = self.0.snapshots(query, selection).await?;
+        snapshots.iter_mut().for_each(|snapshot| snapshot.bounds.time.start = self.1);
+        Ok(snapshots)
+    }
+}
+
+#[tokio::test]
+async fn spans_below_the_retention_floor_are_hidden_in_the_head_and_in_files() {
+    let local = store().await;
+    write(&local, &[traces(0..10, START), traces(0..5, START + SECOND)].concat()).await;
+    let databases = Arc::new(Floored(local.clone(), Timestamp((START + SECOND) as i64)));
+    let reader = Reader::new(Shard { databases, ..local.shard(&Query::default()) });
+    for _ in 0..2 {
+        assert_eq!(count(&reader, TimeRange::ALL, false).await, 5);
+        assert_eq!(count(&reader, TimeRange::ALL, true).await, 5);
+        let found = reader.traces(&[trace_id(1), trace_id(7)]).await.unwrap();
+        assert!(found.into_iter().map(|trace| split(trace).len()).eq([1, 0]));
+        local.flush().await.unwrap();
+    }
 }
