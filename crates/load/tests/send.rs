@@ -25,8 +25,11 @@ struct Command {
 /// How often each body arrived.
 type Arrivals = Arc<Mutex<HashMap<Bytes, usize>>>;
 
+/// The reply to a body that has arrived so many times.
+type Answer = fn(usize) -> Response;
+
 /// Answers each write after a delay, by how often it has seen the body. Every query finds nothing.
-async fn receiver(delay: Duration, answer: fn(usize) -> Response) -> (String, Arrivals) {
+async fn receiver(delay: Duration, answer: Answer) -> (String, Arrivals) {
     let arrivals = Arrivals::default();
     let seen = arrivals.clone();
     let write = async move |body: Bytes| {
@@ -126,7 +129,7 @@ async fn records_that_an_agent_would_drop_fail_the_run() {
     let grpc_internal = |_| {
         (HeaderMap::from_iter([("grpc-status".parse().unwrap(), 13.into())]), ()).into_response()
     };
-    let cases: [(fn(usize) -> Response, _, _); 6] = [
+    let cases: [(Answer, _, _); 6] = [
         (
             |_| (StatusCode::BAD_REQUEST, "bad label").into_response(),
             "--signals metrics",

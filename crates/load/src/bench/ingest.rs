@@ -13,13 +13,16 @@ use tokio::task::JoinSet;
 
 use super::Bench;
 use super::bill::{DOLLARS_PER_BUCKET_GB, DOLLARS_PER_DISK_GB, Measured};
-use super::meter::{ProcessMeter, StoreCounts, Usage, read_store};
+use super::meter::{ProcessMeter, StoreCounts, Usage, read_store, read_stores};
 use super::queries::Verdicts;
 use super::report::Report;
 use crate::data::{SERIES_PER_POD, Signal, now_ns};
 use crate::send::{Latencies, Part, Plan, Protocol, Sender};
 use crate::target::{Pool, Product};
 
+/// What the keys of Treering's write-ahead log have in common.
+const LOG_KEY_PART: &str = "/log/";
+const SETTLED_LOG_SHARE: f64 = 0.01;
 const TIMELINE_HEADER: &str = "unix_s,samples,lines,spans,retries,dropped,ack_p50_ms,ack_p99_ms,dashboards,dashboard_p99_ms,\
     dashboards_failed,dashboards_wrong,nodes_up,cores,memory_bytes";
 
@@ -92,7 +95,9 @@ impl Bench {
             "generator",
             json!({"cores": own_usage.cpu_s / elapsed_s, "batch_p99_ms": slowest_batch_ms}),
         );
-        self.report_cost(&senders, usage, store, elapsed_s, report);
+        let log_bytes =
+            read_stores(&args.store_url, LOG_KEY_PART, &self.client).await?.bytes_stored;
+        self.report_cost(&senders, usage, store, log_bytes, elapsed_s, report);
         Ok(())
     }
 
@@ -173,6 +178,7 @@ impl Bench {
         senders: &[Arc<Sender>],
         usage: Usage,
         store: StoreCounts,
+        log_bytes: f64,
         elapsed_s: f64,
         report: &mut Report,
     ) {
@@ -200,14 +206,18 @@ impl Bench {
             return;
         }
         let per_second = |count: f64| (!args.store_url.is_empty()).then_some(count / elapsed_s);
+        // The log is deleted within minutes, so billing it for 30 days would be far off. So would ignoring it.
+        let settled = log_bytes <= SETTLED_LOG_SHARE * store.bytes_stored;
         let figures = json!({
             "bytes": store.bytes_stored,
-            "bytes_per_record": alone.map(|(_, count)| store.bytes_stored / count),
+            "log_bytes": (!settled).then_some(log_bytes),
+            "note": (!settled).then_some("no bill until the log has been flushed and deleted: try --settle 8m"),
+            "bytes_per_record": alone.filter(|_| settled).map(|(_, count)| store.bytes_stored / count),
             "puts_per_second": per_second(store.put + store.list),
             "gets_per_second": per_second(store.get + store.head),
         });
         report.add("stored", figures);
-        if usage.processes > 0 && args.backfill.is_empty() {
+        if settled && usage.processes > 0 && args.backfill.is_empty() {
             let larkspur_s =
                 records.iter().map(|(signal, count)| count / signal.larkspur_rate()).sum::<f64>()
                     / records.len() as f64;

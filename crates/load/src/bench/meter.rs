@@ -11,6 +11,8 @@ use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::Args;
 
+/// Tempo and Mimir keep a compacted block for hours, with one of these files in it. It is no part of a month's storage.
+const DEAD_BLOCK_MARKS: [&str; 2] = ["meta.compacted.json", "deletion-mark.json"];
 /// A paused node must not stall the timeline.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
 
@@ -126,26 +128,40 @@ impl StoreCounts {
     }
 }
 
-/// Sums the stores' counts and the directories' sizes.
-pub async fn read_store(args: &Args, client: &reqwest::Client) -> anyhow::Result<StoreCounts> {
-    let mut counts = StoreCounts {
-        bytes_stored: args.data_dir.iter().map(directory_bytes).sum::<anyhow::Result<u64>>()?
-            as f64,
-        ..Default::default()
-    };
-    for url in &args.store_url {
-        let request = client.get(format!("{url}/_stats")).timeout(Duration::from_secs(30));
-        let reply = async { request.send().await?.error_for_status()?.json().await };
+/// Sums the stores' counts. Only objects whose keys contain `key_part` add to the stored bytes.
+pub async fn read_stores(
+    urls: &[String],
+    key_part: &str,
+    client: &reqwest::Client,
+) -> anyhow::Result<StoreCounts> {
+    let mut counts = StoreCounts::default();
+    for url in urls {
+        let request = client.get(format!("{url}/_stats")).query(&[("key_contains", key_part)]);
+        let reply = async {
+            request.timeout(Duration::from_secs(30)).send().await?.error_for_status()?.json().await
+        };
         counts = counts.plus(1.0, reply.await.with_context(|| format!("reading {url}/_stats"))?);
     }
     Ok(counts)
 }
 
+/// The stores' counts, with the directories' sizes added to the stored bytes.
+pub async fn read_store(args: &Args, client: &reqwest::Client) -> anyhow::Result<StoreCounts> {
+    let mut counts = read_stores(&args.store_url, "", client).await?;
+    counts.bytes_stored +=
+        args.data_dir.iter().map(directory_bytes).sum::<anyhow::Result<u64>>()? as f64;
+    Ok(counts)
+}
+
 fn directory_bytes(directory: &PathBuf) -> anyhow::Result<u64> {
     anyhow::ensure!(directory.is_dir(), "--data-dir {} is not a directory", directory.display());
+    let live = |entry: &walkdir::DirEntry| {
+        !DEAD_BLOCK_MARKS.iter().any(|mark| entry.path().join(mark).exists())
+    };
     // Files may be merged away during the walk.
     let files = walkdir::WalkDir::new(directory)
         .into_iter()
+        .filter_entry(live)
         .filter_map(|entry| entry.ok()?.metadata().ok());
     Ok(files.filter(|file| file.is_file()).map(|file| file.len()).sum())
 }

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Bench;
-use super::meter::{StoreCounts, read_store};
+use super::meter::read_stores;
 use super::report::Report;
 use crate::check::{self, Ask, DASHBOARD, Question, SUITE, Scope, Verdict};
 use crate::data::{Random, SECOND_NS, Signal, now_ns};
@@ -140,13 +140,7 @@ impl Bench {
             self.args.signals.contains(signal) && name.contains(&self.args.only)
         });
         let counting = !self.args.store_url.is_empty();
-        let read_counts = async || {
-            if counting {
-                read_store(&self.args, &self.client).await
-            } else {
-                Ok(StoreCounts::default())
-            }
-        };
+        let read_counts = || read_stores(&self.args.store_url, "", &self.client);
         for (name, signal, ask) in Vec::from_iter(wanted) {
             let (mut verdicts, mut costs) = (Verdicts::default(), Vec::new());
             for _ in 0..self.args.repeats {

@@ -17,6 +17,13 @@ const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 /// CANCELLED, DEADLINE_EXCEEDED, RESOURCE_EXHAUSTED, ABORTED, OUT_OF_RANGE, UNAVAILABLE and DATA_LOSS.
 const RETRIED_GRPC_CODES: [&str; 7] = ["1", "4", "8", "10", "11", "14", "15"];
 
+/// The body of an OTLP/HTTP error.
+#[derive(Message)]
+struct Status {
+    #[prost(string, tag = "2")]
+    message: String,
+}
+
 enum Outcome {
     Stored,
     /// So many records will never be stored.
@@ -74,7 +81,12 @@ impl Sender {
             if retry { Outcome::Retry(problem) } else { Outcome::Refused(records, problem) }
         };
         if !head.status.is_success() {
-            let problem = format!("{} {}", head.status.as_u16(), String::from_utf8_lossy(&body));
+            let status = Status::decode(&*body).ok().filter(|_| protocol == Protocol::OtlpHttp);
+            let message = status.map_or_else(
+                || String::from_utf8_lossy(&body).into_owned(),
+                |status| status.message,
+            );
+            let problem = format!("{} {message}", head.status.as_u16());
             return Ok(failure(protocol.retries(head.status.as_u16()), problem));
         }
         Ok(match protocol {

@@ -93,7 +93,8 @@ impl Schedule {
             }
         };
         let source_records = per_second * window_ns as f64 / 1e9 / usual as f64;
-        let per_agent = ((batch_records / source_records).round() as usize).clamp(1, usual);
+        let per_agent = ((batch_records / source_records).round() as usize)
+            .clamp(1, usual.div_ceil(plan.part.of));
 
         // A surge's sources come in further blocks of the usual size, which repeat the first block's phases.
         let firsts = (0..all)
