@@ -14,7 +14,7 @@ use crate::{
 const WITH_LENGTHS: u8 = 0;
 /// A terminator usually extends a match, and so costs less than a length.
 const TERMINATED: u8 = 1;
-pub(crate) const TEMPLATES: u8 = 2;
+const TEMPLATES: u8 = 2;
 
 /// Fewer values than this cannot repay the headers of typed sub-columns.
 const MIN_TEMPLATE_ROWS: usize = 16;

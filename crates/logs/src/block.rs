@@ -80,8 +80,8 @@ impl Draft {
         is_full(self)
     }
 
-    pub fn encode(self, effort: Effort, settled: bool) -> Encoded {
-        let (mut encoder, mut data) = (Encoder::new(effort), Vec::new());
+    pub fn encode(self, settled: bool) -> Encoded {
+        let (mut encoder, mut data) = (Encoder::new(Effort::Tight), Vec::new());
         // The index has each run's first time.
         let steps = self.runs.iter().flat_map(|(_, run)| self.times[run.rows()].windows(2));
         let steps: Vec<_> = steps.map(|pair| pair[1].wrapping_sub(pair[0])).collect();

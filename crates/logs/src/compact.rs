@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_columns::{Effort, LANES, Strings};
+use treering_columns::{LANES, Strings};
 use treering_core::{FileMeta, FileWriter, Files, Result, tiers};
 
 use crate::{
@@ -35,7 +35,7 @@ pub(crate) async fn compact(
     overlap::find_rivals(&mut pieces);
     pieces.sort_by_key(first_service);
 
-    let mut writer = SegmentWriter::new(out, tiers::successor(inputs), Effort::Tight);
+    let mut writer = SegmentWriter::new(out, tiers::successor(inputs));
     let (mut pending, mut rest) = (Pending::default(), pieces.as_slice());
     while !rest.is_empty() {
         let mut bytes = 0;

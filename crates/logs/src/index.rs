@@ -53,7 +53,7 @@ pub(crate) struct BlockEntry {
     /// An empty lane has the default extent.
     pub lanes: [Extent; LANES],
     pub longest_id: u32,
-    /// It is large, tightly encoded and of one service, so compaction moves it as it is.
+    /// It is large and of one service, so compaction moves it as it is.
     pub settled: bool,
     pub runs: Range<usize>,
 }
@@ -262,7 +262,7 @@ mod tests {
                 block::MAX_ROWS,
             );
         }
-        let encoded = draft.encode(Effort::Tight, false);
+        let encoded = draft.encode(false);
         builder.push(BlockEntry::default(), encoded.runs);
         let sound = [builder.index.encode(), encoded.data.to_vec()];
 

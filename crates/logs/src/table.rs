@@ -7,7 +7,7 @@ use bytes::Bytes;
 use itertools::process_results;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_columns::{Effort, cursor::damaged};
+use treering_columns::cursor::damaged;
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Key, Log, Matcher, Outcome, Result, Selection, Table,
     Tenant, TimeRange, Timestamp, wire,
@@ -128,7 +128,7 @@ impl Table for LogTable {
         };
         let gathered = Gathered::new(frozen.iter().flat_map(|chunk| &chunk.parts).map(|p| &p[..]))?;
         let meta = FileMeta { sequence, ..FileMeta::default() };
-        let mut writer = SegmentWriter::new(out, meta, Effort::Fast);
+        let mut writer = SegmentWriter::new(out, meta);
         for service in gathered.services() {
             writer.add_service(&service?).await?;
         }

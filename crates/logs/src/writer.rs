@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 use itertools::Itertools;
 use tokio::task::JoinHandle;
-use treering_columns::{Effort, LANES};
+use treering_columns::LANES;
 use treering_core::{FileBuilder, FileMeta, FileWriter, KeyRange, Result, wire};
 
 use crate::{
@@ -33,7 +33,6 @@ pub(crate) struct SegmentWriter<'a> {
     out: &'a FileWriter,
     /// The level and sequence of every file.
     meta: FileMeta,
-    loose_effort: Effort,
     loose: Draft,
     encoding: VecDeque<JoinHandle<Encoded>>,
     file: OpenFile,
@@ -48,9 +47,9 @@ struct OpenFile {
 }
 
 impl<'a> SegmentWriter<'a> {
-    pub fn new(out: &'a FileWriter, meta: FileMeta, loose_effort: Effort) -> Self {
+    pub fn new(out: &'a FileWriter, meta: FileMeta) -> Self {
         let (loose, encoding, file, written) = Default::default();
-        Self { out, meta, loose_effort, loose, encoding, file, written }
+        Self { out, meta, loose, encoding, file, written }
     }
 
     pub async fn add_service(&mut self, streams: &[StreamEntries<'_>]) -> Result<()> {
@@ -73,21 +72,21 @@ impl<'a> SegmentWriter<'a> {
         for (stream, entries) in streams {
             let mut entries = entries.as_slice();
             while draft.fill(stream, &mut entries, Form::Whole, block_rows) {
-                self.encode(std::mem::replace(&mut draft, fresh()), Effort::Tight, true).await?;
+                self.encode(std::mem::replace(&mut draft, fresh()), true).await?;
             }
         }
-        self.encode(draft, Effort::Tight, true).await
+        self.encode(draft, true).await
     }
 
     async fn close_loose(&mut self) -> Result<()> {
         let room = Draft::with_capacity(self.loose.rows(), self.loose.text_bytes() * 9 / 8);
         let draft = std::mem::replace(&mut self.loose, room);
-        self.encode(draft, self.loose_effort, false).await
+        self.encode(draft, false).await
     }
 
-    async fn encode(&mut self, draft: Draft, effort: Effort, settled: bool) -> Result<()> {
+    async fn encode(&mut self, draft: Draft, settled: bool) -> Result<()> {
         if draft.rows() > 0 {
-            self.encoding.push_back(tokio::spawn(async move { draft.encode(effort, settled) }));
+            self.encoding.push_back(tokio::spawn(async move { draft.encode(settled) }));
         }
         self.collect_until(PARALLEL_BLOCKS - 1).await
     }

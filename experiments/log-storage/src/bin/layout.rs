@@ -35,8 +35,8 @@ fn parquet(times: &[i64], lines: &[&[u8]], level: i32) -> usize {
 }
 
 /// The bytes of the columns, and of the filters.
-fn own(times: &[i64], lines: &[&[u8]], effort: Effort) -> (usize, usize) {
-    let (mut encoder, mut out) = (Encoder::new(effort), Vec::new());
+fn templates(times: &[i64], lines: &[&[u8]]) -> (usize, usize) {
+    let (mut encoder, mut out) = (Encoder::new(Effort::Tight), Vec::new());
     encoder.integers(times, &mut out);
     let filters = encoder.text(lines, times, &mut out).lanes.concat().len();
     (out.len(), filters)
@@ -45,6 +45,13 @@ fn own(times: &[i64], lines: &[&[u8]], effort: Effort) -> (usize, usize) {
 fn whole_lines(times: &[i64], lines: &[&[u8]], level: i32) -> usize {
     let mut out = zstd::bulk::compress(&lines.join(&b'\n'), level).unwrap();
     Encoder::new(Effort::Tight).integers(times, &mut out);
+    out.len()
+}
+
+fn lz4(times: &[i64], lines: &[&[u8]]) -> usize {
+    let (mut encoder, mut out) = (Encoder::new(Effort::Fast), Vec::new());
+    encoder.integers(times, &mut out);
+    encoder.bytes(&lines.join(&b'\n'), &mut out);
     out.len()
 }
 
@@ -57,8 +64,8 @@ fn main() {
         ("zstd-1", |times, lines| (whole_lines(times, lines, 1), 0)),
         ("zstd-3", |times, lines| (whole_lines(times, lines, 3), 0)),
         ("zstd-9", |times, lines| (whole_lines(times, lines, 9), 0)),
-        ("lz4", |times, lines| own(times, lines, Effort::Fast)),
-        ("templates", |times, lines| own(times, lines, Effort::Tight)),
+        ("lz4", |times, lines| (lz4(times, lines), 0)),
+        ("templates", templates),
     ];
     println!("{:16} {:>6} {:>7} {:>7} {:>6}", "per line", "rows", "bytes", "filters", "ns");
     for rows in [256, 1024, 4096, 16_384] {
