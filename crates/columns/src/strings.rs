@@ -104,7 +104,7 @@ pub fn decode_dictionary(input: &mut &[u8], count: usize) -> Result<Dictionary> 
         Some(rest) => {
             *input = rest;
             let (templates, variables) = Templates::decode(input, distinct)?;
-            templates.render(variables, &[], 0..distinct)?
+            templates.render(&variables, &[], 0..distinct)?
         }
         None => decode_plain(input, distinct)?,
     };

@@ -4,7 +4,7 @@ use treering_core::Result;
 
 use crate::{
     Dictionary, Encoder, Needle, Sieve, Strings, Verdict,
-    template::{Split, Templates},
+    template::{Split, Templates, is_always_one_piece},
 };
 
 impl Encoder {
@@ -51,7 +51,7 @@ impl Text {
     /// `None` unless the templates alone can say. `opening` starts and ends outside ASCII.
     pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
         match &self.0 {
-            Form::Templates { templates, .. } if !opening.iter().any(u8::is_ascii_digit) => {
+            Form::Templates { templates, .. } if is_always_one_piece(opening) => {
                 templates.fixed_field(opening, closing)
             }
             _ => None,

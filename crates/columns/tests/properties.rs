@@ -16,7 +16,7 @@ fn run_of(rng: &mut StdRng, alphabet: &str, length: usize) -> String {
 /// Every kind of variable, and the near misses of each.
 fn fragment(rng: &mut StdRng) -> String {
     const HEX: &str = "0123456789abcdef";
-    const FIXED: [&str; 22] = [
+    const FIXED: [&str; 23] = [
         " ",
         " ",
         "=",
@@ -27,6 +27,7 @@ fn fragment(rng: &mut StdRng) -> String {
         "T",
         "Z",
         "ms",
+        "key=a b:",
         "error",
         "trace_id=",
         "é世界",
@@ -57,7 +58,7 @@ fn text_rows(rng: &mut StdRng) -> Vec<Vec<u8>> {
         .map(|_| (0..rng.random_range(0..12)).map(|_| fragment(rng)).collect())
         .collect();
     let redrawn = rng.random_range(0.0..0.5);
-    let rows = (0..*[0, 1, 3, 40, 300].choose(rng).unwrap()).map(|_| {
+    let rows = (0..*[0, 1, 3, 40, 40, 300, 300, 1500].choose(rng).unwrap()).map(|_| {
         let shape = shapes.choose(rng).unwrap().iter();
         let parts =
             shape.map(|part| if rng.random_bool(redrawn) { fragment(rng) } else { part.clone() });
@@ -126,7 +127,7 @@ fn any_rows_of_a_text_come_back_and_no_search_is_wrong() {
     for seed in 0..1500 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rows = text_rows(rng);
-        let (stored, times, sieve) = encode_text(EFFORTS[usize::from(seed % 8 > 0)], &rows);
+        let (stored, times, sieve) = encode_text(Effort::Tight, &rows);
         let text = Text::open(&stored, rows.len()).unwrap();
         let share = *[0.1, 1.0].choose(rng).unwrap();
         let picked: Vec<_> = (0..rows.len() as u32).filter(|_| rng.random_bool(share)).collect();
@@ -160,6 +161,25 @@ fn a_sieve_rules_out_most_absent_ids_and_words() {
     assert!((0..2000).filter(|_| admits(&sieve, id().as_bytes())).count() < 20);
     assert!((0..2000).filter(|_| admits(&sieve, &id().as_bytes()[..16])).count() < 30);
     assert!(!admits(&sieve, b"OutOfMemory") && !admits(&sieve, b"k3x9q2z"));
+}
+
+#[test]
+fn independent_word_fields_cost_about_their_entropy_and_stay_searchable() {
+    let rng = &mut StdRng::seed_from_u64(3);
+    let words: Vec<_> = (0..16).map(|_| run_of(rng, "ghijklmnop", 6)).collect();
+    let mut row = || {
+        let fields = ["level", "method", "path", "tenant"]
+            .map(|key| format!("{key}={}", words.choose(rng).unwrap()));
+        fields.join(" ").into_bytes()
+    };
+    let rows: Vec<_> = (0..8000).map(|_| row()).collect();
+    let (stored, times, _) = encode_text(Effort::Tight, &rows);
+    assert!(stored.len() < 8000 * 3, "{} bytes for 2 bytes a row of entropy", stored.len());
+    let text = Text::open(&stored, rows.len()).unwrap();
+    assert!(text.render(&(0..8000).collect::<Vec<_>>(), &times).unwrap().iter().eq(&rows));
+    let needle = Needle::new(format!("path={}", words[0]).as_bytes(), None);
+    let verdicts = text.search(&needle).unwrap();
+    assert!(rows.iter().zip(verdicts).all(|(row, own)| own != !Verdict::from(needle.is_in(row))));
 }
 
 #[test]

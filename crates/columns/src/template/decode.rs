@@ -8,7 +8,7 @@ use treering_core::Result;
 use super::{END, variable::Kind};
 use crate::{
     Dictionary, MAX_BYTES, MAX_ROWS, Needle, Strings, Verdict,
-    cursor::{damaged, take_bytes, take_count},
+    cursor::{damaged, take_count},
     decode_bytes, decode_integers,
     references::{Interner, References, decode_references},
     strings::decode_plain,
@@ -32,7 +32,7 @@ pub(crate) struct Templates {
 
 impl Templates {
     /// Also returns the variables, still encoded.
-    pub fn decode<'a>(input: &mut &'a [u8], row_count: usize) -> Result<(Self, &'a [u8])> {
+    pub fn decode(input: &mut &[u8], row_count: usize) -> Result<(Self, Vec<u8>)> {
         let text_bytes = take_count(input, MAX_BYTES)?;
         // Each variable takes a byte of the text, and each row has one piece without a variable.
         let most = text_bytes.saturating_add(row_count).min(MAX_ROWS);
@@ -65,7 +65,7 @@ impl Templates {
         templates.link_pieces(&decode_bytes(input)?, template_count, most)?;
         templates.rows = decode_references(input, row_count, template_count)?;
         templates.count_values(most)?;
-        Ok((templates, take_bytes(input)?))
+        Ok((templates, decode_bytes(input)?))
     }
 
     fn link_pieces(&mut self, mut input: &[u8], templates: usize, mut most: usize) -> Result<()> {

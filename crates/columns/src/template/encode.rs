@@ -7,12 +7,12 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 use super::{
     END,
     ids::put_ids,
-    scan::next_variable,
+    scan::{cuts, next_variable},
     variable::{Kind, MAX_CLOCK_SCALE, POWERS},
 };
 use crate::{
     Encoder,
-    compress::USUAL_LEVEL,
+    compress::{USUAL_LEVEL, put_raw},
     cursor::{put_bytes, put_varint},
     integers::estimate_bits,
     references::{Interner, Reference},
@@ -22,9 +22,14 @@ use crate::{
 const MAX_COLUMNS: usize = 400;
 /// In a longer list of bare numbers, the rest share a column.
 const MAX_CHAIN: u8 = 12;
+/// Fields with words for values multiply into ever new pieces. Once the pieces have this much
+/// text, new ones are cut into fields.
+const UNCUT_BYTES: usize = 16 << 10;
 /// Fixed text is worth a slower zstd level while it is this small, for each row.
 const THOROUGH_BYTES_PER_ROW: usize = 12;
 const THOROUGH_LEVEL: i32 = 7;
+/// Columns this small on average are mostly headers and varints, which zstd shrinks further.
+const SMALL_COLUMN_BYTES: usize = 512;
 const DAY_NANOS: u64 = 86_400_000_000_000;
 
 /// Fixed text, and the kind of variable after it.
@@ -64,6 +69,7 @@ struct Column<'a> {
 pub(crate) struct Split<'a> {
     hasher: DefaultHashBuilder,
     text_bytes: usize,
+    piece_bytes: usize,
     piece_ids: HashTable<u32>,
     pieces: Vec<Piece<'a>>,
     names: Interner<ColumnName<'a>>,
@@ -81,6 +87,7 @@ impl<'a> Split<'a> {
         let mut split = Self {
             hasher: DefaultHashBuilder::default(),
             text_bytes: rows.iter().map(|row| row.len()).sum(),
+            piece_bytes: 0,
             piece_ids: HashTable::new(),
             pieces: Vec::new(),
             names: Interner::default(),
@@ -111,7 +118,7 @@ impl<'a> Split<'a> {
         let (first, known_pieces) = (self.template_pieces.len(), self.pieces.len() as u32);
         let (mut at, mut previous) = (0, END);
         while let Some(variable) = next_variable(row, at) {
-            previous = self.add_piece(&row[at..variable.start], variable.kind, previous);
+            previous = self.add_text(&row[at..variable.start], variable.kind, previous);
             let column = &mut self.columns[previous as usize];
             if variable.kind.is_pooled() {
                 let text = &row[variable.start..variable.end];
@@ -125,13 +132,33 @@ impl<'a> Split<'a> {
             }
             at = variable.end;
         }
-        self.add_piece(&row[at..], Kind::End, previous);
+        self.add_text(&row[at..], Kind::End, previous);
         self.add_template(first, known_pieces);
     }
 
-    /// Adds a piece to the row's template, and returns its column.
+    /// Adds the text before a variable to the row's template, and returns the variable's column.
     #[inline]
-    fn add_piece(&mut self, text: &'a [u8], kind: Kind, previous: u32) -> u32 {
+    fn add_text(&mut self, text: &'a [u8], kind: Kind, mut previous: u32) -> u32 {
+        if let Some(column) = self.add_piece(text, kind, previous, self.piece_bytes < UNCUT_BYTES) {
+            return column;
+        }
+        let mut start = 0;
+        for (end, kind) in cuts(text).map(|end| (end, Kind::Cut)).chain([(text.len(), kind)]) {
+            previous = self.add_piece(&text[start..end], kind, previous, true).unwrap_or(END);
+            start = end;
+        }
+        previous
+    }
+
+    /// Adds a piece that is known, or new if `may_be_new`, and returns its column.
+    #[inline]
+    fn add_piece(
+        &mut self,
+        text: &'a [u8],
+        kind: Kind,
+        previous: u32,
+        may_be_new: bool,
+    ) -> Option<u32> {
         let has_word = kind == Kind::End || text.iter().rev().any(u8::is_ascii_alphabetic);
         let after = (!has_word).then_some(previous);
         let hash = hash_piece(&self.hasher, text, kind, after);
@@ -141,10 +168,11 @@ impl<'a> Split<'a> {
         };
         let id = match self.piece_ids.find(hash, same) {
             Some(&id) => id,
-            None => self.new_piece(hash, text, kind, after),
+            None if may_be_new => self.new_piece(hash, text, kind, after),
+            None => return None,
         };
         self.template_pieces.push(id);
-        self.pieces[id as usize].column
+        Some(self.pieces[id as usize].column)
     }
 
     #[cold]
@@ -158,6 +186,7 @@ impl<'a> Split<'a> {
         if column.is_new() {
             self.columns.push(Column { chain: chain.min(MAX_CHAIN), ..Column::default() });
         }
+        self.piece_bytes += text.len();
         let id = self.pieces.len() as u32;
         self.pieces.push(Piece { text, kind, after, column: column.id });
         self.piece_ids.insert_unique(hash, id, |&id| {
@@ -221,7 +250,11 @@ impl<'a> Split<'a> {
             column.encode(name.kind, encoder, &mut values);
             put_bytes(&mut variables, &values);
         }
-        put_bytes(out, &variables);
+        if variables.len() < SMALL_COLUMN_BYTES * self.columns.len() {
+            encoder.bytes_at(1, &variables, out);
+        } else {
+            put_raw(&variables, out);
+        }
     }
 
     fn level_for(&self, texts: &[&[u8]]) -> i32 {
@@ -245,7 +278,9 @@ impl Column<'_> {
     }
 
     fn encode(&self, kind: Kind, encoder: &mut Encoder, out: &mut Vec<u8>) {
-        if !kind.is_pooled() {
+        if kind == Kind::Cut {
+            return;
+        } else if !kind.is_pooled() {
             let predicted = |_: &_| estimate_bits(&self.residuals) <= estimate_bits(&self.numbers);
             let dropped = self.time_digits.filter(predicted);
             out.push(dropped.map_or(0, |dropped| dropped as u8 + 1));

@@ -14,6 +14,7 @@ mod variable;
 
 pub(crate) use decode::Templates;
 pub(crate) use encode::Split;
+pub(crate) use scan::is_always_one_piece;
 
 /// The column of a row's last piece, which has no variable. A row also starts after it.
 const END: u32 = 0;

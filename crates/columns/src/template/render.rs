@@ -17,7 +17,7 @@ use crate::{
 
 /// One column's values, and how many of them the rows so far have used.
 enum Values {
-    /// The row ends, or the numbers are not wanted.
+    /// There is no variable, or the numbers are not wanted.
     None,
     Numbers {
         kind: Kind,
@@ -57,7 +57,7 @@ impl Templates {
         for column in self.columns(variables) {
             let (kind, count, mut input) = column?;
             let input = &mut input;
-            if !kind.is_pooled() && !with_numbers {
+            if kind == Kind::Cut || !kind.is_pooled() && !with_numbers {
                 columns.push(Values::None);
                 continue;
             } else if !kind.is_pooled() {

@@ -87,6 +87,17 @@ pub(super) fn next_variable(row: &[u8], from: usize) -> Option<Variable> {
     }
 }
 
+/// Where fixed text may be cut: after each `=` or `:` that has a letter somewhere after it.
+pub(super) fn cuts(text: &[u8]) -> impl Iterator<Item = usize> {
+    let last_letter = text.iter().rposition(u8::is_ascii_alphabetic).unwrap_or(0);
+    memchr::memchr2_iter(b'=', b':', &text[..last_letter]).map(|at| at + 1)
+}
+
+/// Whether text that starts and ends outside ASCII lies in one piece, wherever it occurs.
+pub(crate) fn is_always_one_piece(text: &[u8]) -> bool {
+    !text.iter().any(|byte| byte.is_ascii_digit() || b"=:".contains(byte))
+}
+
 #[inline(always)]
 fn class(row: &[u8], at: usize) -> u8 {
     row.get(at).map_or(0, |&byte| CLASSES[usize::from(byte)])

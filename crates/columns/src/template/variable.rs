@@ -45,6 +45,8 @@ pub(super) enum Kind {
     },
     /// Any other run of letters and digits.
     Word,
+    /// No variable: fixed text is cut after a field's name.
+    Cut,
 }
 
 impl Kind {
@@ -59,6 +61,7 @@ impl Kind {
             Self::Hex { digits, upper } => [5, digits, upper.into()],
             Self::Uuid { upper } => [6, 0, upper.into()],
             Self::Word => [7, 0, 0],
+            Self::Cut => [8, 0, 0],
         }
     }
 
@@ -72,6 +75,7 @@ impl Kind {
             [5, digits @ 1..=255, upper] => Self::Hex { digits, upper: upper != 0 },
             [6, _, upper] => Self::Uuid { upper: upper != 0 },
             [7, ..] => Self::Word,
+            [8, ..] => Self::Cut,
             _ => return Err(damaged("a kind of variable")),
         })
     }
@@ -138,7 +142,7 @@ impl Kind {
                 }
                 out.pop();
             }
-            Self::End | Self::Hex { .. } | Self::Uuid { .. } | Self::Word => {}
+            Self::End | Self::Cut | Self::Hex { .. } | Self::Uuid { .. } | Self::Word => {}
         }
     }
 }
