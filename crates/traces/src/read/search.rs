@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// A unit reads about this many spans of each file, so that few of its blocks are shared.
-const UNIT_SPANS_PER_FILE: u64 = 64 << 10;
+const UNIT_SPANS_PER_FILE: u64 = 128 << 10;
 const MAX_UNIT_SPANS: u64 = 512 << 10;
 /// A larger span counts as several.
 const USUAL_SPAN_BYTES: u64 = 64;

@@ -19,8 +19,9 @@ use crate::{
     values::put_integers,
 };
 
-/// A block ends at the first end of a trace past either size. A look-up decodes a whole block.
-const BLOCK_SPANS: usize = 16 << 10;
+/// A block ends at the first end of a trace past any of these sizes. A look-up decodes a whole block.
+const FLUSHED_BLOCK_SPANS: usize = 16 << 10;
+const COMPACTED_BLOCK_SPANS: usize = 32 << 10;
 const BLOCK_ROW_BYTES: usize = 8 << 20;
 /// A trace that reaches this, or [`MAX_BLOCK_SPANS`], goes on in the next block.
 const MAX_BLOCK_ROW_BYTES: usize = 32 << 20;
@@ -139,7 +140,11 @@ impl SectionWriter<'_> {
             open.keys.last = key;
             self.tree.push(&mut self.model, catalog, piece, self.span_count);
             self.span_count += piece.len() as u32;
-            if held + piece.len() >= BLOCK_SPANS || self.open_bytes >= BLOCK_ROW_BYTES {
+            let enough = match self.segment.effort {
+                Effort::Fast => FLUSHED_BLOCK_SPANS,
+                Effort::Tight => COMPACTED_BLOCK_SPANS,
+            };
+            if held + piece.len() >= enough || self.open_bytes >= BLOCK_ROW_BYTES {
                 self.end_block();
             }
             if self.model.slot_count > MAX_SECTION_SLOTS {
