@@ -69,7 +69,6 @@ pub struct Unit {
     share: Share,
 }
 
-#[derive(Clone)]
 enum Share {
     Keys(Vec<Key>),
     /// `files` are positions in the snapshot's list.
@@ -225,12 +224,6 @@ impl Unit {
         self.time
     }
 
-    /// The part of this unit within `time`. A whole trace may come in more than one such part.
-    #[must_use]
-    pub fn narrow(&self, time: TimeRange) -> Self {
-        Self { plan: self.plan.clone(), time: self.time.intersect(time), share: self.share.clone() }
-    }
-
     pub async fn read(self) -> Result<Spans> {
         let Plan { reader, search, claimed } = &*self.plan;
         let mut matches = Vec::new();
@@ -265,9 +258,8 @@ impl Unit {
         };
         let wants = |entry: &BlockEntry| entry.time.overlaps(time) && keys.overlaps(entry.keys);
         let files = files.iter().map(|&file| &snapshot.list[file]);
-        let each = files
-            .filter(|file| file.time.overlaps(time))
-            .map(|file| load_blocks(reader.query(), snapshot, file, &search.filter, &wants));
+        let each =
+            files.map(|file| load_blocks(reader.query(), snapshot, file, &search.filter, &wants));
         let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
         for range in keys.ranges() {

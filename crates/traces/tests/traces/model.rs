@@ -175,10 +175,7 @@ async fn check_search(reader: &Reader, spans: &[&Single], search: Search) {
     let units = reader.search(search.clone()).await.unwrap();
     assert!(units.is_sorted_by(|a, b| a.time().end >= b.time().end));
     let (mut found, mut listed) = (Vec::new(), 0);
-    let middle = Timestamp((START + TIME_SPAN / 2) as i64);
-    let halves = [TimeRange::new(Timestamp::MIN, middle), TimeRange::new(middle, Timestamp::MAX)];
-    let parts = if search.whole_traces { &[TimeRange::ALL][..] } else { &halves };
-    for unit in units.iter().flat_map(|unit| parts.iter().map(|&time| unit.narrow(time))) {
+    for unit in units {
         let (time, spans) = (unit.time(), unit.read().await.unwrap());
         for (_, rows) in &spans.traces {
             assert!(rows.clone().is_sorted_by_key(|row| (spans.starts[row], spans.span_ids[row])));
