@@ -18,8 +18,20 @@ pub enum Wanted {
 
 impl Wanted {
     /// Whether the field `name` can end up under a wanted name.
-    pub fn includes_field(&self, name: &str) -> bool {
-        self.any(|wanted| wanted.strip_prefix(name).is_some_and(|s| matches!(s, "" | CLASH_SUFFIX)))
+    #[inline]
+    fn includes_field(&self, name: &str) -> bool {
+        self.any(|wanted| {
+            wanted == name
+                || (wanted.len() == name.len() + CLASH_SUFFIX.len()
+                    && wanted.strip_suffix(CLASH_SUFFIX) == Some(name))
+        })
+    }
+
+    /// Rules out most unwanted keys, and objects of them, before a label's name is made of them.
+    #[inline]
+    pub fn may_start_with(&self, key: &str) -> bool {
+        let first = key.as_bytes().first().filter(|byte| byte.is_ascii_alphabetic());
+        first.is_none() || self.any(|wanted| wanted.as_bytes().first() == first)
     }
 
     pub fn includes_prefix(&self, prefix: &str) -> bool {

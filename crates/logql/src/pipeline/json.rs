@@ -32,6 +32,9 @@ fn flatten<'a>(
     }
     let arena = record.arena;
     scanner.object(arena, |scanner, key| {
+        if prefix.is_empty() && !wanted.may_start_with(key) {
+            return scanner.value().map(drop);
+        }
         let name = label_name(arena, prefix, key);
         if scanner.peek() == Some(b'{') && wanted.includes_prefix(name) {
             let (mut opening, count) = (*scanner, record.added_count());

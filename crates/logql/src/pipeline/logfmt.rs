@@ -38,12 +38,13 @@ impl Logfmt {
                 Err(fault) if self.strict => return Err(Stop::Malformed(fault.describe(arena))),
                 Err(_) => continue,
             };
-            let name = label_name(arena, "", key);
-            if self.fields.is_empty() && (self.keep_empty || !value.is_empty()) {
-                store(record, wanted, name, || value)?;
-            }
-            for (label, _) in self.fields.iter().filter(|(_, own)| own == name || own == key) {
-                record.set(record.parsed_name(label), value);
+            if !self.fields.is_empty() {
+                let name = label_name(arena, "", key);
+                for (label, _) in self.fields.iter().filter(|(_, own)| own == name || own == key) {
+                    record.set(record.parsed_name(label), value);
+                }
+            } else if (self.keep_empty || !value.is_empty()) && wanted.may_start_with(key) {
+                store(record, wanted, label_name(arena, "", key), || value)?;
             }
         }
         Ok(())
@@ -79,9 +80,20 @@ impl<'a> Pairs<'a> {
         &rest[..length]
     }
 
+    /// Most of the stage's time goes here, so it tests sixteen bytes at once.
     #[inline]
     fn word(&mut self) -> &'a str {
-        self.run(|byte| byte > b' ' && byte != b'=' && byte != b'"')
+        let start = self.at;
+        let ends = |byte: u8| (byte <= b' ') | (byte == b'=') | (byte == b'"');
+        while let Some(chunk) = self.line.as_bytes()[self.at..].first_chunk::<16>() {
+            let found = u128::from_le_bytes(chunk.map(|byte| u8::from(ends(byte))));
+            self.at += found.trailing_zeros() as usize / 8;
+            if found != 0 {
+                return &self.line[start..self.at];
+            }
+        }
+        self.at += self.line.as_bytes()[self.at..].iter().take_while(|&&byte| !ends(byte)).count();
+        &self.line[start..self.at]
     }
 
     fn peek(&self) -> Option<u8> {
