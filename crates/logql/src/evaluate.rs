@@ -35,10 +35,12 @@ pub fn evaluate<'a>(
         Metric::LabelReplace(inner, [target, replacement, label, pattern]) => {
             Box::pin(async move {
                 let replace = LabelReplace::new(target, replacement, label, pattern)?;
+                let references = replacement.matches('$').count();
                 let mut all = operand(inner).await?;
                 for series in &mut all {
+                    let repeated = series.labels.get(label).map_or(0, str::len) * references;
+                    source.query.charge(replacement.len() + repeated)?;
                     if let Some(labels) = replace.apply(&series.labels) {
-                        source.query.charge(labels.packed().len())?;
                         series.labels = labels;
                     }
                 }

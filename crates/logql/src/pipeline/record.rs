@@ -136,6 +136,11 @@ impl<'a> Record<'a> {
             && self.added.iter().any(|label| label.origin == origin && label.name == name)
     }
 
+    /// Labels can share their text, so this may be far more than the arena holds.
+    pub fn added_bytes(&self) -> usize {
+        self.added.iter().map(|label| label.value.len()).sum()
+    }
+
     pub fn added_count(&self) -> usize {
         self.added.len()
     }

@@ -134,7 +134,7 @@ impl Step {
                 choices.iter().any(|choice| choice.name == name && choice.accepts(value))
             }),
         }
-        record.room_for(0).map(|()| true)
+        record.room_for(record.added_bytes()).map(|()| true)
     }
 
     /// Whether all that it does is to make labels of parts of the line.

@@ -67,7 +67,7 @@ impl Source<'_> {
     }
 }
 
-/// Runs a task for each unit, in order, until `start` gives none. At first only `width` run at
+/// Runs a task for each unit that `start` still wants, in order. At first only `width` run at
 /// once, and more as they finish, so that a query which needs little reads little.
 async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     units: Vec<Unit>,
@@ -77,11 +77,11 @@ async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
 ) -> Result<()> {
     let (mut units, mut tasks) = (units.into_iter(), JoinSet::new());
     loop {
-        while tasks.len() < width {
-            let Some(unit) = units.next() else { break };
-            match start(unit) {
-                Some(task) => drop(tasks.spawn(task)),
-                None => units = Vec::new().into_iter(),
+        while tasks.len() < width
+            && let Some(unit) = units.next()
+        {
+            if let Some(task) = start(unit) {
+                tasks.spawn(task);
             }
         }
         let Some(outcome) = tasks.join_next().await else { return Ok(()) };

@@ -101,6 +101,21 @@ async fn work_past_a_limit_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn text_that_multiplies_is_refused_before_it_is_built() {
+    let text = format!(r#"{{"a":"{}"}}"#, "x".repeat(200_000));
+    let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
+    let copies: Vec<_> = (0..5000).map(|n| format!("a{n}=`a`")).collect();
+    let replaced = format!(
+        "label_replace(rate({{app=`a`}} | json [1m]), `b`, `{}`, `a`, `(.*)`)",
+        "$1".repeat(50_000)
+    );
+    for query in [format!("{{app=`a`}} | json {}", copies.join(",")), replaced] {
+        let (status, text) = store.range(&query, &[]).await.unwrap_err();
+        assert!(status == 422 && text.contains("MiB"), "{text}");
+    }
+}
+
+#[tokio::test]
 async fn a_line_too_deep_or_wide_to_parse_is_marked() {
     let wide: String = (0..20_000).map(|n| format!(r#""k{n}":1,"#)).collect();
     for text in [r#"{"a":"#.repeat(40_000), format!("{{{wide}}}")] {

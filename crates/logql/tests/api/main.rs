@@ -1,6 +1,7 @@
 //! The Loki API, tested from outside: through its router, the real engine and real storage.
 
 mod corpus;
+mod failures;
 mod generate;
 mod generated;
 mod grafana;

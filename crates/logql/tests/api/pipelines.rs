@@ -176,25 +176,6 @@ async fn a_limit_over_days_reads_on_past_the_near_end() {
 }
 
 #[tokio::test]
-async fn equal_lines_count_once_each_through_a_resend_a_flush_and_a_compaction() {
-    let lines = vec![Line::new(r#"app="a""#, START + SECOND, "same", ""); 1000];
-    let store = Store::new(Layout::Head, &lines).await;
-    for step in 0..6 {
-        for query in ["count_over_time({app=`a`}[1h])", "sum(count_over_time({app=`a`}[1h]))"] {
-            let result = store.range(query, &[("step", "1h")]).await.unwrap();
-            assert_eq!(result[0]["values"][0][1], "1000", "step {step}: {query}");
-        }
-        let listed = store.range("{app=`a`}", &[("limit", "5000")]).await.unwrap();
-        assert_eq!(items(&listed[0]["values"]).len(), 1000, "step {step}");
-        match step {
-            0 | 2 => store.write(&lines).await,
-            1 | 3 => store.local.flush().await.unwrap(),
-            _ => store.compact().await,
-        }
-    }
-}
-
-#[tokio::test]
 async fn a_tenant_sees_only_its_own_lines() {
     let store = Store::new(Layout::Flushed, &[templated_line(START)]).await;
     let other = Store { tenant: treering_core::Tenant::new("other").unwrap(), ..store };
