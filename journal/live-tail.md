@@ -1,0 +1,27 @@
+# Live tail: poll counts, then read only the seconds that changed
+
+## The problem
+
+Lines reach any of several databases, seconds after their timestamps, and are resent. A tail must show each once, through
+flushes, cutovers and takeovers, from any node.
+
+## Options
+
+These were weighed on paper; only the last was built.
+
+| Option | Why not, or why |
+| --- | --- |
+| A cursor in time | It misses every line that arrives behind it. Holding the cursor back only moves the limit, and delays all lines. |
+| Writers push to subscribers, as in Loki | It puts work on the write path, and must follow leases and epochs. Lines are deduplicated when read, so a resend would show twice. |
+| Reading the last minutes again at each poll | Right, but with a reach of 5 minutes and two polls a second it reads each line 600 times. |
+| **Counting each second, and reading those whose count changed** | Lines are only added and counts are exact, so an equal count proves that nothing is new. |
+
+The count is an ordinary `count_over_time` with the query's leading line filters, and needs no text without them. It is
+taken before the read, so a line that lands between the two is sent at once, and only causes one more read later. The hashes
+of sent lines are kept per second, with a count for equal lines, until the second is 5 minutes old.
+
+## What it costs
+
+A poll is an ordinary query, so it inherits the promise of a complete answer or none, and a failed poll changes nothing.
+A line waits up to half a second. A line more than 5 minutes late is stored, but not tailed. The cost of a poll on a large
+cluster has not been measured.
