@@ -27,7 +27,7 @@ segment, a slot or the map.
 One failure was the test's own: the final audit asked a process that the last fault had started a moment before. The
 run now first requires every node to be ready, within the time allowed for recovery.
 
-No seed has lost or doubled a record with all safeguards on.
+With all safeguards on, seeds 0 to 19,999 passed in one run, and no seed has ever lost or doubled a record.
 
 ## The checks can fail
 

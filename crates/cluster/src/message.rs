@@ -102,6 +102,8 @@ pub(crate) struct LeaseReport {
     pub target: Target,
     pub progress: Progress,
     pub load_bytes_per_second: u64,
+    /// Only a new epoch can free much of the memory that it holds.
+    pub is_bloated: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

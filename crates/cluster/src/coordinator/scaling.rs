@@ -5,7 +5,11 @@ use std::time::Duration;
 use treering_core::{Error, Key, Result, Timestamp};
 
 use super::{HORIZON_STEP, roster::Roster};
-use crate::{Epoch, MAX_RANGES, Map, Scaling, message::Sample, view::nanos};
+use crate::{
+    Epoch, MAX_RANGES, Map, Scaling,
+    message::{LeaseReport, Sample},
+    view::nanos,
+};
 
 /// How long the number of writers must hold before an epoch follows it. Growth is urgent, while
 /// a fall is usually a restart.
@@ -14,6 +18,10 @@ const SETTLE_UP: Duration = Duration::from_secs(8);
 const SETTLE_DOWN: Duration = Duration::from_secs(300);
 /// An epoch with one range far hotter than the rest is cut anew, but no more often than this.
 const RECUT_AFTER: Duration = Duration::from_secs(900);
+
+/// An epoch with a bloated database is replaced by one of the same size. Seldom, because the
+/// series may all be active, and each epoch adds requests to long queries.
+const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
 
 pub(crate) fn check_ranges(ranges: u32) -> Result<()> {
     if (1..=MAX_RANGES).contains(&ranges) {
@@ -58,6 +66,8 @@ impl Scaler {
             }
         }
 
+        let is_old = last.start.plus_nanos(nanos(RENEW_AFTER)) <= map.time;
+        let is_worn = is_old && newest_reports(map, roster).any(|report| report.is_bloated);
         let has_begun = last.start <= map.time;
         // Writers that join one by one must not get an epoch each.
         let has_grown = writers > ranges && (has_begun || writers * 2 >= ranges * 3);
@@ -65,17 +75,22 @@ impl Scaler {
         let is_due = has_grown && held_for >= SETTLE_UP
             || has_shrunk && held_for >= SETTLE_DOWN
             || writers == ranges && held_for >= SETTLE_DOWN && is_lopsided(map, roster, usual_load);
-        (map.scaling == Scaling::Automatic && is_due).then_some(writers)
+        (map.scaling == Scaling::Automatic && is_due)
+            .then_some(writers)
+            .or(is_worn.then_some(ranges))
     }
+}
+
+fn newest_reports(map: &Map, roster: &Roster) -> impl Iterator<Item = LeaseReport> {
+    map.databases_of(map.epochs.len() - 1)
+        .filter_map(|database| roster.report(database.id, database.holding.leases().next()?))
 }
 
 /// Whether the newest epoch is old enough, and has a busy range with twice the mean load.
 fn is_lopsided(map: &Map, roster: &Roster, usual_load: u64) -> bool {
     let index = map.epochs.len() - 1;
-    let reports = map
-        .databases_of(index)
-        .filter_map(|database| roster.report(database.id, database.holding.leases().next()?));
-    let loads: Vec<_> = reports.map(|report| report.load_bytes_per_second).collect();
+    let loads: Vec<_> =
+        newest_reports(map, roster).map(|report| report.load_bytes_per_second).collect();
     let (hottest, total) = (loads.iter().copied().max().unwrap_or(0), loads.iter().sum::<u64>());
     map.epochs[index].start.plus_nanos(nanos(RECUT_AFTER)) <= map.time
         && hottest >= usual_load / 2

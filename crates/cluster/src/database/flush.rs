@@ -46,8 +46,10 @@ impl Database {
         self.commit(change, Some(signal)).await?;
         self.release_stem(&stem);
         self.measure_memory();
+        let resident_bytes = self.memory_bytes.lock()[index];
         self.state.update(|state| {
-            state.tables[index].flushed_bytes = state.tables[index].frozen_bytes;
+            let table = &mut state.tables[index];
+            (table.flushed_bytes, table.resident_bytes) = (table.frozen_bytes, resident_bytes);
         });
         self.cx.count(|counters| {
             counters.flushes += 1;

@@ -80,6 +80,8 @@ struct TableState {
     /// Set while there are records that are not frozen.
     flush_at: Option<Duration>,
     backlog_bytes: u64,
+    /// What the table still held after its last flush.
+    resident_bytes: u64,
     /// The version of the file list for which no compaction was due, in the closed phase.
     settled_version: Option<u64>,
 }
@@ -228,6 +230,12 @@ impl Database {
 
     pub fn load_bytes_per_second(&self) -> u64 {
         self.load.lock().per_second(self.cx.now())
+    }
+
+    /// Whether flushes leave a third of the budget in use, as a dictionary of dead series does.
+    pub fn is_bloated(&self) -> bool {
+        let limit = self.cx.config.memory_bytes / 3;
+        self.state.read(|state| state.tables.iter().any(|table| table.resident_bytes >= limit))
     }
 
     pub fn usage(&self) -> Usage {

@@ -52,6 +52,23 @@ fn epochs_follow_the_writers_up_and_down_but_not_a_restart() {
 }
 
 #[test]
+fn a_new_epoch_frees_the_memory_of_series_that_came_and_went() {
+    simulate(async {
+        // Room for several requests in a flush, so that only memory could refuse one.
+        let config = Config { memory_bytes: 600_000, flush_bytes: 20_000, ..hurried(DAY) };
+        let cluster = Cluster::start(14, 1, config).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        for _ in 0..500 {
+            clients.send(Signal::Metrics, clients.records(100, 1 << 40, world.now())).await;
+        }
+        sleep(seconds(60)).await;
+        assert_eq!(world.store.map().unwrap().epochs.len(), 2);
+        assert!(cluster.node(0).counters().memory_bytes[0] < 200_000);
+        assert_eq!((cluster.audit(0).await, cluster.client_errors()), (50_000, 0));
+    });
+}
+
+#[test]
 fn a_new_epoch_spreads_skewed_keys_evenly() {
     simulate(async {
         let cluster = Cluster::start(3, 3, Config::new("")).await;

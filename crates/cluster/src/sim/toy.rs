@@ -201,5 +201,6 @@ impl Table for ToyTable {
     fn memory_bytes(&self) -> usize {
         let head = self.0.lock();
         (head.open.len() + head.frozen.len()) * size_of::<Record>()
+            + head.known.len() * size_of::<Key>()
     }
 }

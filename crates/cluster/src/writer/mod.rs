@@ -201,6 +201,7 @@ impl Writer {
             target: tenure.target,
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |d| d.load_bytes_per_second()),
+            is_bloated: tenure.database().is_some_and(|database| database.is_bloated()),
         };
         self.all_tenures().iter().map(report).collect()
     }
