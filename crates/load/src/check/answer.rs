@@ -38,6 +38,8 @@ impl FromIterator<String> for Answer {
 #[derive(Default)]
 pub struct Expected {
     pub required: Answer,
+    /// Numbers that may stand in for required ones, where rounding picks one of two.
+    pub equally_right: BTreeMap<String, f64>,
     /// Names that may be there once or not at all, where an API leaves the edge of a time range open.
     pub optional: BTreeSet<String>,
     /// An answer with this many names may lack the rest.
@@ -71,7 +73,8 @@ impl Expected {
             })?;
             let allowance =
                 if self.exact { 0.0 } else { (ROUNDING * wanted.abs()).clamp(ROUNDING, 0.5) };
-            if (got - wanted).abs() > allowance {
+            let is_close = |number: &f64| (got - number).abs() <= allowance;
+            if !is_close(&wanted) && !self.equally_right.get(name).is_some_and(is_close) {
                 bail!("{name:.400} is {got}, not {wanted}");
             }
         }

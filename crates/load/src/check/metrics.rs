@@ -14,6 +14,7 @@ use crate::target::Product;
 const BUCKETS: &str = "http_request_duration_seconds_bucket";
 const REQUESTS: &str = "http_requests_total";
 const QUANTILE: f64 = 0.9;
+const LAST_DIGITS: f64 = 1e-13;
 /// A counting query reads at most about this many samples, well within every product's default limit.
 const SAMPLES_PER_COUNT: usize = 20_000_000;
 
@@ -246,7 +247,7 @@ fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
         "histogram_quantile({QUANTILE}, sum by (le) (rate({BUCKETS}{{{jobs}}}[{range}s])))"
     );
     let sums = sum_by(scope, &services, BUCKETS, grid, rate(scope), |series| series.le);
-    let quantiles = (0..grid.times_ns.len()).map(|step| {
+    let at_step = |step: usize, rounding: f64| {
         let buckets = BUCKET_BOUNDS
             .iter()
             .map(|bound| Some((bound.parse::<f64>().ok()?, sums.get(*bound)?[step]?)));
@@ -257,14 +258,20 @@ fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
             .for_each(|index| buckets[index].1 = buckets[index].1.max(buckets[index - 1].1));
         let rank = QUANTILE * buckets[buckets.len() - 1].1;
         let (&(low, below), &(high, up_to)) =
-            buckets.iter().tuple_windows().find(|(_, (_, up_to))| *up_to >= rank)?;
+            buckets.iter().tuple_windows().find(|(_, (_, up_to))| *up_to >= rank * rounding)?;
         Some(if high.is_finite() {
             low + (high - low) * (rank - below) / (up_to - below)
         } else {
             low
         })
-    });
-    grid.question(scope, query, &["le"], grid.points("", quantiles).into_iter().collect())
+    };
+    // Where the rank equals a bucket's count and the next bucket is empty, the order of a sum decides
+    // on which side of that bucket the answer falls.
+    let points =
+        |rounding| grid.points("", (0..grid.times_ns.len()).map(|step| at_step(step, rounding)));
+    let equally_right = points(1.0 + LAST_DIGITS).into_iter().collect();
+    let expected = Expected { equally_right, ..points(1.0 - LAST_DIGITS).into_iter().collect() };
+    grid.question(scope, query, &["le"], expected)
 }
 
 pub fn wide_quantile(scope: &mut Scope) -> Question {
