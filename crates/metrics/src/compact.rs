@@ -108,30 +108,61 @@ fn step_ends(segments: &[Segment], runs: usize) -> Vec<u64> {
     ends(weights, step.clamp(MIN_STEP_WEIGHT, MAX_STEP_WEIGHT), u64::MAX)
 }
 
+/// Reads files of one kind as whole series, in rising order of id.
+pub struct Merge<V> {
+    inputs: Vec<Input>,
+    ahead_bytes: u64,
+    step_ends: VecDeque<u64>,
+    piece_ends: VecDeque<u64>,
+    first_id: u64,
+    gather: Gather<V>,
+    samples: Samples<V>,
+}
+
+impl<V: Value> Merge<V> {
+    pub async fn open(files: &Files, list: &[FileMeta]) -> Result<Self> {
+        let segments = Segment::open_all::<V>(files, list).await?;
+        let runs = list.chunk_by(|a, b| a.sequence == b.sequence).count();
+        let input = |segment| Input { segment, position: 0, blocks: VecDeque::new() };
+        Ok(Self {
+            step_ends: step_ends(&segments, runs).into(),
+            inputs: segments.into_iter().map(input).collect(),
+            ahead_bytes: READ_AHEAD_BYTES / runs.max(8) as u64,
+            piece_ends: VecDeque::new(),
+            first_id: 0,
+            gather: Gather::new(Millis::ALL),
+            samples: Samples::default(),
+        })
+    }
+
+    pub async fn next(&mut self) -> Result<Option<&Samples<V>>> {
+        let (first_id, ahead_bytes) = (self.first_id, self.ahead_bytes);
+        if self.piece_ends.is_empty()
+            && let Some(last_id) = self.step_ends.pop_front()
+        {
+            let inputs = self.inputs.iter_mut();
+            try_join_all(inputs.map(|input| input.advance(first_id, last_id, ahead_bytes))).await?;
+            self.piece_ends = piece_ends::<V>(&self.inputs, first_id, last_id)?.into();
+        }
+        let Some(last_id) = self.piece_ends.pop_front() else { return Ok(None) };
+        decode(&self.inputs, Wanted::Between(first_id, last_id), &mut self.gather, |_| {})?;
+        self.gather.drain_into(&mut self.samples);
+        self.first_id = last_id.saturating_add(1);
+        Ok(Some(&self.samples))
+    }
+}
+
 pub async fn merge<V: Value>(
     inputs: &[FileMeta],
     files: &Files,
     out: &FileWriter,
     inline_index_bytes: usize,
 ) -> Result<Vec<FileMeta>> {
-    let segments = Segment::open_all::<V>(files, inputs).await?;
-    let runs = inputs.chunk_by(|a, b| a.sequence == b.sequence).count();
-    let (ends, ahead_bytes) = (step_ends(&segments, runs), READ_AHEAD_BYTES / runs.max(8) as u64);
-    let input = |segment| Input { segment, position: 0, blocks: VecDeque::new() };
-    let mut readers: Vec<_> = segments.into_iter().map(input).collect();
-
     let template = FileMeta { kind: V::KIND, ..tiers::successor(inputs) };
     let mut writer = SegmentWriter::new(out, template, Effort::Packed, inline_index_bytes);
-    let (mut gather, mut samples) = (Gather::<V>::new(Millis::ALL), Samples::default());
-    let mut first_id = 0;
-    for last_id in ends {
-        try_join_all(readers.iter_mut().map(|r| r.advance(first_id, last_id, ahead_bytes))).await?;
-        for last_id in piece_ends::<V>(&readers, first_id, last_id)? {
-            decode(&readers, Wanted::Between(first_id, last_id), &mut gather, |_| {})?;
-            gather.drain_into(&mut samples);
-            writer.push(&samples).await?;
-            first_id = last_id.saturating_add(1);
-        }
+    let mut merge = Merge::<V>::open(files, inputs).await?;
+    while let Some(samples) = merge.next().await? {
+        writer.push(samples).await?;
     }
     writer.finish().await
 }

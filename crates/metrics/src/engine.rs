@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use foldhash::{HashSet, HashSetExt};
+use foldhash::{HashMap, HashMapExt};
 use treering_core::{
     Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
     Signal, Table, Timestamp, tiers::Tiers, wire,
@@ -15,14 +15,16 @@ use crate::{
     compact::merge,
     histogram::Flat,
     identity::{Hasher, family_of, unpack_stored},
-    samples::{Gather, Millis, Wanted},
+    life::{Mark, Marks, holds_ended, holds_living},
+    retire,
+    samples::{Gather, Millis, Run, Wanted},
     segment::Segment,
     table::SampleTable,
 };
 
 /// Wide, because every level costs CPU for each sample.
 const SAMPLE_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 4 << 30 };
-/// Narrower, because a query reads every file of labels, whatever its time range.
+/// Narrower, because a query reads every file of living series, whatever its time range.
 const LABEL_TIERS: Tiers = Tiers { fan_in: 6, max_job_bytes: 4 << 30 };
 
 /// A live manifest is rewritten often and lists many files. A closed one is neither.
@@ -54,11 +56,19 @@ impl Engine for MetricsEngine {
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
-        [(f64::KIND, SAMPLE_TIERS), (Flat::KIND, SAMPLE_TIERS), (Labels::KIND, LABEL_TIERS)]
-            .into_iter()
-            .flat_map(|(kind, tiers)| tiers.plan(list.iter().filter(|f| f.kind == kind), phase))
-            .map(|inputs| Job { inputs, detail: wire::encode(&phase) })
-            .collect()
+        let tier = |tiers: Tiers, member: fn(&FileMeta) -> bool| {
+            tiers.plan(list.iter().filter(|file| member(file)), phase)
+        };
+        let mut groups = tier(SAMPLE_TIERS, |file| file.kind == f64::KIND);
+        groups.extend(tier(SAMPLE_TIERS, |file| file.kind == Flat::KIND));
+        if let Some(inputs) = retire::plan(list, phase) {
+            groups.push(inputs);
+        } else {
+            groups.extend(tier(LABEL_TIERS, holds_living));
+            groups.extend(tier(LABEL_TIERS, |file| file.kind == Mark::KIND));
+        }
+        groups.extend(tier(LABEL_TIERS, holds_ended));
+        groups.into_iter().map(|inputs| Job { inputs, detail: wire::encode(&phase) }).collect()
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
@@ -67,25 +77,51 @@ impl Engine for MetricsEngine {
             Phase::Live => LIVE_INLINE_INDEX_BYTES,
             Phase::Closed => CLOSED_INLINE_INDEX_BYTES,
         };
-        let mut written = merge::<f64>(&job.inputs, files, out, inline_bytes).await?;
-        written.extend(merge::<Flat>(&job.inputs, files, out, inline_bytes).await?);
-        written.extend(merge::<Labels>(&job.inputs, files, out, inline_bytes).await?);
-        Ok(written)
+        let inputs = &job.inputs[..];
+        match inputs.first().map_or(f64::KIND, |file| file.kind) {
+            kind if inputs.iter().any(|file| file.kind != kind) => {
+                retire::run(inputs, files, out, inline_bytes).await
+            }
+            Labels::KIND => merge::<Labels>(inputs, files, out, inline_bytes).await,
+            Mark::KIND => merge::<Mark>(inputs, files, out, inline_bytes).await,
+            Flat::KIND => merge::<Flat>(inputs, files, out, inline_bytes).await,
+            _ => merge::<f64>(inputs, files, out, inline_bytes).await,
+        }
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
         check_kinds(files, list)?;
-        let mut ids = HashSet::new();
-        verify_kind(files, list, |id, _, stored: &Labels| {
-            let (tenant, labels) = unpack_stored(stored.packed());
+        let marks = Marks::read(files, list).await?;
+        let mut lives = HashMap::<u64, Millis>::new();
+        verify_kind(files, list, |run: &Run<'_, Labels>| {
+            let (tenant, labels) = unpack_stored(run.values[0].packed());
             let key = Hasher::new(tenant).identify(labels).key;
-            bounds.keys.contains(key) && family_of(key.0) == family_of(id) && ids.insert(id)
+            let last = run.times.get(1).or(marks.ended_ms.get(&run.id)).map_or(i64::MAX, |&ms| ms);
+            let life = Millis { first: marks.first_ms(run.id, run.times[0]), last };
+            bounds.keys.contains(key)
+                && family_of(key.0) == family_of(run.id)
+                && lives.insert(run.id, life).is_none()
         })
         .await?;
-        let placed = |id, ms| ids.contains(&id) && bounds.time.contains(Timestamp::from_millis(ms));
-        let floats = verify_kind(files, list, |id, time_ms, _: &f64| placed(id, time_ms)).await?;
-        let histograms = verify_kind(files, list, |id, time_ms, flat: &Flat| {
-            placed(id, time_ms) && Histogram::from_flat(flat).is_some()
+        // Retention may take an ended series' labels before its last file of samples.
+        let extremes = marks.extremes();
+        let life_of = |id: u64| match (lives.get(&id), extremes) {
+            (Some(&life), _) => life,
+            (None, Some([(highest, _), (_, last)])) if id as u32 <= highest as u32 => {
+                Millis { first: i64::MIN, last }
+            }
+            _ => Millis::EMPTY,
+        };
+        let placed = |id, times: &[i64]| {
+            let life = life_of(id);
+            (times.iter())
+                .all(|&ms| life.contains(ms) && bounds.time.contains(Timestamp::from_millis(ms)))
+        };
+        let floats =
+            verify_kind(files, list, |run: &Run<'_, f64>| placed(run.id, run.times)).await?;
+        let histograms = verify_kind(files, list, |run: &Run<'_, Flat>| {
+            placed(run.id, run.times)
+                && run.values.iter().all(|v| Histogram::from_flat(v).is_some())
         });
         Ok(floats + histograms.await?)
     }
@@ -93,7 +129,8 @@ impl Engine for MetricsEngine {
 
 /// Skipping a file of a newer layout would lose its records silently.
 pub(crate) fn check_kinds(files: &Files, list: &[FileMeta]) -> Result<()> {
-    match list.iter().find(|file| ![Labels::KIND, f64::KIND, Flat::KIND].contains(&file.kind)) {
+    let kinds = [Labels::KIND, f64::KIND, Flat::KIND, Mark::KIND];
+    match list.iter().find(|file| !kinds.contains(&file.kind)) {
         Some(file) => Err(files.blame(file, Error::Corrupt("its layout is unknown".into()))),
         None => Ok(()),
     }
@@ -103,7 +140,7 @@ pub(crate) fn check_kinds(files: &Files, list: &[FileMeta]) -> Result<()> {
 async fn verify_kind<V: Value>(
     files: &Files,
     list: &[FileMeta],
-    mut is_valid: impl FnMut(u64, i64, &V) -> bool,
+    mut is_valid: impl FnMut(&Run<'_, V>) -> bool,
 ) -> Result<u64> {
     const BLOCKS_AT_ONCE: usize = 256;
     let mut records = 0;
@@ -115,9 +152,9 @@ async fn verify_kind<V: Value>(
                 V::decode(&bytes, Wanted::ALL, &mut gather).map_err(|e| segment.blame(e))?;
                 let samples = gather.finish();
                 let sound = samples.runs().all(|run| {
-                    let mut rows = run.times.iter().zip(run.values);
                     (block.first_id..=block.last_id).contains(&run.id)
-                        && rows.all(|(&ms, v)| block.time.contains(ms) && is_valid(run.id, ms, v))
+                        && run.times.iter().all(|&ms| block.time.contains(ms))
+                        && is_valid(&run)
                 });
                 if !sound || V::weight(&samples.values) != block.weight as usize {
                     return Err(segment.blame(damaged("a record that does not belong there")));

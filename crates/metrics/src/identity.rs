@@ -11,7 +11,7 @@ use crate::REPLICA_LABEL;
 const ORDINAL_MASK: u64 = u32::MAX as u64;
 
 /// A series' id is its family (the high half of its key, which a metric name fixes but for two
-/// bits), then its ordinal: how many series of that family the database had seen before it.
+/// bits), then its ordinal: a number above that of every earlier series of that family.
 /// So ids sort a name's series together, and a new series never renumbers another.
 #[inline]
 pub fn series_id(family: u32, ordinal: u32) -> u64 {
@@ -89,12 +89,18 @@ pub fn unpack_stored(stored: &str) -> (&str, &str) {
     (labels.next().unwrap_or_default().1, labels.packed())
 }
 
+/// The hash of a series in stored form.
+pub fn stored_hash(stored: &str) -> u128 {
+    let (tenant, packed) = unpack_stored(stored);
+    xxh3_128(packed.as_bytes()) ^ xxh3_128(tenant.as_bytes())
+}
+
 /// A Bloom filter of the labels in a stored form. It is never stored.
 pub fn signature(stored: &str) -> u128 {
     LabelsRef::from_packed(stored).fold(0, |bits, (name, value)| bits | label_bits(name, value))
 }
 
-fn label_bits(name: &str, value: &str) -> u128 {
+pub fn label_bits(name: &str, value: &str) -> u128 {
     let hash = xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()));
     (0..3).fold(0, |bits, probe| bits | 1 << (hash >> (7 * probe) & 127))
 }

@@ -29,6 +29,16 @@ impl Millis {
         self.first <= time_ms && time_ms <= self.last
     }
 
+    /// The positions of those of some rising times that it contains.
+    #[inline]
+    pub fn among(self, times: &[i64]) -> Range<usize> {
+        if times.first() >= Some(&self.first) && times.last() <= Some(&self.last) {
+            return 0..times.len();
+        }
+        let end = times.partition_point(|&time| time <= self.last);
+        times[..end].partition_point(|&time| time < self.first)..end
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.first.max(other.first) <= self.last.min(other.last)
     }
@@ -183,11 +193,8 @@ impl<V: Clone> Gather<V> {
     #[inline]
     pub fn close(&mut self, slot: u64) {
         let start = self.pieces.last().map_or(0, |piece| piece.end as usize);
-        let times = &self.times[start..];
-        let (Some(&first), Some(&last)) = (times.first(), times.last()) else { return };
-        if first < self.window.first || last > self.window.last {
-            let to = times.partition_point(|&time| time <= self.window.last);
-            let from = times[..to].partition_point(|&time| time < self.window.first);
+        let Range { start: from, end: to } = self.window.among(&self.times[start..]);
+        if to - from < self.times.len() - start {
             self.times.truncate(start + to);
             self.values.truncate(start + to);
             self.times.drain(start..start + from);

@@ -3,7 +3,10 @@
 //! A matcher is tested once for each distinct value in a block, and a series then costs one
 //! addition for each of its labels. So no postings are stored.
 
-use std::ops::Range;
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::OnceLock,
+};
 
 use foldhash::{HashMap, HashMapExt};
 use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh};
@@ -13,13 +16,19 @@ use super::{
     cursor::{Cursor, Put, unzigzag, zigzag},
     damaged, deflate, inflate,
 };
-use crate::samples::{Gather, Run, Wanted};
+use crate::{
+    identity::{family_of, stored_hash},
+    life::Tick,
+    samples::{Gather, Millis, Run, Wanted},
+};
 
 /// The column of the nameless first label. No matcher can reach it, whatever it names.
 const TENANT_COLUMN: usize = 0;
 const NEW_VALUE: u64 = 0;
+const NO_END: Tick = Tick(i32::MAX);
 
-/// A series' stored form (see [`crate::identity::pack_stored`]), at time 0.
+/// A series' stored form (see [`crate::identity::pack_stored`]), at the time of its first sample.
+/// A series that has ended has it a second time, at its last. Both times are rounded outwards.
 impl Value for Labels {
     const KIND: u8 = 1;
 
@@ -31,13 +40,24 @@ impl Value for Labels {
         values.iter().map(|labels| labels.packed().len() / 8 + 4).sum()
     }
 
+    /// A living series may yet gain samples at any time.
+    fn span(times: &[i64]) -> Millis {
+        match *times {
+            [first, last] => Millis { first, last },
+            _ => Millis::ALL,
+        }
+    }
+
     fn same(&self, other: &Self) -> bool {
         self == other
     }
 
     fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
         let mut writer = Writer::default();
-        runs.iter().for_each(|run| writer.push(run.id, run.values[0].iter()));
+        for run in runs {
+            writer.push(run.id, run.values[0].iter());
+            writer.push_life(run.times);
+        }
         deflate(&writer.finish(runs.len()), effort, out);
     }
 
@@ -45,10 +65,14 @@ impl Value for Labels {
         let (dictionary, mut stored) = (Dictionary::decode(block)?, String::new());
         for (row, &id) in dictionary.ids.iter().enumerate() {
             if let Some(slot) = wanted.slot(id) {
-                stored.clear();
-                stored.extend(dictionary.row(row).iter().map(|&pair| dictionary.packed(pair)));
-                out.times.push(0);
-                out.values.push(Self::from_packed(&stored));
+                dictionary.stored(row, &mut stored);
+                let (labels, life) = (Self::from_packed(&stored), dictionary.life(row));
+                out.times.push(life.first);
+                if life.last < i64::MAX {
+                    out.times.push(life.last);
+                    out.values.push(labels.clone());
+                }
+                out.values.push(labels);
                 out.close(slot);
             }
         }
@@ -94,6 +118,8 @@ struct Writer<'a> {
     shapes: Vec<u8>,
     last_id: u64,
     rows: Vec<u8>,
+    last_first: i32,
+    lives: Vec<u8>,
 }
 
 impl<'a> Writer<'a> {
@@ -127,6 +153,15 @@ impl<'a> Writer<'a> {
         self.last_id = id;
     }
 
+    fn push_life(&mut self, times: &[i64]) {
+        let ticks = |from: i32, to: i32| i64::from(to) - i64::from(from);
+        let Tick(first) = Tick::of(times[0]);
+        self.lives.put_signed(ticks(self.last_first, first));
+        self.lives
+            .put_varint(times.get(1).map_or(0, |&ms| 1 + ticks(first, Tick::of(ms).0) as u64));
+        self.last_first = first;
+    }
+
     fn number_shape(&mut self) -> u64 {
         self.shape_numbers.get(&self.shape).copied().unwrap_or_else(|| {
             self.shapes.put_varint(self.shape.len() as u64);
@@ -148,6 +183,7 @@ impl<'a> Writer<'a> {
         plain.put_bytes(&self.shapes);
         plain.put_varint(rows as u64);
         plain.extend(self.rows);
+        plain.extend(self.lives);
         plain
     }
 }
@@ -163,11 +199,15 @@ pub struct Dictionary {
     text: String,
     pair_starts: Vec<usize>,
     columns: Vec<(String, Range<u32>)>,
+    /// Each row's first tick, and its last if it has ended.
+    lives: Vec<(Tick, Tick)>,
+    hashes: OnceLock<Vec<u128>>,
 }
 
 impl Weigh for Dictionary {
     fn weight_bytes(&self) -> usize {
-        let words = self.ids.capacity() + self.pair_starts.capacity() + 8 * self.columns.len();
+        // An id, a life and a hash for each row.
+        let words = 4 * self.ids.capacity() + self.pair_starts.capacity() + 8 * self.columns.len();
         8 * words + 4 * (self.pairs.capacity() + self.row_starts.capacity()) + self.text.capacity()
     }
 }
@@ -221,11 +261,53 @@ impl Dictionary {
             }
             this.row_starts.push(this.pairs.len() as u32);
         }
+        let mut first = 0i32;
+        this.lives.reserve(rows);
+        for _ in 0..rows {
+            first = first.wrapping_add(cursor.signed()? as i32);
+            let last =
+                cursor.varint()?.checked_sub(1).map(|n| first.saturating_add_unsigned(n as u32));
+            this.lives.push((Tick(first), last.map_or(NO_END, Tick)));
+        }
         Ok(this)
     }
 
-    /// The rows of one tenant's series that have one of `ids` and pass every matcher.
-    pub fn matching(&self, tenant: &Tenant, matchers: &[Matcher], ids: &KeySet) -> Vec<u32> {
+    /// A living series' first time may have been lowered since, by a mark.
+    #[inline]
+    pub fn life(&self, row: usize) -> Millis {
+        let (first, last) = self.lives[row];
+        Millis {
+            first: first.first_ms(),
+            last: if last == NO_END { i64::MAX } else { last.last_ms() },
+        }
+    }
+
+    /// Each row's series hash.
+    pub fn hashes(&self) -> &[u128] {
+        self.hashes.get_or_init(|| {
+            let mut stored = String::new();
+            let hash = |row| {
+                self.stored(row, &mut stored);
+                stored_hash(&stored)
+            };
+            (0..self.ids.len()).map(hash).collect()
+        })
+    }
+
+    fn stored(&self, row: usize, out: &mut String) {
+        out.clear();
+        self.row(row).iter().for_each(|&pair| out.push_str(self.packed(pair)));
+    }
+
+    /// The rows of one tenant's series that have one of `ids`, pass every matcher, and may have a
+    /// sample in `time`.
+    pub fn matching(
+        &self,
+        tenant: &Tenant,
+        matchers: &[Matcher],
+        ids: &KeySet,
+        time: Millis,
+    ) -> Vec<u32> {
         // A pair scores 1 if it satisfies a test that an absent label fails, and is fatal if it
         // fails a test that an absent label passes.
         const FATAL: i64 = i32::MIN as i64;
@@ -257,6 +339,10 @@ impl Dictionary {
             let score = |row| self.row(row).iter().map(|&pair| scores[pair as usize]).sum::<i64>();
             rows.extend((start..end).filter(|&row| score(row) == needed).map(|row| row as u32));
         }
+        rows.retain(|&row| {
+            let life = self.life(row as usize);
+            life.last == i64::MAX || life.overlaps(time)
+        });
         rows
     }
 
@@ -292,7 +378,35 @@ impl Dictionary {
     }
 
     #[inline]
-    fn row(&self, row: usize) -> &[u32] {
+    pub fn row(&self, row: usize) -> &[u32] {
         &self.pairs[self.row_starts[row] as usize..self.row_starts[row + 1] as usize]
+    }
+}
+
+/// A block's ids by series hash.
+pub struct HashIndex {
+    pub families: RangeInclusive<u32>,
+    sorted: Vec<(u128, u64)>,
+}
+
+impl Weigh for HashIndex {
+    fn weight_bytes(&self) -> usize {
+        size_of_val(&self.sorted[..])
+    }
+}
+
+impl HashIndex {
+    pub fn decode(block: &[u8]) -> Result<Self> {
+        let dictionary = Dictionary::decode(block)?;
+        let ids = &dictionary.ids;
+        let mut sorted: Vec<_> = dictionary.hashes().iter().copied().zip(ids.clone()).collect();
+        sorted.sort_unstable();
+        let family = |id: Option<&u64>| id.map_or(0, |&id| family_of(id));
+        Ok(Self { families: family(ids.first())..=family(ids.last()), sorted })
+    }
+
+    pub fn ids(&self, hash: u128) -> impl Iterator<Item = u64> {
+        let from = &self.sorted[self.sorted.partition_point(|entry| entry.0 < hash)..];
+        from.iter().take_while(move |entry| entry.0 == hash).map(|entry| entry.1)
     }
 }

@@ -12,7 +12,7 @@ use std::io::Read;
 
 use treering_core::{Error, Result};
 
-use crate::samples::{Gather, Run, Wanted};
+use crate::samples::{Gather, Millis, Run, Wanted};
 use cursor::Cursor;
 
 /// No block inflates to more. Blocks are cut near 1 MiB, but cannot split a value.
@@ -36,6 +36,11 @@ pub trait Value: Clone + Send + Sync + 'static {
 
     /// Roughly the decoded size of some values, in 8-byte words.
     fn weight(values: &[Self]) -> usize;
+
+    /// The time in which a reader needs a series that has these times.
+    fn span(times: &[i64]) -> Millis {
+        Millis { first: times[0], last: times[times.len() - 1] }
+    }
 
     /// Equality bit for bit.
     fn same(&self, other: &Self) -> bool;
@@ -87,12 +92,12 @@ pub fn damaged(what: &str) -> Error {
     Error::Corrupt(format!("sample data holds {what}"))
 }
 
-fn deflate(plain: &[u8], effort: Effort, out: &mut Vec<u8>) {
+pub fn deflate(plain: &[u8], effort: Effort, out: &mut Vec<u8>) {
     let level = if effort == Effort::Quick { 1 } else { 6 };
     out.extend(zstd::bulk::compress(plain, level).expect("compressing in memory cannot fail"));
 }
 
-fn inflate(block: &[u8]) -> Result<Vec<u8>> {
+pub fn inflate(block: &[u8]) -> Result<Vec<u8>> {
     let mut plain = Vec::new();
     zstd::Decoder::with_buffer(block)
         .and_then(|decoder| decoder.take(MAX_INFLATED_BYTES).read_to_end(&mut plain))

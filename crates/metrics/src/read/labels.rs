@@ -29,7 +29,7 @@ pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Res
     let plan = Plan::new(shard, matchers, time, true).await?;
     let (mut found, mut packed) = (Vec::new(), String::new());
     for ids in plan.slices() {
-        let Slice { pages, mut hits } = plan.find(&ids).await?;
+        let Slice { pages, mut hits, charge: _held } = plan.find(&ids).await?;
         for depths in rounds(&plan) {
             for hit in take_present(&plan, &mut hits, depths).await? {
                 packed.clear();
@@ -107,7 +107,7 @@ impl Texts {
 async fn texts(plan: &Plan, label: Option<&str>) -> Result<Vec<String>> {
     let mut texts = Texts::default();
     for ids in plan.slices() {
-        let Slice { pages, mut hits } = plan.find(&ids).await?;
+        let Slice { pages, mut hits, charge: _held } = plan.find(&ids).await?;
         let numbers = pages.iter().map(|page| texts.number(page, label, plan));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         let texts_of = |hit: Hit| {

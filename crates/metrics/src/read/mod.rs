@@ -1,5 +1,6 @@
 //! Reads series from a shard: whole, across epochs, files and unflushed data, each sample once.
 
+mod charge;
 mod labels;
 mod part;
 mod plan;
@@ -41,11 +42,15 @@ pub async fn select(
     Ok(parts.try_flatten().boxed())
 }
 
-async fn plan_slice(plan: Arc<Plan>, ids: KeySet) -> Result<Vec<Part>> {
+async fn plan_slice(mut plan: Arc<Plan>, ids: KeySet) -> Result<Vec<Part>> {
     // A set aborts its task when the query is dropped.
     let mut task = JoinSet::new();
     task.spawn(async move {
-        let slice = plan.find(&ids).await?;
+        let mut slice = plan.find(&ids).await?;
+        if slice.has_replicas() {
+            plan = plan.with_margin().await?;
+            slice = plan.find(&ids).await?;
+        }
         part::parts(plan, slice).await
     });
     task.join_next().await.expect("a task was spawned")?

@@ -2,9 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{LabelsRef, Query, Result};
+use treering_core::{LabelsRef, Result};
 
 use super::{
+    charge::Charge,
     plan::{Hit, Page, Plan, Slice},
     replicas::{self, Point},
     source::Source,
@@ -30,25 +31,6 @@ const PARTS_IN_MEMORY: u64 = 96;
 const BYTES_PER_WEIGHT: usize = 16;
 /// Up to this much is fetched once for all the parts of a slice, which would else repeat requests.
 const PREFETCH_BYTES: u64 = 32 << 20;
-
-/// Memory counted against a query until this is dropped.
-struct Charge {
-    query: Query,
-    bytes: usize,
-}
-
-impl Charge {
-    fn add(&mut self, bytes: usize) -> Result<()> {
-        self.bytes += bytes;
-        self.query.charge(bytes)
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.query.release(self.bytes);
-    }
-}
 
 /// Some series, not yet fetched or decoded.
 pub struct Part {
@@ -147,9 +129,9 @@ impl Part {
         }
         let ids = ids_by_source(plan, hits, |index| slots[index]);
 
-        let mut charge = Charge { query: plan.query.clone(), bytes: 0 };
-        let floats = gather::<f64>(scan(plan, &ids, |s| &s.floats), &mut charge).await?;
-        let flat = gather::<Flat>(scan(plan, &ids, |s| &s.histograms), &mut charge).await?;
+        let mut charge = Charge::new(&plan.query);
+        let floats = gather::<f64>(scan(plan, &ids, |s| &s.floats), plan, &mut charge).await?;
+        let flat = gather::<Flat>(scan(plan, &ids, |s| &s.histograms), plan, &mut charge).await?;
         let scanned = floats.times.len() + flat.times.len();
         plan.query.record(|stats| stats.records_scanned += scanned as u64);
 
@@ -168,25 +150,34 @@ impl Part {
                 .collect::<Option<_>>()
                 .ok_or_else(|| damaged("a bad histogram"))?,
             histogram_times: flat.times,
-            _charge: charge,
+            charge,
         };
         let mut slots = slots.as_slice();
         for series in hits.chunk_by(|a, b| a.series == b.series) {
             let replicas = slots[0] as usize..=slots[series.len() - 1] as usize;
             slots = &slots[series.len()..];
-            batch.push(&pages[series[0].page as usize], series[0].row, &spans[replicas]);
+            batch.push(
+                &pages[series[0].page as usize],
+                series[0].row,
+                &spans[replicas],
+                plan.shown,
+            )?;
         }
+        batch.charge.add(batch.labels.capacity() + size_of_val(&batch.series[..]))?;
         Ok(batch)
     }
 }
 
-async fn gather<V: Value>(scan: Scan<'_>, charge: &mut Charge) -> Result<Samples<V>> {
+async fn gather<V: Value>(scan: Scan<'_>, plan: &Plan, charge: &mut Charge) -> Result<Samples<V>> {
     let (mut gather, mut charged) = (Gather::<V>::new(Millis::ALL), 0);
     scan.run(&mut gather, |gather| {
         let added = &gather.values[std::mem::replace(&mut charged, gather.values.len())..];
         charge.add(V::weight(added) * BYTES_PER_WEIGHT)
     })
     .await?;
+    // Joining the pieces makes a second copy for a moment.
+    let mut copy = Charge::new(&plan.query);
+    copy.add(V::weight(&gather.values) * BYTES_PER_WEIGHT)?;
     Ok(gather.finish())
 }
 
@@ -210,7 +201,7 @@ pub struct SeriesBatch {
     values: Vec<f64>,
     histogram_times: Vec<i64>,
     histograms: Vec<Histogram>,
-    _charge: Charge,
+    charge: Charge,
 }
 
 /// Times are rising milliseconds, and none is in both lists. Stale markers are included.
@@ -242,20 +233,31 @@ impl SeriesBatch {
         })
     }
 
-    fn push(&mut self, page: &Page, row: u32, replicas: &[Spans]) {
+    fn push(&mut self, page: &Page, row: u32, replicas: &[Spans], shown: Millis) -> Result<()> {
         let mut filled = replicas.iter().filter(|spans| !spans.is_empty());
-        let spans = match (filled.next(), filled.next()) {
-            (None, _) => return,
+        let Spans { floats, histograms } = match (filled.next(), filled.next()) {
+            (None, _) => return Ok(()),
             (Some(only), None) => only.clone(),
-            _ => self.merge(replicas),
+            _ => self.merge(replicas)?,
         };
-        let start = self.labels.len();
-        page.append_labels(row, &mut self.labels);
-        self.series.push((start..self.labels.len(), spans));
+        let clip = |times: &[i64], span: Range<usize>| {
+            let kept = shown.among(&times[span.clone()]);
+            span.start + kept.start..span.start + kept.end
+        };
+        let spans = Spans {
+            floats: clip(&self.times, floats),
+            histograms: clip(&self.histogram_times, histograms),
+        };
+        if !spans.is_empty() {
+            let start = self.labels.len();
+            page.append_labels(row, &mut self.labels);
+            self.series.push((start..self.labels.len(), spans));
+        }
+        Ok(())
     }
 
     /// Appends the one series that several replicas make.
-    fn merge(&mut self, replicas: &[Spans]) -> Spans {
+    fn merge(&mut self, replicas: &[Spans]) -> Result<Spans> {
         let points = |spans: &Spans| {
             let floats = spans.floats.clone().map(|index| {
                 let (time_ms, is_stale) = (self.times[index], is_stale(self.values[index]));
@@ -280,6 +282,13 @@ impl SeriesBatch {
                 self.values.push(self.values[index]);
             }
         }
-        Spans { floats: starts.0..self.times.len(), histograms: starts.1..self.histograms.len() }
+        let buckets = |h: &Histogram| h.positive_buckets.len() + h.negative_buckets.len();
+        let added = self.histograms[starts.1..].iter();
+        let bytes: usize = added.map(|h| size_of::<Histogram>() + 8 * buckets(h)).sum();
+        self.charge.add(bytes + (self.times.len() - starts.0) * BYTES_PER_WEIGHT)?;
+        Ok(Spans {
+            floats: starts.0..self.times.len(),
+            histograms: starts.1..self.histograms.len(),
+        })
     }
 }

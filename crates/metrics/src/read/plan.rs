@@ -4,14 +4,15 @@ use std::{ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashMapExt};
 use futures::future::try_join_all;
-use treering_core::{Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRange};
+use tokio::sync::OnceCell;
+use treering_core::{Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRange, Weigh};
 
-use super::{selector_keys, source::Source};
+use super::{charge::Charge, replicas::MARGIN_MS, selector_keys, source::Source};
 use crate::{
     REPLICA_LABEL,
     codec::dictionary::Dictionary,
-    identity::{Hasher, ids_of, whole_families},
-    segment::{Segment, index::Block},
+    identity::{Hasher, ids_of, stored_hash, whole_families},
+    samples::Millis,
 };
 
 /// A slice is cut after about this many series for each database, but never inside a family:
@@ -19,12 +20,18 @@ use crate::{
 const SLICE_SERIES: usize = 16 << 10;
 const MAX_SLICE_SERIES: usize = 256 << 10;
 
+/// The hit, and its place in the tables that join it and cut it into a part.
+const BYTES_PER_HIT: usize = 96;
+
 pub struct Plan {
     pub query: Query,
     pub sources: Vec<Source>,
     pub merges_replicas: bool,
-    keys: KeySet,
+    /// The time that was asked for. The sources may cover more.
+    pub shown: Millis,
+    shard: Shard,
     matchers: Vec<Matcher>,
+    with_margin: OnceCell<Arc<Self>>,
 }
 
 /// A block of labels in which something matched.
@@ -32,6 +39,8 @@ pub struct Page {
     pub dictionary: Arc<Dictionary>,
     /// The pairs that are left out of the result.
     replicas: Range<u32>,
+    /// Many of its rows matched.
+    is_dense: bool,
 }
 
 /// One matching series of one database.
@@ -49,6 +58,7 @@ pub struct Slice {
     pub pages: Vec<Page>,
     /// In order of source and id, until joined.
     pub hits: Vec<Hit>,
+    pub charge: Charge,
 }
 
 impl Plan {
@@ -63,16 +73,30 @@ impl Plan {
             sources: Source::open_all(&shard, matchers, time, presence_only).await?,
             merges_replicas: matchers.iter().all(|matcher| matcher.name() != REPLICA_LABEL),
             matchers: matchers.to_vec(),
-            query: shard.query,
-            keys: shard.keys,
+            query: shard.query.clone(),
+            shown: Millis::within(time),
+            shard,
+            with_margin: OnceCell::new(),
         })
+    }
+
+    /// The same plan, with sources that reach far enough on each side to choose between replicas.
+    pub async fn with_margin(&self) -> Result<Arc<Self>> {
+        let widen = || async {
+            let (time, margin) = (self.shown.range(), MARGIN_MS * 1_000_000);
+            let time = TimeRange::new(time.start.plus_nanos(-margin), time.end.plus_nanos(margin));
+            let plan = Self::new(&self.shard, &self.matchers, time, false).await?;
+            Ok(Arc::new(Self { shown: self.shown, ..plan }))
+        };
+        self.with_margin.get_or_try_init(widen).await.cloned()
     }
 
     /// The ids of each slice.
     pub fn slices(&self) -> Vec<KeySet> {
-        let ids = ids_of(&self.keys);
-        let segments = self.sources.iter().flat_map(|source| &source.labels);
-        let mut blocks: Vec<_> = segments.flat_map(|s| blocks_among(s, &ids)).collect();
+        let ids = ids_of(&self.shard.keys);
+        let segments = self.sources.iter().flat_map(|s| s.labels.iter().map(|l| (l, s.window)));
+        let mut blocks: Vec<_> =
+            segments.flat_map(|(s, time)| s.blocks_among(&ids, time)).collect();
         blocks.sort_unstable_by_key(|block| block.last_id);
         let limit = (SLICE_SERIES * self.sources.len()).min(MAX_SLICE_SERIES);
         let (mut slices, mut first, mut series) = (Vec::new(), 0, 0);
@@ -92,9 +116,10 @@ impl Plan {
 
     pub async fn find(&self, ids: &KeySet) -> Result<Slice> {
         let mut loads = Vec::new();
-        for (source, segments) in (0..).zip(self.sources.iter().map(|source| &source.labels)) {
-            for segment in segments {
-                let extents: Vec<_> = blocks_among(segment, ids).map(|b| b.extent).collect();
+        for (source, Source { labels, window, .. }) in (0..).zip(&self.sources) {
+            for segment in labels {
+                let extents: Vec<_> =
+                    segment.blocks_among(ids, *window).map(|b| b.extent).collect();
                 if !extents.is_empty() {
                     loads.push(async move {
                         segment.dictionaries(&extents).await.map(|blocks| (source, blocks))
@@ -102,20 +127,24 @@ impl Plan {
                 }
             }
         }
-        let mut slice = Slice { pages: Vec::new(), hits: Vec::new() };
+        let mut slice =
+            Slice { pages: Vec::new(), hits: Vec::new(), charge: Charge::new(&self.query) };
         for (source, dictionaries) in try_join_all(loads).await? {
             for dictionary in dictionaries {
-                let rows = dictionary.matching(self.query.tenant(), &self.matchers, ids);
+                let window = self.sources[source as usize].window;
+                let rows = dictionary.matching(self.query.tenant(), &self.matchers, ids, window);
                 if rows.is_empty() {
                     continue;
                 }
+                slice.charge.add(dictionary.weight_bytes() + rows.len() * BYTES_PER_HIT)?;
+                let is_dense = rows.len() > dictionary.ids.len() / 8;
                 let page = slice.pages.len() as u32;
                 let hit =
                     |row| Hit { id: dictionary.ids[row as usize], source, page, row, series: 0 };
                 slice.hits.extend(rows.into_iter().map(hit));
                 let replicas =
                     if self.merges_replicas { dictionary.column(REPLICA_LABEL) } else { 0..0 };
-                slice.pages.push(Page { dictionary, replicas });
+                slice.pages.push(Page { dictionary, replicas, is_dense });
             }
         }
         // A flush can put a series in both a file and the unflushed data.
@@ -127,7 +156,7 @@ impl Plan {
 
     /// Drops the series of other shards, from families that this shard has only part of.
     fn keep_own_keys(&self, slice: &mut Slice) {
-        let edges = self.keys.ranges().iter().flat_map(|range| {
+        let edges = self.shard.keys.ranges().iter().flat_map(|range| {
             let whole = whole_families(range.first.0, range.last.0);
             [(range.first, whole.first), (range.last, whole.last)]
         });
@@ -138,15 +167,10 @@ impl Plan {
             !partial.contains(Key(hit.id)) || {
                 labels.clear();
                 slice.pages[hit.page as usize].append_labels(hit.row, &mut labels);
-                self.keys.contains(hasher.identify(&labels).key)
+                self.shard.keys.contains(hasher.identify(&labels).key)
             }
         });
     }
-}
-
-fn blocks_among<'a>(segment: &'a Segment, ids: &'a KeySet) -> impl Iterator<Item = &'a Block> {
-    let overlaps = |b: &&Block| ids.overlaps(KeyRange::new(Key(b.first_id), Key(b.last_id)));
-    segment.index.0.iter().filter(overlaps)
 }
 
 impl Page {
@@ -171,27 +195,38 @@ impl Page {
 }
 
 impl Slice {
-    /// Numbers the series of the result, and sorts the hits by series and replica. Returns whether
-    /// any series has more than one hit.
+    /// Whether replicas are to be merged.
+    pub fn has_replicas(&self) -> bool {
+        self.pages.iter().any(|page| !page.replicas.is_empty())
+    }
+
+    /// Numbers the series of the result, and sorts the hits by series and replica. A series has
+    /// several hits if it spans epochs, has replicas, or ended and came back. Returns whether
+    /// that is common.
     pub fn join(&mut self) -> bool {
-        let Self { pages, hits } = self;
-        let one_source = hits.first().map(|hit| hit.source) == hits.last().map(|hit| hit.source);
-        if one_source && pages.iter().all(|page| page.replicas.is_empty()) {
-            (0..).zip(hits).for_each(|(series, hit)| hit.series = series);
-            return false;
-        }
+        let replicated = self.has_replicas();
+        let Self { pages, hits, .. } = self;
         let (mut numbers, mut labels) = (HashMap::with_capacity(hits.len()), String::new());
         for hit in hits.iter_mut() {
-            labels.clear();
-            pages[hit.page as usize].append_labels(hit.row, &mut labels);
-            let (hash, next) =
-                (xxhash_rust::xxh3::xxh3_128(labels.as_bytes()), numbers.len() as u32);
+            let page = &pages[hit.page as usize];
+            // Hashing a whole block pays only where much of it is wanted.
+            let hash = if !replicated && page.is_dense {
+                page.dictionary.hashes()[hit.row as usize]
+            } else {
+                labels.clear();
+                labels.push_str(page.dictionary.packed(page.dictionary.row(hit.row as usize)[0]));
+                page.append_labels(hit.row, &mut labels);
+                stored_hash(&labels)
+            };
+            let next = numbers.len() as u32;
             hit.series = *numbers.entry(hash).or_insert(next);
         }
-        hits.sort_by_key(|hit| hit.series);
-        for series in hits.chunk_by_mut(|a, b| a.series == b.series) {
-            series.sort_by_key(|hit| pages[hit.page as usize].replica(hit.row));
+        if numbers.len() < hits.len() {
+            hits.sort_by_key(|hit| hit.series);
+            for series in hits.chunk_by_mut(|a, b| a.series == b.series) {
+                series.sort_by_key(|hit| pages[hit.page as usize].replica(hit.row));
+            }
         }
-        numbers.len() < hits.len()
+        numbers.len() < hits.len() * 7 / 8
     }
 }

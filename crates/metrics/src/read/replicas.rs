@@ -1,13 +1,16 @@
 //! Merges the replicas of an HA pair into one series.
 //!
 //! Replicas scrape at different instants and their clocks differ, so interleaving them would
-//! double counts and show counters going back. The merge follows one replica for as long as it
-//! has no gap, and then moves to another.
+//! double counts and show counters going back. The first replica by name is shown, and a later
+//! one only fills its gaps. Each sample is judged by its neighbours within [`MARGIN_MS`] alone, so
+//! every query shows the same samples for the same time.
 
-/// Assumed when no replica has two samples in the range.
-const DEFAULT_INTERVAL_MS: i64 = 60_000;
-/// The interval is the median of the first so many steps of each replica.
-const STEPS_MEASURED: usize = 15;
+/// How far beyond its range a query reads replicas.
+pub const MARGIN_MS: i64 = 300_000;
+/// No rule looks further than one and a half intervals.
+const MAX_INTERVAL_MS: i64 = MARGIN_MS * 2 / 3;
+/// The interval at a sample is the median of this many steps on each side.
+const STEPS_MEASURED: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Point {
@@ -17,51 +20,48 @@ pub struct Point {
     pub index: usize,
 }
 
-fn interval_ms(replicas: &[Vec<Point>]) -> i64 {
-    let pairs = replicas.iter().flat_map(|points| points.windows(2).take(STEPS_MEASURED));
-    let mut steps: Vec<_> = pairs.map(|p| p[1].time_ms.saturating_sub(p[0].time_ms)).collect();
+fn interval_ms(points: &[Point], at: usize) -> i64 {
+    let around =
+        &points[at.saturating_sub(STEPS_MEASURED)..points.len().min(at + STEPS_MEASURED + 1)];
+    let is_near = |point: &Point| point.time_ms.abs_diff(points[at].time_ms) <= MARGIN_MS as u64;
+    let (mut steps, mut count) = ([MAX_INTERVAL_MS; 2 * STEPS_MEASURED], 0);
+    for pair in around.windows(2).filter(|pair| pair.iter().all(is_near)) {
+        steps[count] = (pair[1].time_ms - pair[0].time_ms).min(MAX_INTERVAL_MS);
+        count += 1;
+    }
     steps.sort_unstable();
-    steps.get(steps.len().saturating_sub(1) / 2).copied().unwrap_or(DEFAULT_INTERVAL_MS)
+    steps[count.saturating_sub(1) / 2]
 }
 
 /// Takes replicas in order of preference, each in rising time.
 pub fn merge(replicas: &[Vec<Point>]) -> Vec<Point> {
-    let interval = interval_ms(replicas);
-    let gap = interval.saturating_add(interval / 2);
-    let mut rests: Vec<_> = replicas.iter().map(Vec::as_slice).collect();
-    let mut merged = Vec::<Point>::new();
-    let mut current = 0;
-    loop {
-        let last = merged.last().copied();
-        if let Some(last) = last {
-            for (replica, rest) in rests.iter_mut().enumerate() {
-                // Another replica's sample this close may have been taken earlier, by its clock.
-                let margin = if replica == current || last.is_stale { 0 } else { interval / 2 };
-                let useless = |point: &Point| {
-                    point.time_ms <= last.time_ms
-                        || (point.time_ms <= last.time_ms.saturating_add(margin) && !point.is_stale)
-                        || (point.is_stale && last.is_stale)
+    let mut merged = Vec::new();
+    for (rank, points) in replicas.iter().enumerate() {
+        // How many points of each replica are no later than the one being judged.
+        let mut passed = vec![0; replicas.len()];
+        for (at, point) in points.iter().enumerate() {
+            let (time_ms, mut is_shown) = (point.time_ms, true);
+            // A stale marker ends the series only if no replica at all carries on.
+            let rivals = if point.is_stale { replicas.len() } else { rank };
+            for other in (0..rivals).filter(|&other| other != rank) {
+                let (theirs, passed) = (&replicas[other], &mut passed[other]);
+                *passed += theirs[*passed..].iter().take_while(|p| p.time_ms <= time_ms).count();
+                let (before, after) = theirs.split_at(*passed);
+                let interval = interval_ms(points, at) as u64;
+                let within = |rival: Option<&Point>, reach: u64| {
+                    rival.is_some_and(|p| !p.is_stale && p.time_ms.abs_diff(time_ms) < reach)
                 };
-                while rest.first().is_some_and(useless) {
-                    *rest = &rest[1..];
-                }
+                // A healthy replica's steps are under one and a half intervals.
+                is_shown &= if point.is_stale {
+                    !within(before.last(), interval * 3 / 2)
+                } else {
+                    !within(before.last(), interval) && !within(after.first(), interval / 2 + 1)
+                };
             }
+            merged.extend(is_shown.then_some(*point));
         }
-        let heads =
-            || (0..).zip(&rests).filter_map(|(replica, rest)| Some((replica, *rest.first()?)));
-        let live = || heads().filter(|(_, point)| !point.is_stale);
-        let Some(earliest) = heads().min_by_key(|(_, point)| point.time_ms) else { return merged };
-        // The next sample is due by this time. Half an interval allows for jitter.
-        let due_ms = match last {
-            Some(last) if !last.is_stale => last.time_ms.saturating_add(gap),
-            _ => earliest.1.time_ms.saturating_add(interval - 1),
-        };
-        let on_time = || live().filter(|(_, point)| point.time_ms <= due_ms);
-        let (replica, point) = (on_time().find(|(replica, _)| *replica == current))
-            .or_else(|| on_time().next())
-            // No replica carries on, so a stale marker, if it comes first, does end the series.
-            .unwrap_or(earliest);
-        merged.push(point);
-        current = replica;
     }
+    merged.sort_by_key(|point| point.time_ms);
+    merged.dedup_by_key(|point| point.time_ms);
+    merged
 }

@@ -6,8 +6,14 @@ use treering_core::{
 };
 
 use crate::{
-    codec::cursor::Cursor, engine::check_kinds, histogram::Flat, identity::SignatureFilter,
-    samples::Millis, segment::Segment, table::Filter,
+    codec::{Value, cursor::Cursor},
+    engine::check_kinds,
+    histogram::Flat,
+    identity::SignatureFilter,
+    life::Mark,
+    samples::Millis,
+    segment::Segment,
+    table::Filter,
 };
 
 pub struct Source {
@@ -45,7 +51,9 @@ impl Source {
         let Snapshot { bounds, files, list, unflushed, .. } = snapshot;
         check_kinds(&files, &list)?;
         let time = time.intersect(bounds.time);
-        let needed = |file: &&FileMeta| keys.overlaps(file.keys) && time.overlaps(file.time);
+        let needed = |file: &&FileMeta| {
+            file.kind != Mark::KIND && keys.overlaps(file.keys) && time.overlaps(file.time)
+        };
         let wanted: Vec<_> = list.iter().filter(needed).collect();
         query.record(|stats| {
             stats.files_read += wanted.len() as u64;

@@ -12,10 +12,15 @@ use futures::{
     future::{BoxFuture, try_join_all},
     stream,
 };
-use treering_core::{Error, Extent, FileMeta, Files, Result};
+use treering_core::{Error, Extent, FileMeta, Files, Key, KeyRange, KeySet, Result, Weigh};
 
 use crate::{
-    codec::{Value, cursor::Cursor, damaged, dictionary::Dictionary},
+    codec::{
+        Value,
+        cursor::Cursor,
+        damaged,
+        dictionary::{Dictionary, HashIndex},
+    },
     samples::{Gather, Millis, Wanted},
 };
 use index::{Block, Index};
@@ -51,6 +56,7 @@ impl Segment {
     async fn open(files: Files, file: FileMeta) -> Result<Self> {
         let blame = |error| files.blame(&file, error);
         let mut summary = Cursor(&file.summary);
+        summary.varint().map_err(blame)?;
         let index = if summary.byte().map_err(blame)? == INLINE_INDEX {
             Arc::new(Index::decode(&mut summary).map_err(blame)?)
         } else {
@@ -89,6 +95,14 @@ impl Segment {
             .filter_map(move |block| Some((block, wanted.clip(block.first_id, block.last_id)?)))
     }
 
+    /// The blocks that may hold one of `ids` in `window`.
+    pub fn blocks_among(&self, ids: &KeySet, window: Millis) -> impl Iterator<Item = &Block> {
+        self.index.0.iter().filter(move |block| {
+            block.time.overlaps(window)
+                && ids.overlaps(KeyRange::new(Key(block.first_id), Key(block.last_id)))
+        })
+    }
+
     pub async fn fetch(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
         match &self.origin {
             Origin::File(files, file) => files.blocks(file, extents).await,
@@ -99,14 +113,30 @@ impl Segment {
         }
     }
 
-    /// Decodes blocks of labels, through the cache.
     pub async fn dictionaries(&self, extents: &[Extent]) -> Result<Vec<Arc<Dictionary>>> {
-        if let Origin::File(files, file) = &self.origin {
-            return files.decoded_many(file, extents, |_, block| Dictionary::decode(&block)).await;
-        }
-        let blocks = self.fetch(extents).await?;
-        blocks.iter().map(|block| Dictionary::decode(block).map(Arc::new)).collect()
+        self.decoded(extents, Dictionary::decode).await
     }
+
+    pub async fn hash_indexes(&self, extents: &[Extent]) -> Result<Vec<Arc<HashIndex>>> {
+        self.decoded(extents, HashIndex::decode).await
+    }
+
+    /// Decodes blocks through the cache.
+    async fn decoded<T: Weigh>(
+        &self,
+        extents: &[Extent],
+        decode: fn(&[u8]) -> Result<T>,
+    ) -> Result<Vec<Arc<T>>> {
+        if let Origin::File(files, file) = &self.origin {
+            return files.decoded_many(file, extents, |_, block| decode(&block)).await;
+        }
+        self.fetch(extents).await?.iter().map(|block| decode(block).map(Arc::new)).collect()
+    }
+}
+
+/// How many series a file has, counted once for each block that they are in.
+pub fn series_in(file: &FileMeta) -> u64 {
+    Cursor(&file.summary).varint().unwrap_or(0)
 }
 
 /// Blocks of one segment that are fetched together.

@@ -9,6 +9,7 @@ use super::{
 use crate::{
     codec::{Effort, Value, cursor::Put},
     identity::whole_families,
+    life::Mark,
     samples::{Millis, Run, Samples},
 };
 
@@ -37,10 +38,11 @@ fn cut<V: Value>(
         while let Some(runs) = pending.pop() {
             let (mut time, mut weight) = (Millis::EMPTY, 0);
             for run in &runs {
-                time = time.include(run.times[0]).include(run.times[run.times.len() - 1]);
+                let span = V::span(run.times);
+                time = time.include(span.first).include(span.last);
                 weight += V::weight(run.values);
             }
-            if weight > target * 3 / 2 && time.first < time.last {
+            if weight > target * 3 / 2 && time.first < time.last && V::KIND != Labels::KIND {
                 let (early, late) = split(runs, time.first.midpoint(time.last - 1));
                 pending.extend([late, early]);
                 continue;
@@ -133,11 +135,15 @@ impl<'a> SegmentWriter<'a> {
     async fn store(&mut self) -> Result<()> {
         let (mut file, index) = (std::mem::take(&mut self.file), std::mem::take(&mut self.index));
         let (Some(first), Some(last)) = (index.0.first(), index.0.last()) else { return Ok(()) };
-        let mut summary = vec![INLINE_INDEX];
-        index.encode(&mut summary);
-        if summary.len() > self.inline_index_bytes {
-            let extent = file.push(&summary[1..]);
-            summary = vec![STORED_INDEX];
+        let (mut summary, mut encoded) = (Vec::new(), Vec::new());
+        summary.put_varint(index.0.iter().map(|block| u64::from(block.series)).sum());
+        index.encode(&mut encoded);
+        if encoded.len() < self.inline_index_bytes {
+            summary.push(INLINE_INDEX);
+            summary.extend(encoded);
+        } else {
+            let extent = file.push(&encoded);
+            summary.push(STORED_INDEX);
             summary.put_varint(extent.offset.into());
             summary.put_varint(extent.length.into());
         }
@@ -149,9 +155,11 @@ impl<'a> SegmentWriter<'a> {
             summary: summary.into(),
             ..self.template.clone()
         };
-        if meta.kind == Labels::KIND {
-            // A series can gain samples at any time, so retention must never take its labels.
-            (meta.time, meta.records) = (TimeRange::ALL, 0);
+        match meta.kind {
+            Labels::KIND => meta.records = 0,
+            // Retention must never take these.
+            Mark::KIND => (meta.time, meta.records) = (TimeRange::ALL, 0),
+            _ => {}
         }
         self.written.push(self.out.put(file, meta).await?);
         Ok(())

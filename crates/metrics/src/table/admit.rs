@@ -1,17 +1,18 @@
 //! Decides which rows of a part are new, which are repeats and which conflict.
 //!
 //! A row later than its series' newest time is new. Any other is doubtful, and is compared with
-//! the files, with memory and with the part's other rows. Files are read outside the lock, so the
+//! the files, with memory and with the part's other rows. A row as old as an ended series is also
+//! compared with what its series had under earlier ids. Files are read outside the lock, so the
 //! decision is made only once every file in the current list has been read.
 
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
 
-use super::{State, record::RecordWriter};
+use super::{State, past::Question, record::RecordWriter};
 use crate::{
     codec::Value,
     histogram::Flat,
-    identity::{pack_stored, signature},
+    identity::{family_of, pack_stored, signature},
     part::{ParsedPart, Row, Sample},
     samples::{Gather, Millis, Samples, Wanted},
     segment::{Scan, Segment},
@@ -27,6 +28,10 @@ pub struct Survey {
     /// Rows of unknown series that came without labels.
     pub incomplete: Vec<u32>,
     pub doubts: Vec<Doubt>,
+    /// What must be asked of the files before the doubts are complete, and for which time.
+    pub questions: Vec<Question>,
+    pub questioned: Millis,
+    pub sweeps: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,10 +52,12 @@ pub struct Findings {
 impl Findings {
     /// The files that may hold a doubtful row and have not been read.
     pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
+        let all = time_of(doubts).range();
         let may_hold = |file: &FileMeta| {
-            doubts.iter().any(|doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms)))
+            let holds = |doubt: &Doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms));
+            file.records > 0 && file.time.overlaps(all) && doubts.iter().any(holds)
         };
-        let unread = list.iter().filter(|file| file.kind != Labels::KIND && may_hold(file));
+        let unread = list.iter().filter(|file| may_hold(file));
         unread.filter(|file| !self.read.contains(&file.name)).cloned().collect()
     }
 
@@ -66,7 +73,7 @@ impl Findings {
         let mut ids: Vec<_> = doubts.iter().map(|doubt| (doubt.id, doubt.id)).collect();
         ids.sort_unstable();
         ids.dedup();
-        let window = doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms));
+        let window = time_of(doubts);
         let floats = load::<f64>(files, &list, &ids, window).await?;
         let histograms = load::<Flat>(files, &list, &ids, window).await?;
         for &Doubt { id, time_ms, row } in doubts {
@@ -79,6 +86,21 @@ impl Findings {
         self.read.extend(list.into_iter().map(|file| file.name));
         Ok(())
     }
+}
+
+fn time_of(doubts: &[Doubt]) -> Millis {
+    doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms))
+}
+
+#[cold]
+fn refuse_conflict(refusals: &mut Refusals, time_ms: i64, sample: &Sample) {
+    refusals.add(Reason::Conflict, 1, || {
+        let value = match sample {
+            Sample::Float(value) => format!("the value {value}"),
+            Sample::Histogram(_) => "a histogram".into(),
+        };
+        format!("{value} at {time_ms} ms differs from its series' stored sample")
+    });
 }
 
 async fn load<V: Value>(
@@ -118,24 +140,40 @@ impl State {
         let mut positions = Vec::with_capacity(part.series.len());
         for chunk in part.series.chunks(WARM_AT_ONCE) {
             registry.map.warm(chunk.iter().map(|series| series.hash));
-            positions.extend(chunk.iter().map(|series| registry.map.find(series.hash)));
+            positions.extend(chunk.iter().map(|series| registry.map.touch(series.hash)));
         }
         let (mut incomplete, mut doubts) = (Vec::new(), Vec::new());
+        let (mut questions, mut questioned) = (Vec::new(), Millis::EMPTY);
         for (row, &Row { series, time_ms, .. }) in (0..).zip(&part.rows) {
-            let named = &part.series[series as usize];
-            match positions[series as usize] {
+            let (named, position) = (&part.series[series as usize], positions[series as usize]);
+            match position {
                 Some(position) if time_ms <= registry.newest_ms(position) => {
                     doubts.push(Doubt { id: registry.map.at(position).id, time_ms, row });
                 }
                 None if named.labels.is_none() && named.first_row == row => incomplete.push(row),
                 _ => {}
             }
+            if time_ms > registry.forgotten_ms {
+                continue;
+            }
+            if let Some(ids) = self.pasts.ids(named.hash, time_ms) {
+                doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row }));
+                continue;
+            }
+            let id = position.map(|position| registry.map.at(position).id);
+            let family = id.map(family_of).or(named.labels.map(|(family, _)| family));
+            questions.extend(family.map(|family| Question { family, hash: named.hash, id }));
         }
-        Survey { positions, incomplete, doubts }
+        if !questions.is_empty() {
+            // One answer must serve all of a series' rows, since it replaces the last.
+            let old = part.rows.iter().filter(|row| row.time_ms <= registry.forgotten_ms);
+            questioned = old.fold(questioned, |all, row| all.include(row.time_ms));
+        }
+        Survey { positions, incomplete, doubts, questions, questioned, sweeps: self.ending.sweeps }
     }
 
     /// Adds a part's new rows under the next record number. The lock must have been held since
-    /// the survey, which found nothing incomplete and no file unread.
+    /// the survey, which left nothing incomplete, no question and no file unread.
     pub fn admit(
         &mut self,
         part: &ParsedPart<'_>,
@@ -149,6 +187,14 @@ impl State {
         let mut floats = Vec::with_capacity(part.rows.len());
         for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
             let (position, time_ms) = (&mut positions[*series as usize], *time_ms);
+            if !findings.stored.is_empty()
+                && let Some(&is_same) = findings.stored.get(&row)
+            {
+                if !is_same {
+                    refuse_conflict(&mut out.refusals, time_ms, sample);
+                }
+                continue;
+            }
             if position.is_none() {
                 *position = self.register(part, *series, time_ms, &mut scratch, &mut out);
             }
@@ -157,6 +203,7 @@ impl State {
             let id = entry.id;
             if time_ms > entry.newest_ms {
                 entry.newest_ms = time_ms;
+                self.ending.now_ms = self.ending.now_ms.max(time_ms);
                 out.record.sample(id, time_ms, sample);
                 match sample {
                     Sample::Float(value) => floats.push((id, time_ms, *value)),
@@ -173,7 +220,7 @@ impl State {
             .for_each(|(id, time_ms, value)| self.floats.push(id, record, time_ms, value));
         doubts.sort_unstable();
         for series in doubts.chunk_by(|a, b| a.id == b.id) {
-            self.settle(series, &part.rows, findings, &mut out);
+            self.settle(series, &part.rows, &mut out);
         }
         out
     }
@@ -205,24 +252,29 @@ impl State {
             });
             return None;
         }
+        let Some(id) = self.registry.next_id(family) else {
+            let cause = || "this range has run out of series ids: open a new epoch".to_owned();
+            out.refusals.add(Reason::SeriesLimit, 1, cause);
+            return None;
+        };
         stored.clear();
         pack_stored(stored, part.tenant, packed);
-        let id = self.registry.add(tenant, family, signature(stored));
+        self.registry.add(tenant, id, signature(stored), time_ms);
         let labels = Labels::from_packed(stored);
-        out.record.series(id, &labels);
-        self.labels.push(id, self.staged.next(), 0, labels);
+        out.record.series(id, time_ms, &labels);
+        self.labels.push(id, self.staged.next(), time_ms, labels);
         Some(self.registry.map.insert(hash, id, i64::MIN))
     }
 
     /// Judges one series' doubts, which are in order of time and then of arrival.
-    fn settle(&mut self, doubts: &[Doubt], rows: &[Row], findings: &Findings, out: &mut Admission) {
-        let id = doubts[0].id;
+    fn settle(&mut self, doubts: &[Doubt], rows: &[Row], out: &mut Admission) {
+        let (id, time) = (doubts[0].id, time_of(doubts));
         let mut held = std::mem::take(&mut self.held);
         let doubted = |ms: i64| doubts.binary_search_by_key(&ms, |doubt| doubt.time_ms).is_ok();
-        self.floats.visit_series(id, |row| {
+        self.floats.visit_series(id, time, |row| {
             held.extend(doubted(row.time_ms).then_some((row.time_ms, Sample::Float(row.value))));
         });
-        self.histograms.visit_series(id, |row| {
+        self.histograms.visit_series(id, time, |row| {
             let histogram = || (row.time_ms, Sample::Histogram(row.value.clone()));
             held.extend(doubted(row.time_ms).then(histogram));
         });
@@ -235,19 +287,13 @@ impl State {
             let mut first = found.ok().map(|index| &held[index].1);
             for doubt in rivals {
                 let sample = &rows[doubt.row as usize].sample;
-                let stored = findings.stored.get(&doubt.row).copied();
-                match stored.or_else(|| first.map(|first| same(first, sample))) {
+                match first.map(|first| same(first, sample)) {
                     Some(true) => {}
-                    Some(false) => out.refusals.add(Reason::Conflict, 1, || {
-                        let value = match sample {
-                            Sample::Float(value) => format!("the value {value}"),
-                            Sample::Histogram(_) => "a histogram".into(),
-                        };
-                        format!("{value} at {time_ms} ms differs from its series' stored sample")
-                    }),
+                    Some(false) => refuse_conflict(&mut out.refusals, time_ms, sample),
                     None => {
                         out.record.sample(id, time_ms, sample);
                         self.push(id, time_ms, sample.clone());
+                        self.note_late(id, time_ms);
                         first = Some(sample);
                     }
                 }

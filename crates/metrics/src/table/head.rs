@@ -11,7 +11,7 @@ use treering_core::{Key, KeySet, Labels};
 use crate::{
     codec::Value,
     identity::{family_of, series_id},
-    samples::Samples,
+    samples::{Millis, Samples},
 };
 
 const NO_ROW: u32 = u32::MAX;
@@ -42,19 +42,26 @@ pub struct Row<V> {
 /// Links each series' rows, newest first. It is built only when a look-up needs it.
 #[derive(Default)]
 struct Chain {
-    last: Vec<u32>,
+    /// By ordinal: the last row, and the time of all of them.
+    series: HashMap<u32, (u32, Millis)>,
     previous: Vec<u32>,
 }
 
 impl Chain {
-    fn visit<V>(&mut self, rows: &[Row<V>], ordinal: u32, visit: &mut impl FnMut(&Row<V>)) {
+    fn visit<V>(
+        &mut self,
+        rows: &[Row<V>],
+        id: u64,
+        time: Millis,
+        visit: &mut impl FnMut(&Row<V>),
+    ) {
         for (index, row) in rows.iter().enumerate().skip(self.previous.len()) {
-            if self.last.len() <= row.ordinal as usize {
-                self.last.resize(row.ordinal as usize + 1, NO_ROW);
-            }
-            self.previous.push(mem::replace(&mut self.last[row.ordinal as usize], index as u32));
+            let (last, span) = self.series.entry(row.ordinal).or_insert((NO_ROW, Millis::EMPTY));
+            self.previous.push(mem::replace(last, index as u32));
+            *span = span.include(row.time_ms);
         }
-        let mut index = self.last.get(ordinal as usize).copied().unwrap_or(NO_ROW);
+        let found = self.series.get(&(id as u32)).filter(|(_, span)| span.overlaps(time));
+        let mut index = found.map_or(NO_ROW, |(last, _)| *last);
         while index != NO_ROW {
             visit(&rows[index as usize]);
             index = self.previous[index as usize];
@@ -91,14 +98,14 @@ impl<V: Value> Head<V> {
         rows.push(Row { ordinal: id as u32, record, time_ms, value });
     }
 
-    /// Visits every row of one series, durable or not.
-    pub fn visit_series(&mut self, id: u64, mut visit: impl FnMut(&Row<V>)) {
+    /// Visits every row of one series, durable or not, unless none can lie in `time`.
+    pub fn visit_series(&mut self, id: u64, time: Millis, mut visit: impl FnMut(&Row<V>)) {
         let Some(family) = self.families.get_mut(&family_of(id)) else { return };
         let [frozen_chain, active_chain] = &mut **family.chains.get_or_insert_default();
         if let Some(frozen) = &family.frozen {
-            frozen_chain.visit(frozen, id as u32, &mut visit);
+            frozen_chain.visit(frozen, id, time, &mut visit);
         }
-        active_chain.visit(&family.active, id as u32, &mut visit);
+        active_chain.visit(&family.active, id, time, &mut visit);
     }
 
     /// The families among `ids`, in order.
@@ -163,21 +170,7 @@ impl<V: Value> Head<V> {
 
 /// Appends one family's rows to `out` as sorted series.
 pub fn sort_into<V: Value>(family: u32, rows: &[Row<V>], out: &mut Samples<V>) {
-    let ordinals = || rows.iter().map(|row| row.ordinal as usize);
-    let (low, high) = ordinals().fold((usize::MAX, 0), |(low, high), n| (low.min(n), high.max(n)));
-    let mut order: Vec<u32> = (0..rows.len() as u32).collect();
-    if high.saturating_sub(low) < 8 * rows.len() {
-        // Ordinals are dense, so counting sorts them in two passes.
-        let mut starts = vec![0u32; high - low + 2];
-        ordinals().for_each(|ordinal| starts[ordinal - low + 1] += 1);
-        (1..starts.len()).for_each(|index| starts[index] += starts[index - 1]);
-        for (index, ordinal) in ordinals().enumerate() {
-            order[starts[ordinal - low] as usize] = index as u32;
-            starts[ordinal - low] += 1;
-        }
-    } else {
-        order.sort_by_key(|&index| rows[index as usize].ordinal);
-    }
+    let order = order_by_ordinal(rows);
     let ordinal = |index: &u32| rows[*index as usize].ordinal;
     for series in order.chunk_by(|a, b| ordinal(a) == ordinal(b)) {
         for &index in series {
@@ -186,4 +179,30 @@ pub fn sort_into<V: Value>(family: u32, rows: &[Row<V>], out: &mut Samples<V>) {
         }
         out.close(series_id(family, ordinal(&series[0])));
     }
+}
+
+/// A stable radix sort. It takes one pass while the ordinals are dense, and more once series have
+/// ended and left gaps.
+fn order_by_ordinal<V>(rows: &[Row<V>]) -> Vec<u32> {
+    let ordinals = || rows.iter().map(|row| row.ordinal);
+    let (low, high) = ordinals().fold((u32::MAX, 0), |(low, high), n| (low.min(n), high.max(n)));
+    let bits = (high.saturating_sub(low) | 1).ilog2() + 1;
+    let passes = bits.div_ceil((4 * rows.len() + 16).ilog2().min(20));
+    let width = bits.div_ceil(passes);
+    let mut order: Vec<u32> = (0..rows.len() as u32).collect();
+    let mut sorted = vec![0; rows.len()];
+    for pass in 0..passes {
+        let digit =
+            |ordinal: u32| ((ordinal - low) >> (pass * width)) as usize & ((1 << width) - 1);
+        let (mut starts, mut total) = (vec![0u32; 1 << width], 0);
+        ordinals().for_each(|ordinal| starts[digit(ordinal)] += 1);
+        starts.iter_mut().for_each(|start| total += mem::replace(start, total));
+        for &index in &order {
+            let start = &mut starts[digit(rows[index as usize].ordinal)];
+            sorted[*start as usize] = index;
+            *start += 1;
+        }
+        mem::swap(&mut order, &mut sorted);
+    }
+    order
 }

@@ -1,13 +1,18 @@
 //! One database's unflushed samples, and the series that it knows.
 
 mod admit;
+mod ending;
 mod head;
+mod past;
 mod record;
 mod recover;
 mod registry;
 mod series_map;
 
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::{
+    mem,
+    sync::atomic::{AtomicU32, Ordering},
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -23,12 +28,15 @@ use crate::{
     engine::LIVE_INLINE_INDEX_BYTES,
     histogram::Flat,
     identity::{SignatureFilter, ids_of},
+    life::Mark,
     part::{ParsedPart, Sample},
     samples::{Millis, Samples},
     segment::write::{MessageWriter, SegmentWriter},
 };
-use admit::Findings;
+use admit::{Findings, Survey};
+use ending::Ending;
 use head::{Head, RecordNumber, Row, sort_into};
+use past::Pasts;
 use registry::Registry;
 
 /// Families are sorted and encoded this many rows at a time, to stay in the processor's cache.
@@ -44,6 +52,8 @@ pub struct Filter {
 
 struct State {
     registry: Registry,
+    ending: Ending,
+    pasts: Pasts,
     series_limit: usize,
     labels: Head<Labels>,
     floats: Head<f64>,
@@ -80,10 +90,21 @@ pub struct SampleTable {
 
 impl SampleTable {
     pub async fn open(files: Files, list: FileList, series_limit: usize) -> Result<Self> {
-        let registry = recover::registry(&files.passing(), &list).await?;
-        let (labels, floats, histograms, staged, held) = Default::default();
-        let state =
-            State { registry, series_limit, labels, floats, histograms, staged, list, held };
+        let (registry, now_ms) = recover::registry(&files.passing(), &list).await?;
+        let (labels, floats, histograms, staged, held, pasts) = Default::default();
+        let ending = Ending::new(now_ms);
+        let state = State {
+            registry,
+            ending,
+            pasts,
+            series_limit,
+            labels,
+            floats,
+            histograms,
+            staged,
+            list,
+            held,
+        };
         let (appending, staged, durable) = Default::default();
         Ok(Self { files, appending, state: Mutex::new(state), staged, durable })
     }
@@ -113,6 +134,30 @@ impl SampleTable {
         writer.finish().await
     }
 
+    async fn flush_marks(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let marks = self.state.lock().ending.frozen();
+        let template = FileMeta { kind: Mark::KIND, sequence, ..FileMeta::default() };
+        let mut writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
+        writer.push(&marks).await?;
+        writer.finish().await
+    }
+
+    /// Learns the earlier ids of the series that a survey asked about.
+    async fn search_pasts(&self, survey: Survey) -> Result<()> {
+        let (list, forgotten_ms) = {
+            let state = self.state.lock();
+            (state.list.clone(), state.registry.forgotten_ms)
+        };
+        let Survey { questions, questioned, sweeps, .. } = survey;
+        let found = past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
+        let mut state = self.state.lock();
+        // A sweep since the survey may have ended the id that was taken to be present.
+        if state.ending.sweeps == sweeps {
+            state.pasts.extend(found);
+        }
+        Ok(())
+    }
+
     /// Appends a segment of the rows that may match, holding the lock for one family at a time.
     fn unflushed_kind<V: Value>(
         &self,
@@ -126,13 +171,24 @@ impl SampleTable {
         let (mut rows, mut passes) = (Vec::<Row<V>>::new(), Vec::new());
         for family in families {
             let state = self.state.lock();
-            let signatures = state.registry.signatures(family);
+            let Some(members) = state.registry.family(family) else { continue };
+            // Ordinals have gaps, so they share flags. The reader discards what passes in error.
+            let mask = (4 * members.ordinals.len()).next_power_of_two() - 1;
             passes.clear();
-            passes.extend(signatures.iter().map(|&bits| filter.signatures.may_match(bits)));
+            passes.resize(mask + 1, false);
+            for (&ordinal, &signature) in members.ordinals.iter().zip(&members.signatures) {
+                passes[ordinal as usize & mask] |= filter.signatures.may_match(signature);
+            }
+            let mut seen = vec![u32::MAX; if filter.presence_only { mask + 1 } else { 0 }];
             rows.clear();
             for row in head(&state).rows(family, durable).into_iter().flatten() {
-                if passes[row.ordinal as usize] && window.contains(row.time_ms) {
-                    passes[row.ordinal as usize] = !filter.presence_only;
+                let flag = row.ordinal as usize & mask;
+                if passes[flag]
+                    && window.contains(row.time_ms)
+                    && seen
+                        .get_mut(flag)
+                        .is_none_or(|s| mem::replace(s, row.ordinal) != row.ordinal)
+                {
                     rows.push(row.clone());
                 }
             }
@@ -154,7 +210,7 @@ impl Table for SampleTable {
         let part = ParsedPart::parse(&part, bounds)?;
         let mut findings = Findings::default();
         let (refusals, appended) = loop {
-            let (unread, doubts) = {
+            let (unread, survey) = {
                 let _appending = self.appending.lock();
                 let mut state = self.state.lock();
                 let survey = state.survey(&part);
@@ -162,7 +218,7 @@ impl Table for SampleTable {
                     return Ok(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
                 }
                 let unread = findings.unread(&state.list, &survey.doubts);
-                if unread.is_empty() {
+                if unread.is_empty() && survey.questions.is_empty() {
                     let admitted = state.admit(&part, survey, &findings);
                     // An empty record is how a repeat waits for its original.
                     let must_wait = admitted.met_unflushed && state.staged != self.durable();
@@ -174,9 +230,13 @@ impl Table for SampleTable {
                     drop(state);
                     break (admitted.refusals, Some(log.append(admitted.record.finish())));
                 }
-                (unread, survey.doubts)
+                (unread, survey)
             };
-            findings.read(&self.files, unread, &doubts, &part.rows).await?;
+            if survey.questions.is_empty() {
+                findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
+            } else {
+                self.search_pasts(survey).await?;
+            }
         };
         drop(part);
         if let Some(appended) = appended {
@@ -200,16 +260,18 @@ impl Table for SampleTable {
         state.labels.freeze(durable);
         state.floats.freeze(durable);
         state.histograms.freeze(durable);
+        state.freeze_marks(durable);
         state.registry.allow_recounts();
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let (labels, floats, histograms) = futures::try_join!(
+        let (labels, marks, floats, histograms) = futures::try_join!(
             self.flush_kind(|state| &state.labels, sequence, out),
+            self.flush_marks(sequence, out),
             self.flush_kind(|state| &state.floats, sequence, out),
             self.flush_kind(|state| &state.histograms, sequence, out),
         )?;
-        Ok([labels, floats, histograms].concat())
+        Ok([labels, marks, floats, histograms].concat())
     }
 
     fn committed(&self, list: FileList, flushed: bool) {
@@ -221,6 +283,7 @@ impl Table for SampleTable {
             state.labels.drop_frozen();
             state.floats.drop_frozen();
             state.histograms.drop_frozen();
+            state.ending.drop_frozen();
             drop(state);
             drop(frozen);
         }
@@ -239,6 +302,7 @@ impl Table for SampleTable {
     fn memory_bytes(&self) -> usize {
         let state = self.state.lock();
         let samples = state.floats.memory_bytes() + state.histograms.memory_bytes();
-        state.registry.memory_bytes() + state.labels.memory_bytes() + samples
+        let series = state.registry.memory_bytes() + state.pasts.memory_bytes();
+        series + state.labels.memory_bytes() + samples
     }
 }

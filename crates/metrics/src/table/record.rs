@@ -36,8 +36,9 @@ impl RecordWriter {
         self.out.len() == 1
     }
 
-    pub fn series(&mut self, id: u64, stored: &Labels) {
+    pub fn series(&mut self, id: u64, first_ms: i64, stored: &Labels) {
         self.start(SERIES, id);
+        self.out.put_signed(first_ms);
         self.out.put_bytes(stored.packed().as_bytes());
     }
 
@@ -70,7 +71,8 @@ impl RecordWriter {
 }
 
 pub enum Entry {
-    Series(Labels),
+    /// With the time of its first sample.
+    Series(i64, Labels),
     Sample(i64, Sample),
 }
 
@@ -84,7 +86,7 @@ pub fn read(record: &[u8], mut visit: impl FnMut(u64, Entry) -> Result<()>) -> R
         let (tag, id) = (cursor.byte()?, u64::from_le_bytes(cursor.array()?));
         let entry = match tag {
             END => return Ok(()),
-            SERIES => Entry::Series(Labels::from_packed(cursor.text()?)),
+            SERIES => Entry::Series(cursor.signed()?, Labels::from_packed(cursor.text()?)),
             FLOAT => {
                 let (time_ms, value) = predictor.take(&mut cursor)?;
                 Entry::Sample(time_ms, Sample::Float(value))

@@ -1,22 +1,57 @@
-//! The series that a database has seen: all that a writer keeps of them once their labels are
-//! flushed.
+//! The series that are being written to: all that a writer keeps of them once their labels are
+//! flushed. A series that goes idle is forgotten, and gets a new id if it comes back.
 
 use foldhash::HashMap;
 
-use super::series_map::SeriesMap;
-use crate::identity::{family_of, series_id};
+use super::series_map::{Entry, SeriesMap};
+use crate::{
+    identity::{family_of, series_id},
+    life::Tick,
+};
 
+/// A series is idle once the database has a sample this much later than the series' newest.
 const ACTIVE_MS: i64 = 3_600_000;
 /// In place of a newest time: the series was recovered, and has not been written to since.
 pub const RECOVERED: i64 = i64::MAX;
 
+/// One family's series, as columns in order of ordinal.
 #[derive(Default)]
-struct Family {
-    /// By ordinal.
-    signatures: Vec<u128>,
-    /// The newest time that recovery saw, by ordinal. May be shorter than `signatures`.
+pub struct Family {
+    pub ordinals: Vec<u32>,
+    pub signatures: Vec<u128>,
+    /// No sample is earlier.
+    firsts: Vec<Tick>,
+    /// The newest time that recovery saw. May be shorter than the other columns.
     recovered_ms: Vec<i64>,
+    next_ordinal: u32,
     tenant: usize,
+}
+
+impl Family {
+    #[inline]
+    fn find(&self, id: u64) -> Option<usize> {
+        // Series end roughly in the order they began, so the newest have no gaps between them.
+        let from_end = self.ordinals.last()?.checked_sub(id as u32)? as usize;
+        match self.ordinals.len().checked_sub(from_end + 1) {
+            Some(guess) if self.ordinals[guess] == id as u32 => Some(guess),
+            _ => self.ordinals.binary_search(&(id as u32)).ok(),
+        }
+    }
+
+    /// Removes some members, given in order.
+    fn remove(&mut self, ids: &[(u64, i64)]) {
+        let mut gone = ids.iter().map(|&(id, _)| id as u32).peekable();
+        let kept: Vec<_> = self.ordinals.iter().map(|n| gone.next_if_eq(n).is_none()).collect();
+        fn retain<T>(column: &mut Vec<T>, kept: &[bool]) {
+            let mut kept = kept.iter();
+            column.retain(|_| kept.next() == Some(&true));
+            column.shrink_to(column.len() * 5 / 4);
+        }
+        retain(&mut self.ordinals, &kept);
+        retain(&mut self.signatures, &kept);
+        retain(&mut self.firsts, &kept);
+        retain(&mut self.recovered_ms, &kept);
+    }
 }
 
 #[derive(Default)]
@@ -30,6 +65,10 @@ pub struct Registry {
     pub map: SeriesMap,
     /// Recovery read no sample at or before this time.
     pub unread_ms: i64,
+    /// No series that has ended has a later sample.
+    pub forgotten_ms: i64,
+    /// Above the ordinal of every series that has ended.
+    free_ordinal: u32,
     families: HashMap<u32, Family>,
     tenant_numbers: HashMap<String, usize>,
     tenants: Vec<TenantUse>,
@@ -38,7 +77,8 @@ pub struct Registry {
 impl Default for Registry {
     fn default() -> Self {
         let (map, families, tenant_numbers, tenants) = Default::default();
-        Self { map, unread_ms: i64::MIN, families, tenant_numbers, tenants }
+        let (unread_ms, forgotten_ms) = (i64::MIN, i64::MIN);
+        Self { map, unread_ms, forgotten_ms, free_ordinal: 0, families, tenant_numbers, tenants }
     }
 }
 
@@ -51,24 +91,52 @@ impl Registry {
         })
     }
 
-    /// Gives a new series the next id of its family.
-    pub fn add(&mut self, tenant: usize, family: u32, signature: u128) -> u64 {
-        let members = self.families.entry(family).or_insert(Family { tenant, ..Family::default() });
+    /// The id for a family's next series, unless it has used them all.
+    pub fn next_id(&self, family: u32) -> Option<u64> {
+        let own = self.families.get(&family).map(|members| members.next_ordinal);
+        let ordinal = own.unwrap_or(self.free_ordinal);
+        (ordinal < u32::MAX).then(|| series_id(family, ordinal))
+    }
+
+    /// Adds a series to its family. Returns false if its id is not above the others'.
+    pub fn add(&mut self, tenant: usize, id: u64, signature: u128, first_ms: i64) -> bool {
+        let fresh = || Family { tenant, next_ordinal: self.free_ordinal, ..Family::default() };
+        let members = self.families.entry(family_of(id)).or_insert_with(fresh);
+        if members.ordinals.last().is_some_and(|&last| last >= id as u32) {
+            return false;
+        }
+        members.ordinals.push(id as u32);
         members.signatures.push(signature);
+        members.firsts.push(Tick::of(first_ms));
+        members.next_ordinal = members.next_ordinal.max((id as u32).saturating_add(1));
         self.tenants[tenant].active += 1;
-        series_id(family, members.signatures.len() as u32 - 1)
+        true
     }
 
-    pub fn signatures(&self, family: u32) -> &[u128] {
-        self.families.get(&family).map_or(&[], |family| &family.signatures)
+    pub fn family(&self, family: u32) -> Option<&Family> {
+        self.families.get(&family)
     }
 
-    /// Notes a sample met in recovery. Returns false if its series is unknown.
+    /// Notes a sample met in recovery. Returns false if its series is unknown or has ended.
     pub fn recover_time(&mut self, id: u64, time_ms: i64) -> bool {
         let Some(family) = self.families.get_mut(&family_of(id)) else { return false };
-        family.recovered_ms.resize(family.signatures.len(), i64::MIN);
-        let newest = family.recovered_ms.get_mut(id as u32 as usize);
-        newest.map(|newest| *newest = time_ms.max(*newest)).is_some()
+        let Some(index) = family.find(id) else { return false };
+        family.recovered_ms.resize(family.ordinals.len(), i64::MIN);
+        family.recovered_ms[index] = time_ms.max(family.recovered_ms[index]);
+        true
+    }
+
+    /// If a sample is before its series' first time, moves that back and returns it. It moves
+    /// twice as far as it must, so that a backfill that runs backwards does this seldom.
+    pub fn extend_back(&mut self, id: u64, time_ms: i64) -> Option<i64> {
+        let family = self.families.get_mut(&family_of(id))?;
+        let index = family.find(id)?;
+        let (first, tick) = (&mut family.firsts[index], Tick::of(time_ms));
+        (tick < *first).then(|| {
+            let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);
+            *first = Tick(tick.0.saturating_sub(distance));
+            first.first_ms()
+        })
     }
 
     /// The series at a position in the map has no sample after the time returned.
@@ -76,26 +144,66 @@ impl Registry {
     pub fn newest_ms(&mut self, position: usize) -> i64 {
         let entry = *self.map.at(position);
         if entry.newest_ms == RECOVERED {
-            self.map.at(position).newest_ms = self.recovered_ms(entry.id);
+            self.map.at(position).newest_ms = self.newest_of(&entry);
         }
         self.map.at(position).newest_ms
     }
 
-    fn recovered_ms(&self, id: u64) -> i64 {
-        let seen = self.families[&family_of(id)].recovered_ms.get(id as u32 as usize);
+    fn newest_of(&self, entry: &Entry) -> i64 {
+        if entry.newest_ms != RECOVERED {
+            return entry.newest_ms;
+        }
+        let family = &self.families[&family_of(entry.id)];
+        let seen = family.find(entry.id).and_then(|index| family.recovered_ms.get(index));
         seen.map_or(self.unread_ms, |&seen| seen.max(self.unread_ms))
+    }
+
+    /// Forgets the series that are idle at `now_ms` and were not touched since the last sweep.
+    /// Returns their ids in order, each with its newest time.
+    pub fn sweep(&mut self, now_ms: i64) -> Vec<(u64, i64)> {
+        let (mut map, mut ended) = (std::mem::take(&mut self.map), Vec::new());
+        map.sweep(|entry| {
+            let newest_ms = self.newest_of(entry);
+            let is_idle = newest_ms <= now_ms.saturating_sub(ACTIVE_MS);
+            ended.extend(is_idle.then_some((entry.id, newest_ms)));
+            is_idle
+        });
+        self.map = map;
+        self.forget(&mut ended);
+        ended
+    }
+
+    /// Takes series that the map no longer has out of their families.
+    pub fn forget(&mut self, ended: &mut [(u64, i64)]) {
+        if ended.is_empty() {
+            return;
+        }
+        ended.sort_unstable();
+        ended.iter().for_each(|&(id, newest_ms)| self.note_end(id, newest_ms));
+        for ids in ended.chunk_by(|a, b| family_of(a.0) == family_of(b.0)) {
+            self.families.entry(family_of(ids[0].0)).and_modify(|family| family.remove(ids));
+        }
+        self.families.retain(|_, family| !family.ordinals.is_empty());
+        self.families.shrink_to(2 * self.families.len());
+        let mut counts = vec![0; self.tenants.len()];
+        self.families.values().for_each(|family| counts[family.tenant] += family.ordinals.len());
+        for (tenant, count) in self.tenants.iter_mut().zip(counts) {
+            tenant.active = tenant.active.min(count);
+        }
+    }
+
+    pub fn note_end(&mut self, id: u64, newest_ms: i64) {
+        self.forgotten_ms = self.forgotten_ms.max(newest_ms);
+        self.free_ordinal = self.free_ordinal.max((id as u32).saturating_add(1));
     }
 
     /// Whether a tenant may add a series whose first sample has this time.
     pub fn has_room(&mut self, tenant: usize, limit: usize, time_ms: i64) -> bool {
         if self.tenants[tenant].active >= limit && !self.tenants[tenant].recounted {
             let active = self.map.entries().filter(|entry| {
-                let newest_ms = match entry.newest_ms {
-                    RECOVERED => self.recovered_ms(entry.id),
-                    known => known,
-                };
                 // A series that is being added has no time yet.
-                (newest_ms > time_ms.saturating_sub(ACTIVE_MS) || entry.newest_ms == i64::MIN)
+                (self.newest_of(entry) > time_ms.saturating_sub(ACTIVE_MS)
+                    || entry.newest_ms == i64::MIN)
                     && self.families[&family_of(entry.id)].tenant == tenant
             });
             self.tenants[tenant] = TenantUse { active: active.count(), recounted: true };
@@ -108,7 +216,7 @@ impl Registry {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        // A signature, the slack of its list, and a recovered time.
+        // Its row in a family, and the slack of the columns.
         const SERIES_BYTES: usize = 32;
         let families = self.families.capacity() * size_of::<Family>();
         self.map.memory_bytes() + self.map.count() * SERIES_BYTES + families

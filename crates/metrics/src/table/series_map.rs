@@ -7,18 +7,22 @@ use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 
 const FIRST_CAPACITY: usize = 128;
+const IN_USE: u128 = 1;
+/// A write has named the series since the last sweep.
+const TOUCHED: u128 = 2;
+const FLAGS: u128 = IN_USE | TOUCHED;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 pub struct Entry {
-    /// Has its lowest bit set, unless the entry is empty.
+    /// The hash, with flags in place of its lowest bits.
     tag: u128,
     pub id: u64,
     /// The series has no later sample.
     pub newest_ms: i64,
 }
 
-/// Open addressing with linear probing, at most three quarters full. Nothing is ever removed.
+/// Open addressing with linear probing, at most three quarters full.
 pub struct SeriesMap {
     memory: MmapMut,
     length: usize,
@@ -55,16 +59,42 @@ impl SeriesMap {
     pub fn reserve(&mut self, more: usize) {
         let needed = (self.length + more) * 4 / 3 + 1;
         if needed > self.slots().len() {
-            let mut grown = Self::with_capacity(needed.next_power_of_two());
-            self.entries().for_each(|entry| _ = grown.insert(entry.tag, entry.id, entry.newest_ms));
-            *self = grown;
+            self.rebuild(needed.next_power_of_two());
         }
+    }
+
+    /// Removes the untouched entries that `has_ended` picks, and makes the rest untouched.
+    pub fn sweep(&mut self, mut has_ended: impl FnMut(&Entry) -> bool) {
+        let mut kept = 0;
+        for entry in bytemuck::cast_slice_mut::<_, Entry>(&mut self.memory) {
+            let goes = entry.tag & FLAGS == IN_USE && has_ended(entry);
+            entry.tag = if goes { 0 } else { entry.tag & !TOUCHED };
+            kept += usize::from(entry.tag != 0);
+        }
+        if kept < self.length {
+            self.rebuild((kept * 3 / 2).next_power_of_two().max(FIRST_CAPACITY));
+        }
+    }
+
+    fn rebuild(&mut self, capacity: usize) {
+        let mut rebuilt = Self::with_capacity(capacity);
+        self.entries().for_each(|entry| _ = rebuilt.place(*entry));
+        *self = rebuilt;
     }
 
     /// Adds a hash that is absent and has been reserved for, and returns its position.
     pub fn insert(&mut self, hash: u128, id: u64, newest_ms: i64) -> usize {
-        let (Ok(position) | Err(position)) = self.probe(hash);
-        *self.at(position) = Entry { tag: hash | 1, id, newest_ms };
+        self.place(Entry { tag: hash | FLAGS, id, newest_ms })
+    }
+
+    pub fn insert_untouched(&mut self, hash: u128, id: u64, newest_ms: i64) {
+        self.place(Entry { tag: hash & !FLAGS | IN_USE, id, newest_ms });
+    }
+
+    #[inline]
+    fn place(&mut self, entry: Entry) -> usize {
+        let (Ok(position) | Err(position)) = self.probe(entry.tag);
+        *self.at(position) = entry;
         self.length += 1;
         position
     }
@@ -72,6 +102,12 @@ impl SeriesMap {
     #[inline]
     pub fn find(&self, hash: u128) -> Option<usize> {
         self.probe(hash).ok()
+    }
+
+    /// Finds a series for a write, which spares it from the next sweep.
+    #[inline]
+    pub fn touch(&mut self, hash: u128) -> Option<usize> {
+        self.find(hash).inspect(|&position| self.at(position).tag |= TOUCHED)
     }
 
     #[inline]
@@ -107,8 +143,8 @@ impl SeriesMap {
         let (slots, mut position) = (self.slots(), self.home(hash));
         loop {
             match slots[position].tag {
-                tag if tag == hash | 1 => return Ok(position),
                 0 => return Err(position),
+                tag if tag | FLAGS == hash | FLAGS => return Ok(position),
                 _ => position = (position + 1) & (slots.len() - 1),
             }
         }

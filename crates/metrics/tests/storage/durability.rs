@@ -52,9 +52,12 @@ pub fn part(rows: &[Row]) -> Bytes {
 impl Stepped {
     pub async fn new() -> Arc<Self> {
         let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 28), "db".into());
-        let table =
-            MetricsEngine::default().open(files.clone(), FileList::default()).await.unwrap();
-        let (list, waiting) = Default::default();
+        Self::open(files, FileList::default()).await
+    }
+
+    pub async fn open(files: Files, list: FileList) -> Arc<Self> {
+        let table = MetricsEngine::default().open(files.clone(), list.clone()).await.unwrap();
+        let (list, waiting) = (Mutex::new(list), Mutex::default());
         Arc::new(Self { table, files, list, waiting, bounds: Mutex::new(Bounds::ALL) })
     }
 
@@ -71,7 +74,7 @@ impl Stepped {
     }
 
     /// Writes the frozen records and shows them to readers, but does not yet tell the table.
-    async fn list_flush(&self, sequence: u64) -> FileList {
+    pub async fn list_flush(&self, sequence: u64) -> FileList {
         let added = self.table.flush(sequence, &self.files.writer(sequence.to_string())).await;
         let mut list = self.list.lock();
         *list = list.iter().cloned().chain(added.unwrap()).collect();

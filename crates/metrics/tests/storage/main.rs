@@ -1,5 +1,6 @@
 //! Tests of sample storage through its public interface.
 
+mod churn;
 mod damage;
 mod durability;
 mod model;

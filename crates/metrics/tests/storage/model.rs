@@ -145,7 +145,7 @@ impl History {
     }
 }
 
-async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64) {
+async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64, pause: i64) {
     println!("seed {seed}");
     let mut history = History {
         random: StdRng::seed_from_u64(seed),
@@ -161,9 +161,11 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64) {
         let random = &mut history.random;
         let (series, ticks) = (random.random_range(1..=series), random.random_range(1..=ticks));
         match random.random_range(0..40) {
-            0..12 => history.write(now, series, ticks).await,
+            0..12 => history.write(now + pause, series, ticks).await,
             12..16 => {
                 let late = random.random_range(-50..=now);
+                // Among long pauses, a time picked freely would hardly ever meet a sample.
+                let late = if pause > 0 { late / (pause + 1) * (pause + 1) - 1 } else { late };
                 history.write(late, series, ticks).await;
             }
             16..21 => history.retry().await,
@@ -191,20 +193,27 @@ async fn run(seed: u64, steps: usize, pods: usize, series: usize, ticks: i64) {
 #[tokio::test]
 async fn short_histories_match_the_model() {
     for seed in 0..60 {
-        run(seed, 150, 12, 20, 6).await;
+        run(seed, 150, 12, 20, 6, 0).await;
     }
 }
 
 #[tokio::test]
 async fn histories_of_long_series_match_the_model() {
     for seed in 100..103 {
-        run(seed, 50, 11, 30, 2500).await;
+        run(seed, 50, 11, 30, 2500, 0).await;
     }
 }
 
 #[tokio::test]
 async fn histories_of_many_series_match_the_model() {
     for seed in 200..202 {
-        run(seed, 50, 20_000, 15_000, 2).await;
+        run(seed, 50, 20_000, 15_000, 2, 0).await;
+    }
+}
+
+#[tokio::test]
+async fn histories_in_which_series_end_and_come_back_match_the_model() {
+    for seed in 300..380 {
+        run(seed, 300, 8, 10, 1, 199).await;
     }
 }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
     MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Sink, Tenant, TimeRange, Timestamp,
     local::Local,
 };
 use treering_metrics::{MetricsEngine, STALE_NAN, label_names, label_values};
 
-use crate::{Row, batch, float, labels, local, read, read_all, shard, write};
+use crate::{Row, batch, float, labels, local, millis, read, read_all, shard, write};
 
 /// A counter that equals the time, scraped every 10 s.
 fn scrapes(replica: &str, offset_ms: i64, ticks: impl IntoIterator<Item = i64>) -> Vec<Row> {
@@ -38,9 +39,9 @@ async fn a_healthy_pair_reads_as_its_first_replica() {
 }
 
 #[tokio::test]
-async fn a_gap_moves_the_series_to_the_other_replica_for_good() {
+async fn the_second_replica_fills_the_gaps_of_the_first() {
     let times = merged_times(&[scrapes("a", 0, [0, 1, 4, 5]), scrapes("b", 3000, 0..6)]).await;
-    assert_eq!(times, [0, 10_000, 23_000, 33_000, 43_000, 53_000]);
+    assert_eq!(times, [0, 10_000, 23_000, 33_000, 40_000, 50_000]);
 }
 
 #[tokio::test]
@@ -53,7 +54,32 @@ async fn one_replicas_stale_marker_does_not_end_a_series_that_the_other_carries_
 async fn a_series_that_both_replicas_end_has_one_stale_marker() {
     let rows =
         [scrapes("a", 0, 0..2), stale("a", 0, 2), scrapes("b", 3000, 0..2), stale("b", 3000, 2)];
-    assert_eq!(merged_times(&rows).await, [0, 10_000, 20_000]);
+    assert_eq!(merged_times(&rows).await, [0, 10_000, 23_000]);
+}
+
+#[tokio::test]
+async fn every_range_shows_the_same_replica_for_the_same_time() {
+    let (local, mut random) = (local().await, StdRng::seed_from_u64(1));
+    local.scale(Timestamp::from_millis(2_000_000), 3).await.unwrap();
+    for (replica, offset_ms) in [("a", 0), ("b", 3000), ("c", 8000)] {
+        let mut tick = 0;
+        while tick < 600 {
+            let end = tick + random.random_range(1..40);
+            write(&local, &scrapes(replica, offset_ms, tick..end)).await;
+            if random.random() {
+                write(&local, &stale(replica, offset_ms, end)).await;
+            }
+            tick = end + random.random_range(1..50);
+        }
+        local.flush().await.unwrap();
+    }
+    let whole = read_all(&local).await.into_values().next().unwrap();
+    for _ in 0..300 {
+        let first = random.random_range(0..6_000_000);
+        let last = first + random.random_range(0..200_000);
+        let answer = read(&shard(&local, &Tenant::default()), &[], millis(first, last)).await;
+        assert!(answer.unwrap().values().flatten().eq(whole.range(first..=last)));
+    }
 }
 
 #[tokio::test]
@@ -93,6 +119,17 @@ async fn a_read_past_the_memory_limit_fails_clearly() {
     let local = local().await;
     write(&local, &scrapes("a", 0, 0..100_000)).await;
     let limits = QueryLimits { memory_bytes: 1 << 20, ..QueryLimits::default() };
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let error = read(&shard, &[], TimeRange::ALL).await.unwrap_err();
+    assert!(error.to_string().contains("--query-memory"));
+}
+
+#[tokio::test]
+async fn matched_labels_count_against_the_memory_limit() {
+    let local = local().await;
+    let series = (0..20_000).map(|pod| labels(&format!("up,pod={pod:0>200}")));
+    write(&local, &series.map(|series| (series, 1, float(1.0))).collect::<Vec<_>>()).await;
+    let limits = QueryLimits { memory_bytes: 2 << 20, ..QueryLimits::default() };
     let shard = local.shard(&Query::new(Tenant::default(), limits));
     let error = read(&shard, &[], TimeRange::ALL).await.unwrap_err();
     assert!(error.to_string().contains("--query-memory"));

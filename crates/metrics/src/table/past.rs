@@ -1,0 +1,91 @@
+//! Finds the ids that a series had before it was forgotten.
+//!
+//! A sample no later than the newest of any ended series may repeat one that is stored under such
+//! an id. The answer is kept for the time around that sample, so a backfill asks seldom.
+
+use foldhash::HashMap;
+use futures::future::try_join_all;
+use treering_core::{FileMeta, Files, KeySet, Labels, Result};
+
+use crate::{
+    identity::{series_id, whole_families},
+    samples::Millis,
+    segment::Segment,
+};
+
+const LEAST_MARGIN_MS: i64 = 3_600_000;
+
+struct Past {
+    /// Every id that the series has ended with a sample in this time is in `ids`.
+    searched: Millis,
+    ids: Box<[u64]>,
+}
+
+/// By series' hash, as the map keeps it.
+#[derive(Default)]
+pub struct Pasts(HashMap<u128, Past>);
+
+impl Pasts {
+    /// The earlier ids that may have a sample at this time, if they are known.
+    #[inline]
+    pub fn ids(&self, hash: u128, time_ms: i64) -> Option<&[u64]> {
+        let past = self.0.get(&hash).filter(|past| past.searched.contains(time_ms))?;
+        Some(&past.ids)
+    }
+
+    pub fn extend(&mut self, found: Self) {
+        self.0.extend(found.0);
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(u128) -> bool) {
+        self.0.retain(|&hash, _| keep(hash));
+        self.0.shrink_to(2 * self.0.len());
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<(u128, Past)>()
+    }
+}
+
+/// A row whose series' past is not known.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Question {
+    pub family: u32,
+    pub hash: u128,
+    /// The series' present id, if it has one.
+    pub id: Option<u64>,
+}
+
+/// Searches the labels of the series that may have samples in `time`, and somewhat around it.
+pub async fn search(
+    files: &Files,
+    list: &[FileMeta],
+    mut questions: Vec<Question>,
+    time: Millis,
+    forgotten_ms: i64,
+) -> Result<Pasts> {
+    let margin = (forgotten_ms.saturating_sub(time.first) / 8).max(LEAST_MARGIN_MS);
+    let searched =
+        Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
+    questions.sort_unstable();
+    questions.dedup();
+    let family = |question: &Question| series_id(question.family, 0);
+    let ids: KeySet = questions.iter().map(|q| whole_families(family(q), family(q))).collect();
+
+    let needed = |file: &&FileMeta| ids.overlaps(file.keys) && searched.range().overlaps(file.time);
+    let segments = Segment::open_all::<Labels>(files, list.iter().filter(needed)).await?;
+    let loads = segments.iter().map(|segment| {
+        let extents: Vec<_> = segment.blocks_among(&ids, searched).map(|b| b.extent).collect();
+        async move { segment.hash_indexes(&extents).await }
+    });
+    let mut found = vec![Vec::new(); questions.len()];
+    for index in try_join_all(loads).await?.into_iter().flatten() {
+        let start = questions.partition_point(|question| question.family < *index.families.start());
+        let end = questions.partition_point(|question| question.family <= *index.families.end());
+        for (question, found) in questions.iter().zip(&mut found).take(end).skip(start) {
+            found.extend(index.ids(question.hash).filter(|&id| Some(id) != question.id));
+        }
+    }
+    let pasts = questions.iter().zip(found);
+    Ok(Pasts(pasts.map(|(q, ids)| (q.hash, Past { searched, ids: ids.into() })).collect()))
+}

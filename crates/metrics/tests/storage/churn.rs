@@ -1,0 +1,132 @@
+//! Series that end: what they stop costing, and that late samples still find them.
+
+use std::ops::Range;
+
+use treering_core::{
+    Engine, FileList, Matcher, Phase, Reason, Table, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_metrics::MetricsEngine;
+
+use crate::{Row, durability::Stepped, float, labels, local, millis, read, read_all, shard, write};
+
+const HOUR_MS: i64 = 3_600_000;
+
+fn scrape(pods: Range<i64>, time_ms: i64, value: f64) -> Vec<Row> {
+    pods.map(|pod| (labels(&format!("m{},pod={pod}", pod % 3)), time_ms, float(value))).collect()
+}
+
+/// Each hour, half of the pods are replaced.
+fn pods_at(hour: i64) -> Range<i64> {
+    hour * 1000..hour * 1000 + 2000
+}
+
+async fn churn(local: &Local, hours: Range<i64>) {
+    for hour in hours {
+        assert!(write(local, &scrape(pods_at(hour), hour * HOUR_MS, 1.0)).await.is_empty());
+        local.flush().await.unwrap();
+        local.compact(Phase::Live).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn takeovers_and_recent_queries_read_only_living_series() {
+    let local = local().await;
+    churn(&local, 0..100).await;
+    let label_bytes = |living: bool| {
+        let files = local.list().into_iter().filter(|file| file.records == 0);
+        files.filter(|f| (f.time == TimeRange::ALL) == living).map(|f| f.size).sum::<u64>()
+    };
+    assert!(label_bytes(true) * 15 < label_bytes(false));
+
+    let shard = shard(&local.cold(), &Tenant::default());
+    let recent = millis(98 * HOUR_MS + HOUR_MS / 2, 99 * HOUR_MS);
+    let answer = read(&shard, &[Matcher::equal("pod", "99500")], recent).await.unwrap();
+    assert_eq!(answer.len(), 1);
+    assert!(shard.query.stats().bytes_fetched < label_bytes(false) / 4);
+
+    local.reopen().await.unwrap();
+    churn(&local, 100..104).await;
+    assert_eq!(local.verify().await.unwrap(), 104 * 2000);
+}
+
+#[tokio::test]
+async fn a_late_sample_of_an_ended_series_is_a_repeat_a_conflict_or_new() {
+    let local = local().await;
+    churn(&local, 0..20).await;
+    for round in 0..3 {
+        assert!(write(&local, &scrape(pods_at(3), 3 * HOUR_MS, 1.0)).await.is_empty());
+        let refusals = write(&local, &scrape(pods_at(3), 3 * HOUR_MS, 2.0)).await;
+        assert!(refusals.iter().map(|r| (r.reason, r.count)).eq([(Reason::Conflict, 2000)]));
+        assert!(write(&local, &scrape(pods_at(3), 3 * HOUR_MS - 1, 2.0)).await.is_empty());
+        churn(&local, 20 + 4 * round..24 + 4 * round).await;
+        local.reopen().await.unwrap();
+    }
+    assert_eq!(local.verify().await.unwrap(), 33 * 2000);
+    let times = read_all(&local).await.remove(&labels("m0,pod=3000")).unwrap().into_keys();
+    assert!(times.eq([2 * HOUR_MS, 3 * HOUR_MS - 1, 3 * HOUR_MS]));
+}
+
+async fn store(database: &Stepped, rows: &[Row]) {
+    let write = database.start(rows);
+    database.store_next();
+    assert!(write.await.unwrap().refusals.is_empty());
+}
+
+async fn flush(database: &Stepped, sequence: i64) {
+    database.table.freeze();
+    database.table.committed(database.list_flush(sequence as u64).await, true);
+}
+
+#[tokio::test]
+async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
+    let (database, mut early_bytes) = (Stepped::new().await, 0);
+    for hour in 0..60 {
+        store(&database, &scrape(pods_at(hour), hour * HOUR_MS, 1.0)).await;
+        flush(&database, hour).await;
+        early_bytes = if hour == 5 { database.table.memory_bytes() } else { early_bytes };
+    }
+    assert!(database.table.memory_bytes() <= early_bytes);
+
+    let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
+    let job = engine.plan(&list, Phase::Live).pop().unwrap();
+    list.retain(|file| !job.inputs.contains(file));
+    let out = database.files.writer("retired".into());
+    list.extend(engine.compact(&job, &database.files, &out).await.unwrap());
+    list.retain(|file| file.records > 0 || file.time.end > Timestamp::from_millis(70 * HOUR_MS));
+    let bounds = treering_core::Bounds::ALL;
+    assert_eq!(engine.verify(&database.files, &list, bounds).await.unwrap(), 60 * 2000);
+    let successor = engine.open(database.files.clone(), list.into()).await.unwrap();
+    assert!(successor.memory_bytes() <= early_bytes);
+}
+
+#[tokio::test]
+async fn a_series_that_came_back_survives_a_crash_before_its_end_was_flushed() {
+    let database = Stepped::new().await;
+    store(&database, &scrape(0..2, 0, 1.0)).await;
+    flush(&database, 1).await;
+    let list: FileList = database.list.lock().clone();
+    let mut log = Vec::new();
+    for (pod, hour) in [(1, 5), (0, 6)] {
+        let _write = database.start(&scrape(pod..pod + 1, hour * HOUR_MS, 1.0));
+        log.push(database.waiting.lock()[0].0.clone());
+        database.store_next();
+        if pod == 1 {
+            database.table.freeze();
+        }
+    }
+    assert!(log[1].windows(3).any(|text| text == b"pod"), "the series was registered again");
+    let before = database.read().await.unwrap();
+
+    let successor = Stepped::open(database.files.clone(), list).await;
+    let table: &dyn Table = &*successor.table;
+    log.into_iter().for_each(|record| drop(table.apply(record).unwrap()));
+    for sequence in 2..4 {
+        let conflict = crate::durability::part(&scrape(0..1, 0, 2.0));
+        let outcome = table.write(conflict, treering_core::Bounds::ALL, &*successor).await;
+        assert_eq!(outcome.unwrap().refusals.count(), 1);
+        assert_eq!(successor.read().await.unwrap(), before);
+        flush(&successor, sequence).await;
+    }
+    let list = successor.list.lock().clone();
+    assert_eq!(Stepped::open(database.files.clone(), list).await.read().await.unwrap(), before);
+}
