@@ -1,0 +1,157 @@
+// Runs queries, opens traces, and keeps both in the address so that a view can be shared.
+
+/** @import { Ask } from "./languages.js" */
+/** @import { Stats, Trace } from "./types.js" */
+import { get } from "./api.js";
+import { button, byId, element, field, messageOf } from "./dom.js";
+import { bytes, count, duration, sum } from "./format.js";
+import { LANGUAGES, LOGS_PATH, MAX_LINES } from "./languages.js";
+import { logLines } from "./logs.js";
+import { lightUp } from "./map.js";
+import { extent, waterfall } from "./traces.js";
+
+const STEPS = 300;
+/** How far before and after a trace its log lines are looked for. */
+const LOG_MARGIN_SECONDS = 60;
+const FIELDS = ["language", "query", "range"];
+
+/** @type {Map<string, AbortController>} */
+const running = new Map();
+
+export function startExplorer() {
+  byId("explorer").onsubmit = (event) => {
+    event.preventDefault();
+    runQuery();
+  };
+  byId("range").onchange = runQuery;
+  byId("language").onchange = () => runExample(offerExamples());
+  window.onhashchange = followAddress;
+  followAddress();
+}
+
+export async function followAddress() {
+  const state = new URLSearchParams(location.hash.slice(1));
+  field("language").value = state.get("language") ?? "";
+  field("language").value ||= "promql";
+  field("range").value = state.get("range") ?? "";
+  field("range").value ||= "300";
+  const example = offerExamples();
+  field("query").value = state.get("query") ?? example;
+  const trace = state.get("trace");
+  await Promise.all([runQuery(), trace && openTrace(trace)]);
+}
+
+/** Returns the first of them. */
+function offerExamples() {
+  const examples = Object.entries(LANGUAGES[field("language").value].examples);
+  const buttons = examples.map(([name, query]) => button("button", name, () => runExample(query)));
+  byId("examples").replaceChildren(...buttons);
+  return examples[0][1];
+}
+
+/** @param {string} query */
+function runExample(query) {
+  field("query").value = query;
+  runQuery();
+}
+
+/** @param {Record<string, string>} more */
+function remember(more) {
+  const state = { ...Object.fromEntries(FIELDS.map((id) => [id, field(id).value])), ...more };
+  history.replaceState(null, "", `#${new URLSearchParams(state)}`);
+}
+
+async function runQuery() {
+  const query = field("query").value.trim();
+  const byTraceId = /^[0-9a-f]{16}([0-9a-f]{16})?$/i.test(query);
+  running.get(byTraceId ? "result" : "trace")?.abort();
+  byId(byTraceId ? "result" : "trace").replaceChildren();
+  if (byTraceId) return openTrace(query);
+  remember({});
+  const [range, end] = [Number(field("range").value), Math.ceil(Date.now() / 1000)];
+  const period = { start: end - range, end, step: range / STEPS };
+  const language = LANGUAGES[field("language").value];
+  await fill("result", async (ask) => [await language.run(ask, query, period, revealTrace)]);
+}
+
+/** @param {string} id */
+async function revealTrace(id) {
+  await openTrace(id);
+  byId("trace").scrollIntoView({ block: "nearest" });
+}
+
+/** @param {string} id */
+async function openTrace(id) {
+  remember({ trace: id });
+  await fill("trace", async (ask) => {
+    /** @type {Trace} */
+    const trace = (await ask(`jaeger/api/traces/${encodeURIComponent(id)}`)).data[0];
+    const logs = await logsOf(trace, ask).catch((error) => element("p.error", messageOf(error)));
+    return [...waterfall(trace), element("h3", "Its log lines"), logs];
+  });
+}
+
+/**
+ * A line has the id in its text or else in its metadata, and LogQL cannot ask for both at once.
+ * @param {Trace} trace
+ * @param {Ask} ask
+ */
+async function logsOf(trace, ask) {
+  const { start, end } = extent(trace);
+  const id = trace.traceID.padStart(32, "0");
+  const replies = await Promise.all(
+    [`|= "${id}"`, `| trace_id="${id}" != "${id}"`].map((filter) =>
+      ask(LOGS_PATH, {
+        query: `{service_name=~".+"} ${filter}`,
+        start: Math.floor(start / 1e6) - LOG_MARGIN_SECONDS,
+        end: Math.ceil(end / 1e6) + LOG_MARGIN_SECONDS,
+        limit: MAX_LINES,
+      }),
+    ),
+  );
+  const streams = replies.flatMap((reply) => reply.data.result);
+  return streams.length > 0 ? logLines(streams, revealTrace) : element("p.quiet", "None within a minute of it.");
+}
+
+/**
+ * Replaces a pane's contents, unless newer work for it has begun, and shows what that touched.
+ * @param {string} id
+ * @param {(ask: Ask) => Promise<HTMLElement[]>} work
+ */
+async function fill(id, work) {
+  const [pane, controller, started] = [byId(id), new AbortController(), performance.now()];
+  running.get(id)?.abort();
+  running.set(id, controller);
+  pane.ariaBusy = "true";
+  /** @type {Stats[]} */
+  const queries = [];
+  /** @type {Ask} */
+  const ask = async (path, parameters) => {
+    const { body, stats } = await get(path, parameters, controller.signal);
+    if (stats) queries.push(stats);
+    return body;
+  };
+  const contents = await work(ask).catch((error) => [element("p.error", messageOf(error))]);
+  if (running.get(id) === controller) pane.ariaBusy = "false";
+  if (controller.signal.aborted) return;
+  pane.replaceChildren(...contents);
+  showStats(queries, (performance.now() - started) / 1000);
+}
+
+/**
+ * @param {Stats[]} queries
+ * @param {number} seconds
+ */
+function showStats(queries, seconds) {
+  /** @param {Exclude<keyof Stats, "databases">} name */
+  const total = (name) => sum(queries.map((stats) => stats[name]));
+  const facts = [
+    duration(seconds),
+    `${lightUp(queries)} databases`,
+    `files: ${count(total("files_read"))} read, ${count(total("files_pruned"))} pruned`,
+    `blocks: ${count(total("blocks_read"))} read, ${count(total("blocks_pruned"))} pruned`,
+    `${count(total("records_scanned"))} records`,
+    `${count(total("requests"))} requests for ${bytes(total("bytes_fetched"))}`,
+  ];
+  byId("stats").textContent = queries.length > 0 ? facts.join(" · ") : "";
+}

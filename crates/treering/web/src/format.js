@@ -1,0 +1,43 @@
+// Figures as people read them.
+
+const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const DOLLARS = new Intl.NumberFormat("en", { style: "currency", currency: "USD" });
+const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+
+/** @param {number} value */
+export const count = (value) => (Number.isNaN(value) ? "–" : COMPACT.format(value));
+
+/** @param {number} value */
+export const dollars = (value) => (Number.isNaN(value) ? "–" : DOLLARS.format(value));
+
+/** @param {number} value */
+export function bytes(value) {
+  if (Number.isNaN(value)) return "–";
+  const power = Math.min(Math.floor(Math.log2(Math.max(value, 1)) / 10), BYTE_UNITS.length - 1);
+  return `${Number((value / 1024 ** power).toPrecision(3))} ${BYTE_UNITS[power]}`;
+}
+
+/** @param {number} seconds */
+export function duration(seconds) {
+  if (Number.isNaN(seconds)) return "–";
+  if (seconds < 0.001) return `${Math.round(seconds * 1e6)} µs`;
+  return seconds < 1 ? `${count(seconds * 1000)} ms` : `${count(seconds)} s`;
+}
+
+/**
+ * Month, day and time, in UTC.
+ * @param {number | string} nanos
+ */
+export const time = (nanos) => new Date(Number(nanos) / 1e6).toISOString().slice(5, 23).replace("T", " ");
+
+/** @param {string} url */
+export const host = (url) => url.replace(/^https?:\/\//, "");
+
+/** @param {Record<string, unknown>} set */
+export function labels({ __name__: name = "", ...set }) {
+  const pairs = Object.entries(set).map(([key, value]) => `${key}=${JSON.stringify(value)}`);
+  return `${name}{${pairs.join(", ")}}`;
+}
+
+/** @param {number[]} values */
+export const sum = (values) => values.reduce((total, value) => total + value, 0);

@@ -1,0 +1,91 @@
+// Turns readings of the members' counters into totals and rates.
+
+/** @import { Usage } from "./types.js" */
+import { sum } from "./format.js";
+
+const WINDOW_SECONDS = 60;
+
+export class Meter {
+  /** @type {{ seconds: number, usage: Usage }[]} Oldest first. */
+  #readings = [];
+
+  /**
+   * @param {Usage} usage
+   * @param {number} seconds
+   */
+  record(usage, seconds) {
+    this.#readings = this.#readings.filter((reading) => seconds - reading.seconds <= WINDOW_SECONDS);
+    this.#readings.push({ seconds, usage });
+  }
+
+  get #newest() {
+    return this.#readings.at(-1)?.usage ?? {};
+  }
+
+  /** The members that answered last time. */
+  get members() {
+    return Object.keys(this.#newest);
+  }
+
+  /** @param {string} prefix */
+  series(prefix) {
+    const all = Object.values(this.#newest).flatMap(Object.keys);
+    return [...new Set(all.filter((series) => series.startsWith(prefix)))].sort();
+  }
+
+  /**
+   * The sum of the series that start with `prefix`.
+   * @param {string} prefix
+   */
+  total(prefix, members = this.members) {
+    return sum(members.map((member) => add(this.#newest[member], prefix)));
+  }
+
+  /**
+   * Their growth in a second, or NaN before the second reading. A restarted process is a new
+   * member, so no member's counter ever falls.
+   * @param {string} prefix
+   */
+  rate(prefix, members = this.members) {
+    const last = this.#readings.at(-1);
+    const rates = members.flatMap((member) => {
+      const first = this.#readings.find((reading) => member in reading.usage);
+      if (!first || !last || first === last) return [];
+      const growth = add(last.usage[member], prefix) - add(first.usage[member], prefix);
+      return [growth / (last.seconds - first.seconds)];
+    });
+    return rates.length > 0 ? sum(rates) : Number.NaN;
+  }
+
+  /**
+   * A histogram's recent quantile, interpolated within its bucket as Prometheus does.
+   * @param {string} name
+   * @param {number} share
+   */
+  quantile(name, share) {
+    /** @type {Map<number, number>} */
+    const buckets = new Map();
+    for (const series of this.series(`${name}_bucket`)) {
+      const bound = Number(series.match(/le="(.*?)"/)?.[1].replace("Inf", "Infinity"));
+      buckets.set(bound, (buckets.get(bound) ?? 0) + this.rate(series));
+    }
+    const rank = share * (buckets.get(Infinity) ?? 0);
+    let [lower, below] = [0, 0];
+    for (const [bound, within] of [...buckets].sort(([a], [b]) => a - b)) {
+      if (rank > 0 && within >= rank) {
+        return bound === Infinity ? lower : lower + ((bound - lower) * (rank - below)) / (within - below);
+      }
+      [lower, below] = [bound, within];
+    }
+    return Number.NaN;
+  }
+}
+
+/**
+ * @param {Record<string, number> | undefined} values
+ * @param {string} prefix
+ */
+function add(values, prefix) {
+  if (!values) return Number.NaN;
+  return sum(Object.entries(values).map(([series, value]) => (series.startsWith(prefix) ? value : 0)));
+}

@@ -1,0 +1,63 @@
+// The members, and what they have turned away.
+
+/** @import { Meter } from "./meter.js" */
+/** @import { Member, Status } from "./types.js" */
+import { byId, element, swatch, table } from "./dom.js";
+import { bytes, count, host } from "./format.js";
+
+const REFUSALS = {
+  treering_refused_records_total: "Records",
+  treering_failed_writes_total: "Writes",
+  treering_denied_requests_total: "Access",
+};
+
+/**
+ * @param {Status} status
+ * @param {Meter} meter
+ */
+export function drawNodes(status, meter) {
+  const rows = status.members.map((member, index) => [
+    element("div", element("div.clip", swatch(index), host(member.address)), ...tags(member, status)),
+    count(member.counters?.databases_owned ?? Number.NaN),
+    count(meter.rate("treering_records_total", [member.id])),
+    count(Number(meter.rate("process_cpu_seconds_total", [member.id]).toFixed(2))),
+    bytes(meter.total("process_resident_memory_bytes", [member.id])),
+  ]);
+  byId("nodes").replaceChildren(table(["Address", "Owns", "In/s", "Cores", "Memory"], rows, 1));
+
+  const writers = status.members.filter((member) => member.roles.writer).length;
+  const scaling = status.scaling === "Automatic" ? "follow the writers" : `fixed at ${status.scaling.Fixed}`;
+  byId("summary").textContent =
+    `${writers} writing, ${status.wanted_writers} wanted · ranges ${scaling} · generation ${status.generation}`;
+}
+
+/**
+ * @param {Member} member
+ * @param {Status} status
+ */
+function tags({ address, roles, leaving, counters }, status) {
+  const held = Object.keys(roles).filter((role) => roles[role]);
+  const names = held.length < Object.keys(roles).length ? held : [];
+  if (address === status.coordinator) names.push("coordinating");
+  if (leaving) names.push("leaving");
+  const made = names.flatMap((name) => [element("span.tag", name), " "]);
+  return counters ? made : [...made, element("span.tag.bad", "not answering")];
+}
+
+/** @param {Meter} meter */
+export function drawRefusals(meter) {
+  const rows = Object.entries(REFUSALS).flatMap(([name, kind]) =>
+    meter
+      .series(name)
+      .filter((series) => meter.total(series) > 0)
+      .map((series) => [
+        kind,
+        [...series.matchAll(/"(.*?)"/g)].map(([, value]) => value.replace("_", " ")).join(", "),
+        count(meter.total(series)),
+        count(meter.rate(series)),
+      ]),
+  );
+  byId("refusals").replaceChildren(
+    rows.length > 0 ? table(["Of", "Cause", "In all", "A second"], rows, 2) : element("div.quiet", "None."),
+  );
+}

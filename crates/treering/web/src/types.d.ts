@@ -1,0 +1,99 @@
+// The parts of the node's replies that the page reads. Times are in nanoseconds.
+
+export type Labels = Record<string, string>;
+
+export interface Status {
+  generation: number;
+  time: number;
+  floor: number;
+  scaling: "Automatic" | { Fixed: number };
+  wanted_writers: number;
+  coordinator: string | null;
+  members: Member[];
+  epochs: Epoch[];
+}
+
+export interface Member {
+  id: string;
+  address: string;
+  roles: Record<string, boolean>;
+  leaving: boolean;
+  counters: { databases_owned: number } | null;
+}
+
+export interface Epoch {
+  id: number;
+  start: number | null;
+  end: number | null;
+  databases: Database[];
+}
+
+export interface Database {
+  id: string;
+  first_key: number;
+  last_key: number;
+  state: string;
+  owner: string | null;
+  usage: {
+    bytes: number[];
+    records: number[];
+    unflushed_bytes: number;
+    load_bytes_per_second: number;
+    compaction_backlog_bytes: number;
+  } | null;
+}
+
+/** Each answering member's series and their values, by member id. */
+export type Usage = Record<string, Record<string, number>>;
+
+export interface Stats {
+  databases: { epoch: number; range: number }[];
+  files_pruned: number;
+  files_read: number;
+  blocks_pruned: number;
+  blocks_read: number;
+  records_scanned: number;
+  requests: number;
+  bytes_fetched: number;
+}
+
+export interface Series {
+  name: string;
+  /** Seconds, and the value then. */
+  points: [number, number][];
+}
+
+export interface Stream {
+  stream: Labels;
+  values: [string, string, { structuredMetadata?: Labels; parsed?: Labels }?][];
+}
+
+export interface TraceHit {
+  traceID: string;
+  rootServiceName?: string;
+  rootTraceName?: string;
+  startTimeUnixNano: string;
+  durationMs?: number;
+}
+
+export interface Tag {
+  key: string;
+  value: unknown;
+}
+
+/** In Jaeger's form, whose times are in microseconds. */
+export interface Trace {
+  traceID: string;
+  spans: Span[];
+  processes: Record<string, { serviceName: string; tags?: Tag[] }>;
+}
+
+export interface Span {
+  spanID: string;
+  operationName: string;
+  processID: string;
+  startTime: number;
+  duration: number;
+  references?: { refType: string; spanID: string }[];
+  tags?: Tag[];
+}
