@@ -16,9 +16,14 @@ use tracing_subscriber::EnvFilter;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+const FIRST_STEPS: &str = "First steps:
+  treering dev --demo                    a local cluster with data, at http://127.0.0.1:9400
+  treering query '{ status = error }'    ask it something, in PromQL, LogQL or TraceQL
+  treering serve --store s3://B/PREFIX   a node on a real bucket";
+
 /// A metrics, logs and traces store whose only durable home is object storage.
 #[derive(Parser)]
-#[command(version)]
+#[command(version, after_help = FIRST_STEPS)]
 struct Cli {
     #[command(subcommand)]
     command: Command,
@@ -41,6 +46,10 @@ enum Command {
     Dev(dev::Args),
     /// Lay out past epochs in an empty bucket, before a backfill.
     Init(history::Args),
+    /// Run a PromQL, LogQL or TraceQL query, or fetch a trace by its id.
+    Query(client::query::Args),
+    /// Run a query, and show the databases, files, blocks and requests that it took.
+    Explain(client::explain::Args),
     /// Show the epochs, their databases' owners, and the load.
     Status(client::status::Args),
     /// Open a new epoch with a number of ranges, or go back to following the writers.
@@ -61,6 +70,8 @@ fn main() -> ExitCode {
         Command::Serve(args) => serve::run(*args),
         Command::Dev(args) => block_on(dev::run(args)),
         Command::Init(args) => block_on(history::run(args)),
+        Command::Query(args) => block_on(client::query::run(args)),
+        Command::Explain(args) => block_on(client::explain::run(args)),
         Command::Status(args) => block_on(client::status::run(args)),
         Command::Scale(args) => block_on(client::scale::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use reqwest::Method;
 use treering_cluster::FsckReport;
 
-use super::Target;
+use super::{Target, print};
 use crate::{
     bucket::{Bucket, Traffic},
     signals,
@@ -34,18 +34,17 @@ pub async fn run(args: Args) -> Result<()> {
     };
     let report = tokio::select! { report = check(&args) => report?, never = progress => never };
     let [samples, lines, spans] = report.records;
-    println!(
+    print(format_args!(
         "generation {}: {} databases, {} log slots, {} files of {} with {samples} samples, {lines} lines and {spans} spans",
         report.generation,
         report.databases,
         report.log_slots,
         report.files,
         ByteSize(report.bytes),
-    );
-    report.problems.iter().for_each(|problem| println!("problem: {problem}"));
+    ))?;
+    report.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
     ensure!(report.problems.is_empty(), "the bucket has {} problems", report.problems.len());
-    println!("no problems");
-    Ok(())
+    print("no problems")
 }
 
 async fn check(Args { store, target }: &Args) -> Result<FsckReport> {

@@ -1,18 +1,28 @@
 //! The commands that talk to a running node.
 
+mod answer;
+pub mod explain;
 pub mod fsck;
+pub mod query;
+mod question;
 pub mod scale;
 pub mod status;
 
-use std::path::{Path, PathBuf};
+use std::{
+    fmt::Display,
+    io::{ErrorKind, Write},
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, bail};
+use comfy_table::{Table, presets};
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
 use treering_core::Timestamp;
 use url::Url;
 
 /// Which node to ask, and as whom.
 #[derive(clap::Args)]
+#[command(next_help_heading = "Connection")]
 pub struct Target {
     /// Any node of the cluster. It may hold a user and password.
     #[arg(
@@ -46,7 +56,9 @@ impl Target {
         if response.status().is_success() {
             return Ok(response);
         }
-        bail!("{node} answered {}: {}", response.status(), response.text().await?.trim())
+        let (status, body) = (response.status(), response.text().await?);
+        let reply: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
+        bail!("{node} answered {status}: {}", reply["error"].as_str().unwrap_or(body.trim()))
     }
 }
 
@@ -55,6 +67,23 @@ pub fn http_builder(authority: Option<&Path>) -> Result<ClientBuilder> {
     let Some(path) = authority else { return Ok(ClientBuilder::new()) };
     let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(ClientBuilder::new().tls_certs_only(Certificate::from_pem_bundle(&pem)?))
+}
+
+/// Prints a line. A reader that has seen enough, such as `head`, is no failure.
+fn print(line: impl Display) -> Result<()> {
+    match writeln!(std::io::stdout(), "{line}") {
+        Err(error) if error.kind() != ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn table(headings: &[&str], rows: impl IntoIterator<Item = Vec<String>>) -> Table {
+    let mut table = Table::new();
+    table.load_preset(presets::NOTHING).set_header(headings).add_rows(rows);
+    for column in table.column_iter_mut() {
+        column.set_padding((0, 2));
+    }
+    table
 }
 
 fn show_time(time: Timestamp) -> String {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use treering_cluster::Scaling;
 use treering_core::Timestamp;
 
-use super::{Target, show_time};
+use super::{Target, print, show_time};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -36,12 +36,11 @@ fn parse_scaling(text: &str) -> Result<Scaling> {
 pub async fn run(Args { ranges, target }: Args) -> Result<()> {
     let request = target.request(Method::POST, "/admin/scale")?.json(&ranges);
     let Scaled { epoch, ranges, start } = target.send(request).await?.json().await?;
-    match start {
-        Some(start) => println!(
+    print(match start {
+        Some(start) => format!(
             "Epoch {epoch} has {ranges} ranges, and takes the records from {}.",
             show_time(start)
         ),
-        None => println!("Epoch {epoch} has {ranges} ranges, and is in force."),
-    }
-    Ok(())
+        None => format!("Epoch {epoch} has {ranges} ranges, and is in force."),
+    })
 }

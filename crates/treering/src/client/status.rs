@@ -2,11 +2,10 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use comfy_table::{Table, presets};
 use reqwest::Method;
-use treering_cluster::{DatabaseState, EpochStatus, Status};
+use treering_cluster::{DatabaseState, DatabaseStatus, EpochStatus, Status};
 
-use super::{Target, show_time};
+use super::{Target, print, show_time, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,64 +20,47 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
     let status: Status =
         target.send(target.request(Method::GET, "/admin/status")?).await?.json().await?;
     if json {
-        println!("{}", serde_json::to_string_pretty(&status)?);
-        return Ok(());
+        return print(serde_json::to_string_pretty(&status)?);
     }
-    println!(
-        "generation {}, horizon {}, scaling {:?}",
+    let writers = status.members.iter().filter(|member| member.roles.writer).count();
+    print(format_args!(
+        "generation {}, horizon {}, scaling {:?}\n{} nodes, {writers} writers ({} wanted), coordinator {}",
         status.generation,
         show_time(status.horizon),
-        status.scaling
-    );
-    let writers = status.members.iter().filter(|member| member.roles.writer).count();
-    let coordinator = status.coordinator.as_deref().unwrap_or("none");
-    println!(
-        "{} nodes, {writers} writers ({} wanted), coordinator {coordinator}",
+        status.scaling,
         status.members.len(),
-        status.wanted_writers
-    );
-    status.epochs.iter().for_each(print_epoch);
-    Ok(())
+        status.wanted_writers,
+        status.coordinator.as_deref().unwrap_or("none"),
+    ))?;
+    status.epochs.iter().map(describe_epoch).try_for_each(print)
 }
 
-fn print_epoch(epoch: &EpochStatus) {
+fn describe_epoch(epoch: &EpochStatus) -> String {
     let start = epoch.start.map_or("the beginning".into(), show_time);
-    let usages = || epoch.databases.iter().filter_map(|database| database.usage.as_ref());
-    let stored = ByteSize(usages().flat_map(|usage| usage.bytes).sum());
-    print!(
-        "\nepoch {}, from {start}: {} ranges, {stored} in files",
-        epoch.id,
-        epoch.databases.len()
-    );
+    let usages = epoch.databases.iter().filter_map(|database| database.usage.as_ref());
+    let stored = ByteSize(usages.flat_map(|usage| usage.bytes).sum());
+    let (id, ranges) = (epoch.id, epoch.databases.len());
+    let title = format!("\nepoch {id}, from {start}: {ranges} ranges, {stored} in files");
     if epoch.databases.iter().all(|database| database.state == DatabaseState::Dormant) {
-        return println!(", all dormant");
+        return title + ", all dormant";
     }
-    let mut table = Table::new();
-    table.load_preset(presets::NOTHING);
-    table.set_header([
-        "DATABASE",
-        "FIRST KEY",
-        "STATE",
-        "OWNER",
-        "LOAD",
-        "UNFLUSHED",
-        "STORED",
-        "BACKLOG",
-    ]);
-    for database in &epoch.databases {
-        let mut row = vec![
-            database.id.clone(),
-            format!("{:016x}", database.first_key.0),
-            format!("{:?}", database.state).to_lowercase(),
-            database.owner.clone().unwrap_or_default(),
-        ];
-        if let Some(usage) = &database.usage {
-            row.push(format!("{}/s", ByteSize(usage.load_bytes_per_second)));
-            let sizes =
-                [usage.unflushed_bytes, usage.bytes.iter().sum(), usage.compaction_backlog_bytes];
-            row.extend(sizes.map(|bytes| ByteSize(bytes).to_string()));
-        }
-        table.add_row(row);
+    let headings =
+        ["DATABASE", "FIRST KEY", "STATE", "OWNER", "LOAD", "UNFLUSHED", "STORED", "BACKLOG"];
+    format!("{title}\n{}", table(&headings, epoch.databases.iter().map(row)).trim_fmt())
+}
+
+fn row(database: &DatabaseStatus) -> Vec<String> {
+    let mut row = vec![
+        database.id.clone(),
+        format!("{:016x}", database.first_key.0),
+        format!("{:?}", database.state).to_lowercase(),
+        database.owner.clone().unwrap_or_default(),
+    ];
+    if let Some(usage) = &database.usage {
+        row.push(format!("{}/s", ByteSize(usage.load_bytes_per_second)));
+        let sizes =
+            [usage.unflushed_bytes, usage.bytes.iter().sum(), usage.compaction_backlog_bytes];
+        row.extend(sizes.map(|bytes| ByteSize(bytes).to_string()));
     }
-    println!("\n{}", table.trim_fmt());
+    row
 }

@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod args;
 mod listener;
+mod page;
 mod peers;
 mod queries;
 mod scatter;
@@ -74,7 +75,9 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     ));
     let admin = Admin::new(node.clone(), env.clone(), pool.clone(), telemetry);
     let mut routes = peers.routes(node.clone(), scatter.clone()).merge(admin.open_routes());
-    routes = routes.merge(access.require(Right::Admin, admin.routes()));
+    let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
+    routes = routes.merge(access.require(Right::Admin, admin.routes().merge(usage)));
+    routes = routes.merge(page::files());
     if args.roles().gateway {
         routes = routes
             .merge(access.require(Right::Write, write_routes(args, threads, &budget, &node, &env)));

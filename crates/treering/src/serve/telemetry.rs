@@ -1,21 +1,37 @@
 //! The node's own metrics, in Prometheus's text format.
 
-use std::time::Duration;
+use std::{fmt::Write, time::Duration};
 
 use anyhow::Result;
-use metrics::{counter, gauge};
+use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gauge, histogram};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use treering_cluster::Counters;
-use treering_core::Signal;
+use treering_core::{Reason, Signal};
 
 const DURATION_BUCKETS_SECS: [f64; 15] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.35, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0];
 /// Observations queue up until they are folded into buckets.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
+/// The metrics that are recorded where their events happen, with their help.
+#[rustfmt::skip]
+const RECORDED_ELSEWHERE: [(&str, &str); 12] = [
+    ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
+    ("treering_refused_records_total", "Records refused for good, by reason."),
+    ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
+    ("treering_denied_requests_total", "Requests turned away for their credentials or tenant."),
+    ("treering_store_requests_total", "Requests to the object store, retries included."),
+    ("treering_store_failures_total", "Requests to the object store that got a 5xx or no answer."),
+    ("treering_query_task_retries_total", "Query tasks run here because their worker failed."),
+    ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
+    ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
+    ("treering_cache_bytes", "Memory that caches files."),
+    ("treering_query_memory_bytes", "Memory that running queries hold."),
+    ("treering_table_memory_bytes", "Memory that unflushed records and series take."),
+];
+
 pub struct Telemetry {
     recorder: PrometheusHandle,
-    process: metrics_process::Collector,
 }
 
 impl Telemetry {
@@ -29,51 +45,103 @@ impl Telemetry {
                 upkeep.run_upkeep();
             }
         });
-        let process = metrics_process::Collector::default();
-        process.describe();
-        Ok(Self { recorder, process })
+        for (name, help) in RECORDED_ELSEWHERE {
+            match name.rsplit('_').next() {
+                Some("total") => describe_counter!(name, help),
+                Some("seconds") => describe_histogram!(name, help),
+                _ => describe_gauge!(name, help),
+            }
+        }
+        start_at_zero();
+        Ok(Self { recorder })
     }
 
     pub fn render(&self, cluster: &Counters) -> String {
-        self.process.collect();
-        for (name, total) in [
-            ("treering_elections_won_total", cluster.elections_won),
-            ("treering_map_writes_total", cluster.map_writes),
-            ("treering_map_polls_total", cluster.map_polls),
-            ("treering_takeovers_total", cluster.takeovers),
-            ("treering_handoffs_total", cluster.handoffs),
-            ("treering_databases_failed_total", cluster.databases_failed),
-            ("treering_reroutes_total", cluster.reroutes),
-            ("treering_incomplete_parts_total", cluster.incomplete_parts),
-            ("treering_writer_overloads_total", cluster.overload_refusals),
-            ("treering_log_slots_total", cluster.log_slots),
-            ("treering_log_bytes_total", cluster.log_bytes),
-            ("treering_log_hedges_total", cluster.hedges),
-            ("treering_store_retries_total", cluster.store_retries),
-            ("treering_flushes_total", cluster.flushes),
-            ("treering_flush_failures_total", cluster.flush_failures),
-            ("treering_flushed_bytes_total", cluster.flushed_bytes),
-            ("treering_compactions_total", cluster.compactions),
-            ("treering_compaction_failures_total", cluster.compaction_failures),
-            ("treering_compacted_bytes_total", cluster.compacted_bytes),
-            ("treering_objects_deleted_total", cluster.objects_deleted),
-        ] {
-            counter!(name).absolute(total);
-        }
-        for (name, value) in [
-            ("treering_map_generation", cluster.generation as f64),
-            ("treering_map_age_seconds", cluster.map_age_millis as f64 / 1000.0),
-            ("treering_coordinator", f64::from(cluster.is_coordinator)),
-            ("treering_wanted_writers", f64::from(cluster.wanted_writers)),
-            ("treering_databases_owned", cluster.databases_owned as f64),
-            ("treering_unflushed_bytes", cluster.unflushed_bytes as f64),
-            ("treering_compaction_backlog_bytes", cluster.compaction_backlog_bytes as f64),
-        ] {
-            gauge!(name).set(value);
-        }
         for (signal, bytes) in Signal::ALL.into_iter().zip(cluster.memory_bytes) {
             gauge!("treering_table_memory_bytes", "signal" => signal.as_str()).set(bytes as f64);
         }
-        self.recorder.render()
+        // Written here because the recorder's counters are whole numbers, and CPU time is not.
+        let mut text = self.recorder.render();
+        for (name, value, help) in readings(cluster) {
+            let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+            _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
+        }
+        text
     }
+}
+
+/// `increase` misses the event that creates a series, and for an alert that is the one that counts.
+fn start_at_zero() {
+    use Reason::*;
+    let reasons =
+        [Malformed, NoTimestamp, TooOld, TooNew, TooLarge, Conflict, SeriesLimit, Unsupported];
+    for signal in Signal::ALL.map(Signal::as_str) {
+        _ = counter!("treering_records_total", "signal" => signal);
+        _ = histogram!("treering_write_duration_seconds", "signal" => signal);
+        for reason in reasons.map(Reason::as_str) {
+            _ = counter!("treering_refused_records_total", "signal" => signal, "reason" => reason);
+        }
+        for cause in ["malformed", "too_large", "unavailable"] {
+            _ = counter!("treering_failed_writes_total", "signal" => signal, "cause" => cause);
+        }
+    }
+    for operation in ["get", "head", "put", "list", "delete"] {
+        _ = counter!("treering_store_requests_total", "operation" => operation);
+        _ = counter!("treering_store_failures_total", "operation" => operation);
+    }
+    for status in ["400", "401", "403"] {
+        _ = counter!("treering_denied_requests_total", "status" => status);
+    }
+    for api in ["prometheus", "loki", "tempo", "jaeger"] {
+        for status in ["200", "503"] {
+            _ = histogram!("treering_query_duration_seconds", "api" => api, "status" => status);
+        }
+    }
+    _ = counter!("treering_query_task_retries_total");
+}
+
+/// The metrics that are read at each scrape: name, value and help.
+#[rustfmt::skip]
+fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'static str)> {
+    let whole = [
+        ("treering_elections_won_total", node.elections_won, "Times that this node became the coordinator."),
+        ("treering_map_writes_total", node.map_writes, "Map generations written."),
+        ("treering_map_polls_total", node.map_polls, "Times that the map was read."),
+        ("treering_takeovers_total", node.takeovers, "Databases opened without a handoff: new, woken or from a lost owner."),
+        ("treering_handoffs_total", node.handoffs, "Planned handoffs of a database."),
+        ("treering_databases_failed_total", node.databases_failed, "Databases given up because of a fence or a failure."),
+        ("treering_reroutes_total", node.reroutes, "Parts of writes sent again to another owner."),
+        ("treering_incomplete_parts_total", node.incomplete_parts, "Parts of writes sent again with the labels that their database lacked."),
+        ("treering_writer_overloads_total", node.overload_refusals, "Parts of writes turned away because this writer's memory was full."),
+        ("treering_log_slots_total", node.log_slots, "Log objects stored."),
+        ("treering_log_bytes_total", node.log_bytes, "Bytes stored in logs."),
+        ("treering_log_hedges_total", node.hedges, "Slow log PUTs that were sent a second time."),
+        ("treering_store_retries_total", node.store_retries, "Failed reads and writes of logs and manifests that were tried again."),
+        ("treering_flushes_total", node.flushes, "Flushes of a table to files."),
+        ("treering_flush_failures_total", node.flush_failures, "Flushes that failed. Their records stay in the log."),
+        ("treering_flushed_bytes_total", node.flushed_bytes, "Bytes of files written by flushes."),
+        ("treering_compactions_total", node.compactions, "Compactions committed."),
+        ("treering_compaction_failures_total", node.compaction_failures, "Compactions that failed."),
+        ("treering_compacted_bytes_total", node.compacted_bytes, "Bytes of files written by compactions."),
+        ("treering_objects_deleted_total", node.objects_deleted, "Objects deleted from the bucket."),
+        ("treering_map_generation", node.generation, "The generation of this node's map."),
+        ("treering_coordinator", node.is_coordinator.into(), "1 on the coordinator, and 0 elsewhere."),
+        ("treering_wanted_writers", node.wanted_writers.into(), "The writers that the whole cluster's load calls for. Every node reports it."),
+        ("treering_databases_owned", node.databases_owned, "Databases that this node owns."),
+        ("treering_unflushed_bytes", node.unflushed_bytes, "Bytes of log that a successor would have to replay."),
+        ("treering_compaction_backlog_bytes", node.compaction_backlog_bytes, "Bytes of files that wait for compaction."),
+    ];
+    let process = metrics_process::collector::collect();
+    let float = |value: Option<u64>| value.map(|value| value as f64);
+    let others = [
+        ("treering_map_age_seconds", Some(node.map_age_millis as f64 / 1000.0), "Time since the bucket confirmed this node's map."),
+        ("process_cpu_seconds_total", process.cpu_seconds_total, "User and system CPU time."),
+        ("process_resident_memory_bytes", float(process.resident_memory_bytes), "Resident memory."),
+        ("process_open_fds", float(process.open_fds), "Open file descriptors."),
+        ("process_max_fds", float(process.max_fds), "The limit on open file descriptors."),
+        ("process_start_time_seconds", float(process.start_time_seconds), "When the process started, in Unix time."),
+        ("process_threads", float(process.threads), "Operating system threads."),
+    ];
+    let whole = whole.into_iter().map(|(name, value, help)| (name, value as f64, help));
+    whole.chain(others.into_iter().filter_map(|(name, value, help)| Some((name, value?, help))))
 }

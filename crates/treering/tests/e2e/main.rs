@@ -3,9 +3,11 @@
 
 mod access;
 mod clients;
+mod commands;
 mod harness;
 mod lifecycle;
 mod otlp_metrics;
+mod page;
 mod remote_write;
 mod senders;
 mod writes;

@@ -1,4 +1,4 @@
-// Requests to the node that served the page, as the tenant and token in the header's fields.
+// Requests to the node that served the page, as the tenant and user in the header's fields.
 
 /** @import { Stats } from "./types.js" */
 
@@ -19,15 +19,22 @@ export async function get(path, parameters = {}, signal = undefined) {
     "x-loki-response-encoding-flags": "categorize-labels",
     "x-scope-orgid": sessionStorage.getItem("tenant") ?? "",
   });
-  const token = sessionStorage.getItem("token");
-  if (token) headers.set("authorization", `Bearer ${token}`);
-  const search = new URLSearchParams(Object.entries(parameters).map(([name, value]) => [name, `${value}`]));
-  const response = await fetch(`${path}?${search}`, { headers, signal });
+  const [user, token] = [sessionStorage.getItem("user"), sessionStorage.getItem("token")];
+  const pair = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${token}`)));
+  if (token) headers.set("authorization", user ? `Basic ${pair}` : `Bearer ${token}`);
+  const search = new URLSearchParams(
+    Object.entries(parameters).map(([name, value]) => [name, `${value}`]),
+  );
+  // With its own credentials allowed, the browser would hold each 401 behind a password dialog.
+  const response = await fetch(`${path}?${search}`, { headers, signal, credentials: "omit" });
   if (!response.ok) {
     const Failure = [401, 403].includes(response.status) ? Denied : Error;
     throw new Failure(await cause(response));
   }
-  return { body: await response.json(), stats: JSON.parse(response.headers.get(STATS_HEADER) ?? "null") };
+  return {
+    body: await response.json(),
+    stats: JSON.parse(response.headers.get(STATS_HEADER) ?? "null"),
+  };
 }
 
 /** @param {Response} response */

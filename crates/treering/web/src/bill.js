@@ -29,7 +29,12 @@ export function drawBill(status, meter) {
     ["PUT, LIST", `${count(puts)}/s`, "$5 a million", puts * MONTH_SECONDS * DOLLARS.put],
     ["GET, HEAD", `${count(gets)}/s`, "$0.40 a million", gets * MONTH_SECONDS * DOLLARS.get],
   ];
-  const rows = items.map(([name, use, price, cost]) => [name, use, element("span.note", price), dollars(cost)]);
+  const rows = items.map(([name, use, price, cost]) => [
+    name,
+    use,
+    element("span.note", price),
+    dollars(cost),
+  ]);
   byId("bill").replaceChildren(
     element("div.big", dollars(sum(items.map((item) => item[3])))),
     table(["", "Measured", "Price", "30 days"], rows, 1),
@@ -37,7 +42,7 @@ export function drawBill(status, meter) {
       "p.note",
       `Measured on ${meter.members.length} of ${status.members.length} nodes over the last minute ` +
         "at most, and extrapolated to 30 days. Stored is today's files and unflushed logs, and " +
-        "grows until retention is reached.",
+        "grows until retention is reached. PUTs follow the number of busy databases, not their load.",
     ),
   );
 }

@@ -2,7 +2,16 @@
 
 /** @typedef {Node | string} Child */
 
-const PALETTE = ["#5fb3f5", "#6fcf97", "#c597f7", "#4fd1c5", "#f591b7", "#c3d964", "#8f9bff", "#f2a27a"];
+const PALETTE = [
+  "#5fb3f5",
+  "#6fcf97",
+  "#c597f7",
+  "#4fd1c5",
+  "#f591b7",
+  "#c3d964",
+  "#8f9bff",
+  "#f2a27a",
+];
 
 /**
  * @param {string} selector A tag and its classes, such as "p.quiet".
@@ -52,7 +61,10 @@ export function button(selector, text, action) {
 export function table(headings, rows, textColumns) {
   /** @type {(tag: string, cells: Child[]) => HTMLElement} */
   const row = (tag, cells) =>
-    element("tr", ...cells.map((cell, at) => element(at < textColumns ? tag : `${tag}.figure`, cell)));
+    element(
+      "tr",
+      ...cells.map((cell, at) => element(at < textColumns ? tag : `${tag}.figure`, cell)),
+    );
   return element("table", row("th", headings), ...rows.map((cells) => row("td", cells)));
 }
 

@@ -110,7 +110,9 @@ async function logsOf(trace, ask) {
     ),
   );
   const streams = replies.flatMap((reply) => reply.data.result);
-  return streams.length > 0 ? logLines(streams, revealTrace) : element("p.quiet", "None within a minute of it.");
+  return streams.length > 0
+    ? logLines(streams, revealTrace)
+    : element("p.quiet", "None within a minute of it.");
 }
 
 /**

@@ -28,7 +28,8 @@ export function duration(seconds) {
  * Month, day and time, in UTC.
  * @param {number | string} nanos
  */
-export const time = (nanos) => new Date(Number(nanos) / 1e6).toISOString().slice(5, 23).replace("T", " ");
+export const time = (nanos) =>
+  new Date(Number(nanos) / 1e6).toISOString().slice(5, 23).replace("T", " ");
 
 /** @param {string} url */
 export const host = (url) => url.replace(/^https?:\/\//, "");

@@ -20,7 +20,10 @@ export function graph(all, step) {
   const times = series.flatMap(({ points }) => points.map(([time]) => time));
   const first = times.reduce((least, time) => Math.min(least, time));
   const last = times.reduce((most, time) => Math.max(most, time));
-  const grid = Array.from({ length: Math.round((last - first) / step) + 1 }, (_, at) => first + at * step);
+  const grid = Array.from(
+    { length: Math.round((last - first) / step) + 1 },
+    (_, at) => first + at * step,
+  );
   const columns = series.map(({ points }) => {
     /** @type {(number | null)[]} */
     const column = grid.map(() => null);
@@ -40,7 +43,12 @@ export function graph(all, step) {
       axes: [AXIS, { ...AXIS, size: 60, values: (_chart, ticks) => ticks.map(count) }],
       series: [
         { label: "UTC" },
-        ...series.map(({ name }, index) => ({ label: name, stroke: colour(index), width: 1.5 })),
+        ...series.map(({ name }, index) => ({
+          label: name,
+          stroke: colour(index),
+          width: 1.5,
+          points: { size: 3 },
+        })),
       ],
     },
     [grid, ...columns],
@@ -49,9 +57,11 @@ export function graph(all, step) {
   chart = drawn;
   const sizer = new ResizeObserver(() => {
     if (!holder.isConnected) sizer.disconnect();
-    else if (drawn.width !== holder.clientWidth) drawn.setSize({ width: holder.clientWidth, height: HEIGHT });
+    else if (drawn.width !== holder.clientWidth)
+      drawn.setSize({ width: holder.clientWidth, height: HEIGHT });
   });
   sizer.observe(holder);
-  if (all.length > MAX_SERIES) holder.append(element("p.note", `The first ${MAX_SERIES} of ${all.length} series.`));
+  if (all.length > MAX_SERIES)
+    holder.append(element("p.note", `The first ${MAX_SERIES} of ${all.length} series.`));
   return holder;
 }

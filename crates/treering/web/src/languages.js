@@ -58,7 +58,12 @@ export const LANGUAGES = {
         const { traces = [] } = await ask("api/search", { q, start, end, limit: MAX_TRACES });
         return traces.length > 0 ? traceList(traces, openTrace) : nothing();
       }
-      const { series = [] } = await ask("api/metrics/query_range", { q, start, end, step: `${step}s` });
+      const { series = [] } = await ask("api/metrics/query_range", {
+        q,
+        start,
+        end,
+        step: `${step}s`,
+      });
       return plot(series.map(tempoSeries), period);
     },
   },
@@ -96,6 +101,9 @@ function matrix(result, period) {
 function tempoSeries({ labels: pairs = [], samples = [] }) {
   return {
     name: labels(Object.fromEntries(pairs.map(({ key, value }) => [key, Object.values(value)[0]]))),
-    points: samples.map(({ timestampMs, value }) => [Number(timestampMs) / 1000, Number(value ?? 0)]),
+    points: samples.map(({ timestampMs, value }) => [
+      Number(timestampMs) / 1000,
+      Number(value ?? 0),
+    ]),
   };
 }

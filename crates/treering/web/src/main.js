@@ -13,7 +13,7 @@ import { drawTiles } from "./tiles.js";
 const POLL_MILLIS = 2000;
 const TIMEOUT_MILLIS = 15_000;
 /** Kept for the life of the tab, and never in the address. */
-const IDENTITY = ["tenant", "token"];
+const IDENTITY = ["tenant", "user", "token"];
 
 const meter = new Meter();
 let denied = false;
@@ -21,7 +21,10 @@ let denied = false;
 async function refresh() {
   const signal = AbortSignal.timeout(TIMEOUT_MILLIS);
   const seconds = performance.now() / 1000;
-  const replies = await Promise.all([get("admin/status", {}, signal), get("admin/usage", {}, signal)]);
+  const replies = await Promise.all([
+    get("admin/status", {}, signal),
+    get("admin/usage", {}, signal),
+  ]);
   /** @type {Status} */
   const status = replies[0].body;
   status.members.sort((a, b) => a.address.localeCompare(b.address, "en", { numeric: true }));
@@ -41,7 +44,9 @@ async function poll() {
     }
   } catch (error) {
     denied = error instanceof Denied;
-    const effect = denied ? "The map and the figures need the admin right" : "The figures below are stale";
+    const effect = denied
+      ? "The map and the figures need the admin right"
+      : "The figures below are stale";
     byId("trouble").textContent = `${effect}: ${messageOf(error)}`;
   }
   setTimeout(poll, POLL_MILLIS);

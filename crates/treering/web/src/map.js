@@ -5,7 +5,8 @@ import { byId, colour, element, styled } from "./dom.js";
 import { bytes, count, host, sum, time } from "./format.js";
 
 const KEY_SPACE = 2 ** 64;
-const HINT = "Colour is the owner, brightness the load, and grey is dormant. Point at a database for more.";
+const HINT =
+  "Colour is the owner, brightness the load, and grey is dormant. Point at a database for more.";
 
 /** @type {Set<string>} */
 let touched = new Set();
@@ -23,7 +24,9 @@ const loadOf = ({ usage }) => usage?.load_bytes_per_second ?? 0;
  * @param {Stats[]} queries
  */
 export function lightUp(queries) {
-  touched = new Set(queries.flatMap((stats) => stats.databases.map((id) => `${id.epoch}-${id.range}`)));
+  touched = new Set(
+    queries.flatMap((stats) => stats.databases.map((id) => `${id.epoch}-${id.range}`)),
+  );
   for (const cell of byId("map").querySelectorAll("button")) {
     cell.classList.toggle("touched", touched.has(cell.dataset.id ?? ""));
   }
@@ -71,9 +74,9 @@ function weight(epoch, status) {
 function heading({ id, start, databases }, status) {
   const next = start !== null && start > status.time;
   const from = start === null ? "from the start" : `${time(start).slice(0, 11)} UTC`;
-  const name = `Epoch ${id}${next ? " (next)" : ""} · ${databases.length} ranges`;
+  const name = `Epoch ${id}${next ? " (next)" : ""}`;
   const made = element("div.epoch-name", name, element("div.quiet", from));
-  made.title = `${name}, ${from}`;
+  made.title = `${name}, ${databases.length} ranges, ${from}`;
   return made;
 }
 
@@ -85,7 +88,8 @@ function heading({ id, start, databases }, status) {
 function cell(database, owner, heat) {
   const { id, state, first_key, last_key } = database;
   const lines = [`${id} · ${bytes(sizeOf(database))}`, state.replace("_", " ")];
-  if (database.owner) lines.splice(1, 1, host(database.owner), `${lines[1]} · ${bytes(loadOf(database))}/s`);
+  if (database.owner)
+    lines.splice(1, 1, host(database.owner), `${lines[1]} · ${bytes(loadOf(database))}/s`);
   const made = element(`button.database.${state}`, ...lines.map((line) => element("span", line)));
   made.dataset.id = id;
   made.classList.toggle("touched", touched.has(id));

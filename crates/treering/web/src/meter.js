@@ -14,7 +14,9 @@ export class Meter {
    * @param {number} seconds
    */
   record(usage, seconds) {
-    this.#readings = this.#readings.filter((reading) => seconds - reading.seconds <= WINDOW_SECONDS);
+    this.#readings = this.#readings.filter(
+      (reading) => seconds - reading.seconds <= WINDOW_SECONDS,
+    );
     this.#readings.push({ seconds, usage });
   }
 
@@ -73,7 +75,9 @@ export class Meter {
     let [lower, below] = [0, 0];
     for (const [bound, within] of [...buckets].sort(([a], [b]) => a - b)) {
       if (rank > 0 && within >= rank) {
-        return bound === Infinity ? lower : lower + ((bound - lower) * (rank - below)) / (within - below);
+        return bound === Infinity
+          ? lower
+          : lower + ((bound - lower) * (rank - below)) / (within - below);
       }
       [lower, below] = [bound, within];
     }
@@ -87,5 +91,7 @@ export class Meter {
  */
 function add(values, prefix) {
   if (!values) return Number.NaN;
-  return sum(Object.entries(values).map(([series, value]) => (series.startsWith(prefix) ? value : 0)));
+  return sum(
+    Object.entries(values).map(([series, value]) => (series.startsWith(prefix) ? value : 0)),
+  );
 }

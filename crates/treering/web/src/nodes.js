@@ -17,7 +17,7 @@ const REFUSALS = {
  */
 export function drawNodes(status, meter) {
   const rows = status.members.map((member, index) => [
-    element("div", element("div.clip", swatch(index), host(member.address)), ...tags(member, status)),
+    element("div", swatch(index), `${host(member.address)} `, ...tags(member, status)),
     count(member.counters?.databases_owned ?? Number.NaN),
     count(meter.rate("treering_records_total", [member.id])),
     count(Number(meter.rate("process_cpu_seconds_total", [member.id]).toFixed(2))),
@@ -26,7 +26,8 @@ export function drawNodes(status, meter) {
   byId("nodes").replaceChildren(table(["Address", "Owns", "In/s", "Cores", "Memory"], rows, 1));
 
   const writers = status.members.filter((member) => member.roles.writer).length;
-  const scaling = status.scaling === "Automatic" ? "follow the writers" : `fixed at ${status.scaling.Fixed}`;
+  const scaling =
+    status.scaling === "Automatic" ? "follow the writers" : `fixed at ${status.scaling.Fixed}`;
   byId("summary").textContent =
     `${writers} writing, ${status.wanted_writers} wanted · ranges ${scaling} · generation ${status.generation}`;
 }
@@ -38,7 +39,7 @@ export function drawNodes(status, meter) {
 function tags({ address, roles, leaving, counters }, status) {
   const held = Object.keys(roles).filter((role) => roles[role]);
   const names = held.length < Object.keys(roles).length ? held : [];
-  if (address === status.coordinator) names.push("coordinating");
+  if (address === status.coordinator) names.push("coordinator");
   if (leaving) names.push("leaving");
   const made = names.flatMap((name) => [element("span.tag", name), " "]);
   return counters ? made : [...made, element("span.tag.bad", "not answering")];
@@ -58,6 +59,8 @@ export function drawRefusals(meter) {
       ]),
   );
   byId("refusals").replaceChildren(
-    rows.length > 0 ? table(["Of", "Cause", "In all", "A second"], rows, 2) : element("div.quiet", "None."),
+    rows.length > 0
+      ? table(["Of", "Cause", "In all", "A second"], rows, 2)
+      : element("div.quiet", "None."),
   );
 }

@@ -15,7 +15,11 @@ const MEASURES = [
   ["Samples a second", stored("metrics"), count],
   ["Log lines a second", stored("logs"), count],
   ["Spans a second", stored("traces"), count],
-  ["Acknowledgment p99", (meter) => meter.quantile("treering_write_duration_seconds", 0.99), duration],
+  [
+    "Write p99, from buckets",
+    (meter) => meter.quantile("treering_write_duration_seconds", 0.99),
+    duration,
+  ],
   ["Records refused a second", (meter) => meter.rate("treering_refused_records_total"), count],
 ];
 
@@ -46,6 +50,9 @@ export function drawTiles(meter) {
     if (Number.isNaN(value)) continue;
     const [times, values] = chart.data;
     chart.setSize({ width: spark.clientWidth, height: SPARK_HEIGHT });
-    chart.setData([[...times, Date.now() / 1000].slice(-POINTS), [...values, value].slice(-POINTS)]);
+    chart.setData([
+      [...times, Date.now() / 1000].slice(-POINTS),
+      [...values, value].slice(-POINTS),
+    ]);
   }
 }

@@ -37,7 +37,9 @@ export function waterfall(trace) {
   const { start, end } = extent(trace);
   /** @param {number} micros */
   const share = (micros) => `${(100 * micros) / Math.max(end - start, 1)}%`;
-  const services = [...new Set(Object.values(trace.processes).map((process) => process.serviceName))];
+  const services = [
+    ...new Set(Object.values(trace.processes).map((process) => process.serviceName)),
+  ];
   const rows = inTreeOrder(trace.spans)
     .slice(0, MAX_SPANS)
     .map(({ span, depth }) => {
@@ -55,7 +57,11 @@ export function waterfall(trace) {
         "margin-left": share(span.startTime - start),
         width: share(span.duration),
       });
-      const tags = [{ key: "span id", value: span.spanID }, ...(span.tags ?? []), ...(process.tags ?? [])];
+      const tags = [
+        { key: "span id", value: span.spanID },
+        ...(span.tags ?? []),
+        ...(process.tags ?? []),
+      ];
       return element(
         "details",
         element(
@@ -70,7 +76,10 @@ export function waterfall(trace) {
   const total = trace.spans.length;
   const shown = total > MAX_SPANS ? `the first ${MAX_SPANS} of ${total}` : total;
   const facts = `${shown} spans · ${duration((end - start) / 1e6)} · ${time(start * 1000)} UTC`;
-  return [element("h3", `Trace ${trace.traceID}`, element("small", facts)), element("div.scroll", ...rows)];
+  return [
+    element("h3", `Trace ${trace.traceID}`, element("small", facts)),
+    element("div.scroll", ...rows),
+  ];
 }
 
 /**

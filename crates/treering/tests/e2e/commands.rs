@@ -1,0 +1,79 @@
+//! The commands that query a cluster.
+
+use std::process::{Command, Stdio};
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, TREERING, eventually, now_millis, treering},
+    senders::{deliver, loki_push, nanos, write_all_signals},
+};
+
+#[test]
+fn query_and_explain_answer_in_each_language() {
+    let cluster = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
+    let (url, now) = (cluster.url(0), now_millis() / 1000 * 1000 - 20_000);
+    write_all_signals(url, 0..14, now);
+    let run = |args: &[&str]| treering(&[args, &["--url", url]].concat());
+    let rows = |args: &[&str]| -> Vec<String> {
+        let words = |line: &str| line.split_whitespace().collect::<Vec<_>>().join(" ");
+        run(&[&["query"], args].concat()).lines().skip(1).map(words).collect()
+    };
+    let at = |seconds: i64| (now / 1000 + seconds).to_string();
+    let shown = format!("{:.3}", jiff::Timestamp::from_millisecond(now).unwrap());
+
+    assert_eq!(
+        rows(&["probe_1{id='8'}", "--time", &at(0)]),
+        [format!(r#"probe_1{{id="8"}} {shown} 1"#)]
+    );
+    assert_eq!(rows(&["-1", "--time", &at(0)]), [format!("{shown} -1")]);
+    assert_eq!(
+        rows(&["sum(probe_1)", "--start", &at(-4), "--end", &at(4), "--step", "2s"]).len(),
+        3
+    );
+    assert_eq!(rows(&[r#"{app="probe_1"} |= "8""#]), [format!("{shown} probe_1 8")]);
+    assert_eq!(rows(&[r#"{probe="yes"}"#, "--limit", "5"]).len(), 5);
+    assert!(rows(&[r#"sum(count_over_time({probe="yes"}[1h]))"#])[0].ends_with(" 14"));
+    assert_eq!(rows(&["{ duration > 1ms }"]).len(), 14);
+    assert!(rows(&["{} | count_over_time()"])[0].ends_with(" 14.0"));
+    assert!(
+        rows(&["{} | count_over_time()", "--since", "5m"]).iter().any(|row| row.ends_with(" 14.0"))
+    );
+    assert_eq!(
+        rows(&[&format!("{:032x}", 3)]),
+        [format!("{shown} 5.000ms 00000000000000aa probe work")]
+    );
+    assert_eq!(rows(&["{id='8'}", "--language", "promql"]).len(), 1);
+    let reply: Value = serde_json::from_str(&run(&["query", "count(probe_1)", "--json"])).unwrap();
+    assert_eq!(reply["data"]["result"][0]["value"][1], "2");
+
+    // A line cannot command the terminal, and stays with its tenant.
+    let line = json!([{"stream": {"app": "x"}, "values": [[nanos(now), "a\u{1b}[2J\nb"]]}]);
+    assert_eq!(deliver(loki_push(url, line).header("X-Scope-OrgID", "red")).0, 204);
+    assert_eq!(rows(&[r#"{app="x"}"#, "--tenant", "red"]), [format!(r"{shown} x a\u{{1b}}[2J\nb")]);
+    assert!(rows(&[r#"{app="x"}"#]).is_empty());
+
+    let explain =
+        |query| serde_json::from_str::<Value>(&run(&["explain", query, "--json"])).unwrap();
+    let trace = format!("{:032x}", 3);
+    assert_eq!(explain(&trace)["databases"].as_array().unwrap().len(), 1);
+    eventually("a flush", || {
+        (explain(r#"{probe="yes"}"#)["files_read"].as_u64()? > 0).then_some(())
+    });
+    assert!(run(&["explain", &trace]).contains("1 visited"));
+
+    let command = |query| {
+        let mut command = Command::new(TREERING);
+        command.args(["query", query, "--url", url]).stderr(Stdio::piped());
+        command
+    };
+    let refused = command("sum(").output().unwrap();
+    let errors = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && errors.contains("parse error"), "{errors}");
+
+    // As under `| head -0`.
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let cut = command("probe_1").stdout(writer).output().unwrap();
+    assert!(cut.status.success() && cut.stderr.is_empty(), "{cut:?}");
+}
