@@ -131,7 +131,7 @@ fn spans(trace: &Value) -> Vec<Row> {
         spans.extend(own.map(|span| (integer(&span["startTimeUnixNano"]), service, span)));
     }
     spans.sort_by_key(|&(start, ..)| start);
-    let mut depths = HashMap::new();
+    let mut depths = HashMap::<String, usize>::new();
     let row = |(start, service, span): (i64, Option<(&str, &Value)>, &Value)| {
         let id = plain(&span["spanId"]);
         let depth = depths.get(&plain(&span["parentSpanId"])).map_or(0, |depth| depth + 1);

@@ -59,7 +59,7 @@ pub struct Question {
     /// The most lines or traces to return, newest first.
     #[arg(long, default_value_t = 100)]
     limit: usize,
-    /// Whose data to read [default: the token's only tenant, or else the default tenant].
+    /// Whose data to read [default: the token's only tenant, or else anonymous].
     #[arg(long, env = "TREERING_TENANT")]
     tenant: Option<String>,
     #[command(flatten)]

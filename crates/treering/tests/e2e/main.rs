@@ -4,6 +4,7 @@
 mod access;
 mod clients;
 mod commands;
+mod deploy;
 mod harness;
 mod lifecycle;
 mod otlp_metrics;

@@ -1,0 +1,26 @@
+# An OpenTelemetry Collector that passes all three signals on. OTLP/gRPC works on the same port.
+receivers:
+  otlp:
+    protocols:
+      grpc: {endpoint: localhost:4317}
+      http: {endpoint: localhost:4318}
+
+processors:
+  batch: {send_batch_size: 8192, send_batch_max_size: 16384}
+
+exporters:
+  otlphttp:
+    endpoint: http://treering:9400
+    compression: zstd
+    headers:
+      Authorization: Bearer ${env:TREERING_TOKEN}
+    # A write is answered once it is in the bucket, so keep more requests in flight.
+    sending_queue: {num_consumers: 32}
+    # Retries are safe: a record that arrives twice is stored once.
+    retry_on_failure: {initial_interval: 1s, max_elapsed_time: 30m}
+
+service:
+  pipelines:
+    metrics: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}
+    logs: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}
+    traces: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}

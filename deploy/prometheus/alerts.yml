@@ -1,0 +1,79 @@
+# For one cluster, scraped as job="treering". docs/operations.md says what to do about each.
+groups:
+  - name: treering
+    rules:
+      - alert: TreeringDown
+        expr: absent(up{job="treering"} == 1)
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No Treering node answers.
+      - alert: TreeringWritesFailing
+        expr: |
+          sum by (signal) (rate(treering_failed_writes_total{cause="unavailable"}[2m]))
+            > 0.05 * sum by (signal) (rate(treering_write_duration_seconds_count[2m]))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Writes of {{ $labels.signal }} get 503, and senders drop data once they give up.
+      - alert: TreeringMapStale
+        expr: treering_map_age_seconds > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read the map from the bucket."
+      - alert: TreeringNoCoordinator
+        expr: max(treering_coordinator) == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No node coordinates, so writes stop when they reach the horizon.
+      - alert: TreeringRecordsRefused
+        expr: sum by (signal, reason) (increase(treering_refused_records_total[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Records of {{ $labels.signal }} were refused for good, as {{ $labels.reason }}.
+      - alert: TreeringRequestsRefused
+        expr: |
+          sum by (signal, cause) (increase(treering_failed_writes_total{cause!="unavailable"}[10m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Whole requests of {{ $labels.signal }} were refused for good, as {{ $labels.cause }}.
+      - alert: TreeringWritesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(treering_write_duration_seconds_bucket[5m]))) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: One write in a hundred waits over a second, so senders may fall behind.
+      - alert: TreeringQueriesFailing
+        expr: |
+          sum by (api) (rate(treering_query_duration_seconds_count{status=~"5.."}[5m]))
+            > 0.05 * sum by (api) (rate(treering_query_duration_seconds_count[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of {{ $labels.api }} queries fail.
+      - alert: TreeringStoreFailing
+        expr: sum(rate(treering_store_failures_total[5m])) > 0.05 * sum(rate(treering_store_requests_total[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of requests to the object store fail.
+      - alert: TreeringFlushesFailing
+        expr: increase(treering_flush_failures_total[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot flush, and will refuse writes when its memory is full."
+      - alert: TreeringCompactionBehind
+        expr: sum(treering_compaction_backlog_bytes) > 2^30 and sum(deriv(treering_compaction_backlog_bytes[30m])) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: The compaction backlog keeps growing, so queries read more files.
+      - alert: TreeringNeedsWriters
+        expr: max(treering_wanted_writers) > count(treering_databases_owned > 0)
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The load calls for more writers than are writing.
