@@ -1,0 +1,390 @@
+//! Fresh reads of one database under three leases: L and the grant wait, the direct handoff,
+//! release, dormancy and waking (`writer/`, `reader.rs` and `coordinator/leases.rs`).
+//!
+//! The takeover model has shown that opening a database fences all earlier tokens and finds all
+//! that they stored, so here that is one step and the records are a count. The coordinator may
+//! take any member for dead at any time. A poll is one step: a slow reply would only make its map
+//! go stale sooner, since age counts from the request.
+
+use stateright::{Model, Property};
+
+use crate::{prove, refute};
+
+const TOKENS: usize = 3;
+const WRITES: u8 = 2;
+/// L and the grant wait, in ticks. The wait's margin only makes up for the rates of clocks.
+const FRESH_TICKS: u8 = 2;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Safeguard {
+    Wait,
+    /// The wait is no shorter than L.
+    FullWait,
+    /// An owner answers only if a fresh map names its token.
+    OwnerCheck,
+    /// That check follows the snapshot.
+    CheckAfterSnapshot,
+    /// A querier starts from a fresh map.
+    QuerierCheck,
+    /// An owner finishes its own wait before it lets a successor skip one.
+    WaitBeforeHandoff,
+    StopAtHandoff,
+    StopAtRelease,
+}
+
+struct FreshReads {
+    removed: Option<Safeguard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Holding {
+    /// With the count of records in the manifest that the map names. A database that does not
+    /// exist yet looks to a querier like one that is dormant with none.
+    Dormant(u8),
+    Vacant,
+    Owned {
+        owner: u8,
+        successor: Option<u8>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Stage {
+    #[default]
+    Unaware,
+    /// A successor, and the token that it asks to stop.
+    Following(u8),
+    Opening,
+    Serving,
+    HandedOver,
+    Released(u8),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Tenure {
+    stage: Stage,
+    /// How long its map stays fresh, or zero if that does not name its token.
+    fresh_ticks: u8,
+    wait_ticks: u8,
+    /// The records that it has applied.
+    head: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Query {
+    NotBegun,
+    Begun,
+    HasFreshMap,
+    /// An owner is part way through `Writer::read`.
+    AtOwner {
+        token: u8,
+        snapshot: Option<u8>,
+        is_checked: bool,
+    },
+    Answered(u8),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct State {
+    holding: Holding,
+    granted: u8,
+    tenures: [Tenure; TOKENS],
+    /// The highest token that has opened the database.
+    fence: Option<u8>,
+    stored: u8,
+    acknowledged: u8,
+    /// What the querier's map says, if it is that the database is dormant.
+    seen_dormant: Option<u8>,
+    querier_fresh_ticks: u8,
+    query: Query,
+    /// What was acknowledged when the query began.
+    owed: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Step {
+    Tick,
+    /// The coordinator grants a lease, or names a successor if there is an owner.
+    Grant,
+    Vacate,
+    Promote,
+    MakeDormant,
+    Poll(u8),
+    /// `hand_over` in an owner.
+    Stop(u8),
+    /// Its reply reaches a successor.
+    HearStopped(u8),
+    Open(u8),
+    Store(u8),
+    /// Any record that it has applied, since a repeat is acknowledged without a write.
+    Acknowledge(u8),
+    Release(u8),
+    QuerierPolls,
+    Begin,
+    CheckMap,
+    ReadManifest,
+    /// Any token, which covers every map and the turn from an owner to its successor.
+    Ask(u8),
+    Snapshot,
+    CheckLease,
+    Answer,
+}
+
+impl FreshReads {
+    fn holds(&self, safeguard: Safeguard) -> bool {
+        self.removed != Some(safeguard)
+    }
+
+    fn coordinate(state: &mut State, step: Step) -> Option<()> {
+        let token = state.granted;
+        state.holding = match (step, state.holding) {
+            (Step::Grant, _) if token as usize == TOKENS => return None,
+            (Step::Grant, Holding::Dormant(_) | Holding::Vacant) => {
+                Holding::Owned { owner: token, successor: None }
+            }
+            (Step::Grant, Holding::Owned { owner, successor: None }) => {
+                Holding::Owned { owner, successor: Some(token) }
+            }
+            (Step::Vacate, _) => Holding::Vacant,
+            (Step::Promote, Holding::Owned { successor: Some(owner), .. }) => {
+                Holding::Owned { owner, successor: None }
+            }
+            (Step::MakeDormant, Holding::Owned { owner, successor: None }) => {
+                let Stage::Released(flushed) = state.tenures[owner as usize].stage else {
+                    return None;
+                };
+                Holding::Dormant(flushed)
+            }
+            _ => return None,
+        };
+        state.granted += u8::from(step == Step::Grant);
+        Some(())
+    }
+
+    /// A tenure goes on although the map has dropped it, as it does until its task is cancelled.
+    fn poll(&self, tenure: &mut Tenure, token: u8, holding: Holding) {
+        tenure.fresh_ticks = 0;
+        let Holding::Owned { owner, successor } = holding else { return };
+        if owner == token || successor == Some(token) {
+            tenure.fresh_ticks = FRESH_TICKS;
+        }
+        match tenure.stage {
+            Stage::Unaware | Stage::Following(_) if owner == token => {
+                let ticks = FRESH_TICKS - u8::from(!self.holds(Safeguard::FullWait));
+                tenure.wait_ticks = if self.holds(Safeguard::Wait) { ticks } else { 0 };
+                tenure.stage = Stage::Opening;
+            }
+            Stage::Unaware if successor != Some(token) => {}
+            Stage::Unaware | Stage::Following(_) => tenure.stage = Stage::Following(owner),
+            _ => {}
+        }
+    }
+
+    fn serves(&self, tenure: Tenure) -> bool {
+        match tenure.stage {
+            Stage::HandedOver => !self.holds(Safeguard::StopAtHandoff),
+            Stage::Released(_) => !self.holds(Safeguard::StopAtRelease),
+            stage => stage == Stage::Serving,
+        }
+    }
+
+    fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
+        let tenures = state.tenures;
+        let tenure = &mut state.tenures[token as usize];
+        match (step, tenure.stage) {
+            (Step::Poll(_), _) => self.poll(tenure, token, state.holding),
+            (Step::Stop(_), Stage::Serving)
+                if tenures.iter().any(|other| other.stage == Stage::Following(token))
+                    && (tenure.wait_ticks == 0 || !self.holds(Safeguard::WaitBeforeHandoff)) =>
+            {
+                tenure.stage = Stage::HandedOver;
+            }
+            (Step::HearStopped(_), Stage::Following(owner))
+                if tenures[owner as usize].stage == Stage::HandedOver =>
+            {
+                tenure.stage = Stage::Opening;
+            }
+            (Step::Open(_), Stage::Opening) if state.fence < Some(token) => {
+                (state.fence, tenure.head, tenure.stage) =
+                    (Some(token), state.stored, Stage::Serving);
+            }
+            // An owner that has handed over still drains its queue.
+            (Step::Store(_), stage)
+                if (self.serves(*tenure) || stage == Stage::HandedOver)
+                    && state.fence == Some(token)
+                    && state.stored < WRITES =>
+            {
+                state.stored += 1;
+                tenure.head = state.stored;
+            }
+            (Step::Acknowledge(_), _) if tenure.wait_ticks == 0 => {
+                state.acknowledged = state.acknowledged.max(tenure.head);
+            }
+            (Step::Release(_), Stage::Serving) => tenure.stage = Stage::Released(tenure.head),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn read(&self, state: &State, step: Step) -> Option<Query> {
+        let tenure = |token: u8| state.tenures[token as usize];
+        let snapshot_first = self.holds(Safeguard::CheckAfterSnapshot);
+        Some(match (step, state.query) {
+            (Step::CheckMap, Query::Begun)
+                if state.querier_fresh_ticks > 0 || !self.holds(Safeguard::QuerierCheck) =>
+            {
+                Query::HasFreshMap
+            }
+            (Step::ReadManifest, Query::HasFreshMap) => Query::Answered(state.seen_dormant?),
+            (Step::Ask(token), Query::HasFreshMap) if self.serves(tenure(token)) => {
+                Query::AtOwner { token, snapshot: None, is_checked: false }
+            }
+            (Step::Snapshot, Query::AtOwner { token, snapshot: None, is_checked }) => {
+                Query::AtOwner { token, snapshot: Some(tenure(token).head), is_checked }
+            }
+            (Step::CheckLease, Query::AtOwner { token, snapshot, .. })
+                if snapshot.is_some() == snapshot_first
+                    && (tenure(token).fresh_ticks > 0 || !self.holds(Safeguard::OwnerCheck)) =>
+            {
+                Query::AtOwner { token, snapshot, is_checked: true }
+            }
+            (Step::Answer, Query::AtOwner { token, snapshot, is_checked: true })
+                if self.serves(tenure(token)) =>
+            {
+                Query::Answered(snapshot?)
+            }
+            _ => return None,
+        })
+    }
+}
+
+const COMPLETE: &str = "an answer holds all that was acknowledged before its query began";
+
+impl Model for FreshReads {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State {
+            holding: Holding::Dormant(0),
+            granted: 0,
+            tenures: Default::default(),
+            fence: None,
+            stored: 0,
+            acknowledged: 0,
+            seen_dormant: Some(0),
+            querier_fresh_ticks: FRESH_TICKS,
+            query: Query::NotBegun,
+            owed: 0,
+        }]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        use Step::*;
+        if let Query::Answered(_) = state.query {
+            return;
+        }
+        steps.extend([Tick, Grant, Vacate, Promote, MakeDormant, QuerierPolls]);
+        steps.extend([Begin, CheckMap, ReadManifest, Snapshot, CheckLease, Answer]);
+        for token in 0..state.granted {
+            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Release, Ask];
+            steps.extend(own.map(|step| step(token)));
+        }
+    }
+
+    fn next_state(&self, last: &State, step: Step) -> Option<State> {
+        use Step::*;
+        let mut state = *last;
+        match step {
+            Tick => {
+                let own = state.tenures.iter_mut();
+                let timers = own.flat_map(|own| [&mut own.fresh_ticks, &mut own.wait_ticks]);
+                for ticks in timers.chain([&mut state.querier_fresh_ticks]) {
+                    *ticks = ticks.saturating_sub(1);
+                }
+            }
+            Grant | Vacate | Promote | MakeDormant => Self::coordinate(&mut state, step)?,
+            Poll(token) | Stop(token) | HearStopped(token) | Open(token) | Store(token)
+            | Acknowledge(token) | Release(token) => self.own(&mut state, token, step)?,
+            QuerierPolls => {
+                state.querier_fresh_ticks = FRESH_TICKS;
+                state.seen_dormant = match state.holding {
+                    Holding::Dormant(flushed) => Some(flushed),
+                    _ => None,
+                };
+            }
+            Begin if state.query == Query::NotBegun => {
+                (state.query, state.owed) = (Query::Begun, state.acknowledged);
+            }
+            _ => state.query = self.read(last, step)?,
+        }
+        // What can no longer bear on the answer is forgotten, so that equal states meet.
+        if state.query != Query::NotBegun {
+            state.acknowledged = 0;
+        }
+        if !matches!(state.query, Query::NotBegun | Query::Begun) {
+            state.querier_fresh_ticks = 0;
+        }
+        if let Query::AtOwner { .. } | Query::Answered(_) = state.query {
+            state.seen_dormant = None;
+        }
+        (state != *last).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        fn stages(state: &State) -> [Stage; TOKENS] {
+            state.tenures.map(|tenure| tenure.stage)
+        }
+        vec![
+            Property::always(COMPLETE, |_, state: &State| match state.query {
+                Query::Answered(records) => records >= state.owed,
+                _ => true,
+            }),
+            Property::always(
+                "a dormant manifest holds every record",
+                |_, state: &State| !matches!(state.holding, Holding::Dormant(flushed) if flushed != state.stored),
+            ),
+            Property::sometimes("a successor acknowledges at once", |_, state: &State| {
+                state.holding == Holding::Owned { owner: 0, successor: Some(1) }
+                    && state.acknowledged > state.tenures[0].head
+            }),
+            Property::sometimes("a database is handed over twice", |_, state: &State| {
+                stages(state) == [Stage::HandedOver, Stage::HandedOver, Stage::Serving]
+            }),
+            Property::sometimes("a replaced owner rightly answers", |_, state: &State| {
+                let is_behind = state.tenures[0].head < state.stored && state.owed > 0;
+                let checked = Query::AtOwner { token: 0, snapshot: Some(1), is_checked: true };
+                is_behind && state.query == checked
+            }),
+            Property::sometimes("a woken database sleeps and is read", |_, state: &State| {
+                stages(state)[..2] == [Stage::Released(1), Stage::Released(2)]
+                    && state.holding == Holding::Dormant(2)
+                    && (state.owed, state.query) == (2, Query::Answered(2))
+            }),
+            Property::sometimes("a fresh map misses a waking", |_, state: &State| {
+                state.querier_fresh_ticks > 0 && state.seen_dormant == Some(1) && state.stored == 2
+            }),
+        ]
+    }
+}
+
+#[test]
+fn no_answer_misses_an_acknowledged_record() {
+    prove("fresh reads", FreshReads { removed: None });
+}
+
+/// It is enough that the check follows the request's arrival.
+#[test]
+fn answers_are_as_complete_if_the_owner_checks_before_its_snapshot() {
+    prove("fresh reads, check first", FreshReads { removed: Some(Safeguard::CheckAfterSnapshot) });
+}
+
+#[test]
+fn each_safeguard_of_reads_is_needed() {
+    use Safeguard::*;
+    for safeguard in
+        [Wait, FullWait, OwnerCheck, QuerierCheck, WaitBeforeHandoff, StopAtHandoff, StopAtRelease]
+    {
+        refute(safeguard, FreshReads { removed: Some(safeguard) }, COMPLETE);
+    }
+}
