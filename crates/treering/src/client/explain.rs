@@ -25,7 +25,7 @@ pub struct Args {
 pub async fn run(Args { json, question }: Args) -> Result<()> {
     let request = question.request()?.header(STATS_HEADER, "1");
     let started = Instant::now();
-    let response = question.target.send(request).await.with_context(|| question.reading())?;
+    let response = question.send(request).await?;
     let header = response.headers().get(STATS_HEADER).context("the reply has no statistics")?;
     let stats: Stats = serde_json::from_slice(header.as_bytes())?;
     let answer_bytes = response.bytes().await?.len() as u64;

@@ -48,18 +48,26 @@ impl Target {
     }
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        success(self.reach(request).await?).await
+    }
+
+    async fn reach(&self, request: RequestBuilder) -> Result<Response> {
         let node = self.url.origin().ascii_serialization();
         let response = request.send().await.map_err(reqwest::Error::without_url);
-        let response = response.with_context(|| {
+        response.with_context(|| {
             format!("no node answers at {node}: start one, or name one with --url")
-        })?;
-        if response.status().is_success() {
-            return Ok(response);
-        }
-        let (status, body) = (response.status(), response.text().await?);
-        let reply: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
-        bail!("{node} answered {status}: {}", reply["error"].as_str().unwrap_or(body.trim()))
+        })
     }
+}
+
+async fn success(response: Response) -> Result<Response> {
+    let status = response.status();
+    if status.is_success() {
+        return Ok(response);
+    }
+    let body = response.text().await?;
+    let reply: serde_json::Value = serde_json::from_str(&body).unwrap_or_default();
+    bail!("the node answered {status}: {}", reply["error"].as_str().unwrap_or(body.trim()))
 }
 
 /// An HTTP client that trusts `authority`, or else the system's authorities.

@@ -1,6 +1,6 @@
 //! `treering query`.
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use serde_json::Value;
 
 use super::{answer, print, question::Question};
@@ -22,8 +22,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { json, question }: Args) -> Result<()> {
-    let response = question.target.send(question.request()?).await;
-    let text = response.with_context(|| question.reading())?.text().await?;
+    let text = question.send(question.request()?).await?.text().await?;
     if json {
         return print(text);
     }

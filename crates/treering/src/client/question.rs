@@ -5,11 +5,11 @@ use std::{fmt, time::Duration};
 use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use humantime::parse_duration;
-use reqwest::{Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use treering_core::{QueryLimits, Timestamp};
 use treering_eval::{http::now, text};
 
-use super::Target;
+use super::{Target, success};
 
 const DEFAULT_RANGE: Duration = Duration::from_secs(3600);
 const DEFAULT_STEPS: i64 = 60;
@@ -63,7 +63,7 @@ pub struct Question {
     #[arg(long, env = "TREERING_TENANT")]
     tenant: Option<String>,
     #[command(flatten)]
-    pub target: Target,
+    target: Target,
 }
 
 fn parse_time(text: &str) -> Result<Timestamp> {
@@ -75,13 +75,16 @@ impl Question {
         self.language.unwrap_or_else(|| guess(self.query.trim()))
     }
 
-    /// What to add to an error, which may only mean that the guess was wrong.
-    pub fn reading(&self) -> String {
-        let name = self.language();
-        match self.language {
-            Some(_) => format!("the {name} query failed"),
-            None => format!("the {name} query failed (--language reads it as another)"),
+    /// A query that does not parse may only have been taken for the wrong language.
+    pub async fn send(&self, request: RequestBuilder) -> Result<Response> {
+        let response = self.target.reach(request).await?;
+        let guessed = self.language.is_none() && response.status() == StatusCode::BAD_REQUEST;
+        let outcome = success(response).await;
+        if guessed {
+            return outcome
+                .context(format!("read as {}, which --language changes", self.language()));
         }
+        outcome
     }
 
     pub fn request(&self) -> Result<RequestBuilder> {
