@@ -1,0 +1,22 @@
+# The page ships its sources, and asks one node
+
+**Problem.** The page has to install with `cargo install` and work with no network, and its bill has to cover every node.
+These choices were made by reasoning and one browser test. No alternative was built and measured.
+
+| Question | Chosen | Passed over |
+| --- | --- | --- |
+| Build | ES modules embedded as written, typed by JSDoc and checked by `tsc` | A bundler, whose output would have to be committed or built by every user |
+| Charts | uPlot, 51 KB, vendored and compared with its package in CI. The map and the waterfall are plain elements, so they have text, focus and tooltips for free. | One large library for all three |
+| Members' figures | `/admin/usage` scrapes each member's `/metrics`, and the page turns two readings into rates | The browser asking each node, which fails behind a load balancer. Storing the figures in Treering, which goes blank when it is most needed. |
+| The map's time axis | Width by the logarithm of an epoch's length | A linear axis, on which a 10-minute incident among 30 days is under a pixel |
+
+**What the browser test found.** With credentials on, the page first showed nothing but time-outs. A 401 with
+`WWW-Authenticate: Basic` makes Chromium hold the `fetch` behind its password dialog. The page now omits the browser's
+own credentials and has fields of its own. The cost is that it sends no cookies, so it does not work behind a login proxy.
+
+**What the bill showed at once.** The demo, four nodes taking 1,800 records a second, came to $123 a month, of which $116
+was PUTs and $2 was CPU and memory. Requests follow the number of busy databases and not their load, so the page and the
+README now say so.
+
+**From a trace to its lines.** Agents put the id in the line's text or in its metadata, and LogQL has no `or` between a
+line filter and a label filter. The page asks twice, and the second query leaves out what the first finds.
