@@ -1,0 +1,106 @@
+//! Judges a history against the promises. Nothing here touches a cluster or a clock.
+
+mod map;
+mod records;
+mod recovery;
+mod service;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result};
+
+use crate::history::{Entry, Event};
+
+/// How far cluster time, which the store gives in whole seconds, may be from the checker's clock.
+const CLOCK_MARGIN_MS: i64 = 5000;
+const EXAMPLES: usize = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Violation {
+    /// An acknowledged record is missing from a listing, and no later one has it.
+    Lost,
+    /// An acknowledged record is missing from a listing, and a later one has it.
+    Stale,
+    /// A record that was never acknowledged was listed, and then was not.
+    Flickered,
+    Doubled,
+    /// A listed record was not sent before, was refused, or is outside the query.
+    Phantom,
+    /// Two values of one sample were each acknowledged or read.
+    Overwritten,
+    /// A count or sum is outside what the records allow.
+    WrongTotal,
+    UndueRefusal,
+    MissingRefusal,
+    /// A failure that senders or dashboards would not retry, or an unreadable success.
+    WrongStatus,
+    MapWentBack,
+    EpochChanged,
+    /// The floor or the horizon ran ahead of true time.
+    ClockFollowed,
+    UnboundedRetries,
+    UnboundedMemory,
+    NodeExited,
+    Stuck,
+    Damaged,
+    SlowRecovery,
+    /// The run shows nothing, for lack of acknowledgments or answers.
+    Vacuous,
+}
+
+#[derive(Default)]
+pub struct Report {
+    violations: BTreeMap<Violation, Vec<String>>,
+    figures: Vec<String>,
+}
+
+impl Report {
+    pub fn is_clean(&self) -> bool {
+        self.violations.is_empty()
+    }
+
+    fn flag(&mut self, violation: Violation, entry: &Entry, evidence: impl fmt::Display) {
+        let node = entry.node.map(|node| format!(" node {node}")).unwrap_or_default();
+        let text = format!(
+            "{} to {}{node}: {evidence}",
+            time_of_day(entry.start_us),
+            time_of_day(entry.end_us)
+        );
+        self.violations.entry(violation).or_default().push(text);
+    }
+}
+
+/// In UTC, as in the nodes' logs.
+fn time_of_day(time_us: i64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_micros(time_us.clamp(0, 1 << 57) as u64);
+    humantime::format_rfc3339_millis(time).to_string()[11..23].into()
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
+        self.figures.iter().try_for_each(|figure| writeln!(out, "{figure}"))?;
+        for (violation, cases) in &self.violations {
+            writeln!(out, "VIOLATION {violation:?}, {} times", cases.len())?;
+            cases.iter().take(EXAMPLES).try_for_each(|case| writeln!(out, "  {case}"))?;
+        }
+        writeln!(out, "{}", if self.is_clean() { "every promise held" } else { "FAILED" })
+    }
+}
+
+pub fn check(history: &[Entry]) -> Result<Report> {
+    let settings = history.iter().find_map(|entry| match &entry.event {
+        Event::Settings(settings) => Some(settings),
+        _ => None,
+    });
+    let settings = settings.context("the history has no settings")?;
+    let mut report = Report::default();
+    records::check(history, settings, &mut report);
+    map::check(history, settings, &mut report);
+    service::check(history, settings, &mut report);
+    recovery::check(history, &mut report);
+    Ok(report)
+}

@@ -1,0 +1,375 @@
+//! Durability, exactly once and explicit refusal.
+//!
+//! A record becomes visible at one instant, and stays so until retention. The history bounds that instant. It is after
+//! the record was first sent, and after the start of any listing that lacks it. It is before the first acknowledgment,
+//! and before the end of any listing that has it. Every answer must fit those bounds.
+
+use std::collections::BTreeMap;
+
+use super::{CLOCK_MARGIN_MS, Report, Violation, time_of_day};
+use crate::history::{
+    Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
+};
+
+const NEVER: i64 = i64::MAX;
+/// The floor and horizon may lag or lead, so a refusal is required only this far past a limit.
+const REFUSAL_SLACK_MS: i64 = 600_000;
+
+/// Samples with one series and time are the same record, whatever their values. For them the last part is 0.
+type Identity = (Signal, u32, i64, u64);
+
+fn identity(signal: Signal, record: &Record) -> Identity {
+    (signal, record.stream, record.time_ms, if signal == Signal::Metrics { 0 } else { record.id })
+}
+
+fn identities(selection: &Selection, stream: u32) -> std::ops::RangeInclusive<Identity> {
+    (selection.signal, stream, selection.after_ms + 1, 0)
+        ..=(selection.signal, stream, selection.until_ms, u64::MAX)
+}
+
+struct Fate {
+    /// Each value, and the start of the first request with it that may have stored it.
+    offers: BTreeMap<u64, i64>,
+    /// The value that was acknowledged or read.
+    stored_id: Option<u64>,
+    acknowledged_us: i64,
+    first_seen_us: i64,
+    last_seen_us: i64,
+    last_absent_us: i64,
+}
+
+impl Fate {
+    fn new() -> Self {
+        let offers = BTreeMap::new();
+        Self {
+            offers,
+            stored_id: None,
+            acknowledged_us: NEVER,
+            first_seen_us: NEVER,
+            last_seen_us: 0,
+            last_absent_us: 0,
+        }
+    }
+
+    fn visible_by_us(&self) -> i64 {
+        self.acknowledged_us.min(self.first_seen_us)
+    }
+
+    fn invisible_until_us(&self) -> i64 {
+        self.offers.values().copied().min().unwrap_or(NEVER).max(self.last_absent_us)
+    }
+
+    fn settle(&mut self, record: &Record, entry: &Entry, report: &mut Report) {
+        let stored_id = *self.stored_id.get_or_insert(record.id);
+        if stored_id != record.id {
+            report.flag(
+                Violation::Overwritten,
+                entry,
+                format_args!("{record:?} also has the value {stored_id}"),
+            );
+        }
+    }
+}
+
+struct Ledger<'a> {
+    settings: &'a Settings,
+    fates: BTreeMap<Identity, Fate>,
+    /// When each value of each record was first sent, even if it was then refused.
+    attempts: BTreeMap<Identity, BTreeMap<u64, i64>>,
+    report: &'a mut Report,
+}
+
+/// A reply that refused some of these records without saying which, and so stored `stored` of the others.
+struct Doubt<'a> {
+    entry: &'a Entry,
+    signal: Signal,
+    records: Vec<&'a Record>,
+    stored: u64,
+}
+
+pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
+    let mut ledger = Ledger { settings, fates: BTreeMap::new(), attempts: BTreeMap::new(), report };
+    let writes = || {
+        history.iter().filter_map(|entry| match &entry.event {
+            Event::Write { reply: Err(Failure::Unreachable), .. } => None,
+            Event::Write { signal, records, reply } => Some((entry, *signal, records, reply)),
+            _ => None,
+        })
+    };
+    let answers = || {
+        history.iter().filter_map(|entry| match &entry.event {
+            Event::Read { selection, query, reply: Ok(answer) } => {
+                Some((entry, selection, query, answer))
+            }
+            _ => None,
+        })
+    };
+    let listings = || {
+        answers().filter_map(|(entry, selection, query, answer)| match answer {
+            Answer::Listing(records) => Some((entry, selection, query, records)),
+            _ => None,
+        })
+    };
+    for (entry, signal, records, _) in writes() {
+        for record in records {
+            keep_earliest(
+                ledger.attempts.entry(identity(signal, record)).or_default(),
+                record.id,
+                entry.start_us,
+            );
+        }
+    }
+    let doubts: Vec<_> = writes()
+        .filter_map(|(entry, signal, records, reply)| ledger.write(entry, signal, records, reply))
+        .collect();
+    listings().for_each(|(entry, selection, query, records)| {
+        ledger.note_present(entry, selection, query, records)
+    });
+    listings().for_each(|(entry, selection, query, records)| {
+        ledger.note_absent(entry, selection, query, records)
+    });
+    answers().for_each(|(entry, selection, query, answer)| {
+        ledger.check_totals(entry, selection, query, answer)
+    });
+    doubts.iter().for_each(|doubt| ledger.resolve(doubt));
+    for signal in Signal::ALL {
+        let fates = || {
+            ledger.fates.iter().filter(|(identity, _)| identity.0 == signal).map(|(_, fate)| fate)
+        };
+        let acknowledged = fates().filter(|fate| fate.acknowledged_us != NEVER).count();
+        let seen = fates().filter(|fate| fate.first_seen_us != NEVER).count();
+        let answered = answers().filter(|(_, selection, ..)| selection.signal == signal).count();
+        let sent = fates().count();
+        let figure = format!(
+            "{signal:?}: {sent} sent, {acknowledged} acknowledged, {seen} listed, {answered} answers checked"
+        );
+        if acknowledged == 0 || answered == 0 {
+            ledger.report.flag(Violation::Vacuous, &history[0], &figure);
+        }
+        ledger.report.figures.push(figure);
+    }
+}
+
+fn keep_earliest(times: &mut BTreeMap<u64, i64>, id: u64, time_us: i64) {
+    let earliest = times.entry(id).or_insert(time_us);
+    *earliest = time_us.min(*earliest);
+}
+
+fn weight(signal: Signal, records: &[&Record]) -> u64 {
+    records.iter().map(|record| signal.copies(record.id)).sum()
+}
+
+impl Ledger<'_> {
+    /// Records from this time on are within retention until the entry ends.
+    fn kept_from_ms(&self, entry: &Entry) -> i64 {
+        entry.end_us / 1000 - self.settings.retention_ms + CLOCK_MARGIN_MS
+    }
+
+    fn write<'e>(
+        &mut self,
+        entry: &'e Entry,
+        signal: Signal,
+        records: &'e [Record],
+        reply: &Result<(u64, String), Failure>,
+    ) -> Option<Doubt<'e>> {
+        let Settings { retention_ms, max_future_ms, .. } = *self.settings;
+        let (start_ms, end_ms) = (entry.start_us / 1000, entry.end_us / 1000);
+        let timely = self.kept_from_ms(entry)..start_ms + max_future_ms - CLOCK_MARGIN_MS;
+        let tolerable =
+            start_ms - retention_ms - REFUSAL_SLACK_MS..end_ms + max_future_ms + REFUSAL_SLACK_MS;
+        let has_rival = |record: &Record| {
+            let mut values = self.attempts[&identity(signal, record)].iter();
+            values.any(|(id, sent_us)| *id != record.id && *sent_us < entry.end_us)
+        };
+        let (storable, hopeless): (Vec<&Record>, Vec<_>) =
+            records.iter().partition(|record| tolerable.contains(&record.time_ms));
+        let Ok((refused, reason)) = reply else {
+            storable.iter().for_each(|record| self.offer(entry, signal, record));
+            return None;
+        };
+        let (mut accepted, mut doubtful): (Vec<&Record>, Vec<_>) = storable
+            .into_iter()
+            .partition(|record| timely.contains(&record.time_ms) && !has_rival(record));
+        let (least, most) =
+            (weight(signal, &hopeless), weight(signal, &hopeless) + weight(signal, &doubtful));
+        if *refused < least {
+            self.report.flag(
+                Violation::MissingRefusal,
+                entry,
+                format_args!("{signal:?} {hopeless:?} got {reason:?}"),
+            );
+        } else if *refused > most {
+            self.report.flag(
+                Violation::UndueRefusal,
+                entry,
+                format_args!("at most {most} were due: {reason}"),
+            );
+            doubtful.append(&mut accepted);
+        } else if *refused == least {
+            accepted.append(&mut doubtful);
+        } else if *refused == most {
+            // A conflict is refused only once the original is durable, so it vouches for the original.
+            for record in doubtful.drain(..).filter(|record| timely.contains(&record.time_ms)) {
+                let fate = self.fates.entry(identity(signal, record)).or_insert_with(Fate::new);
+                fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
+            }
+        }
+        for record in accepted {
+            self.offer(entry, signal, record);
+            let fate = self.fates.get_mut(&identity(signal, record))?;
+            fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
+            fate.settle(record, entry, self.report);
+        }
+        doubtful.iter().for_each(|record| self.offer(entry, signal, record));
+        let stored = most.checked_sub(*refused).filter(|_| !doubtful.is_empty())?;
+        Some(Doubt { entry, signal, records: doubtful, stored })
+    }
+
+    fn offer(&mut self, entry: &Entry, signal: Signal, record: &Record) {
+        let fate = self.fates.entry(identity(signal, record)).or_insert_with(Fate::new);
+        keep_earliest(&mut fate.offers, record.id, entry.start_us);
+    }
+
+    fn note_present(
+        &mut self,
+        entry: &Entry,
+        selection: &Selection,
+        query: &str,
+        listing: &[Record],
+    ) {
+        let mut listing = listing.to_vec();
+        listing.sort_unstable();
+        let kept_from_ms = self.kept_from_ms(entry);
+        for copies in listing.chunk_by(|a, b| a == b) {
+            let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
+            let is_covered = selection
+                .scope
+                .streams()
+                .any(|stream| identities(selection, stream).contains(&identity));
+            let was_offered = |fate: &&mut Fate| {
+                fate.offers.get(&record.id).is_some_and(|sent_us| *sent_us < entry.end_us)
+            };
+            let Some(fate) =
+                self.fates.get_mut(&identity).filter(was_offered).filter(|_| is_covered)
+            else {
+                self.report.flag(Violation::Phantom, entry, format_args!("{record:?} in {query}"));
+                continue;
+            };
+            fate.first_seen_us = fate.first_seen_us.min(entry.end_us);
+            fate.last_seen_us = fate.last_seen_us.max(entry.start_us);
+            fate.settle(record, entry, self.report);
+            let (found, sent) = (copies.len() as u64, selection.signal.copies(record.id));
+            if found > sent || found < sent && record.time_ms >= kept_from_ms {
+                let violation = if found > sent { Violation::Doubled } else { Violation::Lost };
+                self.report.flag(
+                    violation,
+                    entry,
+                    format_args!("{found} of {record:?}, not {sent}, in {query}"),
+                );
+            }
+        }
+    }
+
+    fn note_absent(
+        &mut self,
+        entry: &Entry,
+        selection: &Selection,
+        query: &str,
+        listing: &[Record],
+    ) {
+        let mut listed: Vec<_> =
+            listing.iter().map(|record| identity(selection.signal, record)).collect();
+        listed.sort_unstable();
+        let kept_from_ms = self.kept_from_ms(entry);
+        let mut missing = BTreeMap::<Violation, (usize, String)>::new();
+        for stream in selection.scope.streams() {
+            for (identity, fate) in self.fates.range_mut(identities(selection, stream)) {
+                if identity.2 < kept_from_ms || listed.binary_search(identity).is_ok() {
+                    continue;
+                }
+                if entry.start_us <= fate.visible_by_us() {
+                    fate.last_absent_us = fate.last_absent_us.max(entry.start_us);
+                    continue;
+                }
+                let violation = match (
+                    fate.acknowledged_us < entry.start_us,
+                    fate.last_seen_us > entry.start_us,
+                ) {
+                    (true, true) => Violation::Stale,
+                    (true, false) => Violation::Lost,
+                    (false, _) => Violation::Flickered,
+                };
+                let example =
+                    || (0, format!("{identity:?}, there by {}", time_of_day(fate.visible_by_us())));
+                missing.entry(violation).or_insert_with(example).0 += 1;
+            }
+        }
+        for (violation, (count, example)) in missing {
+            let evidence = format_args!(
+                "{count} missing and {} listed, such as {example}, in {query}",
+                listing.len()
+            );
+            self.report.flag(violation, entry, evidence);
+        }
+    }
+
+    fn check_totals(&mut self, entry: &Entry, selection: &Selection, query: &str, answer: &Answer) {
+        let (totals, is_sum) = match answer {
+            Answer::Listing(_) => return,
+            Answer::Counts(totals) => (totals, false),
+            Answer::Sums(totals) => (totals, true),
+        };
+        // For each group: the least possible, the answer, and the most possible.
+        let mut groups = BTreeMap::<u32, [u64; 3]>::new();
+        totals.iter().for_each(|(group, total)| groups.entry(*group).or_default()[1] += total);
+        for stream in selection.scope.streams() {
+            let [least, _, most] =
+                groups.entry(if is_sum { stream % SERVICES } else { stream }).or_default();
+            for (identity, fate) in self.fates.range(identities(selection, stream)) {
+                let ids = || {
+                    fate.offers
+                        .keys()
+                        .filter(|id| fate.stored_id.is_none_or(|stored| stored == **id))
+                };
+                let amounts =
+                    || ids().map(|id| selection.signal.copies(*id) * if is_sum { *id } else { 1 });
+                if fate.visible_by_us() < entry.start_us && identity.2 >= self.kept_from_ms(entry) {
+                    *least += amounts().min().unwrap_or(0);
+                }
+                if fate.invisible_until_us() < entry.end_us {
+                    *most += amounts().max().unwrap_or(0);
+                }
+            }
+        }
+        let mut wrong = groups.iter().filter(|(_, bounds)| !bounds.is_sorted());
+        if let Some((group, [least, total, most])) = wrong.next() {
+            let (others, until_ms) = (wrong.count(), selection.until_ms);
+            let evidence = format!(
+                "group {group} has {total}, not {least} to {most}, and {others} more are wrong"
+            );
+            self.report.flag(
+                Violation::WrongTotal,
+                entry,
+                format_args!("{evidence}, at {until_ms} in {query}"),
+            );
+        }
+    }
+
+    /// What a reply did not count as refused must have been stored.
+    fn resolve(&mut self, doubt: &Doubt) {
+        let may_be_stored = |record: &&Record| {
+            let fate = &self.fates[&identity(doubt.signal, record)];
+            fate.last_absent_us < doubt.entry.end_us
+                && fate.stored_id.is_none_or(|id| id == record.id)
+        };
+        let candidates: Vec<_> = doubt.records.iter().copied().filter(may_be_stored).collect();
+        let (found, stored) = (weight(doubt.signal, &candidates), doubt.stored);
+        if found < stored {
+            let evidence = format_args!(
+                "{stored} of {:?} were not refused, but only {found} are stored",
+                doubt.records
+            );
+            self.report.flag(Violation::Lost, doubt.entry, evidence);
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! The recovery targets. In a trial every batch has a record for each stream, so it needs every range.
+
+use std::collections::BTreeSet;
+
+use super::map::statuses;
+use super::service::outcome;
+use super::{Report, Violation};
+use crate::history::{Entry, Event, Signal, Trial};
+
+/// Seconds until each signal has had a request acknowledged whose records were all made after `since_us`.
+fn seconds_to_resume(history: &[Entry], since_us: i64) -> f64 {
+    let first_acknowledgment_us = |wanted| {
+        let is_proof = |entry: &&Entry| match &entry.event {
+            Event::Write { signal, records, reply: Ok(_) } => {
+                *signal == wanted && records.iter().all(|record| record.time_ms * 1000 > since_us)
+            }
+            _ => false,
+        };
+        history.iter().filter(is_proof).map(|entry| entry.end_us).min()
+    };
+    let waits = Signal::ALL.map(|signal| {
+        first_acknowledgment_us(signal).map(|end_us| (end_us - since_us) as f64 / 1e6)
+    });
+    waits.into_iter().map(|wait| wait.unwrap_or(f64::INFINITY)).fold(0.0, f64::max)
+}
+
+pub fn check(history: &[Entry], report: &mut Report) {
+    for entry in history {
+        let Event::Trial(trial) = entry.event else { continue };
+        let is_during = |other: &Entry| (entry.start_us..entry.end_us).contains(&other.start_us);
+        let requests =
+            || history.iter().filter(|other| is_during(other) && outcome(other).is_some());
+        let errors: Vec<_> = requests().filter_map(|request| outcome(request).flatten()).collect();
+        let longest = |is_write| {
+            let requests = requests()
+                .filter(|request| matches!(request.event, Event::Write { .. }) == is_write);
+            requests.map(|request| request.end_us - request.start_us).max().unwrap_or(0) as f64
+                / 1e6
+        };
+        let (write_wait, read_wait) = (longest(true), longest(false));
+        let first_error = errors.first().map(|error| format!(" ({error:?})")).unwrap_or_default();
+        let waits = format!(
+            "{} errors{first_error}, longest write {write_wait:.2} s, longest read {read_wait:.2} s",
+            errors.len()
+        );
+        let (is_met, figure) = match trial {
+            Trial::WriterCrash | Trial::CoordinatorCrash => {
+                // The margin keeps out a batch that the victim took in the instant before it died.
+                let seconds = seconds_to_resume(history, entry.start_us + 100_000) + 0.1;
+                let limit = if trial == Trial::WriterCrash { 7.0 } else { 10.0 };
+                (
+                    seconds <= limit,
+                    format!("writes resumed after {seconds:.2} s, of {limit} s allowed"),
+                )
+            }
+            Trial::RollingRestart => (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits),
+            Trial::FailingStore => {
+                let seen = statuses(history).filter(|(other, _)| is_during(other));
+                let databases =
+                    seen.flat_map(|(_, status)| &status.epochs).flat_map(|epoch| &epoch.databases);
+                let leases: BTreeSet<_> = databases
+                    .filter_map(|database| Some((&database.id, database.token?)))
+                    .collect();
+                let lost =
+                    leases.len() - leases.iter().map(|(id, _)| id).collect::<BTreeSet<_>>().len();
+                (lost == 0 && !leases.is_empty(), format!("{lost} leases lost, {waits}"))
+            }
+            Trial::Outage => {
+                let seconds = seconds_to_resume(history, entry.end_us);
+                (seconds.is_finite(), format!("writes resumed {seconds:.2} s after it ended"))
+            }
+        };
+        if !is_met {
+            report.flag(Violation::SlowRecovery, entry, format_args!("{trial:?}: {figure}"));
+        }
+        report.figures.push(format!("{trial:?}: {figure}"));
+    }
+}

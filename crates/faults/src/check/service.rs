@@ -1,0 +1,90 @@
+//! How nodes behave apart from their answers: status codes, internal retries, memory, and staying up.
+
+use std::collections::BTreeMap;
+
+use super::{Report, Violation};
+use crate::history::{Entry, Event, Failure, Settings};
+
+/// A request lives 12 s at most and may touch every database. A loop without a pause would pass this at once.
+const REROUTES_PER_REQUEST: u64 = 200;
+/// A request that its client gave up on may go on for this long.
+const REQUEST_LIFE_US: i64 = 12_000_000;
+
+/// Whether the entry is a client's request, and if so whether it failed.
+pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
+    match &entry.event {
+        Event::Write { reply, .. } => Some(reply.as_ref().err()),
+        Event::Read { reply, .. } => Some(reply.as_ref().err()),
+        _ => None,
+    }
+}
+
+pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
+    let (mut unavailable, mut unanswered, mut faults, mut peak_bytes, mut peak_reroutes) =
+        (0, 0, 0, 0, 0);
+    let mut last_gauges = BTreeMap::new();
+    for entry in history {
+        match outcome(entry).flatten() {
+            Some(Failure::Status(503, _)) => unavailable += 1,
+            Some(Failure::Unreachable | Failure::NoReply(_)) => unanswered += 1,
+            Some(failure) => {
+                let request =
+                    if let Event::Read { query, .. } = &entry.event { query } else { "a write" };
+                report.flag(
+                    Violation::WrongStatus,
+                    entry,
+                    format_args!("{failure:?} for {request}"),
+                );
+            }
+            None => {}
+        }
+        match &entry.event {
+            Event::Fault(_) | Event::Trial(_) if entry.end_us - entry.start_us > 1000 => {
+                faults += 1
+            }
+            Event::Exit(how) => report.flag(Violation::NodeExited, entry, how),
+            Event::Stuck(what) => report.flag(Violation::Stuck, entry, what),
+            Event::Fsck { is_clean: false, output } => {
+                report.flag(Violation::Damaged, entry, output)
+            }
+            &Event::Gauges { reroutes, resident_bytes } => {
+                peak_bytes = peak_bytes.max(resident_bytes);
+                if settings.memory_bytes.is_some_and(|limit| resident_bytes > limit) {
+                    report.flag(
+                        Violation::UnboundedMemory,
+                        entry,
+                        format_args!("{resident_bytes} bytes resident"),
+                    );
+                }
+                let (since_us, before) = last_gauges
+                    .insert(entry.node, (entry.start_us, reroutes))
+                    .unwrap_or((0, reroutes));
+                if reroutes > before {
+                    let is_live = |other: &&Entry| {
+                        other.start_us < entry.end_us && other.end_us + REQUEST_LIFE_US > since_us
+                    };
+                    let on_node = history.iter().filter(|other| other.node == entry.node);
+                    let requests =
+                        on_node.filter(is_live).filter_map(outcome).count().max(1) as u64;
+                    let each = (reroutes - before).div_ceil(requests);
+                    peak_reroutes = peak_reroutes.max(each);
+                    if each > REROUTES_PER_REQUEST {
+                        report.flag(
+                            Violation::UnboundedRetries,
+                            entry,
+                            format_args!("{each} reroutes a request"),
+                        );
+                    }
+                }
+            }
+            _ => {}
+        }
+    }
+    report.figures.push(format!(
+        "{faults} faults and scalings; {unavailable} requests got 503 and {unanswered} no reply"
+    ));
+    report.figures.push(format!(
+        "peaks: {} MiB a node, {peak_reroutes} reroutes a request",
+        peak_bytes >> 20
+    ));
+}

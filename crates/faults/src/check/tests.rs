@@ -1,0 +1,222 @@
+//! Doctored histories: each breaks one promise, and must be caught for that reason alone.
+
+use super::Violation::{self, *};
+use crate::history::*;
+
+const NOW_MS: i64 = 1_800_000_000_000;
+const DAY_MS: i64 = 86_400_000;
+const A: Record = Record { stream: 1, time_ms: NOW_MS, id: 1 };
+const B: Record = Record { stream: 2, time_ms: NOW_MS, id: 2 };
+const RIVAL_OF_A: Record = Record { id: 3, ..A };
+
+/// Each step takes half a second, and starts a second after the one before.
+struct Story {
+    signal: Signal,
+    entries: Vec<Entry>,
+}
+
+impl Story {
+    fn new(signal: Signal) -> Self {
+        let settings = Settings { retention_ms: DAY_MS, max_future_ms: 120_000, memory_bytes: Some(1000) };
+        let story = Self { signal, entries: Vec::new() }.then(Event::Settings(settings));
+        // Every signal has some sound traffic, long before the times that the tests read.
+        let old = Record { stream: 0, time_ms: NOW_MS - DAY_MS / 2, id: 99 };
+        Signal::ALL.into_iter().fold(story, |story, other| Self { signal, ..Self { signal: other, ..story }.acked(&[old]).lists(&[]) })
+    }
+
+    fn then(mut self, event: Event) -> Self {
+        let start_us = NOW_MS * 1000 + self.entries.len() as i64 * 1_000_000;
+        self.entries.push(Entry { start_us, end_us: start_us + 500_000, node: Some(0), event });
+        self
+    }
+
+    /// Makes the last step begin before the one before it ended.
+    fn concurrently(mut self) -> Self {
+        self.entries.last_mut().unwrap().start_us -= 900_000;
+        self
+    }
+
+    fn write(self, records: &[Record], reply: Result<(u64, String), Failure>) -> Self {
+        let signal = self.signal;
+        self.then(Event::Write { signal, records: records.to_vec(), reply })
+    }
+
+    fn refused(self, records: &[Record], count: u64) -> Self {
+        self.write(records, Ok((count, String::new())))
+    }
+
+    fn acked(self, records: &[Record]) -> Self {
+        self.refused(records, 0)
+    }
+
+    fn unanswered(self, records: &[Record]) -> Self {
+        self.write(records, Err(Failure::NoReply(String::new())))
+    }
+
+    fn answers(self, answer: Answer) -> Self {
+        let selection = Selection { signal: self.signal, scope: Scope::All, after_ms: NOW_MS - 1000, until_ms: i64::MAX };
+        self.then(Event::Read { selection, query: String::new(), reply: Ok(answer) })
+    }
+
+    fn lists(self, records: &[Record]) -> Self {
+        self.answers(Answer::Listing(records.to_vec()))
+    }
+
+    fn counts(self, counts: &[(u32, u64)]) -> Self {
+        self.answers(Answer::Counts(counts.to_vec()))
+    }
+
+    /// A map of epochs given by their start, in seconds from now, and their one database's first key.
+    fn shows(self, generation: u64, horizon_seconds: i64, epochs: &[(i64, u64)]) -> Self {
+        let nanos = |seconds: i64| (NOW_MS + seconds * 1000) * 1_000_000;
+        let epoch = |(id, &(start, first_key)): (usize, &(i64, u64))| Epoch {
+            id: id as u64,
+            start: Some(nanos(start)),
+            databases: vec![Database { id: format!("{id}-0"), first_key, owner: None, token: Some(generation) }],
+        };
+        let epochs = epochs.iter().enumerate().map(epoch).collect();
+        self.then(Event::Status(Status { generation, horizon: nanos(horizon_seconds), epochs, ..Status::default() }))
+    }
+
+    #[track_caller]
+    fn breaks(self, expected: &[Violation]) {
+        let report = super::check(&self.entries).unwrap();
+        assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{:?}\n{report}", self.signal);
+    }
+}
+
+#[test]
+fn retries_and_writes_in_doubt_may_end_either_way() {
+    for signal in Signal::ALL {
+        let story = || Story::new(signal).acked(&[A]).unanswered(&[A, B]);
+        story().lists(&[A]).counts(&[(1, 1)]).lists(&[A, B]).acked(&[B]).counts(&[(1, 1), (2, 1)]).breaks(&[]);
+        story().lists(&[A]).lists(&[A]).breaks(&[]);
+        Story::new(signal).acked(&[A]).lists(&[]).concurrently().lists(&[A]).breaks(&[]);
+    }
+}
+
+#[test]
+fn lost_stale_doubled_and_partial_listings_are_caught() {
+    for signal in Signal::ALL {
+        let story = || Story::new(signal).acked(&[A, B]);
+        story().lists(&[A, B]).lists(&[]).breaks(&[Lost]);
+        story().lists(&[]).lists(&[A, B]).breaks(&[Stale]);
+        story().lists(&[A, B]).lists(&[B]).lists(&[A, B]).breaks(&[Stale]);
+        story().acked(&[A]).lists(&[A, B, A]).breaks(&[Doubled]);
+    }
+}
+
+#[test]
+fn an_unacknowledged_record_must_stay_once_seen() {
+    let story = || Story::new(Signal::Traces).unanswered(&[A]);
+    story().lists(&[A]).lists(&[]).breaks(&[Flickered]);
+    story().lists(&[A]).counts(&[]).breaks(&[WrongTotal]);
+    story().counts(&[(1, 1)]).lists(&[]).breaks(&[WrongTotal]);
+}
+
+#[test]
+fn counts_and_sums_are_as_exact_as_listings() {
+    for signal in Signal::ALL {
+        let story = || Story::new(signal).acked(&[A, B]).acked(&[B]);
+        story().counts(&[(1, 1), (2, 2)]).breaks(&[WrongTotal]);
+        story().counts(&[(1, 1)]).breaks(&[WrongTotal]);
+        story().answers(Answer::Sums(vec![(1, 1), (2, 2)])).breaks(&[]);
+        story().answers(Answer::Sums(vec![(1, 1), (2, 4)])).breaks(&[WrongTotal]);
+    }
+}
+
+#[test]
+fn equal_lines_of_one_request_are_all_kept() {
+    let line = Record { id: 16, ..A };
+    let story = || Story::new(Signal::Logs).acked(&[line]).acked(&[line]);
+    story().lists(&[line; 3]).counts(&[(1, 3)]).breaks(&[]);
+    story().lists(&[line]).breaks(&[Lost]);
+    story().lists(&[line; 6]).breaks(&[Doubled]);
+}
+
+#[test]
+fn records_that_were_not_sent_or_were_refused_must_not_appear() {
+    let far = Record { time_ms: NOW_MS + DAY_MS, ..A };
+    Story::new(Signal::Logs).lists(&[A]).acked(&[A]).breaks(&[Phantom]);
+    Story::new(Signal::Logs).write(&[A], Err(Failure::Unreachable)).lists(&[A]).breaks(&[Phantom]);
+    Story::new(Signal::Logs).refused(&[far], 1).lists(&[far]).breaks(&[Phantom]);
+}
+
+#[test]
+fn the_first_value_of_a_sample_stays() {
+    let story = || Story::new(Signal::Metrics).acked(&[A]);
+    story().refused(&[RIVAL_OF_A], 1).lists(&[A]).breaks(&[]);
+    story().acked(&[RIVAL_OF_A]).breaks(&[Overwritten]);
+    story().unanswered(&[RIVAL_OF_A]).lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
+    Story::new(Signal::Metrics).unanswered(&[A]).refused(&[RIVAL_OF_A], 1).lists(&[]).breaks(&[Lost]);
+}
+
+#[test]
+fn refusals_come_when_due_and_only_then() {
+    let old = Record { time_ms: NOW_MS - 2 * DAY_MS, ..B };
+    Story::new(Signal::Metrics).refused(&[A, old], 1).lists(&[A]).breaks(&[]);
+    Story::new(Signal::Metrics).refused(&[A, old], 1).lists(&[]).breaks(&[Lost]);
+    Story::new(Signal::Metrics).refused(&[A, old], 2).breaks(&[UndueRefusal]);
+    Story::new(Signal::Metrics).acked(&[A, old]).breaks(&[MissingRefusal]);
+}
+
+#[test]
+fn records_near_a_limit_are_stored_unless_counted_as_refused() {
+    let near = [A, B].map(|record| Record { time_ms: NOW_MS + 130_000, ..record });
+    Story::new(Signal::Logs).refused(&near, 1).lists(&near[..1]).breaks(&[]);
+    Story::new(Signal::Logs).refused(&near, 1).lists(&[]).breaks(&[Lost]);
+}
+
+#[test]
+fn the_only_transient_status_is_503() {
+    let fails = |status| Story::new(Signal::Logs).write(&[A], Err(Failure::Status(status, String::new())));
+    fails(503).breaks(&[]);
+    fails(500).breaks(&[WrongStatus]);
+    fails(429).breaks(&[WrongStatus]);
+}
+
+#[test]
+fn the_map_only_moves_forward() {
+    let story = || Story::new(Signal::Logs).shows(5, 120, &[(0, 0)]);
+    story().shows(6, 135, &[(0, 0), (120, 0)]).breaks(&[]);
+    story().shows(4, 120, &[(0, 0)]).breaks(&[MapWentBack]);
+    story().shows(6, 105, &[(0, 0)]).breaks(&[MapWentBack]);
+    story().shows(6, 120, &[(0, 7)]).breaks(&[EpochChanged]);
+    story().shows(6, 120, &[]).breaks(&[EpochChanged]);
+    story().shows(6, 135, &[(0, 0), (105, 0)]).breaks(&[EpochChanged]);
+    story().shows(6, 210, &[(0, 0)]).breaks(&[ClockFollowed]);
+}
+
+#[test]
+fn a_node_that_spins_swells_or_dies_is_caught() {
+    let gauges = |reroutes, resident_bytes| Event::Gauges { reroutes, resident_bytes };
+    let story = || Story::new(Signal::Logs).then(gauges(0, 1));
+    story().then(gauges(20, 1000)).breaks(&[]);
+    story().then(gauges(100_000, 1)).breaks(&[UnboundedRetries]);
+    story().then(gauges(0, 1001)).breaks(&[UnboundedMemory]);
+    story().then(Event::Exit(String::new())).breaks(&[NodeExited]);
+    story().then(Event::Fsck { is_clean: false, output: String::new() }).breaks(&[Damaged]);
+}
+
+#[test]
+fn a_slow_recovery_is_caught() {
+    let resumes_after = |trial, seconds| {
+        let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
+        let waited = (3..seconds).fold(crashed, |story, _| story.unanswered(&[B]));
+        let fresh = Record { time_ms: NOW_MS + 10_000, ..A };
+        Signal::ALL.into_iter().fold(waited, |story, signal| Story { signal, ..story }.acked(&[fresh]))
+    };
+    resumes_after(Trial::WriterCrash, 6).breaks(&[]);
+    resumes_after(Trial::WriterCrash, 7).breaks(&[SlowRecovery]);
+    resumes_after(Trial::CoordinatorCrash, 9).breaks(&[]);
+    resumes_after(Trial::CoordinatorCrash, 10).breaks(&[SlowRecovery]);
+    let restarting = Story::new(Signal::Logs).then(Event::Trial(Trial::RollingRestart));
+    restarting.unanswered(&[A]).concurrently().breaks(&[SlowRecovery]);
+}
+
+#[test]
+fn a_run_without_answers_proves_nothing() {
+    let mut story = Story::new(Signal::Logs);
+    story.entries.truncate(2);
+    story.breaks(&[Vacuous]);
+}

@@ -1,0 +1,201 @@
+//! The only way to the nodes. Every exchange goes into the history.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use reqwest::RequestBuilder;
+use serde_json::json;
+
+use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
+use crate::query::Query;
+use crate::send::{self, exchange};
+
+/// Longer than any pause, so that what a woken node answers is heard.
+pub const PATIENCE: Duration = Duration::from_secs(70);
+const BRIEF: Duration = Duration::from_secs(3);
+const TENANT_HEADER: &str = "X-Scope-OrgID";
+
+pub struct Client {
+    pub history: Arc<Recorder>,
+    pub urls: Vec<String>,
+    http: reqwest::Client,
+    tenant: String,
+    /// Nodes that a load balancer has taken out of service.
+    drained: Vec<AtomicBool>,
+    newest_status: Mutex<Arc<Status>>,
+}
+
+impl Client {
+    pub fn new(history: Arc<Recorder>, urls: Vec<String>) -> Result<Self> {
+        Ok(Self {
+            http: reqwest::Client::builder()
+                .no_proxy()
+                .connect_timeout(BRIEF)
+                .timeout(PATIENCE)
+                .build()?,
+            // A tenant of its own lets a run share a cluster with other runs.
+            tenant: format!("faults-{}", history.now_us()),
+            drained: urls.iter().map(|_| AtomicBool::new(false)).collect(),
+            newest_status: Mutex::default(),
+            history,
+            urls,
+        })
+    }
+
+    pub fn pick_node(&self, random: &mut impl Rng) -> usize {
+        (0..self.urls.len())
+            .filter(|node| !self.drained[*node].load(Ordering::Relaxed))
+            .choose(random)
+            .unwrap_or(0)
+    }
+
+    pub fn set_drained(&self, node: usize, is_drained: bool) {
+        self.drained[node].store(is_drained, Ordering::Relaxed);
+    }
+
+    fn get(&self, node: usize, path: &str) -> RequestBuilder {
+        self.http.get(format!("{}{path}", self.urls[node]))
+    }
+
+    /// Whether the node gave a final answer.
+    pub async fn write(
+        &self,
+        node: usize,
+        signal: Signal,
+        records: &[Record],
+        otlp: bool,
+        timeout: Duration,
+    ) -> bool {
+        let request = send::request(&self.http, &self.urls[node], signal, records, otlp);
+        let start_us = self.history.now_us();
+        let reply = exchange(request.header(TENANT_HEADER, &self.tenant).timeout(timeout))
+            .await
+            .and_then(send::refusals);
+        let is_final = reply.is_ok();
+        self.history.record(
+            start_us,
+            Some(node),
+            Event::Write { signal, records: records.to_vec(), reply },
+        );
+        is_final
+    }
+
+    /// Load that is not recorded. It has another tenant and the same names, so a leak shows as records never sent.
+    pub async fn write_ballast(&self, node: usize, signal: Signal, records: &[Record]) {
+        let request = send::request(&self.http, &self.urls[node], signal, records, false);
+        let _ = exchange(
+            request.header(TENANT_HEADER, "faults-ballast").timeout(Duration::from_secs(10)),
+        )
+        .await;
+    }
+
+    /// Whether the node answered.
+    pub async fn read(&self, node: usize, query: Query) -> bool {
+        let (path, parameters) = query.request();
+        let request = self.get(node, &path).query(&parameters).header(TENANT_HEADER, &self.tenant);
+        let start_us = self.history.now_us();
+        let answers = exchange(request).await.and_then(|(status, body)| {
+            if status == 200 || status == 404 && query.is_trace_by_id() {
+                query.answers(&body).map_err(|error| Failure::Garbled(format!("{error:#}")))
+            } else {
+                Err(Failure::Status(status, body))
+            }
+        });
+        let text =
+            parameters.iter().fold(path, |text, (name, value)| format!("{text} {name}={value}"));
+        let record = |selection, reply| {
+            self.history.record(
+                start_us,
+                Some(node),
+                Event::Read { selection, query: text.clone(), reply },
+            );
+        };
+        let is_answered = answers.is_ok();
+        match answers {
+            Ok(answers) => {
+                answers.into_iter().for_each(|(selection, answer)| record(selection, Ok(answer)))
+            }
+            Err(failure) => record(query.selection, Err(failure)),
+        }
+        is_answered
+    }
+
+    /// Records the node's view of the map, and its gauges, if it answers.
+    pub async fn inspect(&self, node: usize) {
+        let start_us = self.history.now_us();
+        if let Ok((200, body)) = exchange(self.get(node, "/admin/status").timeout(BRIEF)).await {
+            match serde_json::from_str::<Status>(&body) {
+                Ok(status) => {
+                    self.history.record(start_us, Some(node), Event::Status(status.clone()));
+                    let mut newest = self.newest_status.lock();
+                    if status.generation >= newest.generation {
+                        *newest = Arc::new(status);
+                    }
+                }
+                Err(error) => self
+                    .history
+                    .note(Some(node), Event::Stuck(format!("unreadable status: {error}"))),
+            }
+        }
+        let start_us = self.history.now_us();
+        if let Ok((200, body)) = exchange(self.get(node, "/metrics").timeout(BRIEF)).await {
+            let value =
+                |name| body.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok());
+            if let (Some(reroutes), Some(resident)) =
+                (value("treering_reroutes_total "), value("process_resident_memory_bytes "))
+            {
+                let gauges =
+                    Event::Gauges { reroutes: reroutes as u64, resident_bytes: resident as u64 };
+                self.history.record(start_us, Some(node), gauges);
+            }
+        }
+    }
+
+    pub fn status(&self) -> Arc<Status> {
+        self.newest_status.lock().clone()
+    }
+
+    pub async fn is_ready(&self, node: usize) -> bool {
+        matches!(exchange(self.get(node, "/ready").timeout(BRIEF)).await, Ok((200, _)))
+    }
+
+    pub async fn wait_until_ready(&self, node: usize) -> bool {
+        until(PATIENCE, || self.is_ready(node)).await
+    }
+
+    /// Whether the cluster agreed to open an epoch.
+    pub async fn scale(&self, node: usize, ranges: u32) -> bool {
+        let request = self
+            .http
+            .post(format!("{}/admin/scale", self.urls[node]))
+            .json(&json!({"Fixed": ranges}));
+        let start_us = self.history.now_us();
+        let is_done = matches!(exchange(request.timeout(BRIEF * 2)).await, Ok((200, _)));
+        self.history.record(
+            start_us,
+            Some(node),
+            Event::Fault(format!("scale to {ranges}: {is_done}")),
+        );
+        is_done
+    }
+}
+
+/// Repeats an attempt until it succeeds. False if `limit` passes first. No attempt is cut short, so each is recorded.
+pub async fn until<F: Future<Output = bool>>(
+    limit: Duration,
+    mut attempt: impl FnMut() -> F,
+) -> bool {
+    let deadline = tokio::time::Instant::now() + limit;
+    while !attempt().await {
+        if tokio::time::Instant::now() > deadline {
+            return false;
+        }
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+    true
+}

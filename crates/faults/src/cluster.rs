@@ -1,0 +1,309 @@
+//! The store and the nodes, as real processes on loopback. Every operation tolerates another fault overlapping it.
+
+use std::fs::File;
+use std::net::{Ipv4Addr, TcpListener};
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::Mutex;
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::{Value, json};
+
+use crate::client::{Client, PATIENCE, until};
+use crate::history::{Event, Recorder, Settings};
+use crate::network::{Callee, Network};
+
+pub const MAX_NODES: usize = 10;
+const PORTS: u16 = 2 + 3 * MAX_NODES as u16;
+const BUCKET: &str = "s3://treering/faults";
+/// As long as Kubernetes waits between SIGTERM and SIGKILL.
+const GRACE: Duration = Duration::from_secs(30);
+
+/// Ends the process when dropped.
+struct Process {
+    child: Child,
+    was_asked_to_stop: bool,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.child.kill();
+        let _ = self.child.wait();
+    }
+}
+
+pub struct Layout {
+    pub binary: PathBuf,
+    pub dir: PathBuf,
+    pub first_port: u16,
+    pub nodes: usize,
+    pub settings: Settings,
+    /// Flushes, dormancy and deletion come within seconds, and traffic passes through relays. Otherwise nodes have
+    /// their default timers and talk directly, as for measuring.
+    pub is_hurried: bool,
+}
+
+pub struct Cluster {
+    pub client: Arc<Client>,
+    pub network: Arc<Network>,
+    layout: Layout,
+    /// Holding the first port of a block keeps other runs out of the rest.
+    _reservation: TcpListener,
+    store_port: u16,
+    store: Mutex<Option<Process>>,
+    store_rules: tokio::sync::Mutex<Vec<Value>>,
+    nodes: Vec<Mutex<Option<Process>>>,
+    http: reqwest::Client,
+}
+
+#[derive(Clone, Copy)]
+enum Port {
+    Listen = 1,
+    FromNodes,
+    ToStore,
+}
+
+fn node_port(store_port: u16, node: usize, port: Port) -> u16 {
+    store_port + 3 * node as u16 + port as u16
+}
+
+fn url(port: u16) -> String {
+    format!("http://127.0.0.1:{port}")
+}
+
+fn spawn(command: &mut Command, log: &Path) -> Result<Process> {
+    let log = File::options().create(true).append(true).open(log)?;
+    let child =
+        command.stdout(log.try_clone()?).stderr(log).spawn().context("starting treering")?;
+    Ok(Process { child, was_asked_to_stop: false })
+}
+
+impl Cluster {
+    /// Starts the store and the relays, but no node.
+    pub async fn start(layout: Layout, history: Arc<Recorder>) -> Result<Arc<Self>> {
+        let mut blocks = (layout.first_port..u16::MAX - PORTS).step_by(PORTS.into()).take(30);
+        let reservation =
+            blocks.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
+        let reservation = reservation.context("no free block of ports")?;
+        let store_port = reservation.local_addr()?.port() + 1;
+        let urls =
+            (0..layout.nodes).map(|node| url(node_port(store_port, node, Port::Listen))).collect();
+        let this = Arc::new(Self {
+            client: Arc::new(Client::new(history, urls)?),
+            network: Network::new(),
+            _reservation: reservation,
+            store_port,
+            store: Mutex::default(),
+            store_rules: Default::default(),
+            nodes: (0..layout.nodes).map(|_| Mutex::default()).collect(),
+            http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?,
+            layout,
+        });
+        let mut store = this.command(store_port, "store");
+        store.args([
+            "store",
+            "--latency",
+            "20ms..200ms",
+            "--listen",
+            &format!("127.0.0.1:{store_port}"),
+            "--dir",
+        ]);
+        *this.store.lock() = Some(spawn(
+            store.arg(this.layout.dir.join("store")),
+            &this.layout.dir.join("store.log"),
+        )?);
+        let answers =
+            || async { this.http.get(format!("{}/_stats", url(store_port))).send().await.is_ok() };
+        ensure!(until(PATIENCE, answers).await, "the store did not start");
+        for node in this.nodes() {
+            let port = |port| node_port(store_port, node, port);
+            this.network
+                .relay(port(Port::FromNodes), port(Port::Listen), None, Callee::Node(node))
+                .await?;
+            this.network.relay(port(Port::ToStore), store_port, Some(node), Callee::Store).await?;
+        }
+        Ok(this)
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.nodes.len()
+    }
+
+    pub fn key_id(node: usize) -> String {
+        format!("node-{node}")
+    }
+
+    fn command(&self, store_port: u16, key_id: &str) -> Command {
+        let mut command = Command::new(&self.layout.binary);
+        command.env_clear().envs(std::env::var("RUST_LOG").map(|filter| ("RUST_LOG", filter)));
+        command
+            .env("AWS_ENDPOINT", url(store_port))
+            .env("AWS_ALLOW_HTTP", "true")
+            .env("AWS_ACCESS_KEY_ID", key_id);
+        command.env("AWS_SECRET_ACCESS_KEY", "treering-dev-secret");
+        command
+    }
+
+    async fn run_tool(&self, arguments: &[&str]) -> Result<(bool, String)> {
+        let mut command = tokio::process::Command::from(self.command(self.store_port, "tool"));
+        let output =
+            command.args(arguments).args(["--store", BUCKET]).kill_on_drop(true).output().await?;
+        Ok((
+            output.status.success(),
+            String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
+        ))
+    }
+
+    /// Lays out past epochs, by their start in seconds since 1970 and their ranges.
+    pub async fn lay_out(&self, epochs: &[(u64, u32)]) -> Result<()> {
+        let time = |seconds| {
+            humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(seconds))
+        };
+        let epochs: Vec<_> =
+            epochs.iter().map(|(start, ranges)| format!("{}={ranges}", time(*start))).collect();
+        let (is_done, output) = self.run_tool(&["init", "--history", &epochs.join(",")]).await?;
+        ensure!(is_done, "treering init: {output}");
+        Ok(())
+    }
+
+    pub async fn fsck(&self) -> Result<()> {
+        let (is_clean, output) = self.run_tool(&["fsck"]).await?;
+        self.client.history.note(None, Event::Fsck { is_clean, output });
+        Ok(())
+    }
+
+    fn advertised_port(&self, node: usize) -> u16 {
+        node_port(
+            self.store_port,
+            node,
+            if self.layout.is_hurried { Port::FromNodes } else { Port::Listen },
+        )
+    }
+
+    /// The node that the map knows by this address.
+    pub fn node_at(&self, address: &Option<String>) -> Option<usize> {
+        self.nodes().find(|node| address.as_deref() == Some(&url(self.advertised_port(*node))))
+    }
+
+    pub fn coordinator(&self) -> Option<usize> {
+        self.node_at(&self.client.status().coordinator)
+    }
+
+    /// Starts the node unless it is running, in its old working directory or an empty one.
+    pub fn start_node(&self, node: usize, skew_seconds: i64, keeps_disk: bool) -> Result<()> {
+        self.reap(node);
+        let mut process = self.nodes[node].lock();
+        if process.is_some() {
+            return Ok(());
+        }
+        let Layout { dir, settings, is_hurried, .. } = &self.layout;
+        let disk = dir.join(Self::key_id(node));
+        if !keeps_disk && disk.exists() {
+            std::fs::remove_dir_all(&disk)?;
+        }
+        std::fs::create_dir_all(&disk)?;
+        let port = |port| node_port(self.store_port, node, port);
+        let mut command = self.command(
+            if *is_hurried { port(Port::ToStore) } else { self.store_port },
+            &Self::key_id(node),
+        );
+        command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
+        command.env("TREERING_CLOCK_SKEW_SECS", skew_seconds.to_string());
+        command.args(["serve", "--store", BUCKET, "--cores=2"]).args([
+            format!("--listen=127.0.0.1:{}", port(Port::Listen)),
+            format!("--advertise=127.0.0.1:{}", self.advertised_port(node)),
+            format!("--retention={}ms", settings.retention_ms),
+            format!("--max-future={}ms", settings.max_future_ms),
+        ]);
+        command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
+        if *is_hurried {
+            command.args(["--flush-interval=3s", "--quiet-after=3s", "--query-timeout=8s"]);
+        }
+        let started = process.insert(spawn(&mut command, &dir.join(format!("node-{node}.log")))?);
+        self.network.set_process_id(node, started.child.id());
+        let text = format!(
+            "start, clock {skew_seconds:+} s, {} disk",
+            if keeps_disk { "old" } else { "empty" }
+        );
+        self.client.history.note(Some(node), Event::Fault(text));
+        Ok(())
+    }
+
+    /// Notices that the node has ended, and records it if that was not asked for or did not go well.
+    pub fn reap(&self, node: usize) {
+        let mut slot = self.nodes[node].lock();
+        let Some(process) = slot.as_mut() else { return };
+        let Ok(Some(status)) = process.child.try_wait() else { return };
+        // SIGTERM may come before the node has set its handler, which leaves no exit code.
+        let was_terminated =
+            std::os::unix::process::ExitStatusExt::signal(&status) == Some(Signal::TERM.as_raw());
+        if !(process.was_asked_to_stop && (status.success() || was_terminated)) {
+            let log = std::fs::read_to_string(self.layout.dir.join(format!("node-{node}.log")))
+                .unwrap_or_default();
+            let last_line = log.lines().next_back().unwrap_or_default();
+            self.client.history.note(Some(node), Event::Exit(format!("{status}: {last_line}")));
+        }
+        *slot = None;
+    }
+
+    pub fn kill(&self, node: usize) {
+        self.reap(node);
+        *self.nodes[node].lock() = None;
+    }
+
+    /// Returns the id of the process that got the signal.
+    pub fn signal(&self, node: usize, signal: Signal) -> Option<u32> {
+        let mut slot = self.nodes[node].lock();
+        let process = slot.as_mut()?;
+        process.was_asked_to_stop |= signal == Signal::TERM;
+        kill_process(Pid::from_child(&process.child), signal).ok()?;
+        Some(process.child.id())
+    }
+
+    /// Sends SIGTERM and waits for the end, with SIGKILL if that takes too long.
+    pub async fn terminate(&self, node: usize) {
+        let Some(id) = self.signal(node, Signal::TERM) else { return };
+        let has_ended = || async {
+            self.reap(node);
+            self.nodes[node].lock().as_ref().is_none_or(|process| process.child.id() != id)
+        };
+        if !until(GRACE, has_ended).await {
+            self.client
+                .history
+                .note(Some(node), Event::Fault("SIGKILL, after SIGTERM went unheeded".into()));
+            self.kill(node);
+        }
+    }
+
+    /// Applies the store's fault rules for a while, beside any others that stand.
+    pub async fn trouble_store(
+        &self,
+        rules: &[Value],
+        duration: Duration,
+        seed: u64,
+    ) -> Result<()> {
+        self.change_store_rules(seed, |all| all.extend_from_slice(rules)).await?;
+        tokio::time::sleep(duration).await;
+        self.change_store_rules(seed, |all| all.retain(|rule| !rules.contains(rule))).await
+    }
+
+    async fn change_store_rules(
+        &self,
+        seed: u64,
+        change: impl FnOnce(&mut Vec<Value>),
+    ) -> Result<()> {
+        let mut rules = self.store_rules.lock().await;
+        change(&mut rules);
+        let request = self.http.put(format!("{}/_faults", url(self.store_port)));
+        request.json(&json!({"seed": seed, "rules": *rules})).send().await?.error_for_status()?;
+        Ok(())
+    }
+
+    pub fn stop(&self) {
+        self.nodes().for_each(|node| self.kill(node));
+        *self.store.lock() = None;
+    }
+}

@@ -1,0 +1,218 @@
+//! Everything that clients sent and got back, as one JSON entry a line. A verdict depends on this alone, so it can be
+//! reached again from the file.
+
+use std::fs::File;
+use std::io::{BufRead, BufReader, BufWriter, Write};
+use std::path::Path;
+use std::time::{Instant, SystemTime};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+/// Series, log streams and traces of one signal. Stream `n` belongs to service `n % SERVICES`.
+pub const STREAMS: u32 = 48;
+pub const SERVICES: u32 = 6;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Signal {
+    Metrics,
+    Logs,
+    Traces,
+}
+
+impl Signal {
+    pub const ALL: [Signal; 3] = [Signal::Metrics, Signal::Logs, Signal::Traces];
+
+    /// Some lines are sent three times in their request, and all three must be kept.
+    pub fn copies(self, id: u64) -> u64 {
+        if self == Signal::Logs && id.is_multiple_of(16) { 3 } else { 1 }
+    }
+}
+
+/// A sample, line or span. Its id is unique in a run, and is the sample's value, the line's text or the span's id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Record {
+    #[serde(rename = "s")]
+    pub stream: u32,
+    #[serde(rename = "t")]
+    pub time_ms: i64,
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Scope {
+    All,
+    Service(u32),
+    Stream(u32),
+}
+
+impl Scope {
+    pub fn streams(self) -> impl Iterator<Item = u32> {
+        (0..STREAMS).filter(move |stream| match self {
+            Scope::All => true,
+            Scope::Service(service) => stream % SERVICES == service,
+            Scope::Stream(only) => *stream == only,
+        })
+    }
+}
+
+/// The records that a query covers: those after `after_ms`, up to and including `until_ms`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Selection {
+    pub signal: Signal,
+    pub scope: Scope,
+    pub after_ms: i64,
+    pub until_ms: i64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Failure {
+    /// No connection was made, so the request had no effect.
+    Unreachable,
+    /// The connection broke or the client gave up.
+    NoReply(String),
+    Status(u16, String),
+    /// A success whose body is not what the protocol says.
+    Garbled(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Listing(Vec<Record>),
+    /// Records counted, by stream.
+    Counts(Vec<(u32, u64)>),
+    /// Ids added up, by service.
+    Sums(Vec<(u32, u64)>),
+}
+
+/// The part of `GET /admin/status` that the promises speak of. Times are in nanoseconds.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    pub generation: u64,
+    pub horizon: i64,
+    pub floor: i64,
+    pub coordinator: Option<String>,
+    pub members: Vec<Member>,
+    pub epochs: Vec<Epoch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub id: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Epoch {
+    pub id: u64,
+    pub start: Option<i64>,
+    pub databases: Vec<Database>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Database {
+    pub id: String,
+    pub first_key: u64,
+    pub owner: Option<String>,
+    pub token: Option<u64>,
+}
+
+/// A fault with a stated recovery target.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trial {
+    WriterCrash,
+    CoordinatorCrash,
+    RollingRestart,
+    FailingStore,
+    Outage,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub retention_ms: i64,
+    pub max_future_ms: i64,
+    /// Each node's `--memory`, where it is known.
+    pub memory_bytes: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Event {
+    Settings(Settings),
+    /// One request. A success holds the number of its records that were refused, and the reason.
+    Write {
+        signal: Signal,
+        records: Vec<Record>,
+        reply: Result<(u64, String), Failure>,
+    },
+    Read {
+        selection: Selection,
+        query: String,
+        reply: Result<Answer, Failure>,
+    },
+    Status(Status),
+    Gauges {
+        reroutes: u64,
+        resident_bytes: u64,
+    },
+    Fault(String),
+    Trial(Trial),
+    /// A node ended though nobody asked it to, or ended badly when asked.
+    Exit(String),
+    /// Something that must work once the faults are over did not.
+    Stuck(String),
+    Fsck {
+        is_clean: bool,
+        output: String,
+    },
+}
+
+/// Times are microseconds since 1970, read from one monotonic clock.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry {
+    pub start_us: i64,
+    pub end_us: i64,
+    pub node: Option<usize>,
+    pub event: Event,
+}
+
+pub struct Recorder {
+    origin: Instant,
+    origin_us: i64,
+    file: Mutex<BufWriter<File>>,
+}
+
+impl Recorder {
+    pub fn create(path: &Path) -> Result<Self> {
+        let file =
+            File::create_new(path).with_context(|| format!("creating {}", path.display()))?;
+        let origin_us = SystemTime::UNIX_EPOCH.elapsed()?.as_micros() as i64;
+        Ok(Self { origin: Instant::now(), origin_us, file: Mutex::new(BufWriter::new(file)) })
+    }
+
+    pub fn now_us(&self) -> i64 {
+        self.origin_us + self.origin.elapsed().as_micros() as i64
+    }
+
+    pub fn now_ms(&self) -> i64 {
+        self.now_us() / 1000
+    }
+
+    /// Records something that began at `start_us` and ends now.
+    pub fn record(&self, start_us: i64, node: Option<usize>, event: Event) {
+        let entry = Entry { start_us, end_us: self.now_us(), node, event };
+        let line = serde_json::to_string(&entry).expect("an entry is plain data");
+        let mut file = self.file.lock();
+        writeln!(file, "{line}")
+            .and_then(|()| file.flush())
+            .expect("no verdict is possible without the history");
+    }
+
+    pub fn note(&self, node: Option<usize>, event: Event) {
+        self.record(self.now_us(), node, event);
+    }
+}
+
+pub fn load(path: &Path) -> Result<Vec<Entry>> {
+    let file = File::open(path).with_context(|| format!("opening {}", path.display()))?;
+    BufReader::new(file).lines().map(|line| Ok(serde_json::from_str(&line?)?)).collect()
+}

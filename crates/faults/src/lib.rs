@@ -1,0 +1,220 @@
+//! Checks Treering's promises from outside: it loads real nodes through the public protocols while they fail, records
+//! every request and reply, and judges that history. It was written from the documents, and shares no code with the
+//! product. `docs/guarantees.md` is its manual.
+
+mod check;
+mod client;
+mod cluster;
+mod history;
+mod nemesis;
+mod network;
+mod query;
+mod scenario;
+mod send;
+mod workload;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rand::prelude::*;
+
+pub use check::Report;
+use client::Client;
+use cluster::{Cluster, Layout, MAX_NODES};
+use history::{Event, Recorder, Settings};
+use nemesis::{Fault, Moment, Nemesis};
+use scenario::Scenario;
+use workload::{Load, Workload};
+
+const HISTORY_FILE: &str = "history.jsonl";
+const RETENTION_SECONDS: u64 = 12 * 3600;
+
+/// Start a store and nodes, inject faults under load, and check the history
+#[derive(Debug, clap::Parser)]
+pub struct Run {
+    /// The treering binary
+    #[arg(long, default_value = "target/release/treering")]
+    binary: PathBuf,
+    /// A new directory for the history, the bucket and the nodes' logs
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, value_enum, default_value = "mixed")]
+    scenario: Scenario,
+    /// Chooses the faults and the records. Their timing still varies
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long to go on starting faults. The recovery scenario takes 7 minutes regardless
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    #[arg(long, default_value_t = 4)]
+    nodes: usize,
+    /// The first loopback port to try. A run takes 32
+    #[arg(long, default_value_t = 27000)]
+    port: u16,
+    /// Limit the mixed scenario to these faults
+    #[arg(long, value_enum, value_delimiter = ',')]
+    faults: Vec<Fault>,
+    /// Limit the mixed scenario to these moments
+    #[arg(long, value_enum, value_delimiter = ',')]
+    moments: Vec<Moment>,
+    #[command(flatten)]
+    load: Load,
+}
+
+/// Load and check a running cluster, while something else injects the faults
+#[derive(Debug, clap::Parser)]
+pub struct Observe {
+    /// The nodes. This machine's clock must be within 2 s of the store's
+    #[arg(long, required = true, value_delimiter = ',')]
+    urls: Vec<String>,
+    /// A new directory for the history
+    #[arg(long)]
+    dir: PathBuf,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// How long to send for. The faults must be over by then
+    #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The cluster's retention
+    #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
+    retention: Duration,
+    /// The cluster's max-future
+    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    max_future: Duration,
+    /// Open an epoch of 1 to 7 ranges this often
+    #[arg(long, value_parser = humantime::parse_duration)]
+    scale_every: Option<Duration>,
+    #[command(flatten)]
+    load: Load,
+}
+
+fn new_history(dir: &Path) -> Result<Arc<Recorder>> {
+    std::fs::create_dir_all(dir)?;
+    Ok(Arc::new(Recorder::create(&dir.join(HISTORY_FILE))?))
+}
+
+/// Judges the history that a run left in `dir`.
+pub fn check(dir: &Path) -> Result<Report> {
+    check::check(&history::load(&dir.join(HISTORY_FILE))?)
+}
+
+impl Run {
+    pub async fn run(&self) -> Result<Report> {
+        ensure!((2..=MAX_NODES).contains(&self.nodes), "--nodes must be from 2 to {MAX_NODES}");
+        let history = new_history(&self.dir)?;
+        let is_hurried = self.scenario != Scenario::Recovery;
+        // A short max-future brings cutovers sooner. The default one accepts senders that are 90 s ahead.
+        let max_future_ms =
+            if is_hurried && !self.seed.is_multiple_of(4) { 10_000 } else { 120_000 };
+        let settings = Settings {
+            retention_ms: RETENTION_SECONDS as i64 * 1000,
+            max_future_ms,
+            memory_bytes: Some(1 << 30),
+        };
+        let layout = Layout {
+            binary: self
+                .binary
+                .canonicalize()
+                .with_context(|| format!("finding {}", self.binary.display()))?,
+            dir: self.dir.canonicalize()?,
+            first_port: self.port,
+            nodes: self.nodes,
+            settings: settings.clone(),
+            is_hurried,
+        };
+        let cluster = Cluster::start(layout, history).await?;
+        let outcome = self.exercise(&cluster, settings).await;
+        cluster.stop();
+        outcome?;
+        check(&self.dir)
+    }
+
+    /// The first epochs pass the floor, and are deleted, during the run. The others take the late records.
+    fn past_epochs(&self, now_seconds: u64) -> Vec<(u64, u32)> {
+        let (now, ranges) = (now_seconds / 15 * 15, self.nodes as u32);
+        let floor = now - RETENTION_SECONDS;
+        let expiring = [(floor - 3600, 1), (floor + 30, 2), (floor + 75, 1), (floor + 150, 2)];
+        let kept = [(9, 1), (7, 3), (5, 2), (3, 1), (2, 2), (1, ranges)]
+            .map(|(hours, n)| (now - hours * 3600, n));
+        match self.scenario {
+            Scenario::Recovery => vec![(now - 3600, ranges)],
+            _ => [&expiring[..], &kept].concat(),
+        }
+    }
+
+    async fn exercise(&self, cluster: &Arc<Cluster>, settings: Settings) -> Result<()> {
+        let client = &cluster.client;
+        let mut random = StdRng::seed_from_u64(self.seed);
+        cluster.lay_out(&self.past_epochs(client.history.now_ms() as u64 / 1000)).await?;
+        for node in cluster.nodes() {
+            let skews = [-90, 90, 0];
+            let skew_seconds = match self.scenario {
+                Scenario::Recovery => 0,
+                Scenario::LateRecords => skews[node % 3],
+                _ => skews[random.random_range(0..3)],
+            };
+            cluster.start_node(node, skew_seconds, false)?;
+        }
+        let nodes = ready_nodes(client, true).await;
+        let is_steady = self.scenario == Scenario::Recovery;
+        let workload =
+            Workload::start(client.clone(), settings, self.load, is_steady, random.random());
+        if nodes.len() == self.nodes {
+            scenario::play(
+                self,
+                Nemesis { cluster: cluster.clone(), workload: workload.clone(), random },
+            )
+            .await?;
+        }
+        // A node that got SIGTERM in the last fault may still be on its way out.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        workload.drain().await;
+        cluster.nodes().try_for_each(|node| cluster.start_node(node, 0, true))?;
+        workload.audit(&ready_nodes(client, true).await).await;
+
+        // Whatever was read must be in the bucket, and not merely in some node's memory.
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.nodes().try_for_each(|node| cluster.start_node(node, 0, false))?;
+        workload.audit(&ready_nodes(client, true).await).await;
+        cluster.nodes().for_each(|node| cluster.kill(node));
+        cluster.fsck().await
+    }
+}
+
+async fn ready_nodes(client: &Client, needs_all: bool) -> Vec<usize> {
+    let waits = (0..client.urls.len())
+        .map(|node| async move { (node, client.wait_until_ready(node).await) });
+    let (ready, others): (Vec<_>, Vec<_>) =
+        futures::future::join_all(waits).await.into_iter().partition(|wait| wait.1);
+    if needs_all || ready.is_empty() {
+        others.iter().for_each(|(node, _)| {
+            client.history.note(Some(*node), Event::Stuck("never became ready".into()))
+        });
+    }
+    ready.into_iter().map(|(node, _)| node).collect()
+}
+
+impl Observe {
+    pub async fn run(&self) -> Result<Report> {
+        let urls = self.urls.iter().map(|url| url.trim_end_matches('/').into()).collect();
+        let client = Arc::new(Client::new(new_history(&self.dir)?, urls)?);
+        let (retention_ms, max_future_ms) =
+            (self.retention.as_millis() as i64, self.max_future.as_millis() as i64);
+        let settings = Settings { retention_ms, max_future_ms, memory_bytes: None };
+        let mut random = StdRng::seed_from_u64(self.seed);
+        let workload = Workload::start(client.clone(), settings, self.load, false, random.random());
+        let scaling = async {
+            loop {
+                tokio::time::sleep(self.scale_every.unwrap_or(Duration::MAX)).await;
+                client.scale(client.pick_node(&mut random), random.random_range(1..=7)).await;
+            }
+        };
+        let _: Result<(), _> = tokio::time::timeout(self.duration, scaling).await;
+        workload.drain().await;
+        // Some nodes may have been destroyed for good.
+        workload.audit(&ready_nodes(&client, false).await).await;
+        check(&self.dir)
+    }
+}

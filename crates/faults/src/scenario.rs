@@ -1,0 +1,212 @@
+//! What happens to the cluster during a run.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use rand::prelude::*;
+use serde_json::json;
+use tokio::time::{Instant, sleep};
+
+use crate::Run;
+use crate::history::{Event, Trial};
+use crate::nemesis::{Fault, Moment, Nemesis, Strike};
+use crate::network::{Callee, Cut, Direction};
+
+#[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
+pub enum Scenario {
+    /// Every fault, at every moment, two at a time
+    Mixed,
+    /// A writer is paused or cut off for 40 s in mid-flush, and wakes with writes, a manifest and queries in hand
+    Zombie,
+    /// With clocks 90 s apart, records come hours late and re-batched, through nodes with stale maps, across cutovers
+    LateRecords,
+    /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
+    Recovery,
+}
+
+fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
+    let end = Instant::now() + run.duration;
+    match run.scenario {
+        Scenario::Mixed => {
+            let random = StdRng::from_rng(&mut nemesis.random);
+            let second = Nemesis {
+                cluster: nemesis.cluster.clone(),
+                workload: nemesis.workload.clone(),
+                random,
+            };
+            // The second lane rests longer, so that some faults strike alone and some overlap.
+            tokio::try_join!(mixed(run, nemesis, end, 5), mixed(run, second, end, 25)).map(|_| ())
+        }
+        Scenario::Zombie => zombie(nemesis, end).await,
+        Scenario::LateRecords => late_records(nemesis, end).await,
+        Scenario::Recovery => recovery(nemesis).await,
+    }
+}
+
+/// Deals the values in a random order, and each once before any comes again.
+fn deal<T: Copy + ValueEnum>(deck: &mut Vec<T>, chosen: &[T], random: &mut StdRng) -> T {
+    if deck.is_empty() {
+        deck.extend(if chosen.is_empty() { T::value_variants() } else { chosen });
+    }
+    deck.swap_remove(random.random_range(0..deck.len()))
+}
+
+async fn mixed(
+    run: &Run,
+    mut nemesis: Nemesis,
+    end: Instant,
+    longest_rest_seconds: u64,
+) -> Result<()> {
+    let (mut faults, mut moments) = (Vec::new(), Vec::new());
+    // The plan has its own generator, so that a seed gives the same strikes however each of them turns out.
+    let mut plan = StdRng::from_rng(&mut nemesis.random);
+    loop {
+        tokio::time::sleep_until(
+            end.min(Instant::now() + seconds(plan.random_range(1..=longest_rest_seconds))),
+        )
+        .await;
+        if Instant::now() >= end {
+            return Ok(());
+        }
+        let strike = Strike {
+            fault: deal(&mut faults, &run.faults, &mut plan),
+            moment: deal(&mut moments, &run.moments, &mut plan),
+            at_coordinator: plan.random_ratio(2, 5),
+            // Around the lease and election timers, and well past them.
+            duration: Duration::from_millis(
+                [1500, 2600, 3500, 6000, 9000, 15_000][plan.random_range(0..6)],
+            ),
+        };
+        nemesis.strike(strike).await?;
+    }
+}
+
+async fn zombie(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let faults = [Fault::Pause, Fault::CutOff, Fault::Pause, Fault::CutFromNodes];
+    let mut round = nemesis.random.random_range(0..faults.len());
+    while Instant::now() < end {
+        sleep(seconds(8)).await;
+        round += 1;
+        // Files are deleted 38 s after they die, so the longer absence also outlasts the successor's first compaction.
+        let duration = seconds(if nemesis.random.random() { 40 } else { 60 });
+        let at_coordinator = nemesis.random.random();
+        nemesis
+            .strike(Strike {
+                fault: faults[round % faults.len()],
+                moment: Moment::Flush,
+                at_coordinator,
+                duration,
+            })
+            .await?;
+    }
+    sleep(seconds(8)).await;
+    Ok(())
+}
+
+async fn late_records(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let cluster = nemesis.cluster.clone();
+    let client = &cluster.client;
+    while Instant::now() < end {
+        // This node goes on taking requests with a map that lacks the new epoch and the woken databases.
+        let stale = nemesis.random.random_range(cluster.nodes());
+        let cuts = [Cut {
+            caller: stale,
+            callee: Callee::Store,
+            direction: Direction::Replies,
+            resets: false,
+        }];
+        let start_us = client.history.now_us();
+        cluster.network.cut(&cuts);
+        sleep(seconds(4)).await;
+        client.scale((stale + 1) % cluster.nodes().len(), nemesis.random.random_range(1..=7)).await;
+        for _ in 0..nemesis.random.random_range(4..12) {
+            if let Some(start) =
+                client.status().epochs.choose(&mut nemesis.random).and_then(|epoch| epoch.start)
+            {
+                nemesis.workload.send_late(start / 1_000_000 + 500, &mut nemesis.random);
+            }
+            sleep(seconds(2)).await;
+        }
+        cluster.network.heal(&cuts);
+        client.history.record(start_us, Some(stale), Event::Fault("a stale map".into()));
+        sleep(seconds(4)).await;
+    }
+    Ok(())
+}
+
+async fn recovery(mut nemesis: Nemesis) -> Result<()> {
+    use Trial::*;
+    let cluster = nemesis.cluster.clone();
+    let client = &cluster.client;
+    for trial in [
+        FailingStore,
+        WriterCrash,
+        CoordinatorCrash,
+        WriterCrash,
+        CoordinatorCrash,
+        RollingRestart,
+        Outage,
+    ] {
+        // Long enough for a node that has returned to be given a range.
+        sleep(seconds(20) + Duration::from_millis(nemesis.random.random_range(0..1000))).await;
+        let start_us = client.history.now_us();
+        let mut victim = None;
+        match trial {
+            WriterCrash | CoordinatorCrash => {
+                let (status, coordinator) = (client.status(), cluster.coordinator());
+                let current =
+                    status.epochs.iter().rfind(|epoch| epoch.start < Some(start_us * 1000));
+                let owners = current.into_iter().flat_map(|epoch| &epoch.databases);
+                let owners = owners.filter_map(|database| cluster.node_at(&database.owner));
+                let fitting = owners
+                    .filter(|node| (Some(*node) == coordinator) == (trial == CoordinatorCrash));
+                let node = fitting
+                    .choose(&mut nemesis.random)
+                    .with_context(|| format!("no writer fits {trial:?}"))?;
+                client.set_drained(node, true);
+                cluster.kill(node);
+                victim = Some(node);
+                sleep(seconds(15)).await;
+            }
+            RollingRestart => {
+                for node in cluster.nodes() {
+                    client.set_drained(node, true);
+                    // A load balancer stops choosing a node a moment before it is told to stop.
+                    sleep(Duration::from_millis(200)).await;
+                    cluster.terminate(node).await;
+                    return_to_service(&nemesis, node).await?;
+                }
+                sleep(seconds(15)).await;
+            }
+            FailingStore => {
+                let faults = ["slow_down", "internal_error", "drop_connection", "lose_reply"];
+                let rules = faults.map(|fault| json!({"fault": fault, "probability": 0.026}));
+                cluster.trouble_store(&rules, seconds(60), nemesis.random.random()).await?;
+            }
+            Outage => {
+                cluster.trouble_store(&[json!({"fault": "black_hole"})], seconds(60), 0).await?
+            }
+        }
+        client.history.record(start_us, victim, Event::Trial(trial));
+        if let Some(node) = victim {
+            return_to_service(&nemesis, node).await?;
+        }
+    }
+    sleep(seconds(20)).await;
+    Ok(())
+}
+
+async fn return_to_service(nemesis: &Nemesis, node: usize) -> Result<()> {
+    nemesis.cluster.start_node(node, 0, false)?;
+    anyhow::ensure!(
+        nemesis.cluster.client.wait_until_ready(node).await,
+        "node {node} did not become ready"
+    );
+    nemesis.cluster.client.set_drained(node, false);
+    Ok(())
+}

@@ -1,0 +1,340 @@
+//! Senders and readers. They are open-loop: a slow node holds up only the requests that it was given.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use rand::prelude::*;
+use tokio::sync::Semaphore;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::client::{Client, PATIENCE, until};
+use crate::history::{Event, Record, SERVICES, STREAMS, Scope, Settings, Signal};
+use crate::query::{Form, Query};
+
+const HOUR_MS: i64 = 3_600_000;
+const DAY_MS: i64 = 24 * HOUR_MS;
+const SKEW_MS: i64 = 90_000;
+/// Senders' queues are finite too.
+const BATCHES_IN_FLIGHT: usize = 400;
+const BALLAST_BATCH: u64 = 1000;
+const BALLAST_STREAMS: u64 = 20_000;
+
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Load {
+    /// Recorded batches a second, for each signal. Each has up to 48 records, and is read back
+    #[arg(long, default_value_t = 4)]
+    pub rate: u32,
+    /// Further records a second, for each signal, which are not recorded
+    #[arg(long, default_value_t = 0)]
+    pub ballast: u32,
+}
+
+pub struct Workload {
+    client: Arc<Client>,
+    settings: Settings,
+    /// Only current records, one for every stream, so that each request needs every range.
+    is_steady: bool,
+    next_id: AtomicU64,
+    sent: [Mutex<Vec<Record>>; 3],
+    in_flight: Semaphore,
+    tasks: TaskTracker,
+    stop: CancellationToken,
+}
+
+impl Workload {
+    pub fn start(
+        client: Arc<Client>,
+        settings: Settings,
+        load: Load,
+        is_steady: bool,
+        seed: u64,
+    ) -> Arc<Self> {
+        client.history.note(None, Event::Settings(settings.clone()));
+        let this = Arc::new(Self {
+            client,
+            settings,
+            is_steady,
+            next_id: AtomicU64::new(1),
+            sent: Default::default(),
+            in_flight: Semaphore::new(BATCHES_IN_FLIGHT),
+            tasks: TaskTracker::new(),
+            stop: CancellationToken::new(),
+        });
+        let mut seeds = StdRng::seed_from_u64(seed);
+        for signal in Signal::ALL {
+            this.repeat(load.rate.into(), &mut seeds, move |this, random| {
+                this.send_batch(signal, random)
+            });
+            this.repeat(f64::from(load.rate) / 2.0, &mut seeds, move |this, random| {
+                this.browse(signal, random)
+            });
+            let ballast_rate = f64::from(load.ballast) / BALLAST_BATCH as f64;
+            this.repeat(ballast_rate, &mut seeds, move |this, random| {
+                this.send_ballast(signal, random)
+            });
+        }
+        for node in 0..this.client.urls.len() {
+            this.repeat(
+                1.0,
+                &mut seeds,
+                move |this, _| async move { this.client.inspect(node).await },
+            );
+        }
+        this
+    }
+
+    fn repeat<F: Future<Output = ()> + Send + 'static>(
+        self: &Arc<Self>,
+        per_second: f64,
+        seeds: &mut StdRng,
+        task: impl Fn(Arc<Self>, StdRng) -> F + Send + 'static,
+    ) {
+        let Ok(period) = Duration::try_from_secs_f64(1.0 / per_second) else { return };
+        let (this, mut seeds) = (self.clone(), StdRng::from_rng(seeds));
+        self.tasks.spawn(async move {
+            sleep(period.mul_f64(seeds.random())).await;
+            let mut ticks = interval(period);
+            ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+            while this.stop.run_until_cancelled(ticks.tick()).await.is_some() {
+                this.tasks.spawn(task(this.clone(), StdRng::from_rng(&mut seeds)));
+            }
+        });
+    }
+
+    fn new_record(&self, stream: u32, time_ms: i64) -> Record {
+        Record { stream, time_ms, id: self.next_id.fetch_add(1, Ordering::Relaxed) }
+    }
+
+    /// New records within `spread_ms` before `time_ms`. Some fall on a whole second, where epochs and steps begin.
+    fn new_records(&self, time_ms: i64, spread_ms: i64, random: &mut StdRng) -> Vec<Record> {
+        let count = if self.is_steady {
+            STREAMS
+        } else {
+            *[1, 2, 6, 20, STREAMS].choose(random).unwrap_or(&1)
+        };
+        let streams = (0..STREAMS).choose_multiple(random, count as usize);
+        let record = |stream| {
+            let time_ms = time_ms - random.random_range(0..spread_ms);
+            let is_round = !self.is_steady && random.random_ratio(1, 20);
+            self.new_record(stream, if is_round { time_ms / 1000 * 1000 } else { time_ms })
+        };
+        streams.into_iter().map(record).collect()
+    }
+
+    /// Two runs of earlier records, one recent and one of any age, with new neighbours.
+    fn earlier_records(&self, signal: Signal, random: &mut StdRng) -> Vec<Record> {
+        let sent = self.sent[signal as usize].lock();
+        let starts = [
+            sent.len().saturating_sub(random.random_range(0..200)),
+            random.random_range(0..=sent.len()),
+        ];
+        let records: BTreeSet<_> =
+            starts.iter().flat_map(|start| sent[*start..].iter().take(12)).copied().collect();
+        records.into_iter().collect()
+    }
+
+    fn make_batch(&self, signal: Signal, random: &mut StdRng) -> Vec<Record> {
+        let now_ms = self.client.history.now_ms();
+        let Settings { retention_ms, max_future_ms, .. } = self.settings;
+        if self.is_steady {
+            return self.new_records(now_ms, 1, random);
+        }
+        let (time_ms, spread_ms) = match random.random_range(0..100) {
+            0..12 => return self.earlier_records(signal, random),
+            12..18 if signal == Signal::Metrics => {
+                let earlier = self
+                    .earlier_records(signal, random)
+                    .into_iter()
+                    .take(random.random_range(1..4));
+                return earlier
+                    .map(|record| self.new_record(record.stream, record.time_ms))
+                    .collect();
+            }
+            18..20 => {
+                let mut records = self.new_records(now_ms, 200, random);
+                records.push(self.new_record(0, now_ms - retention_ms - DAY_MS));
+                records.push(self.new_record(1, now_ms + 365 * DAY_MS));
+                return records;
+            }
+            // Late records are rare enough for old databases to fall dormant between them.
+            20..22 => {
+                let start =
+                    self.client.status().epochs.choose(random).and_then(|epoch| epoch.start);
+                (start.map_or(now_ms - 3 * HOUR_MS, |start| start / 1_000_000) + 2000, 4000)
+            }
+            22 => (now_ms - retention_ms + 60_000, 70_000),
+            23..25 => (now_ms - SKEW_MS, 200),
+            25..28 => (now_ms + SKEW_MS, 200),
+            // Here records race the horizon, and with it the start of the next epoch.
+            28..36 => (now_ms + max_future_ms + random.random_range(-6000..16_000), 1000),
+            _ => (now_ms, 200),
+        };
+        self.new_records(time_ms, spread_ms, random)
+    }
+
+    async fn send_batch(self: Arc<Self>, signal: Signal, mut random: StdRng) {
+        let Ok(_permit) = self.in_flight.try_acquire() else { return };
+        let records = self.make_batch(signal, &mut random);
+        self.deliver(signal, records, random).await;
+    }
+
+    /// Sends records of each signal at a time, which wakes that time's databases.
+    pub fn send_late(self: &Arc<Self>, time_ms: i64, random: &mut StdRng) {
+        for signal in Signal::ALL {
+            let (this, records) = (self.clone(), self.new_records(time_ms, 1000, random));
+            let random = StdRng::from_rng(random);
+            self.tasks.spawn(async move { this.deliver(signal, records, random).await });
+        }
+    }
+
+    /// Retries as agents do, on any node, and reads each part back as soon as it is acknowledged.
+    async fn deliver(&self, signal: Signal, records: Vec<Record>, mut random: StdRng) {
+        self.sent[signal as usize].lock().extend(&records);
+        let mut parts = vec![records];
+        let mut stopped_ms = None;
+        while let Some(mut part) = parts.pop() {
+            let Some(&sample) = part.choose(&mut random) else { continue };
+            let timeouts = [
+                Duration::from_millis(150),
+                Duration::from_secs(5),
+                Duration::from_secs(10),
+                PATIENCE,
+            ];
+            let timeout =
+                timeouts[if self.is_steady { 2 } else { random.random_range(0..timeouts.len()) }];
+            let node = self.client.pick_node(&mut random);
+            if self.client.write(node, signal, &part, random.random_ratio(1, 4), timeout).await {
+                let step_ms = *[1000, 5000, 15_000].choose(&mut random).unwrap_or(&1000);
+                self.read(
+                    signal,
+                    sample,
+                    (sample.time_ms - 1000, sample.time_ms + 1000),
+                    step_ms,
+                    &mut random,
+                )
+                .await;
+                continue;
+            }
+            let now_ms = self.client.history.now_ms();
+            if self.stop.is_cancelled()
+                && now_ms - *stopped_ms.get_or_insert(now_ms) > PATIENCE.as_millis() as i64
+            {
+                let problem = format!(
+                    "{signal:?} {sample:?} was still not accepted long after the faults ended"
+                );
+                return self.client.history.note(Some(node), Event::Stuck(problem));
+            }
+            match if self.is_steady { 9 } else { random.random_range(0..10) } {
+                // A sender that gives up leaves records that may be stored or not, but must not flicker.
+                0 => continue,
+                1 | 2 => {
+                    part.shuffle(&mut random);
+                    parts.push(part.split_off(part.len() / 2));
+                }
+                _ => {}
+            }
+            parts.push(part);
+            sleep(Duration::from_millis(random.random_range(100..1000))).await;
+        }
+    }
+
+    async fn read(
+        &self,
+        signal: Signal,
+        record: Record,
+        times: (i64, i64),
+        step_ms: i64,
+        random: &mut StdRng,
+    ) {
+        let form =
+            [Form::Listing, Form::Listing, Form::Counts, Form::Sums][random.random_range(0..4)];
+        // Wide listings would fill the history, and a search lists whole traces.
+        let is_large = form == Form::Listing && (signal == Signal::Traces || step_ms > 15_000);
+        let scope = match random.random_range(0..if is_large { 30 } else { 3 }) {
+            0 if !is_large => Scope::All,
+            1 => Scope::Service(record.stream % SERVICES),
+            _ => Scope::Stream(record.stream),
+        };
+        self.client
+            .read(
+                self.client.pick_node(random),
+                Query::covering(signal, scope, form, times, step_ms),
+            )
+            .await;
+    }
+
+    /// Reads as dashboards do: the last seconds, the time around an earlier record, or everything.
+    async fn browse(self: Arc<Self>, signal: Signal, mut random: StdRng) {
+        let Some(record) = self.sent[signal as usize].lock().choose(&mut random).copied() else {
+            return;
+        };
+        let now_ms = self.client.history.now_ms();
+        let (times, step_ms) = match random.random_range(0..5) {
+            0 | 1 => ((now_ms - 10_000, now_ms), 5000),
+            2 => ((record.time_ms - 15_000, record.time_ms + 15_000), 15_000),
+            3 => ((record.time_ms - 120_000, record.time_ms), 60_000),
+            _ => self.all_time(),
+        };
+        self.read(signal, record, times, step_ms, &mut random).await;
+    }
+
+    /// The times that a record can be stored at, and a step that covers them in two or three.
+    fn all_time(&self) -> ((i64, i64), i64) {
+        let now_ms = self.client.history.now_ms();
+        let Settings { retention_ms, max_future_ms, .. } = self.settings;
+        (
+            (now_ms - retention_ms, now_ms + max_future_ms + HOUR_MS),
+            (retention_ms / HOUR_MS / 2 + 1) * HOUR_MS,
+        )
+    }
+
+    async fn send_ballast(self: Arc<Self>, signal: Signal, mut random: StdRng) {
+        let (time_ms, first) =
+            (self.client.history.now_ms(), random.random_range(0..BALLAST_STREAMS));
+        let record = |n| Record {
+            stream: (n % BALLAST_STREAMS) as u32,
+            time_ms,
+            id: random.random_range(1..1 << 40),
+        };
+        let records: Vec<_> = (first..first + BALLAST_BATCH).map(record).collect();
+        self.client.write_ballast(self.client.pick_node(&mut random), signal, &records).await;
+    }
+
+    /// Starts nothing more, and waits for the senders' backlogs to drain.
+    pub async fn drain(&self) {
+        self.stop.cancel();
+        self.tasks.close();
+        self.tasks.wait().await;
+    }
+
+    /// Lists every record once, and has each of the nodes count and sum them all.
+    pub async fn audit(&self, nodes: &[usize]) {
+        let (times, step_ms) = self.all_time();
+        let mut reads = Vec::new();
+        for signal in Signal::ALL {
+            let query = |scope, form| Query::covering(signal, scope, form, times, step_ms);
+            let listings = (0..STREAMS).map(|stream| query(Scope::Stream(stream), Form::Listing));
+            reads.extend(nodes.iter().cycle().zip(listings));
+            for form in [Form::Counts, Form::Sums] {
+                reads.extend(nodes.iter().map(|node| (node, query(Scope::All, form))));
+            }
+        }
+        let deadline = tokio::time::Instant::now() + 2 * PATIENCE;
+        let read = |(&node, query): (&usize, Query)| async move {
+            let limit = deadline.saturating_duration_since(tokio::time::Instant::now());
+            if !until(limit, || self.client.read(node, query)).await {
+                self.client.history.note(
+                    Some(node),
+                    Event::Stuck(format!("the audit got no answer to {query:?}")),
+                );
+            }
+        };
+        futures::stream::iter(reads).for_each_concurrent(6, read).await;
+    }
+}
