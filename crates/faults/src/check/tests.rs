@@ -17,11 +17,15 @@ struct Story {
 
 impl Story {
     fn new(signal: Signal) -> Self {
-        let settings = Settings { retention_ms: DAY_MS, max_future_ms: 120_000, memory_bytes: Some(1000) };
+        let settings =
+            Settings { retention_ms: DAY_MS, max_future_ms: 120_000, memory_bytes: Some(1000) };
         let story = Self { signal, entries: Vec::new() }.then(Event::Settings(settings));
         // Every signal has some sound traffic, long before the times that the tests read.
         let old = Record { stream: 0, time_ms: NOW_MS - DAY_MS / 2, id: 99 };
-        Signal::ALL.into_iter().fold(story, |story, other| Self { signal, ..Self { signal: other, ..story }.acked(&[old]).lists(&[]) })
+        Signal::ALL.into_iter().fold(story, |story, other| Self {
+            signal,
+            ..Self { signal: other, ..story }.acked(&[old]).lists(&[])
+        })
     }
 
     fn then(mut self, event: Event) -> Self {
@@ -54,7 +58,12 @@ impl Story {
     }
 
     fn answers(self, answer: Answer) -> Self {
-        let selection = Selection { signal: self.signal, scope: Scope::All, after_ms: NOW_MS - 1000, until_ms: i64::MAX };
+        let selection = Selection {
+            signal: self.signal,
+            scope: Scope::All,
+            after_ms: NOW_MS - 1000,
+            until_ms: i64::MAX,
+        };
         self.then(Event::Read { selection, query: String::new(), reply: Ok(answer) })
     }
 
@@ -72,16 +81,31 @@ impl Story {
         let epoch = |(id, &(start, first_key)): (usize, &(i64, u64))| Epoch {
             id: id as u64,
             start: Some(nanos(start)),
-            databases: vec![Database { id: format!("{id}-0"), first_key, owner: None, token: Some(generation) }],
+            databases: vec![Database {
+                id: format!("{id}-0"),
+                first_key,
+                owner: None,
+                token: Some(generation),
+            }],
         };
         let epochs = epochs.iter().enumerate().map(epoch).collect();
-        self.then(Event::Status(Status { generation, horizon: nanos(horizon_seconds), epochs, ..Status::default() }))
+        self.then(Event::Status(Status {
+            generation,
+            horizon: nanos(horizon_seconds),
+            epochs,
+            ..Status::default()
+        }))
     }
 
     #[track_caller]
     fn breaks(self, expected: &[Violation]) {
         let report = super::check(&self.entries).unwrap();
-        assert_eq!(report.violations.keys().copied().collect::<Vec<_>>(), expected, "{:?}\n{report}", self.signal);
+        assert_eq!(
+            report.violations.keys().copied().collect::<Vec<_>>(),
+            expected,
+            "{:?}\n{report}",
+            self.signal
+        );
     }
 }
 
@@ -89,7 +113,13 @@ impl Story {
 fn retries_and_writes_in_doubt_may_end_either_way() {
     for signal in Signal::ALL {
         let story = || Story::new(signal).acked(&[A]).unanswered(&[A, B]);
-        story().lists(&[A]).counts(&[(1, 1)]).lists(&[A, B]).acked(&[B]).counts(&[(1, 1), (2, 1)]).breaks(&[]);
+        story()
+            .lists(&[A])
+            .counts(&[(1, 1)])
+            .lists(&[A, B])
+            .acked(&[B])
+            .counts(&[(1, 1), (2, 1)])
+            .breaks(&[]);
         story().lists(&[A]).lists(&[A]).breaks(&[]);
         Story::new(signal).acked(&[A]).lists(&[]).concurrently().lists(&[A]).breaks(&[]);
     }
@@ -148,7 +178,11 @@ fn the_first_value_of_a_sample_stays() {
     story().refused(&[RIVAL_OF_A], 1).lists(&[A]).breaks(&[]);
     story().acked(&[RIVAL_OF_A]).breaks(&[Overwritten]);
     story().unanswered(&[RIVAL_OF_A]).lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
-    Story::new(Signal::Metrics).unanswered(&[A]).refused(&[RIVAL_OF_A], 1).lists(&[]).breaks(&[Lost]);
+    Story::new(Signal::Metrics)
+        .unanswered(&[A])
+        .refused(&[RIVAL_OF_A], 1)
+        .lists(&[])
+        .breaks(&[Lost]);
 }
 
 #[test]
@@ -169,7 +203,8 @@ fn records_near_a_limit_are_stored_unless_counted_as_refused() {
 
 #[test]
 fn the_only_transient_status_is_503() {
-    let fails = |status| Story::new(Signal::Logs).write(&[A], Err(Failure::Status(status, String::new())));
+    let fails =
+        |status| Story::new(Signal::Logs).write(&[A], Err(Failure::Status(status, String::new())));
     fails(503).breaks(&[]);
     fails(500).breaks(&[WrongStatus]);
     fails(429).breaks(&[WrongStatus]);
@@ -204,7 +239,9 @@ fn a_slow_recovery_is_caught() {
         let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
         let waited = (3..seconds).fold(crashed, |story, _| story.unanswered(&[B]));
         let fresh = Record { time_ms: NOW_MS + 10_000, ..A };
-        Signal::ALL.into_iter().fold(waited, |story, signal| Story { signal, ..story }.acked(&[fresh]))
+        Signal::ALL
+            .into_iter()
+            .fold(waited, |story, signal| Story { signal, ..story }.acked(&[fresh]))
     };
     resumes_after(Trial::WriterCrash, 6).breaks(&[]);
     resumes_after(Trial::WriterCrash, 7).breaks(&[SlowRecovery]);
