@@ -46,11 +46,19 @@ pub async fn init(
 
 /// Reads the map, after creating it if the prefix is empty.
 pub(crate) async fn load_map(bucket: &Bucket, random: &mut StdRng) -> Result<Object> {
+    // Listed first, because an epoch is on the map before it has a folder.
+    let folders = bucket.subfolders(&layout::databases()).await?;
+    let newest_epoch = folders.iter().filter_map(layout::leading_number).max();
     loop {
-        if let Some(object) = bucket.get(&layout::map()).await? {
-            return Ok(object);
+        let Some(object) = bucket.get(&layout::map()).await? else {
+            create_map(bucket, &[], random).await?;
+            continue;
+        };
+        // It would give that epoch's number to another, whose keys and times differ.
+        if newest_epoch > Map::decode(&object.bytes)?.epochs.last().map(|last| last.id.into()) {
+            return Err(layout::damaged_map("it is older than the databases"));
         }
-        create_map(bucket, &[], random).await?;
+        return Ok(object);
     }
 }
 
@@ -65,9 +73,7 @@ async fn create_map(
         return Ok(false);
     }
     if has_databases {
-        let cause =
-            "it is missing, but the prefix holds databases: restore it, or use a new prefix";
-        return Err(Error::Corrupt(cause.into()).in_object(layout::map()));
+        return Err(layout::damaged_map("it is missing, but the prefix holds databases"));
     }
     let epochs = history.iter().zip(0..).map(|(&(start, ranges), id)| {
         let start = if id == 0 { Timestamp::MIN } else { start };

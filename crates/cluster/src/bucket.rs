@@ -10,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
@@ -77,6 +77,9 @@ impl Bucket {
 
     /// Makes attempts, several at once if they are slow, until one gives anything but
     /// [`Error::Unavailable`].
+    ///
+    /// One attempt at a time is given twice as long as the last such had, so that a transfer or
+    /// listing that is merely long gets to finish, while the others keep probing for a recovery.
     pub async fn persist<T, F>(&self, hedge_after: Duration, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
@@ -84,16 +87,22 @@ impl Bucket {
         let started = Instant::now();
         let mut running = FuturesUnordered::new();
         let mut failures = 0;
+        let usual_limit = self.attempt_timeout.max(hedge_after * 4);
+        let mut idle_long_limit = Some(usual_limit);
         loop {
-            running.push(timeout(self.attempt_timeout.max(hedge_after * 4), attempt()));
+            let long_limit = idle_long_limit.take();
+            let limited = timeout(long_limit.unwrap_or(usual_limit), attempt());
+            running.push(limited.map(move |finished| (finished, long_limit)));
             let mut next_at = Instant::now() + hedge_after * running.len() as u32;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
-                let finished = tokio::select! {
+                let (finished, long_limit) = tokio::select! {
                     biased;
                     Some(finished) = running.next() => finished,
                     () = sleep_until(next_at), if has_room => break,
                 };
+                let growth = if finished.is_err() { 2 } else { 1 };
+                idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
                 let cause = match finished {
                     Ok(Err(Error::Unavailable(cause))) => cause,
                     Ok(outcome) => return outcome,
@@ -193,9 +202,22 @@ impl Bucket {
         if paths.is_empty() {
             return 0;
         }
-        let results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        let deleted = results.filter(|result| std::future::ready(result.is_ok())).count();
-        timeout(self.attempt_timeout * 6, deleted).await.unwrap_or(0)
+        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
+        let (mut deleted, mut failure) = (0, None);
+        let count = async {
+            while let Some(result) = results.next().await {
+                match result {
+                    // S3 answers that it deleted an absent object, and GCS and Azure that they did not.
+                    Ok(_) | Err(StoreError::NotFound { .. }) => deleted += 1,
+                    Err(error) => failure = Some(error),
+                }
+            }
+        };
+        let _ = timeout(self.attempt_timeout * 6, count).await;
+        if let Some(error) = failure {
+            tracing::warn!(%error, "cannot delete garbage: if this lasts, the bucket will only grow");
+        }
+        deleted
     }
 }
 

@@ -25,7 +25,7 @@ pub struct Config {
     /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
     pub address: String,
     pub roles: Roles,
-    /// Written to the map while this node coordinates. `None` keeps the map's: at first 30 days.
+    /// Written to the map once most nodes that may coordinate have it. At first it is 30 days.
     pub retention: Option<Duration>,
     /// How far ahead a record may lie, set like `retention`: at first 2 minutes.
     pub max_future: Option<Duration>,

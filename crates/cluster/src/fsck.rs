@@ -1,6 +1,6 @@
 //! Checks a bucket against the promises, reading nothing else and writing nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
@@ -68,6 +68,12 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
     let mut report = FsckReport::default();
     let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
     report.generation = map.generation;
+
+    for path in bucket.list(&layout::spares()).await?.into_iter().map(|spare| spare.location) {
+        if let Some(spare) = bucket.get(&path).await? {
+            report.note(layout::decode::<Map>(layout::MAP_MAGIC, &spare.bytes, &path))?;
+        }
+    }
 
     let checker = Checker { bucket, engines, cache: Cache::new(CACHE_BYTES) };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
@@ -162,14 +168,17 @@ impl Checker<'_> {
         first_needed: Option<u64>,
         report: &mut FsckReport,
     ) -> Result<()> {
-        let slots = match (first_needed, log.end) {
+        let slots: BTreeSet<u64> = match (first_needed, log.end) {
             (first, Some(end)) => (first.unwrap_or(end).min(end)..=end).collect(),
-            (Some(first), None) => list_slots(&self.bucket, id, log.token, first).await?.0,
+            (Some(first), None) => {
+                let listed = list_slots(&self.bucket, id, log.token, first).await?;
+                (first..listed.stored_below).chain(listed.sizes.into_keys()).collect()
+            }
             (None, None) => Default::default(),
         };
         let check = |number: u64| async move {
             let path = layout::slot(id, log.token, number);
-            let found = slot::read(&self.bucket, &path, [true; 3]).await;
+            let found = slot::read(&self.bucket, &path, None, [true; 3]).await;
             if matches!(found, Err(Error::Stale(_))) {
                 // A running owner deletes slots as soon as it has flushed them.
                 let manifest = Stored::load(&self.bucket, id).await?.manifest;

@@ -1,5 +1,7 @@
 //! Where objects lie in the bucket, and the frame around the small ones.
 
+use std::fmt::Display;
+
 use bytes::Bytes;
 use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
@@ -16,6 +18,22 @@ pub(crate) const SLOT_MAGIC: &Magic = b"TRSLOT\x01\x00";
 
 pub(crate) fn map() -> Path {
     Path::from("map")
+}
+
+/// Says what is wrong with the map, and how to replace it.
+pub(crate) fn damaged_map(cause: impl Display) -> Error {
+    let cure = format!("to recover, copy the last object in {}/ over it", spares());
+    Error::Corrupt(format!("{cause}; {cure}")).in_object(map())
+}
+
+/// Holds what can stand in for a lost map.
+pub(crate) fn spares() -> Path {
+    Path::from("spare")
+}
+
+/// Padded, so that the newest is listed last.
+pub(crate) fn spare(generation: u64) -> Path {
+    spares().join(format!("map-{generation:020}"))
 }
 
 /// Holds start-up probes and pleas, which nothing needs for long.

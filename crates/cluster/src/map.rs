@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp,
+    Bounds, DatabaseId, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, wire,
 };
 
 use crate::{
@@ -89,15 +89,17 @@ pub struct Epoch {
     pub start: Timestamp,
     /// The first key of each range, rising from zero.
     pub firsts: Vec<Key>,
-    /// The state of each range's database: the only part of an epoch that ever changes.
+    /// The state of each range's database: with `woken_from`, all of an epoch that ever changes.
     pub holdings: Vec<Holding>,
+    /// For each range, its manifest's version when it was last woken.
+    pub(crate) woken_from: Vec<u64>,
 }
 
 impl Epoch {
     /// An epoch of new, empty databases.
     pub(crate) fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
         let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
-        Self { id, start, firsts, holdings }
+        Self { id, start, woken_from: vec![0; firsts.len()], firsts, holdings }
     }
 
     pub fn keys(&self, range: usize) -> KeyRange {
@@ -218,6 +220,12 @@ impl Map {
         self.database(id).map(|database| database.holding)
     }
 
+    /// A version that a database's manifest is known to have reached.
+    pub(crate) fn woken_from(&self, id: DatabaseId) -> u64 {
+        let epoch = self.epochs.iter().find(|epoch| epoch.id == id.epoch);
+        epoch.and_then(|epoch| epoch.woken_from.get(id.range as usize).copied()).unwrap_or(0)
+    }
+
     /// Whether a lease with this token stands, as the owner's or its successor's.
     pub(crate) fn grants(&self, id: DatabaseId, token: Token) -> bool {
         self.holding(id).is_some_and(|holding| holding.leases().any(|lease| lease.token == token))
@@ -228,18 +236,20 @@ impl Map {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        let map: Self = layout::decode(layout::MAP_MAGIC, bytes, &layout::map())?;
+        let decoded = layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode);
+        let map: Self = decoded.map_err(layout::damaged_map)?;
         let covers_keys = |epoch: &Epoch| {
             epoch.firsts.first() == Some(&Key(0))
                 && epoch.firsts.is_sorted_by(|a, b| a < b)
                 && epoch.firsts.len() == epoch.holdings.len()
+                && epoch.firsts.len() == epoch.woken_from.len()
         };
         let follows = |a: &Epoch, b: &Epoch| a.start < b.start && a.id.checked_add(1) == Some(b.id);
         let covers_floor = map.epochs.first().is_none_or(|first| first.start <= map.floor);
         if covers_floor && map.epochs.iter().all(covers_keys) && map.epochs.is_sorted_by(follows) {
             return Ok(map);
         }
-        Err(Error::Corrupt("its epochs leave gaps or overlap".into()).in_object(layout::map()))
+        Err(layout::damaged_map("its epochs leave gaps or overlap"))
     }
 
     pub(crate) fn placement(&self, index: usize, range: usize) -> Placement {

@@ -79,6 +79,8 @@ impl Membership {
             gone: self.is_gone(),
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
+            retention: cx.config.retention,
+            max_future: cx.config.max_future,
             leases: self.writer.lease_reports(),
             wake: std::mem::take(&mut *self.wake.lock()).into_iter().collect(),
         }

@@ -92,6 +92,9 @@ pub(crate) struct Heartbeat {
     pub wall: Timestamp,
     /// How long ago the bucket last answered it.
     pub map_age: Duration,
+    /// Its votes on the cluster's settings.
+    pub retention: Option<Duration>,
+    pub max_future: Option<Duration>,
     pub leases: Vec<LeaseReport>,
     /// Dormant databases that records are waiting for.
     pub wake: Vec<DatabaseId>,

@@ -71,6 +71,18 @@ impl Node {
         let store_clock = StoreClock::new(store_time, probed_at, sent_at);
         let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 
+        let in_force = view.map();
+        if !in_force.epochs.is_empty()
+            && (config.retention.is_some_and(|own| own != in_force.retention)
+                || config.max_future.is_some_and(|own| own != in_force.max_future))
+        {
+            tracing::warn!(
+                retention = ?in_force.retention,
+                max_future = ?in_force.max_future,
+                "the cluster keeps its settings until most nodes are started with other ones"
+            );
+        }
+
         let data = Bucket::data(env.store.clone());
         let cx = Arc::new(Context {
             id: MemberId(random.random()),
@@ -104,6 +116,7 @@ impl Node {
         cx.spawn(Lane::Control, async move {
             let polled = || poller.count(|counters| counters.map_polls += 1);
             poller.view.keep_polling(&poller.control, polled).await;
+            poller.stop.cancel();
         });
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
@@ -146,6 +159,9 @@ impl Node {
     /// Whether this node can take writes and reads now, or else why not.
     pub fn ready(&self) -> Result<()> {
         let (cx, map) = (&self.0.cx, self.map());
+        if let Some(damage) = cx.view.damage() {
+            return Err(Error::Unavailable(format!("the node is not ready: {damage}")));
+        }
         let current = map.epoch_at(map.time).map(|index| &map.epochs[index].holdings);
         // Only at first, or every takeover would take every node out of its load balancer.
         let settling =

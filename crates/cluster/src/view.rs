@@ -27,6 +27,8 @@ pub(crate) struct Seen {
     pub confirmed_at: Duration,
     /// Since when this node has watched, without a gap, and seen no change.
     pub unchanged_since: Duration,
+    /// What the last poll found in place of a later map. Nothing is served meanwhile.
+    pub damage: Option<Error>,
 }
 
 pub(crate) struct View {
@@ -49,6 +51,7 @@ impl View {
             version: object.version.clone(),
             confirmed_at: sent_at,
             unchanged_since: clock.monotonic(),
+            damage: None,
         });
         Ok(Self { clock, seen, store_clock: store_clock.into(), poll_wanted: Notify::new() })
     }
@@ -68,7 +71,12 @@ impl View {
     }
 
     pub async fn younger_than(&self, age: Duration) -> Arc<Map> {
-        self.poll_until(|seen| self.clock.monotonic() < seen.confirmed_at + age).await
+        let is_young = |seen: &Seen| self.clock.monotonic() < seen.confirmed_at + age;
+        self.poll_until(|seen| seen.damage.is_none() && is_young(seen)).await
+    }
+
+    pub fn damage(&self) -> Option<Error> {
+        self.seen.read(|seen| seen.damage.clone())
     }
 
     /// Waits for a map that holds every change committed before this call.
@@ -116,8 +124,19 @@ impl View {
         });
     }
 
-    pub fn install_object(&self, object: Object, sent_at: Duration) -> Result<()> {
+    /// Takes in the answer to a request that was sent when generation `known` had been seen.
+    ///
+    /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
+    pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
         let map = Arc::new(Map::decode(&object.bytes)?);
+        if map.secret != self.map().secret {
+            let cause = "another cluster has replaced this node's in the bucket: restart the node";
+            return Err(Error::Invalid(cause.into()));
+        }
+        if map.generation < known {
+            let cause = format!("its generation fell from {known} to {}", map.generation);
+            return Err(layout::damaged_map(cause));
+        }
         self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
         self.install(map, object.version, sent_at);
         Ok(())
@@ -128,11 +147,17 @@ impl View {
         self.store_clock.lock().at(self.clock.monotonic())
     }
 
+    /// Returns only if the bucket has come to hold another cluster.
     pub async fn keep_polling(&self, bucket: &Bucket, polled: impl Fn()) {
         loop {
             let started = Instant::now();
-            if let Err(error) = self.poll(bucket).await {
-                tracing::error!(%error, "cannot read the map");
+            let damage = self.poll(bucket).await.err();
+            if damage != self.damage() {
+                damage.iter().for_each(|error| tracing::error!(%error, "cannot use the map"));
+                self.seen.update(|seen| seen.damage.clone_from(&damage));
+            }
+            if let Some(Error::Invalid(_)) = damage {
+                return;
             }
             polled();
             sleep_until(started + POLL_GAP).await;
@@ -142,16 +167,8 @@ impl View {
 
     async fn poll(&self, bucket: &Bucket) -> Result<()> {
         let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
-        let missing = || Error::Corrupt("it has been deleted".into()).in_object(layout::map());
-        let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
-        let map = Map::decode(&object.bytes)?;
-        if map.generation < known {
-            let cause = format!("its generation fell from {known} to {}", map.generation);
-            return Err(Error::Corrupt(cause).in_object(layout::map()));
-        }
-        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
-        self.install(Arc::new(map), object.version, sent_at);
-        Ok(())
+        let missing = || layout::damaged_map("it has been deleted");
+        self.install_object(bucket.get(&layout::map()).await?.ok_or_else(missing)?, sent_at, known)
     }
 }
 

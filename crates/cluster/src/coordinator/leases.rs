@@ -50,6 +50,7 @@ pub(super) fn deal(map: &mut Map, roster: &mut Roster, now: Duration) {
                         || wake.contains(&database.id)
                         || dormant.expires.is_some_and(|expires| expires <= expired_below) =>
                 {
+                    map.epochs[index].woken_from[range] = dormant.manifest_version;
                     Holding::Vacant
                 }
                 holding => holding,

@@ -7,6 +7,7 @@ mod janitor;
 mod leases;
 mod roster;
 mod scaling;
+mod spare;
 mod time;
 
 use std::{sync::Arc, time::Duration};
@@ -131,7 +132,7 @@ impl Coordinator {
                     (term.base.map, term.base.version) = (next, version);
                 }
                 Swap::Lost(found) => {
-                    cx.view.install_object(found, sent_at)?;
+                    cx.view.install_object(found, sent_at, term.base.map.generation)?;
                     return Ok(false);
                 }
             }
@@ -143,6 +144,7 @@ impl Coordinator {
                 tracing::info!("elected coordinator");
                 cx.count(|counters| counters.elections_won += 1);
                 cx.spawn_until(&in_office, Lane::Background, janitor::keep_tidying(cx.clone()));
+                cx.spawn_until(&in_office, Lane::Background, spare::keep_a_spare(cx.clone()));
             }
             cx.sleep_until(sent_at + MAP_WRITE_EVERY).await;
         }
@@ -154,8 +156,6 @@ impl Coordinator {
         map.generation += 1;
         map.nonce = cx.random();
         map.coordinator = Some(term.lease);
-        map.retention = config.retention.unwrap_or(map.retention);
-        map.max_future = config.max_future.unwrap_or(map.max_future);
         self.hear(self.membership.heartbeat())?;
 
         // Taken once, so that a pause within this step cannot make anyone look silent.
@@ -172,6 +172,8 @@ impl Coordinator {
         }
         let ranges = self.with_roster(|roster| {
             roster.update_members(&mut map, cx.id, now);
+            map.retention = roster.vote(&map, |beat| beat.retention).unwrap_or(map.retention);
+            map.max_future = roster.vote(&map, |beat| beat.max_future).unwrap_or(map.max_future);
             term.scaler.due(&mut map, roster, config.writer_bytes_per_second, now)
         })?;
         if let Some(ranges) = ranges {

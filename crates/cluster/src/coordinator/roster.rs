@@ -102,6 +102,21 @@ impl Roster {
         times.into_iter().rev().nth(map.members.len() / 2)
     }
 
+    /// The setting that most of the members that may coordinate were started with.
+    ///
+    /// Neither floor nor horizon ever moves back, so one node's mistyped flag must not move them.
+    pub fn vote(
+        &self,
+        map: &Map,
+        setting: impl Fn(&Heartbeat) -> Option<Duration>,
+    ) -> Option<Duration> {
+        let voters = map.members.iter().filter(|(_, member)| member.roles.coordinator);
+        let mut votes: Vec<_> = voters.map(|(id, _)| setting(&self.peers.get(id)?.last)).collect();
+        votes.sort_unstable();
+        let mut camps = votes.chunk_by(|a, b| a == b);
+        camps.find(|camp| camp.len() * 2 > votes.len())?[0]
+    }
+
     /// Takes the lost off the map, and puts the newly heard on it.
     pub fn update_members(&mut self, map: &mut Map, own: MemberId, now: Duration) {
         let is_cut_off = |peer: &Peer| {

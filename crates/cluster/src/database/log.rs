@@ -25,9 +25,11 @@ use crate::{
     view::nanos,
 };
 
-/// How far the log may run ahead of its stored prefix.
-const MAX_SLOTS_IN_FLIGHT: usize = 8;
-/// A slot this large leaves before its tick, because a PUT's time grows with its size.
+/// How far the log may run ahead of its stored prefix. A successor takes any longer gap for a
+/// lost slot, so raising this changes the format.
+pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
+/// A slot this large leaves before its tick, because a PUT's time grows with its size. It also
+/// takes no more of a signal, so that the backlog of an outage does not become one huge object.
 const FULL_SLOT_BYTES: usize = 8 << 20;
 
 type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
@@ -47,6 +49,22 @@ impl Queue {
     /// Closes the queue, and fails the records that wait in it.
     pub fn abandon(&mut self) {
         *self = Self { closed: true, drained: self.drained, ..Self::default() };
+    }
+
+    /// Takes the next slot's records from the front.
+    fn take_slot(&mut self) -> (Records, Waiters) {
+        let mut slot = (Records::default(), Waiters::default());
+        for (signal, records) in self.records.iter_mut().enumerate() {
+            let (mut count, mut bytes) = (0, 0);
+            while count < records.len() && bytes < FULL_SLOT_BYTES {
+                bytes += weight(&records[count]) as usize;
+                count += 1;
+            }
+            self.bytes -= bytes;
+            slot.0[signal] = records.drain(..count).collect();
+            slot.1[signal] = self.waiters[signal].drain(..count).collect();
+        }
+        slot
     }
 }
 
@@ -96,10 +114,7 @@ impl Database {
             let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
             let _ = timeout(self.until_tick(), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
-            let (records, waiters) = self.queue.update(|queue| {
-                queue.bytes = 0;
-                (std::mem::take(&mut queue.records), std::mem::take(&mut queue.waiters))
-            });
+            let (records, waiters) = self.queue.update(Queue::take_slot);
             if records.iter().all(Vec::is_empty) {
                 break;
             }

@@ -16,7 +16,7 @@ use bytes::Bytes;
 pub(crate) use compaction::Compactor;
 use manifest::{Manifest, Stored};
 use parking_lot::Mutex;
-pub(crate) use takeover::{Prepared, list_slots};
+pub(crate) use takeover::{Prepared, explain, list_slots};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use treering_core::{Bounds, Error, Outcome, Phase, Result, Selection, Signal, Table};

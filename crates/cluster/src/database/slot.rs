@@ -13,7 +13,7 @@ use treering_core::{Error, Result};
 use crate::{bucket::Bucket, layout};
 
 /// Magic, three lengths with their checksums, and the header's own checksum.
-const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;
+pub(super) const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;
 /// Smaller records are copied together: a chunk of its own costs the HTTP client more than that.
 const OWN_CHUNK_BYTES: usize = 32 << 10;
 
@@ -55,24 +55,28 @@ struct Section {
     checksum: u32,
 }
 
-/// Decodes a whole slot. A seal gives `None`.
-pub(crate) fn decode(slot: &Bytes, path: &Path) -> Result<Option<Records>> {
+/// Decodes the `wanted` signals of a whole slot. A seal gives `None`.
+pub(crate) fn decode(slot: &Bytes, path: &Path, wanted: [bool; 3]) -> Result<Option<Records>> {
     let decoded = sections(slot).and_then(|sections| match sections {
-        Some(sections) => cut(&sections, [true; 3], slot, 0).map(Some),
+        Some(sections) => cut(&sections, wanted, slot, 0).map(Some),
         None => Ok(None),
     });
     decoded.map_err(|error| error.in_object(path))
 }
 
-/// Reads the `wanted` signals' records from a slot that exists. A seal gives `None`.
+/// Reads the `wanted` signals' records from a slot that must exist. A seal gives `None`.
+///
+/// A store answers a range past an object's end with an error that looks transient, so ranges
+/// are asked for only within the size that a listing gave.
 pub(crate) async fn read(
     bucket: &Bucket,
     path: &Path,
+    listed_bytes: Option<u64>,
     wanted: [bool; 3],
 ) -> Result<Option<Records>> {
-    if wanted == [true; 3] {
-        return decode(&bucket.download(path, None).await?, path);
-    }
+    let Some(size) = listed_bytes.filter(|&size| size > HEADER_BYTES && wanted != [true; 3]) else {
+        return decode(&bucket.download(path, None).await?, path, wanted);
+    };
     let header = bucket.download(path, Some(0..HEADER_BYTES)).await?;
     let Some(sections) = sections(&header).map_err(|error| error.in_object(path))? else {
         return Ok(None);
@@ -81,6 +85,9 @@ pub(crate) async fn read(
     let Some(span) = ranges.map(|(s, _)| s.range.clone()).reduce(|a, b| a.start..b.end) else {
         return Ok(Some(Records::default()));
     };
+    if span.end > size {
+        return Err(cut_short().in_object(path));
+    }
     let bytes = bucket.download(path, Some(span.clone())).await?;
     cut(&sections, wanted, &bytes, span.start).map(Some).map_err(|error| error.in_object(path))
 }
@@ -133,7 +140,7 @@ mod tests {
     #[test]
     fn a_slot_gives_back_its_records_and_any_damage_is_named() {
         let (path, mut random) = (Path::from("slot"), StdRng::seed_from_u64(1));
-        assert_eq!(decode(&seal().into(), &path), Ok(None));
+        assert_eq!(decode(&seal().into(), &path, [true; 3]), Ok(None));
         for _ in 0..300 {
             let mut records = Records::default();
             for _ in 0..random.random_range(1..8) {
@@ -141,13 +148,13 @@ mod tests {
                 records[random.random_range(0..3)].push(vec![random.random(); length].into());
             }
             let slot = Bytes::from(encode(&records));
-            assert_eq!(decode(&slot, &path), Ok(Some(records)));
+            assert_eq!(decode(&slot, &path, [true; 3]), Ok(Some(records)));
 
             let at = random.random_range(0..slot.len());
             let mut flipped = slot.to_vec();
             flipped[at] ^= 1 << random.random_range(0..8);
             for damaged in [flipped.into(), slot.slice(..at)] {
-                let error = decode(&damaged, &path).unwrap_err();
+                let error = decode(&damaged, &path, [true; 3]).unwrap_err();
                 assert!(error.to_string().starts_with("object slot is damaged"), "{error}");
             }
         }

@@ -26,8 +26,9 @@ impl Database {
         let mut trimmed_below = 0;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
+            // Fresh, in case the bucket was emptied and another cluster now uses these names.
+            let map = self.cx.view.fresh().await;
             self.trim_log(&mut trimmed_below).await;
-            let map = self.cx.view.map();
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
             let (now, quiet_after) = (self.cx.now(), self.cx.config.quiet_after);

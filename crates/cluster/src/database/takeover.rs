@@ -1,12 +1,13 @@
 //! Opening a database: claim its manifest, seal and replay the earlier logs, record their ends.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_core::{DatabaseId, Error, FileList, Result, Signal, Table};
 
 use super::{
     Database,
+    log::MAX_SLOTS_IN_FLIGHT,
     manifest::{LogEntry, Manifest, Position, Stored},
     slot::{self, Records},
 };
@@ -48,6 +49,7 @@ impl Prepared {
             Some(earlier) => earlier.stored.clone(),
             None => Stored::load(&cx.data, id).await?,
         };
+        let known = vouch_for(cx, id, known).await?;
         let stored = claim_manifest(&cx.data, target, known).await?;
         let (entries, earlier) = (&stored.manifest.tables, earlier.as_ref());
         let table = |signal: Signal| async move {
@@ -78,6 +80,37 @@ async fn open_table(
     }
 }
 
+/// Refuses a manifest that was lost or rolled back, by which a sweep would delete what is left.
+async fn vouch_for(cx: &Context, id: DatabaseId, mut known: Stored) -> Result<Stored> {
+    let mut least_version = cx.view.map().woken_from(id);
+    if known.version.is_none() && !cx.data.subfolders(&layout::database(id)).await?.is_empty() {
+        // Read again, because another owner may have begun since.
+        (known, least_version) = (Stored::load(&cx.data, id).await?, least_version.max(1));
+    }
+    if known.manifest.version >= least_version {
+        return Ok(known);
+    }
+    let cause = "it is missing or out of date: restore its newest version";
+    Err(Error::Corrupt(cause.into()).in_object(layout::manifest(id)))
+}
+
+/// Tells damage from being replaced, which both show at first as [`Error::Stale`].
+pub(crate) async fn explain(cx: &Context, target: Target, error: Error) -> Error {
+    let Error::Stale(cause) = &error else { return error };
+    let token = match Stored::load(&cx.data, target.database).await {
+        Ok(stored) => stored.manifest.token,
+        Err(damaged) => return damaged,
+    };
+    if token == target.token {
+        // Only a later owner could rightly have deleted anything that this one needs.
+        Error::Corrupt(format!("database {} cannot be opened: {cause}", target.database))
+    } else if token.0 > cx.view.refreshed().await.generation {
+        layout::damaged_map("it is older than the databases")
+    } else {
+        error
+    }
+}
+
 async fn claim_manifest(bucket: &Bucket, target: Target, mut known: Stored) -> Result<Stored> {
     let Target { database, token } = target;
     loop {
@@ -88,6 +121,11 @@ async fn claim_manifest(bucket: &Bucket, target: Target, mut known: Stored) -> R
         let mut next = Manifest::clone(&known.manifest);
         next.version += 1;
         next.token = token;
+        // An owner writes nothing until it has recorded the end of the log before its own, so one
+        // that is listed behind an open log was never begun, and needs no seal.
+        if let Some(open) = next.logs.iter().position(|log| log.end.is_none()) {
+            next.logs.truncate(open + 1);
+        }
         next.logs.push(LogEntry { token, end: None });
         let expected = known.version.as_ref();
         match bucket.swap(&layout::manifest(database), expected, next.encode().into()).await? {
@@ -125,12 +163,17 @@ impl Database {
         let (id, token) = (self.target.database, log.token);
         let mut seals = FIRST_SEALS;
         while log.end.is_none_or(|end| next < end) {
-            let (listed, largest_bytes) = list_slots(&self.cx.data, id, token, next).await?;
-            let past_listed = listed.last().map_or(next, |last| last + 1);
-            let exists = |slot| log.end.is_some() || listed.contains(&slot);
-            let parallel = (READ_AHEAD_BYTES / largest_bytes.max(1)) as usize;
+            let listed = list_slots(&self.cx.data, id, token, next).await?;
+            let past_listed = listed.sizes.last_key_value().map_or(next, |(last, _)| last + 1);
+            let stored_below = log.end.unwrap_or(listed.stored_below);
+            let largest_bytes = listed.sizes.values().copied().fold(1, u64::max);
+            let parallel = (READ_AHEAD_BYTES / largest_bytes) as usize;
+            let read = |slot| {
+                let size = listed.sizes.get(&slot).copied();
+                self.read_or_seal(manifest, Position { token, slot }, size, slot < stored_below)
+            };
             let mut slots = stream::iter(next..log.end.unwrap_or(past_listed + seals))
-                .map(|slot| self.read_or_seal(manifest, Position { token, slot }, exists(slot)))
+                .map(read)
                 .buffered(parallel.clamp(seals as usize, PARALLEL_READS));
             while let Some(found) = slots.try_next().await? {
                 let path = layout::slot(id, token, next);
@@ -154,33 +197,46 @@ impl Database {
         &self,
         manifest: &Manifest,
         at: Position,
-        exists: bool,
+        listed_bytes: Option<u64>,
+        was_stored: bool,
     ) -> Result<Option<Records>> {
         let path = layout::slot(self.target.database, at.token, at.slot);
         let wanted = manifest.tables.each_ref().map(|table| at >= table.replay_from);
-        if !exists {
-            if !safeguard::holds(Safeguard::Seal) {
-                return Ok(None);
-            }
-            if let Swap::Done(_) = self.cx.data.swap(&path, None, slot::seal()).await? {
-                return Ok(None);
-            }
+        if was_stored || listed_bytes.is_some() {
+            return slot::read(&self.cx.data, &path, listed_bytes, wanted).await;
         }
-        slot::read(&self.cx.data, &path, wanted).await
+        if !safeguard::holds(Safeguard::Seal) {
+            return Ok(None);
+        }
+        match self.cx.data.swap(&path, None, slot::seal()).await? {
+            Swap::Done(_) => Ok(None),
+            Swap::Lost(found) => slot::decode(&found.bytes, &path, wanted),
+        }
     }
 }
 
-/// The slots of a log from `first` on, and the size of the largest.
+pub(crate) struct Listed {
+    /// By slot.
+    pub sizes: BTreeMap<u64, u64>,
+    /// Every slot below this was once stored, or its writer could not have sent the last listed.
+    pub stored_below: u64,
+}
+
+/// The slots of a log from `first` on.
 pub(crate) async fn list_slots(
     bucket: &Bucket,
     id: DatabaseId,
     token: Token,
     first: u64,
-) -> Result<(BTreeSet<u64>, u64)> {
+) -> Result<Listed> {
     let folder = layout::log(id, token);
     let after = first.checked_sub(1).map_or(folder.clone(), |slot| layout::slot(id, token, slot));
-    let objects = bucket.list_after(&folder, &after).await?;
-    let slots = objects.iter().filter_map(|object| layout::parse_slot(&object.location));
-    let largest = objects.iter().map(|object| object.size).max();
-    Ok((slots.map(|(_, slot)| slot).collect(), largest.unwrap_or(0)))
+    let objects = bucket.list_after(&folder, &after).await?.into_iter();
+    let sizes: BTreeMap<_, _> = objects
+        .filter_map(|object| Some((layout::parse_slot(&object.location)?.1, object.size)))
+        .collect();
+    let last_data = sizes.iter().rfind(|&(_, &size)| size > slot::HEADER_BYTES);
+    let lead = MAX_SLOTS_IN_FLIGHT as u64 - 1;
+    let stored_below = last_data.map_or(0, |(slot, _)| slot.saturating_sub(lead));
+    Ok(Listed { sizes, stored_below })
 }

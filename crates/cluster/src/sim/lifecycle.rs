@@ -14,7 +14,9 @@ use super::{
     toy,
     world::World,
 };
-use crate::{Config, DatabaseState, Holding, Scaling, fsck, init};
+use crate::{
+    Config, DatabaseState, Holding, Scaling, database::manifest::Manifest, fsck, init, layout,
+};
 
 use super::cluster::{Cluster, DAY, seconds, worst_of};
 
@@ -274,8 +276,26 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
             }
             *world.store.objects.lock() = objects.clone();
         }
-        // The map, and for each database a manifest, a segment, two seals and an unflushed slot.
-        assert_eq!(named.len(), 11, "{named:?}");
+        let map = world.store.map().unwrap();
+        let mut needed = vec![layout::map(), world.store.find("spare/").remove(0).0];
+        for database in map.databases() {
+            let (id, path) = (database.id, layout::manifest(database.id));
+            let manifest: Manifest =
+                layout::decode(layout::MANIFEST_MAGIC, &objects[&path].0, &path).unwrap();
+            let ([first, second, open], [file]) = (&manifest.logs[..], &*manifest.tables[1].files)
+            else {
+                panic!("{manifest:?}")
+            };
+            // A request that timed out and was sent again has two slots.
+            let unflushed = world.store.find(&format!("{}/", layout::log(id, open.token)));
+            assert!(!unflushed.is_empty());
+            needed.extend([path, layout::segments(id).join(file.name.as_str())]);
+            needed.extend([first, second].map(|log| layout::slot(id, log.token, log.end.unwrap())));
+            needed.extend(unflushed.into_iter().map(|(path, _)| path));
+        }
+        needed.sort();
+        assert_eq!(named, needed.iter().map(|path| path.as_ref()).collect::<Vec<_>>());
+        assert_eq!(map.databases().count(), 2);
     });
 }
 

@@ -7,7 +7,9 @@
 mod chaos;
 mod clients;
 mod cluster;
+mod damage;
 mod lifecycle;
+mod mistakes;
 mod recovery;
 mod scale;
 mod store;

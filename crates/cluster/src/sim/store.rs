@@ -6,6 +6,7 @@ use std::{
     future::pending,
     ops::Range,
     sync::Arc,
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -31,6 +32,8 @@ pub struct Faults {
     pub cut_off: BTreeSet<(usize, bool)>,
     pub clock_skew_nanos: i64,
     pub ignores_conditions: bool,
+    /// Added to every read of a slot, as on a slow link.
+    pub slot_transfer: Duration,
     /// Told of the next node to write or delete a path that holds the text.
     pub trap: Option<(&'static str, oneshot::Sender<Arc<Host>>)>,
 }
@@ -62,6 +65,26 @@ impl Store {
         self.map.lock().clone()
     }
 
+    /// Replaces or deletes an object, as a careless person or a failing disk might.
+    pub fn tamper(&self, path: &Path, bytes: Option<Bytes>) {
+        let mut objects = self.objects.lock();
+        objects.remove(path);
+        if let Some(bytes) = bytes {
+            objects.insert(path.clone(), (bytes.clone(), describe(path, &bytes, 0)));
+        }
+        if *path == layout::map() {
+            let map = objects.get(path).and_then(|(bytes, _)| Map::decode(bytes).ok());
+            *self.map.lock() = map.map(Arc::new);
+        }
+    }
+
+    /// The objects whose paths hold `text`, in order.
+    pub fn find(&self, text: &str) -> Vec<(Path, Bytes)> {
+        let objects = self.objects.lock();
+        let found = objects.iter().filter(|(path, _)| path.as_ref().contains(text));
+        found.map(|(path, (bytes, _))| (path.clone(), bytes.clone())).collect()
+    }
+
     fn put(&self, world: &World, path: Path, bytes: Bytes, mode: PutMode) -> Result<PutResult> {
         let (mut objects, faults) = (self.objects.lock(), self.faults.lock());
         let current = objects.get(&path).map(|(_, meta)| &meta.e_tag);
@@ -87,16 +110,9 @@ impl Store {
         digest.update(format!("{name} {:?}", world.elapsed()).as_bytes());
         traffic.digest = digest.finalize();
 
-        // As on S3, the tag depends on the content alone, and times are whole seconds.
-        let e_tag = Some(format!("{:x}", xxhash_rust::xxh3::xxh3_64(&bytes)));
         let seconds = world.now().plus_nanos(faults.clock_skew_nanos).millis() / 1000;
-        let meta = ObjectMeta {
-            location: path.clone(),
-            last_modified: chrono::DateTime::from_timestamp(seconds, 0).expect("a usual time"),
-            size: bytes.len() as u64,
-            e_tag: e_tag.clone(),
-            version: None,
-        };
+        let meta = describe(&path, &bytes, seconds);
+        let e_tag = meta.e_tag.clone();
         objects.insert(path, (bytes, meta));
         Ok(PutResult { e_tag, version: None, extensions: Default::default() })
     }
@@ -110,6 +126,17 @@ impl Store {
         near.filter(|(path, _)| path.prefix_matches(prefix))
             .map(|(_, found)| found.1.clone())
             .collect()
+    }
+}
+
+/// As on S3, the tag depends on the content alone, and times are whole seconds.
+fn describe(path: &Path, bytes: &[u8], seconds: i64) -> ObjectMeta {
+    ObjectMeta {
+        location: path.clone(),
+        last_modified: chrono::DateTime::from_timestamp(seconds, 0).expect("a usual time"),
+        size: bytes.len() as u64,
+        e_tag: Some(format!("{:x}", xxhash_rust::xxh3::xxh3_64(bytes))),
+        version: None,
     }
 }
 
@@ -210,6 +237,10 @@ impl ObjectStore for Client {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.world.store.traffic.lock().gets += 1;
+        let transfer = self.world.store.faults.lock().slot_transfer;
+        if !transfer.is_zero() && layout::parse_slot(path).is_some() {
+            sleep(transfer).await;
+        }
         let path = path.clone();
         let get = move |world: &World| {
             let missing =

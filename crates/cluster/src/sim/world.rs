@@ -197,6 +197,10 @@ impl World {
 
     /// Starts a new process on a machine, after killing any that is there.
     pub fn boot(self: &Arc<Self>, machine: usize) -> Arc<Host> {
+        self.boot_with(machine, self.config.clone())
+    }
+
+    pub fn boot_with(self: &Arc<Self>, machine: usize, config: Config) -> Arc<Host> {
         let host = Arc::new(Host {
             machine,
             node: Mutex::default(),
@@ -216,7 +220,7 @@ impl World {
         }
         let (world, own) = (self.clone(), host.clone());
         drop(host.run(async move {
-            let config = Config { address: machine.to_string(), ..world.config.clone() };
+            let config = Config { address: machine.to_string(), ..config };
             // As a supervisor would, if the store is down.
             let node = loop {
                 match Node::start(config.clone(), world.env(&own)).await {

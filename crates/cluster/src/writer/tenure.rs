@@ -9,7 +9,7 @@ use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
     context::within,
-    database::{Database, Prepared, moved},
+    database::{Database, Prepared, explain, moved},
     message::{Progress, Request, Target},
     safeguard::{self, Safeguard},
     timers::{GRANT_WAIT, HANDOFF_STEP},
@@ -130,7 +130,10 @@ impl Tenure {
     /// Opens the database and watches over it. Cancelled by `stop`.
     pub async fn run(self: Arc<Self>, writer: Arc<Writer>) {
         let life = async {
-            let serving = self.open(&writer).await?;
+            let serving = match self.open(&writer).await {
+                Ok(serving) => serving,
+                Err(error) => return Err(explain(&writer.cx, self.target, error).await),
+            };
             let database = AbandonOnDrop(serving.database.clone());
             self.stage.update(|stage| {
                 if !matches!(stage, Stage::Ended { .. }) {

@@ -1,0 +1,118 @@
+//! Operators' mistakes and unkind surroundings: wrong flags, a reused prefix, and slow links.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use treering_core::Signal;
+
+use super::{
+    chaos::hurried,
+    clients::Clients,
+    cluster::{Cluster, DAY, seconds},
+    simulate,
+    world::World,
+};
+use crate::{Config, Roles};
+
+#[test]
+fn one_nodes_flags_do_not_set_the_retention_or_the_horizon_but_most_nodes_do() {
+    simulate(async {
+        let cluster = Cluster::start(30, 3, Config::new("")).await;
+        let world = &cluster.world;
+        let odd = Config { retention: Some(DAY), max_future: Some(365 * DAY), ..Config::new("") };
+        // A restarted coordinator takes its office back at once.
+        let machine = world.coordinator().unwrap().machine;
+        world.boot_with(machine, odd.clone());
+        sleep(seconds(60)).await;
+        assert_eq!(world.coordinator().unwrap().machine, machine);
+        let map = world.store.map().unwrap();
+        assert_eq!((map.retention, map.max_future), (30 * DAY, seconds(120)));
+
+        world.boot_with((machine + 1) % 3, odd);
+        sleep(seconds(10)).await;
+        let map = world.store.map().unwrap();
+        assert_eq!((map.retention, map.max_future), (DAY, 365 * DAY));
+    });
+}
+
+#[test]
+fn a_node_left_over_from_an_emptied_bucket_harms_no_new_cluster() {
+    simulate(async {
+        let cluster = Cluster::start(31, 2, hurried(DAY)).await;
+        let world = &cluster.world;
+        // Its token is then above the new cluster's, whose files it could take for its own garbage.
+        sleep(seconds(200)).await;
+        let survivor = world.boot(1);
+        world.hosts()[0].kill();
+        sleep(seconds(20)).await;
+        survivor.pause();
+        sleep(seconds(1)).await;
+        world.store.find("").iter().for_each(|(path, _)| world.store.tamper(path, None));
+        world.boot(0);
+        cluster.clients.avoided.lock().insert(1);
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(10)).await;
+
+        survivor.resume();
+        for _ in 0..200 {
+            sleep(seconds(2)).await;
+            let records = cluster.clients.records(5, 64, world.now());
+            assert!(cluster.clients.try_send(&survivor, Signal::Logs, &records).await.is_err());
+        }
+        assert_eq!(cluster.audit(0).await, 20);
+        assert_eq!(world.store.map().unwrap().members.len(), 1);
+    });
+}
+
+#[test]
+fn a_backlog_is_cut_into_slots_that_any_store_takes() {
+    simulate(async {
+        let cluster = Cluster::start(32, 1, Config::new("")).await;
+        let (world, clients, host) = (&cluster.world, &cluster.clients, cluster.world.any_host());
+        world.store.faults.lock().is_down = true;
+        for round in 0..10 {
+            let records = clients.records(if round < 9 { 1 } else { 40_000 }, 64, world.now());
+            let send = |_| clients.try_send(&host, Signal::Logs, &records);
+            assert!(join_all((0..25).map(send)).await.iter().all(Result::is_err));
+        }
+        world.store.faults.lock().is_down = false;
+        sleep(seconds(5)).await;
+        let sizes: Vec<_> = world.store.find("/log/").iter().map(|slot| slot.1.len()).collect();
+        assert!(sizes.iter().sum::<usize>() > 25 << 20, "{sizes:?}");
+        assert!(sizes.iter().all(|&size| size < 10 << 20), "{sizes:?}");
+    });
+}
+
+#[test]
+fn a_slot_that_takes_a_minute_to_download_is_replayed() {
+    simulate(async {
+        let cluster = Cluster::start(33, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        cluster.world.store.faults.lock().slot_transfer = seconds(60);
+        cluster.world.boot(0);
+        sleep(seconds(300)).await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn nodes_with_one_role_each_make_a_cluster() {
+    simulate(async {
+        let world = World::new(34, hurried(DAY), 20..200);
+        for (machine, role) in [0, 1, 1, 2, 3, 4].into_iter().enumerate() {
+            let [gateway, writer, querier, compactor, coordinator] =
+                std::array::from_fn(|index| index == role);
+            let roles = Roles { gateway, writer, querier, compactor, coordinator };
+            world.boot_with(machine, Config { roles, ..hurried(DAY) });
+        }
+        let cluster = Cluster { clients: Clients::new(&world), world: world.clone() };
+        cluster.clients.avoided.lock().extend(1..6);
+        cluster.send_now(Signal::Logs, 100).await;
+        world.hosts()[1].kill();
+        cluster.send_now(Signal::Logs, 100).await;
+        assert_eq!(cluster.audit(3).await, 1000);
+        assert_eq!(world.coordinator().unwrap().machine, 5);
+        let owned = [0, 2, 3, 4, 5].map(|machine| cluster.node(machine).counters().databases_owned);
+        assert_eq!(owned, [0, 2, 0, 0, 0]);
+        assert!(cluster.node(2).counters().compactions > 0);
+    });
+}
