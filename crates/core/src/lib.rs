@@ -32,7 +32,7 @@ pub use files::{FileWriter, Files, Weigh};
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
-pub use query::{MemoryPool, Query, QueryLimits, Stats};
+pub use query::{Charge, MemoryPool, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Signal, Table};
 pub use tenant::Tenant;

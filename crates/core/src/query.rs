@@ -165,3 +165,27 @@ impl Query {
         self.usage.stats.lock().clone()
     }
 }
+
+/// Memory that counts against a query until this is dropped.
+#[derive(Debug, Default)]
+pub struct Charge {
+    query: Query,
+    bytes: usize,
+}
+
+impl Charge {
+    pub fn new(query: &Query) -> Self {
+        Self { query: query.clone(), bytes: 0 }
+    }
+
+    pub fn add(&mut self, bytes: usize) -> Result<()> {
+        self.bytes += bytes;
+        self.query.charge(bytes)
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.query.release(self.bytes);
+    }
+}

@@ -105,6 +105,7 @@ fn long_lists_pass_but_depth_and_length_are_limited() {
         format!("{{}}{}", " > {} < {}".repeat(10_000)),
         "(".repeat(100_000),
         " ".repeat(200_000),
+        format!("{{ true {} }}", "|| .a =~ `x{2}` ".repeat(65)),
     ] {
         assert_eq!(parse(&query).unwrap_err().refusal, Refusal::Limit, "{}", &query[..40]);
     }

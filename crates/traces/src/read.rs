@@ -9,7 +9,7 @@ mod tags;
 use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
 pub use search::{Search, Unit};
 pub use spans::{Column, Spans};
-use treering_core::{Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
+use treering_core::{Charge, Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
 
 use crate::{Field, TraceId, head::Wanted, otlp::assemble::assemble, part::Part, rows::Rows};
 
@@ -73,28 +73,4 @@ fn unflushed(snapshot: &Snapshot) -> Result<Rows> {
         Part::open(&snapshot.unflushed)?.read_into(&mut rows, is_visible)?;
     }
     Ok(rows)
-}
-
-/// Memory that counts against a query until this is dropped.
-#[derive(Debug, Default)]
-struct Charge {
-    query: Query,
-    bytes: usize,
-}
-
-impl Charge {
-    fn new(query: &Query) -> Self {
-        Self { query: query.clone(), bytes: 0 }
-    }
-
-    fn add(&mut self, bytes: usize) -> Result<()> {
-        self.bytes += bytes;
-        self.query.charge(bytes)
-    }
-}
-
-impl Drop for Charge {
-    fn drop(&mut self) {
-        self.query.release(self.bytes);
-    }
 }

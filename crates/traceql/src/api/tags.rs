@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use axum::{Json, extract::Path, response::IntoResponse};
 use itertools::Itertools;
 use serde_json::json;
-use treering_core::{Error, Result, TimeRange, Timestamp};
-use treering_eval::http::{Params, now};
+use treering_core::{Error, Result};
+use treering_eval::http::Params;
 
 use super::{Reply, optional_time_range, search::tag_field, usage};
 use crate::{
@@ -16,7 +16,6 @@ use crate::{
 };
 
 const INTRINSIC_SCOPE: &str = "intrinsic";
-const RECENT_NANOS: i64 = 3_600_000_000_000;
 
 fn limit(params: &Params) -> Result<usize> {
     Ok(params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(usize::MAX))
@@ -24,14 +23,6 @@ fn limit(params: &Params) -> Result<usize> {
 
 fn condition(querier: &Querier, params: &Params) -> Result<Expr> {
     Ok(syntax::parse_incomplete(params.get("q").unwrap_or_default(), querier.query.limits())?)
-}
-
-/// The times to look in, in turn, until one has something. Without a range, Tempo suggests from
-/// recent spans only. That also spares a scan of all retained spans on each keystroke.
-fn times(params: &Params, needs_scan: bool) -> Result<Vec<TimeRange>> {
-    let time = optional_time_range(params)?;
-    let recent = TimeRange::new(now().plus_nanos(-RECENT_NANOS), Timestamp::MAX);
-    Ok(if needs_scan && time == TimeRange::ALL { vec![recent, time] } else { vec![time] })
 }
 
 /// The names in each scope that was asked for and has any.
@@ -47,12 +38,8 @@ async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, 
     };
     let (limit, mut names) = (limit(params)?, Vec::new());
     if !scopes.is_empty() {
-        let (condition, mut fields) = (condition(querier, params)?, BTreeSet::new());
-        for time in times(params, condition != Expr::TRUE)? {
-            if fields.is_empty() {
-                fields = querier.tag_names(condition.clone(), time).await?;
-            }
-        }
+        let (condition, time) = (condition(querier, params)?, optional_time_range(params)?);
+        let fields = querier.tag_names(condition, time).await?;
         names.extend(scopes.into_iter().map(|scope| {
             let own =
                 fields.iter().filter(|f| matches!(f, Field::Attribute(s, _) if *s == Some(scope)));
@@ -92,26 +79,14 @@ fn tag_of(path: &str) -> Result<&str> {
 }
 
 async fn values(querier: &Querier, field: Field, params: &Params) -> Result<Vec<Datum>> {
-    let condition = condition(querier, params)?;
-    // Storage keeps lists of these two.
-    let is_listed = field.key() == Field::service_name().key() || field == Intrinsic::Name.into();
-    let times = times(params, !is_listed || condition != Expr::TRUE)?;
+    let (condition, time) = (condition(querier, params)?, optional_time_range(params)?);
     let keywords = |names: &[&str]| names.iter().map(|&name| Datum::Keyword(name.into())).collect();
     match field {
         Field::Intrinsic(Intrinsic::Status) => Ok(keywords(&STATUSES)),
         Field::Intrinsic(Intrinsic::Kind) => Ok(keywords(&KINDS)),
         // Nearly every span has its own, so there is nothing to suggest.
         Field::Intrinsic(Intrinsic::Duration | Intrinsic::TraceDuration) => Ok(Vec::new()),
-        _ => {
-            let (limit, mut values) = (limit(params)?, Vec::new());
-            for time in times {
-                if values.is_empty() {
-                    values =
-                        querier.tag_values(field.clone(), condition.clone(), time, limit).await?;
-                }
-            }
-            Ok(values)
-        }
+        _ => querier.tag_values(field, condition, time, limit(params)?).await,
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tokio::task::JoinSet;
-use treering_core::{Query, Result, Shard, TimeRange};
+use treering_core::{Charge, Query, Result, Shard, TimeRange};
 use treering_traces::{Reader, Spans, Unit};
 
 use super::{Frame, Program, Row};
@@ -35,29 +35,6 @@ pub trait Fold<T> {
     }
 }
 
-/// Memory that is charged to a query until this is dropped.
-pub struct Held {
-    query: Query,
-    bytes: usize,
-}
-
-impl Held {
-    pub fn new(query: &Query) -> Self {
-        Self { query: query.clone(), bytes: 0 }
-    }
-
-    pub fn grow(&mut self, bytes: usize) -> Result<()> {
-        self.bytes += bytes;
-        self.query.charge(bytes)
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.query.release(self.bytes);
-    }
-}
-
 /// Tasks that evaluate one program. Dropping this aborts them, and those that are busy give up.
 pub struct Evaluations<T> {
     tasks: JoinSet<Result<(usize, T)>>,
@@ -77,12 +54,12 @@ impl<T: Send + 'static> Evaluations<T> {
         read: impl Future<Output = Result<Spans>> + Send + 'static,
         digest: impl FnOnce(&Program, &Frame) -> Result<T> + Send + 'static,
     ) {
-        let (program, mut held) = (self.program.clone(), Held::new(&self.query));
+        let (program, mut held) = (self.program.clone(), Charge::new(&self.query));
         let wanted = Arc::downgrade(&self.wanted);
         self.tasks.spawn(async move {
             let spans = read.await?;
             let rows = spans.span_ids.len();
-            held.grow(rows * program.bytes_per_span())?;
+            held.add(rows * program.bytes_per_span())?;
             Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted))?))
         });
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
+use treering_core::{Charge, Labels, METRIC_NAME, Result, Shard, TimeRange, Timestamp};
 use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
     tally::{Cells, Exemplar, Tally},
 };
 use crate::{
-    engine::{Fold, Frame, Held, Program, Row, scan, trace_keys},
+    engine::{Fold, Frame, Program, Row, scan, trace_keys},
     syntax::{Function, Metrics, Reducer, SeriesStage, Stage},
     value::{Datum, NANOS_PER_SECOND},
 };
@@ -67,7 +67,7 @@ pub struct Measure {
 /// A running merge of tallies.
 pub struct Total {
     pub tally: Tally,
-    pub held: Held,
+    pub held: Charge,
 }
 
 impl Fold<Tally> for Total {
@@ -80,7 +80,7 @@ impl Measure {
     pub async fn run(self, shard: &Shard) -> Result<Tally> {
         let Self { pipeline, metrics, steps } = self;
         let mut program = Program::matching(&pipeline)?;
-        let mut total = Total { tally: Tally::default(), held: Held::new(&shard.query) };
+        let mut total = Total { tally: Tally::default(), held: Charge::new(&shard.query) };
         if let Function::Compare { selection, window, .. } = &metrics.function {
             let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
             let (counter, mut total) = (counter.await?, compare::Bounded::new(total));
@@ -129,7 +129,7 @@ impl Querier {
         let keys = trace_keys(self.query.tenant(), &pipeline);
         let task = Task::Measure(Measure { pipeline, metrics: metrics.clone(), steps });
         let parts: Vec<Tally> = self.scatter(keys, steps.time, task).await?;
-        let mut total = Total { tally: Tally::default(), held: Held::new(&self.query) };
+        let mut total = Total { tally: Tally::default(), held: Charge::new(&self.query) };
         parts.into_iter().try_for_each(|part| total.add(part))?;
         let mut writer = SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self };
         match &metrics.function {

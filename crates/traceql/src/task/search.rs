@@ -10,12 +10,12 @@ use std::{
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Result, Shard, TimeRange, Timestamp};
+use treering_core::{Charge, Result, Shard, TimeRange, Timestamp};
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};
 use crate::{
-    engine::{Evaluations, Fold, Frame, Held, Program, Row, Source, SpanSet, scan, trace_keys},
+    engine::{Evaluations, Fold, Frame, Program, Row, Source, SpanSet, scan, trace_keys},
     syntax::{Field, Intrinsic, Stage},
     value::{Datum, STATUS_ERROR, Value},
 };
@@ -172,7 +172,7 @@ impl Describe {
         let (reader, fields) = (Reader::new(shard.clone()), projection.fields().to_vec());
         let read = async move { reader.trace_columns(&self.ids, &fields).await };
         let (mut running, mut held) =
-            (Evaluations::new(&shard.query, program), Held::new(&shard.query));
+            (Evaluations::new(&shard.query, program), Charge::new(&shard.query));
         running.spawn(read, move |program, frame| {
             let hit = |(trace, sets)| describer.hit(frame, trace, sets, &mut held);
             program.sets(frame).map(hit).collect()
@@ -202,7 +202,13 @@ struct Describer {
 }
 
 impl Describer {
-    fn hit(&self, frame: &Frame, trace: usize, sets: Vec<SpanSet>, held: &mut Held) -> Result<Hit> {
+    fn hit(
+        &self,
+        frame: &Frame,
+        trace: usize,
+        sets: Vec<SpanSet>,
+        held: &mut Charge,
+    ) -> Result<Hit> {
         let mut services = BTreeMap::<&str, (u64, u64)>::new();
         for row in frame.rows(trace) {
             let failed =
@@ -228,7 +234,7 @@ impl Describer {
         })
     }
 
-    fn span(&self, frame: &Frame, row: Row, held: &mut Held) -> Result<ShownSpan> {
+    fn span(&self, frame: &Frame, row: Row, held: &mut Charge) -> Result<ShownSpan> {
         let values = self
             .attributes
             .iter()
@@ -236,7 +242,7 @@ impl Describer {
         let attributes: Vec<_> = values.filter(|(_, value)| *value != Datum::Nil).collect();
         let name = if self.shows_name { text(frame, self.name, row) } else { "" };
         let sizes = attributes.iter().map(|(key, value)| key.len() + value.held_bytes());
-        held.grow(size_of::<ShownSpan>() + name.len() + sizes.sum::<usize>())?;
+        held.add(size_of::<ShownSpan>() + name.len() + sizes.sum::<usize>())?;
         Ok(ShownSpan {
             id: frame.spans.span_ids[row as usize],
             name: name.into(),

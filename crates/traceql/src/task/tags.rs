@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Result, Shard, TimeRange};
+use treering_core::{Charge, KeySet, Result, Shard, TimeRange};
 use treering_traces::{Place, Reader};
 
 use super::{Querier, Task};
 use crate::{
-    engine::{Fold, Frame, Held, Program, Row, exact_filter, place_of, scan, stored_fields},
+    engine::{Fold, Frame, Program, Row, exact_filter, place_of, scan, stored_fields},
     syntax::{AttributeScope, Expr, Field, Stage},
     value::{Datum, Value},
 };
@@ -90,7 +90,7 @@ impl Names {
 struct Distinct {
     values: BTreeSet<Datum>,
     limit: usize,
-    held: Held,
+    held: Charge,
 }
 
 impl Fold<Vec<Datum>> for Distinct {
@@ -100,7 +100,7 @@ impl Fold<Vec<Datum>> for Distinct {
             if let Datum::List(elements) = value {
                 self.add(elements)?;
             } else if value != Datum::Nil && !self.values.contains(&value) {
-                self.held.grow(value.held_bytes())?;
+                self.held.add(value.held_bytes())?;
                 self.values.insert(value);
             }
         }
@@ -116,7 +116,7 @@ impl Values {
     pub async fn run(self, shard: &Shard) -> Result<BTreeSet<Datum>> {
         let Self { field, condition, time, limit } = self;
         let mut distinct =
-            Distinct { values: BTreeSet::new(), limit, held: Held::new(&shard.query) };
+            Distinct { values: BTreeSet::new(), limit, held: Charge::new(&shard.query) };
         let stored = stored_fields(&field);
         let is_plain = |place: Place| place.is_attribute() || place == Place::Name;
         if let Some(filter) = exact_filter(&condition)

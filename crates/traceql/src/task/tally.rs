@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
-use treering_core::{Result, Timestamp};
+use treering_core::{Charge, Result, Timestamp};
 use treering_eval::math::Sum;
 use treering_traces::TraceId;
 
-use crate::{engine::Held, value::Datum};
+use crate::value::Datum;
 
 /// One of the spans behind a point.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -93,8 +93,8 @@ impl Tally {
         bytes + (own.len() - steps_before) * CELL_BYTES
     }
 
-    pub fn merge(&mut self, other: Self, held: &mut Held) -> Result<()> {
+    pub fn merge(&mut self, other: Self, held: &mut Charge) -> Result<()> {
         self.crowded.extend(other.crowded);
-        other.groups.into_iter().try_for_each(|(key, cells)| held.grow(self.add(key, cells)))
+        other.groups.into_iter().try_for_each(|(key, cells)| held.add(self.add(key, cells)))
     }
 }

@@ -153,14 +153,14 @@ async fn autocompletion_is_scoped_typed_and_narrowed_by_the_query_so_far() {
 }
 
 #[tokio::test]
-async fn without_a_range_values_come_from_the_last_hour_if_it_has_any() {
+async fn without_a_range_values_come_from_all_retained_spans() {
     let server = shop().await;
     let start_nanos = treering_eval::http::now().0 as u64;
     let fresh =
         Span { start_nanos, resource: json!({ "zone": "asia" }), ..span(0xc, 9, 0, "new", "x") };
     server.write(&[fresh]).await;
     for (tag, expected) in [
-        ("zone", json!(["asia"])),
+        ("zone", json!(["asia", "eu", "us"])),
         ("http.method", json!(["GET"])),
         ("service.name", json!(["cart", "db", "job", "new", "web"])),
     ] {

@@ -121,6 +121,9 @@ impl Parser<'_> {
         } else if symbol == "||" {
             Expr::Any(vec![left, right])
         } else {
+            if let Expr::Literal(crate::value::Literal::Text(pattern)) = &right {
+                self.count_pattern(pattern)?;
+            }
             let mut pattern = String::new();
             self.check(offset, || validate::pattern(&right).map(|text| pattern = text));
             Expr::Matches { operand: Box::new(left), pattern, wanted: symbol == "=~" }

@@ -4,7 +4,10 @@ mod expr;
 mod metrics;
 mod pipeline;
 
-use treering_core::QueryLimits;
+use treering_core::{
+    QueryLimits,
+    re2::{MAX_COSTLY_PATTERNS, is_costly},
+};
 
 use super::{
     Field, ParseError, Refusal, Root,
@@ -21,6 +24,7 @@ pub struct Parser<'a> {
     next: usize,
     depth: usize,
     max_depth: usize,
+    costly_patterns: usize,
     /// The first failed check. It is reported only if the whole text parses.
     failed_check: Option<ParseError>,
 }
@@ -47,7 +51,8 @@ impl<'a> Parser<'a> {
                 other => other?,
             });
         }
-        Ok(Self { text, tokens, next: 0, depth: 0, max_depth: limits.nesting, failed_check: None })
+        let (max_depth, failed_check) = (limits.nesting, None);
+        Ok(Self { text, tokens, next: 0, depth: 0, max_depth, costly_patterns: 0, failed_check })
     }
 
     pub fn root(mut self) -> Result<Root> {
@@ -142,6 +147,18 @@ impl<'a> Parser<'a> {
             return Ok(());
         }
         let cause = format!("the query is nested more than {} levels deep", self.max_depth);
+        Err(ParseError::new(Refusal::Limit, self.text, self.offset(), cause))
+    }
+
+    /// Comes before a pattern is compiled, since that is the cost to bound.
+    fn count_pattern(&mut self, pattern: &str) -> Result<()> {
+        self.costly_patterns += usize::from(is_costly(pattern));
+        if self.costly_patterns <= MAX_COSTLY_PATTERNS {
+            return Ok(());
+        }
+        let cause = format!(
+            "more than {MAX_COSTLY_PATTERNS} regular expressions count repeats or name Unicode classes"
+        );
         Err(ParseError::new(Refusal::Limit, self.text, self.offset(), cause))
     }
 
