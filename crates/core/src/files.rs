@@ -163,6 +163,26 @@ impl Files {
         Ok(values.into_iter().flatten().collect())
     }
 
+    /// What [`Self::keep_derived`] kept for this `part` of a block, if the cache still has it.
+    pub fn derived<T: Weigh>(&self, file: &FileMeta, block: Extent, part: u32) -> Option<Arc<T>> {
+        self.cached(self.identity(file), Extent { length: part, ..block })
+    }
+
+    /// Caches something that was worked out from a block, such as one of its columns.
+    pub fn keep_derived<T: Weigh>(
+        &self,
+        file: &FileMeta,
+        block: Extent,
+        part: u32,
+        value: T,
+    ) -> Arc<T> {
+        let (value, at) = (Arc::new(value), Extent { length: part, ..block });
+        if self.fills_cache {
+            self.keep(self.identity(file), at, value.clone(), value.weight_bytes());
+        }
+        value
+    }
+
     /// Reads the whole file from the store and checks its size and checksum.
     pub async fn verify(&self, file: &FileMeta) -> Result<()> {
         let bytes = self.store.get(&self.path(file)).await?.bytes().await?;

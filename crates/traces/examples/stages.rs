@@ -93,7 +93,7 @@ async fn read(local: &Local) -> Result<()> {
         let (local, mut times, mut rows) = (local.cold(), [Duration::ZERO; 2], 0);
         for time in &mut times {
             let (filter, fields) = (filter.clone(), vec![Field::service(), Place::Name.into()]);
-            let search = Search { time: TimeRange::ALL, filter, fields, whole_traces };
+            let search = Search { filter, fields, whole_traces, ..Search::default() };
             rows = 0;
             for unit in timed(time, reader(&local).search(search)).await? {
                 let spans = timed(time, unit.read()).await?;

@@ -20,7 +20,6 @@ use crate::{
         directory::{BlockEntry, Directory, Section},
         writer::{SectionWriter, SegmentWriter},
     },
-    source::Source,
     summary::Summary,
 };
 
@@ -70,7 +69,7 @@ impl<'a> SectionReader<'a> {
             let source =
                 BlockSource { block: Arc::new(block), dictionary: self.dictionary.clone() };
             let rows: Vec<_> = (0..source.frame().len() as u32).collect();
-            source.expand_with(&rows, &mut self.translation, out)
+            source.expand(&rows, &mut self.translation, out)
         });
         expanded.map_err(|error| self.files.blame(self.file, error))
     }

@@ -1,6 +1,6 @@
 //! The span engine: when to compact, and how to check what is stored.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -15,6 +15,7 @@ use crate::{
     head::Head,
     index,
     names::Names,
+    read::count_distinct,
     rows::Rows,
     segment::directory::Directory,
     summary::{INDEX, SEGMENT, Summary},
@@ -99,9 +100,8 @@ impl Engine for SpanEngine {
         Ok(outputs)
     }
 
-    /// Counts stored spans, so a span that two files hold counts twice.
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
-        let mut records = 0;
+        let mut tenants = BTreeSet::new();
         for file in list {
             let summary = Summary::of(files, file)?;
             if let Some(pages) = &summary.pages {
@@ -109,10 +109,12 @@ impl Engine for SpanEngine {
             }
             Names::read(files, file).await?;
             if file.kind == SEGMENT {
-                records += verify_segment(files, list, file, bounds).await?;
+                verify_segment(files, list, file, bounds).await?;
+                let directory = Directory::read(files, file).await?;
+                tenants.extend(directory.sections.iter().map(|section| section.tenant.clone()));
             }
         }
-        Ok(records)
+        count_distinct(files, list, tenants).await
     }
 }
 
@@ -127,7 +129,7 @@ async fn verify_segment(
     list: &[FileMeta],
     file: &FileMeta,
     bounds: Bounds,
-) -> Result<u64> {
+) -> Result<()> {
     let fault = |cause: &str| Err(files.blame(file, Error::Corrupt(cause.into())));
     let flushes = file.sequence..=Summary::of(files, file)?.last_sequence;
     let listed = Bounds { keys: file.keys, time: file.time };
@@ -167,9 +169,5 @@ async fn verify_segment(
             all.buffers.clear();
         }
     }
-    if records == file.records {
-        Ok(records)
-    } else {
-        fault("its span count is not the manifest's")
-    }
+    if records == file.records { Ok(()) } else { fault("its span count is not the manifest's") }
 }

@@ -107,6 +107,11 @@ impl Field {
         self.place == Place::ResourceAttribute && self.key == SERVICE_KEY
     }
 
+    /// Whether each file lists its values.
+    pub(crate) fn is_listed(&self) -> bool {
+        self.is_service() || matches!(self.place, Place::Name | Place::Kind)
+    }
+
     /// Whether spans that share their resource, scope, name and kind have the same values for it.
     pub(crate) fn is_told_by_example(&self) -> bool {
         self.place <= Place::Kind

@@ -1,9 +1,9 @@
 //! The prefilter of a search. It may pass spans that the query rejects, never the reverse.
 
 use serde::{Deserialize, Serialize};
-use treering_core::Matcher;
+use treering_core::{MatchOp, Matcher};
 
-use crate::{Field, Place, Value};
+use crate::{Field, Place, Value, Values, value::Type};
 
 /// A condition on one span.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +39,15 @@ pub enum Test {
 }
 
 impl Filter {
+    /// Adds each test of a field.
+    pub(crate) fn tests<'a>(&'a self, out: &mut Vec<(&'a Field, &'a Test)>) {
+        match self {
+            Self::And(each) | Self::Or(each) => each.iter().for_each(|filter| filter.tests(out)),
+            Self::Field(field, test) => out.push((field, test)),
+            Self::All | Self::Duration { .. } | Self::Root => {}
+        }
+    }
+
     /// Whether any span can pass, given which fields may have a value that passes a test.
     pub(crate) fn is_possible(&self, may_pass: &impl Fn(&Field, &Test) -> bool) -> bool {
         match self {
@@ -54,6 +63,22 @@ impl Test {
     /// Whether a span that lacks the field passes: an empty status message is not stored.
     pub(crate) fn passes_without(&self, field: &Field) -> bool {
         field.place == Place::StatusMessage && self.passes(Value::Str(""))
+    }
+
+    pub(crate) fn passes_any(&self, values: &Values) -> bool {
+        (0..values.len() as u32).any(|code| self.passes_code(values, code))
+    }
+
+    #[inline]
+    pub(crate) fn passes_code(&self, values: &Values, code: u32) -> bool {
+        match self {
+            Self::Present => true,
+            // Comparing bytes spares checking that they are text.
+            Self::Text(text) if text.op() == MatchOp::Equal && values.kind(code) == Type::Str => {
+                values.bytes(code) == text.value().as_bytes()
+            }
+            _ => self.passes(values.get(code)),
+        }
     }
 
     pub(crate) fn passes(&self, value: Value) -> bool {

@@ -5,52 +5,26 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use treering_columns::Effort;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Key, KeyRange, Log, Outcome, Result, Selection, Table,
-    Tenant, TimeRange, Timestamp, wire,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Result, Selection, Table, Tenant,
+    Timestamp,
 };
 
 use crate::{
-    Filter,
+    chunk::{Chunk, answer},
     index::{Entry, Pages},
-    part::{self, Part},
+    part::Part,
     rows::{Row, Rows},
     segment::writer::SegmentWriter,
-    source::{RowSource, narrow},
     summary::Summary,
 };
 
-/// A reader shares the full chunks, and makes `apply` copy at most one of this size.
-const CHUNK_SPANS: usize = 8 << 10;
 /// A span is late if it starts this long before nearly all others of its flush.
 pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
 const LATE_SHARE: usize = 20;
 const TIME_SAMPLES: usize = 1000;
 const ROWS_PER_YIELD: usize = 16 << 10;
-
-/// A reader's message to a head.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Wanted {
-    pub filter: Filter,
-    /// One span is enough of those that share their resource, scope, layout, name and kind.
-    pub examples_only: bool,
-}
-
-impl From<Filter> for Wanted {
-    fn from(filter: Filter) -> Self {
-        Self { filter, examples_only: false }
-    }
-}
-
-#[derive(Clone, Default)]
-struct Chunk {
-    /// Each record, the times in it, and its stretch of `keys`.
-    records: Vec<(Bytes, TimeRange, Range<usize>)>,
-    keys: Vec<Key>,
-    bytes: usize,
-}
 
 #[derive(Default)]
 struct Chunks {
@@ -72,20 +46,12 @@ impl Table for Head {
     }
 
     fn apply(&self, record: Bytes) -> Result<Bytes> {
-        let places = Part::open(&record)?.places();
-        let open = &mut self.0.lock().open;
-        if open.last().is_none_or(|chunk| chunk.keys.len() >= CHUNK_SPANS) {
+        let (part, open) = (Part::open(&record)?, &mut self.0.lock().open);
+        // A chunk that a reader holds stays as it is.
+        if !open.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::has_room) {
             open.push(Arc::default());
         }
-        let chunk = Arc::make_mut(open.last_mut().expect("one was just added"));
-        let (first, mut times) = (chunk.keys.len(), TimeRange::EMPTY);
-        chunk.keys.extend(places.map(|(key, time)| {
-            times = times.hull(TimeRange::inclusive(time, time));
-            key
-        }));
-        // A flush needs a row for each span, which is counted here.
-        chunk.bytes += record.len() + (chunk.keys.len() - first) * (8 + size_of::<Row>()) + 64;
-        chunk.records.push((record, times, first..chunk.keys.len()));
+        open.last_mut().and_then(Arc::get_mut).expect("no reader has it").push(&record, &part);
         Ok(Bytes::new())
     }
 
@@ -98,8 +64,8 @@ impl Table for Head {
         let frozen = self.0.lock().frozen.clone();
         let mut tenants = BTreeMap::<&str, Rows>::new();
         for chunk in &frozen {
-            for (record, ..) in &chunk.records {
-                let part = Part::open(record)?;
+            for part in chunk.parts() {
+                let part = part?;
                 part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
             }
             tokio::task::yield_now().await;
@@ -139,52 +105,16 @@ impl Table for Head {
     }
 
     fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
-        let Wanted { filter, examples_only } = wire::decode(&selection.filter)?;
         let chunks: Vec<_> = {
             let Chunks { frozen, open } = &*self.0.lock();
             frozen.iter().chain(open).cloned().collect()
         };
-        let ([first, ..], [.., last]) = (selection.keys.ranges(), selection.keys.ranges()) else {
-            return Ok(Bytes::new());
-        };
-        let hull = KeyRange::new(first.first, last.last);
-        let is_wanted = |key| hull.contains(key) && selection.keys.contains(key);
-        let mut found = Rows::default();
-        for chunk in &chunks {
-            for (record, times, keys) in &chunk.records {
-                let keys = &chunk.keys[keys.clone()];
-                if times.overlaps(selection.time) && keys.iter().any(|&key| is_wanted(key)) {
-                    let part = Part::open(record)?;
-                    if part.tenant == selection.tenant.as_str() {
-                        let keep = |key, time| is_wanted(key) && selection.time.contains(time);
-                        part.read_into(&mut found, keep)?;
-                    }
-                }
-            }
-        }
-
-        let (found, mut passed) = (Arc::new(found), Vec::<&Row>::new());
-        for first in (0..found.rows.len()).step_by(CHUNK_SPANS) {
-            let range = first..found.rows.len().min(first + CHUNK_SPANS);
-            let mut rows = (0..range.len() as u32).collect();
-            if !matches!(filter, Filter::All) {
-                narrow(&RowSource::new(found.clone(), range), &filter, &mut rows)?;
-            }
-            passed.extend(rows.into_iter().map(|row| &found.rows[first + row as usize]));
-        }
-        if examples_only {
-            let mut seen = foldhash::HashSet::default();
-            passed.retain(|row| seen.insert((row.shared, found.span(row).operation())));
-        }
-        if passed.is_empty() {
-            return Ok(Bytes::new());
-        }
-        Ok(part::encode(&selection.tenant, &found, passed.iter().copied()))
+        answer(&chunks, selection)
     }
 
     fn memory_bytes(&self) -> usize {
         let Chunks { frozen, open } = &*self.0.lock();
-        frozen.iter().chain(open).map(|chunk| chunk.bytes).sum()
+        frozen.iter().chain(open).map(|chunk| chunk.memory_bytes()).sum()
     }
 }
 

@@ -6,6 +6,8 @@
 //! copies meet: in a flush, in a compaction, and in every read.
 
 mod batch;
+mod chunk;
+mod column;
 mod compact;
 mod engine;
 mod field;
@@ -23,12 +25,14 @@ mod source;
 mod summary;
 mod value;
 mod values;
+mod wanted;
 
 pub use batch::SpanBatch;
+pub use column::Column;
 pub use engine::SpanEngine;
 pub use field::{Field, Place, TraceId};
 pub use filter::{Filter, Test};
 pub use otlp::shred::{MAX_SPAN_BYTES, MAX_SPAN_VALUES};
-pub use read::{Column, Reader, Search, Spans, Unit};
+pub use read::{Reader, Search, Spans, Unit};
 pub use value::{Elements, MAX_NESTING, Value};
 pub use values::Values;

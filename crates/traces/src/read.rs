@@ -1,17 +1,19 @@
 //! The read side: look-ups by id, searches, and tag listings over one shard.
 
+mod count;
 mod gather;
 mod search;
 mod spans;
 mod stored;
 mod tags;
 
+pub(crate) use count::count_distinct;
 use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
 pub use search::{Search, Unit};
-pub use spans::{Column, Spans};
+pub use spans::Spans;
 use treering_core::{Charge, Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
 
-use crate::{Field, TraceId, head::Wanted, otlp::assemble::assemble, part::Part, rows::Rows};
+use crate::{Field, TraceId, otlp::assemble::assemble, rows::Rows, wanted::Wanted};
 
 /// About how much larger a span is as OTLP structures than as a row.
 const OTLP_GROWTH: usize = 8;
@@ -63,14 +65,4 @@ impl Reader {
 
 async fn snapshots(shard: &Shard, time: TimeRange, wanted: &Wanted) -> Result<Vec<Snapshot>> {
     shard.snapshots(Signal::Traces, time, wire::encode(wanted)).await
-}
-
-/// A snapshot's unflushed spans that retention has not hidden, in no order.
-fn unflushed(snapshot: &Snapshot) -> Result<Rows> {
-    let mut rows = Rows::default();
-    if !snapshot.unflushed.is_empty() {
-        let is_visible = |_, time| snapshot.bounds.time.contains(time);
-        Part::open(&snapshot.unflushed)?.read_into(&mut rows, is_visible)?;
-    }
-    Ok(rows)
 }

@@ -3,24 +3,31 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use treering_core::{Key, Result, Timestamp};
+use treering_core::{Key, Result, TimeRange, Timestamp};
 
 use crate::{
-    Field, Filter, Place, TraceId, Value,
+    Field, Filter, Place, TraceId,
+    column::{Column, keep},
     record::{Items, slots},
-    rows::{Header, Rows, Shared},
+    rows::{HEADER_BYTES, Header, Rows, Shared},
     value::{Type, take_sized},
-    values::{Interner, Values},
+    values::Interner,
 };
 
 /// Stands in [`Frame::parents`] for a span without one.
 pub(crate) const NO_PARENT: u32 = u32::MAX;
 
-/// Spans in key order. A trace may come in several pieces, and a span more than once.
+const PREFETCH_ROWS: usize = 64;
+
+/// Spans, which readers get in key order. A trace may come in several pieces, and a span more than once.
 pub(crate) trait Source: Send + Sync {
     fn frame(&self) -> &Frame;
 
-    fn cells(&self, field: &Field) -> Result<Cells<'_>>;
+    /// A value may stand in it more than once.
+    fn column(&self, field: &Field) -> Result<Arc<Column>>;
+
+    /// Shows `visit` the place and key of each field that any of `rows` has, at least once.
+    fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8]));
 
     /// Adds the spans at `rows`, which rise, to `out` in that order.
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()>;
@@ -33,7 +40,6 @@ pub(crate) struct Trace {
 }
 
 /// Ids and times.
-#[derive(Default)]
 pub(crate) struct Frame {
     pub traces: Vec<Trace>,
     /// Eight bytes for each row, and then for each parent that is not among the rows.
@@ -42,6 +48,15 @@ pub(crate) struct Frame {
     pub parents: Vec<u32>,
     pub starts: Vec<i64>,
     pub ends: Vec<i64>,
+    /// Covers the starts.
+    pub time: TimeRange,
+}
+
+impl Default for Frame {
+    fn default() -> Self {
+        let (traces, ids, parents, starts, ends) = Default::default();
+        Self { traces, ids, parents, starts, ends, time: TimeRange::ALL }
+    }
 }
 
 impl Frame {
@@ -65,6 +80,25 @@ impl Frame {
         }
     }
 
+    /// Keeps the rows that start within `time`.
+    pub fn narrow_to(&self, time: TimeRange, rows: &mut Vec<u32>) {
+        if !time.covers(self.time) {
+            let length = if time.is_empty() { 0 } else { time.end.0.abs_diff(time.start.0) };
+            keep(rows, |row| (self.starts[row].wrapping_sub(time.start.0) as u64) < length);
+        }
+    }
+
+    /// Sets `time`, once every row is there.
+    pub fn find_time(&mut self) {
+        let ends = self.starts.iter().min().zip(self.starts.iter().max());
+        self.time = ends
+            .map_or(TimeRange::EMPTY, |(&a, &b)| TimeRange::inclusive(Timestamp(a), Timestamp(b)));
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.ids.len() + 20 * self.len() + size_of_val(&self.traces[..])
+    }
+
     /// Each of `rows`, which rise, with its trace.
     pub fn with_traces<'a>(&'a self, rows: &'a [u32]) -> impl Iterator<Item = (&'a Trace, u32)> {
         let mut at = 0;
@@ -82,43 +116,11 @@ pub(crate) fn duration_nanos(start: i64, end: i64) -> u64 {
     (end as u64).saturating_sub(start as u64)
 }
 
-/// One field of every row of a source.
-#[derive(Default)]
-pub(crate) struct Cells<'a> {
-    /// Where each row's codes end. Empty if no row has the field.
-    pub ends: Vec<u32>,
-    /// Positions in `shared` followed by `own`.
-    pub codes: Vec<u32>,
-    /// For a field of events or links, which of the row's each code belongs to.
-    pub items: Vec<u32>,
-    pub shared: Option<&'a Values>,
-    pub own: Values,
-}
-
-impl Cells<'_> {
-    #[inline(always)]
-    pub fn of(&self, row: usize) -> &[u32] {
-        codes_of(&self.ends, &self.codes, row)
-    }
-
-    pub fn code_count(&self) -> usize {
-        self.shared.map_or(0, Values::len) + self.own.len()
-    }
-
-    #[inline(always)]
-    pub fn value(&self, code: u32) -> (Type, &[u8]) {
-        let (values, code) = match self.shared {
-            Some(shared) if (code as usize) < shared.len() => (shared, code),
-            shared => (&self.own, code - shared.map_or(0, Values::len) as u32),
-        };
-        (values.kind(code), values.bytes(code))
-    }
-}
-
-#[inline(always)]
-pub(crate) fn codes_of<'a>(ends: &[u32], codes: &'a [u32], row: usize) -> &'a [u32] {
-    let Some(&end) = ends.get(row) else { return &[] };
-    &codes[row.checked_sub(1).map_or(0, |previous| ends[previous]) as usize..end as usize]
+/// The distinct members of `ids`, which are below `bound`.
+pub(crate) fn distinct(bound: usize, ids: impl Iterator<Item = u32>) -> impl Iterator<Item = u32> {
+    let mut seen = vec![false; bound];
+    ids.for_each(|id| seen[id as usize] = true);
+    (0..).zip(seen).filter_map(|(id, seen)| seen.then_some(id))
 }
 
 /// Keeps those of `rows`, which rise, that pass the filter.
@@ -137,24 +139,12 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
             }
             rows.retain(|&row| passed[row as usize]);
         }
-        Filter::Root => rows.retain(|&row| frame.id(frame.parents[row as usize]) == 0),
-        Filter::Duration { min_nanos, max_nanos } => rows.retain(|&row| {
-            let nanos = duration_nanos(frame.starts[row as usize], frame.ends[row as usize]);
-            (*min_nanos..=*max_nanos).contains(&nanos)
+        Filter::Root => keep(rows, |row| frame.id(frame.parents[row]) == 0),
+        Filter::Duration { min_nanos, max_nanos } => keep(rows, |row| {
+            (*min_nanos..=*max_nanos).contains(&duration_nanos(frame.starts[row], frame.ends[row]))
         }),
         Filter::Field(field, test) => {
-            let cells = source.cells(field)?;
-            let absence_passes = test.passes_without(field);
-            let mut verdicts = vec![None; cells.code_count()];
-            rows.retain(|&row| match cells.of(row as usize) {
-                [] => absence_passes,
-                codes => codes.iter().any(|&code| {
-                    *verdicts[code as usize].get_or_insert_with(|| {
-                        let (kind, bytes) = cells.value(code);
-                        test.passes(Value::read(kind, bytes))
-                    })
-                }),
-            });
+            source.column(field)?.narrow(test, test.passes_without(field), rows);
         }
     }
     Ok(())
@@ -162,7 +152,7 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
 
 /// A stretch of rows as a source.
 pub(crate) struct RowSource {
-    all: Arc<Rows>,
+    pub all: Arc<Rows>,
     range: Range<usize>,
     frame: Frame,
 }
@@ -171,8 +161,11 @@ impl RowSource {
     pub fn new(all: Arc<Rows>, range: Range<usize>) -> Self {
         let mut frame = Frame::default();
         let (mut ids, mut parent_ids) = (Vec::new(), Vec::new());
-        all.prefetch(&all.rows[range.clone()]);
         for (index, row) in (0..).zip(&all.rows[range.clone()]) {
+            if (index as usize).is_multiple_of(PREFETCH_ROWS) {
+                let ahead = &all.rows[range.start + index as usize..range.end];
+                all.prefetch(&ahead[..ahead.len().min(PREFETCH_ROWS)]);
+            }
             let header = Header::read(all.bytes(row));
             match frame.traces.last_mut() {
                 Some(trace) if trace.id == header.trace_id => trace.rows.end += 1,
@@ -188,6 +181,7 @@ impl RowSource {
             frame.ends.push(header.end);
         }
         ids.append(&mut parent_ids);
+        frame.find_time();
         Self { all, range, frame: Frame { ids: ids.into(), ..frame } }
     }
 }
@@ -197,11 +191,24 @@ impl Source for RowSource {
         &self.frame
     }
 
-    fn cells(&self, field: &Field) -> Result<Cells<'_>> {
+    fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8])) {
+        let catalog = &self.all.catalog;
+        let shared =
+            || rows.iter().map(|&row| self.all.rows[self.range.start + row as usize].shared);
+        let of_spans = distinct(catalog.layouts.values.len(), shared().map(|ids| ids.layout));
+        let origins = shared().flat_map(|ids| [ids.resource, ids.scope]);
+        let of_origins = distinct(catalog.origins.values.len(), origins);
+        let layouts = (of_spans.map(|id| catalog.layout(id)))
+            .chain(of_origins.map(|id| catalog.origin(id).layout));
+        let layouts: foldhash::HashSet<_> = layouts.collect();
+        layouts.into_iter().flat_map(slots).for_each(|slot| visit(slot.place, slot.key));
+    }
+
+    fn column(&self, field: &Field) -> Result<Arc<Column>> {
         let catalog = &self.all.catalog;
         let is_wanted =
             |place: Place, key: &[u8]| place == field.place && key == field.key.as_bytes();
-        let (mut cells, mut own) = (Cells::default(), Interner::default());
+        let (mut cells, mut own) = (Column::default(), Interner::default());
         // For each origin, its codes; for each layout, the positions, types and items of the field.
         let mut of_origin = foldhash::HashMap::<u32, Vec<u32>>::default();
         let mut of_layout = foldhash::HashMap::<u32, Vec<(usize, Type, u32)>>::default();
@@ -224,7 +231,7 @@ impl Source for RowSource {
                     });
                     found.collect()
                 });
-                let (mut values, mut next) = (self.all.span(row).values, 0);
+                let (mut values, mut next) = (&self.all.bytes(row)[HEADER_BYTES..], 0);
                 let mut values = std::iter::from_fn(|| take_sized(&mut values));
                 for &(position, kind, item) in &*wanted {
                     cells.items.extend(field.place.item_opener().map(|_| item));
@@ -234,7 +241,7 @@ impl Source for RowSource {
             }
             cells.ends.push(cells.codes.len() as u32);
         }
-        Ok(Cells { own: own.values, ..cells })
+        Ok(Arc::new(Column { values: own.values, ..cells }.simplified()))
     }
 
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {

@@ -159,6 +159,14 @@ impl Stream {
         self.0.next().ok_or_else(|| damaged("a column that is cut short"))
     }
 
+    /// Passes over `count` integers, and tells how many of them are `wanted`.
+    pub fn skip_counting(&mut self, count: usize, wanted: i64) -> Result<usize> {
+        let skipped = self.0.as_slice().get(..count).ok_or_else(|| damaged("a short column"))?;
+        let found = skipped.iter().filter(|&&number| number == wanted).count();
+        count.checked_sub(1).and_then(|last| self.0.nth(last));
+        Ok(found)
+    }
+
     /// The next integer, as a position in something of `length`.
     #[inline(always)]
     pub fn below(&mut self, length: usize) -> Result<u32> {
@@ -180,15 +188,36 @@ pub(crate) struct Interner {
     hasher: RandomState,
 }
 
+#[inline(always)]
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
 impl Interner {
+    pub fn extend(&mut self, values: &Values) {
+        for code in 0..values.len() as u32 {
+            self.intern(values.kind(code), values.bytes(code));
+        }
+    }
+
+    pub fn contains(&self, kind: Type, bytes: &[u8]) -> bool {
+        let hash = widen(self.hasher.hash_one(bytes) as u32);
+        self.codes.find(hash, |&(code, _)| self.values.holds(code, kind, bytes)).is_some()
+    }
+
     #[inline]
     pub fn intern(&mut self, kind: Type, bytes: &[u8]) -> u32 {
         let hash = self.hasher.hash_one(bytes) as u32;
-        let widen = |hash: u32| u64::from(hash) << 32 | u64::from(hash);
         let same = |&(code, own): &(u32, u32)| own == hash && self.values.holds(code, kind, bytes);
         match self.codes.entry(widen(hash), same, |&(_, own)| widen(own)) {
             Entry::Occupied(entry) => entry.get().0,
             Entry::Vacant(entry) => entry.insert((self.values.push(kind, bytes), hash)).get().0,
         }
+    }
+}
+
+impl treering_core::Weigh for Values {
+    fn weight_bytes(&self) -> usize {
+        self.memory_bytes()
     }
 }

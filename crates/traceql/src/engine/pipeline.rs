@@ -39,6 +39,7 @@ enum Step {
 pub struct Program {
     pub projection: Projection,
     prefilter: treering_traces::Filter,
+    required: Vec<treering_traces::Filter>,
     filters: Vec<Condition>,
     /// How many steps give each set an attribute.
     annotations: usize,
@@ -70,6 +71,7 @@ impl Program {
         Self {
             projection: Projection::default(),
             prefilter,
+            required: pushdown::required(pipeline),
             filters: Vec::new(),
             annotations: 0,
             steps: None,
@@ -115,7 +117,8 @@ impl Program {
     /// What to ask of the reader, once every field is bound.
     pub fn search(&self, time: TimeRange) -> Search {
         let (filter, fields) = (self.prefilter.clone(), self.projection.fields().to_vec());
-        Search { time, filter, fields, whole_traces: self.projection.whole_traces }
+        let (whole_traces, required) = (self.projection.whole_traces, self.required.clone());
+        Search { time, filter, fields, whole_traces, required }
     }
 
     /// About the most memory that running it adds to a batch.

@@ -41,6 +41,18 @@ pub fn prefilter(pipeline: &[Stage]) -> Filter {
     all(pipeline.iter().map(of_stage))
 }
 
+/// What some span of a trace must pass, at whatever time, for the pipeline to return any of it.
+pub fn required(pipeline: &[Stage]) -> Vec<Filter> {
+    let each = pipeline.iter().flat_map(|stage| match stage {
+        Stage::Pipeline(stages) => required(stages),
+        Stage::Join(SetOp::And | SetOp::Structural(_, Yield::Related | Yield::Both), operands) => {
+            operands.iter().map(of_stage).chain(required(operands)).collect()
+        }
+        _ => Vec::new(),
+    });
+    each.filter(|filter| !matches!(filter, Filter::All)).collect()
+}
+
 fn of_stage(stage: &Stage) -> Filter {
     match stage {
         Stage::Filter(expr) => of_expr(expr),

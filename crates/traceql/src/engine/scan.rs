@@ -1,6 +1,6 @@
 //! Reads a search's units in parallel, newest first, and folds what each one yields.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, sync::Arc};
 
 use tokio::task::JoinSet;
 use treering_core::{Charge, Query, Result, Shard, TimeRange};
@@ -15,8 +15,8 @@ const MAX_WIDTH: usize = 32;
 /// Units in flight get one of this many shares of the query's memory. Without that bound, a wide
 /// scan would fail where a narrower one succeeds.
 const MEMORY_SHARES: usize = 4;
-const SLIVER_MIN_UNITS: usize = 3;
-const SLIVERS_PER_SLICE: i64 = 16;
+/// A scan for the newest spans first evaluates about this many of each unit.
+const NEWEST_SPANS: usize = 256;
 const EXPECTED_BATCH_SPANS: usize = 128 << 10;
 /// About what the reader holds for a span, and for each of its columns.
 const READ_SPAN_BYTES: usize = 64;
@@ -29,9 +29,9 @@ pub trait Fold<T> {
 
     fn add(&mut self, part: T) -> Result<()>;
 
-    /// Whether a unit of this time, or an older one, could still change the result.
-    fn wants(&self, _: TimeRange) -> bool {
-        true
+    /// The starts of the spans that could still change the result.
+    fn wanted(&self) -> TimeRange {
+        TimeRange::ALL
     }
 }
 
@@ -49,18 +49,19 @@ impl<T: Send + 'static> Evaluations<T> {
         Self { tasks: JoinSet::new(), program, query, wanted: Arc::default() }
     }
 
-    pub fn spawn(
+    /// `read` may hand `digest` something besides the spans.
+    pub fn spawn<Extra>(
         &mut self,
-        read: impl Future<Output = Result<Spans>> + Send + 'static,
-        digest: impl FnOnce(&Program, &Frame) -> Result<T> + Send + 'static,
+        read: impl Future<Output = Result<(Spans, Extra)>> + Send + 'static,
+        digest: impl FnOnce(&Program, &Frame, Extra) -> Result<T> + Send + 'static,
     ) {
         let (program, mut held) = (self.program.clone(), Charge::new(&self.query));
         let wanted = Arc::downgrade(&self.wanted);
         self.tasks.spawn(async move {
-            let spans = read.await?;
+            let (spans, extra) = read.await?;
             let rows = spans.span_ids.len();
             held.add(rows * program.bytes_per_span())?;
-            Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted))?))
+            Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted), extra)?))
         });
     }
 
@@ -79,48 +80,52 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     fold: &mut F,
 ) -> Result<()> {
     let reader = Reader::new(shard.clone());
-    let units = reader.search(program.search(time)).await?;
-    // Each round's units, after the times that it adds.
-    let rounds = match newest_sliver(&units).filter(|_| F::WANTS_NEWEST) {
-        Some(sliver) => vec![
-            (sliver, reader.search(program.search(sliver)).await?),
-            (TimeRange::new(time.start, sliver.start), units),
-        ],
-        None => vec![(time, units)],
-    };
     let columns = program.projection.fields().len();
     let span_bytes = READ_SPAN_BYTES + columns * READ_VALUE_BYTES + program.bytes_per_span();
     let budget_spans = shard.query.limits().memory_bytes as usize / MEMORY_SHARES / span_bytes;
     let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
     let (mut width, mut largest_batch) = (FIRST_WIDTH, None);
-    for (added, units) in rounds {
-        let mut units = units.into_iter();
+    let (mut unplanned, mut is_first) = (time, F::WANTS_NEWEST);
+    while !unplanned.intersect(fold.wanted()).is_empty() {
+        let search = running.program.search(unplanned.intersect(fold.wanted()));
+        let (planned_from, units) = match std::mem::take(&mut is_first) {
+            true => reader.search_newest(search).await?,
+            false => (time.start, reader.search(search).await?),
+        };
+        unplanned.end = planned_from;
+        // Each unit, and how many of its spans to read at first.
+        let count = F::WANTS_NEWEST.then_some(NEWEST_SPANS);
+        let mut queue: VecDeque<_> = units.into_iter().map(|unit| (unit, count)).collect();
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
             while running.tasks.len() < affordable.clamp(1, width)
-                && let Some(unit) =
-                    units.next().filter(|unit| fold.wants(unit.time().intersect(added)))
+                && let Some((unit, count)) = queue.pop_front()
             {
+                let Some(unit) = unit.within(fold.wanted()) else { continue };
                 let digest = digest.clone();
-                running.spawn(unit.read(), move |program, frame| {
-                    digest(frame, program.rows(frame, time))
+                running.spawn(read(unit, count), move |program, frame, rest| {
+                    Ok((digest(frame, program.rows(frame, time))?, rest))
                 });
             }
-            let Some((spans, part)) = running.next().await? else { break };
+            let Some((spans, (part, rest))) = running.next().await? else { break };
             fold.add(part)?;
-            largest_batch = largest_batch.max(Some(spans.max(EXPECTED_BATCH_SPANS / 8)));
+            // The rest follows its slice's other units, whose spans may make it needless.
+            if let Some(rest) = rest {
+                let at = queue.iter().take_while(|(unit, _)| unit.time().end > rest.time().end);
+                queue.insert(at.count(), (rest, None));
+            }
+            // The newest spans of one unit say nothing of the size of another's rest.
+            let least = EXPECTED_BATCH_SPANS / if F::WANTS_NEWEST { 1 } else { 8 };
+            largest_batch = largest_batch.max(Some(spans.max(least)));
             width = MAX_WIDTH.min(2 * width);
         }
     }
     Ok(())
 }
 
-/// The end of the newest slice of time, if that slice is large. Its units differ by key, so all of
-/// them must be read to find its newest spans, unless the few files of its end have enough.
-fn newest_sliver(units: &[Unit]) -> Option<TimeRange> {
-    let slice = units.first()?.time();
-    let is_large =
-        units.iter().filter(|unit| unit.time().overlaps(slice)).count() >= SLIVER_MIN_UNITS;
-    let length_nanos = slice.end.0.saturating_sub(slice.start.0) / SLIVERS_PER_SLICE;
-    is_large.then(|| TimeRange::new(slice.end.plus_nanos(-length_nanos), slice.end))
+async fn read(unit: Unit, newest: Option<usize>) -> Result<(Spans, Option<Unit>)> {
+    match newest {
+        Some(count) => unit.read_newest(count).await,
+        None => Ok((unit.read().await?, None)),
+    }
 }

@@ -133,8 +133,8 @@ impl Fold<Vec<Ranked>> for Newest {
         Ok(())
     }
 
-    fn wants(&self, time: TimeRange) -> bool {
-        self.threshold().is_none_or(|&(worst, _)| time.end > worst)
+    fn wanted(&self) -> TimeRange {
+        TimeRange::new(self.threshold().map_or(Timestamp::MIN, |&(worst, _)| worst), Timestamp::MAX)
     }
 }
 
@@ -170,10 +170,10 @@ impl Describe {
             service: projection.bind(&Field::service_name()),
         };
         let (reader, fields) = (Reader::new(shard.clone()), projection.fields().to_vec());
-        let read = async move { reader.trace_columns(&self.ids, &fields).await };
+        let read = async move { Ok((reader.trace_columns(&self.ids, &fields).await?, ())) };
         let (mut running, mut held) =
             (Evaluations::new(&shard.query, program), Charge::new(&shard.query));
-        running.spawn(read, move |program, frame| {
+        running.spawn(read, move |program, frame, ()| {
             let hit = |(trace, sets)| describer.hit(frame, trace, sets, &mut held);
             program.sets(frame).map(hit).collect()
         });

@@ -107,8 +107,8 @@ impl Fold<Vec<Datum>> for Distinct {
         Ok(())
     }
 
-    fn wants(&self, _: TimeRange) -> bool {
-        self.values.len() < self.limit
+    fn wanted(&self) -> TimeRange {
+        if self.values.len() < self.limit { TimeRange::ALL } else { TimeRange::EMPTY }
     }
 }
 

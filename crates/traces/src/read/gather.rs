@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use treering_core::{Key, KeyRange, KeySet, Query, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{Key, KeyRange, KeySet, Query, Result, Snapshot, TimeRange};
 
 use super::{
     Reader, snapshots,
     stored::{Hits, load_blocks},
-    unflushed,
 };
 use crate::{
     Filter, TraceId,
@@ -16,6 +15,7 @@ use crate::{
     segment::directory::BlockEntry,
     source::{RowSource, Trace},
     summary::{SEGMENT, Summary},
+    wanted::{HeadSpans, Wanted},
 };
 
 impl Reader {
@@ -40,23 +40,32 @@ impl Reader {
         }
         let points: KeySet = keys.iter().map(|&key| KeyRange::new(key, key)).collect();
         let shard = treering_core::Shard { keys: points, ..self.shard.clone() };
-        let snapshots = snapshots(&shard, time, &Filter::All.into()).await?;
+        let wanted = Wanted::Spans { filter: Filter::All, newest_only: false };
+        let snapshots = snapshots(&shard, time, &wanted).await?;
         let each = snapshots.iter().map(|snapshot| async {
             let keys = keys_within(&keys, snapshot.bounds.keys);
             let time = time.intersect(snapshot.bounds.time);
             let mut all = sources(self.query(), snapshot, keys, time).await?;
             all.retain_mut(|hits| {
-                let (frame, mut keys) = (hits.source.frame(), keys);
-                for trace in &frame.traces {
-                    if keys.first().is_some_and(|&key| key < trace.key) {
-                        keys = &keys[keys.partition_point(|&key| key < trace.key)..];
-                    }
-                    if keys.first() == Some(&trace.key) && wants(trace) {
-                        let start = |row: u32| Timestamp(frame.starts[row as usize]);
-                        hits.rows
-                            .extend(trace.rows.clone().filter(|&row| time.contains(start(row))));
+                let frame = hits.source.frame();
+                let (Some(first), Some(last)) = (frame.traces.first(), frame.traces.last()) else {
+                    return false;
+                };
+                let (mut keys, traces) =
+                    (keys_within(keys, KeyRange::new(first.key, last.key)), &frame.traces);
+                let skipped =
+                    traces.partition_point(|trace| keys.first().is_none_or(|&key| trace.key < key));
+                for trace in &traces[skipped..] {
+                    keys = &keys[keys.iter().take_while(|&&key| key < trace.key).count()..];
+                    match keys.first() {
+                        Some(&key) if key == trace.key && wants(trace) => {
+                            hits.rows.extend(trace.rows.clone())
+                        }
+                        Some(_) => {}
+                        None => break,
                     }
                 }
+                frame.narrow_to(time, &mut hits.rows);
                 !hits.rows.is_empty()
             });
             Result::<_>::Ok(all)
@@ -94,9 +103,8 @@ async fn sources(
     });
     let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
-    let mut rows = unflushed(snapshot)?;
-    rows.rows.sort_by_key(|row| row.key);
+    let rows = HeadSpans::rows(snapshot)?;
     let range = 0..rows.rows.len();
-    all.push(Hits::unflushed(RowSource::new(Arc::new(rows), range)));
+    all.push(Hits::new(RowSource::new(Arc::new(rows), range)));
     Ok(all)
 }

@@ -7,19 +7,20 @@ use std::{cmp::Reverse, sync::Arc};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Key, KeyRange, KeySet, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{Charge, Key, KeyRange, KeySet, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{
-    Charge, Reader, Spans, snapshots,
+    Reader, Spans, snapshots,
     stored::{Hits, load_blocks},
-    unflushed,
 };
 use crate::{
     Field, Filter,
+    column::keep,
     rows::Rows,
     segment::directory::BlockEntry,
-    source::RowSource,
+    source::{RowSource, narrow},
     summary::{SEGMENT, Summary, key_hull},
+    wanted::{HeadSpans, Wanted},
 };
 
 /// A unit reads about this many spans of each file, so that few of its blocks are shared.
@@ -45,6 +46,16 @@ pub struct Search {
     /// Return every span, whatever its time, of each trace in which a span matches. Such a trace
     /// comes in exactly one unit. Otherwise each matching span does, and a trace may be in several.
     pub whole_traces: bool,
+    /// With `whole_traces`, leaves out a trace unless some span of it, at any time, passes each.
+    pub required: Vec<Filter>,
+}
+
+impl Default for Search {
+    /// Every span's ids and times.
+    fn default() -> Self {
+        let (filter, fields, required) = Default::default();
+        Self { time: TimeRange::ALL, filter, fields, whole_traces: false, required }
+    }
 }
 
 /// What the units of a search share.
@@ -63,12 +74,14 @@ struct Database {
 }
 
 /// A share of a search, which can be read in a task of its own.
+#[derive(Clone)]
 pub struct Unit {
     plan: Arc<Plan>,
     time: TimeRange,
     share: Share,
 }
 
+#[derive(Clone)]
 enum Share {
     Keys(Vec<Key>),
     /// `files` are positions in the snapshot's list.
@@ -91,14 +104,27 @@ struct Input {
 impl Reader {
     /// Splits a search into units, in falling order of `Unit::time().end`.
     pub async fn search(&self, search: Search) -> Result<Vec<Unit>> {
+        Ok(self.plan(search, false).await?.1)
+    }
+
+    /// Like [`Self::search`], but covers only the times from the one that it returns, so that a
+    /// search for the newest spans need not fetch every unflushed one.
+    pub async fn search_newest(&self, search: Search) -> Result<(Timestamp, Vec<Unit>)> {
+        self.plan(search, true).await
+    }
+
+    async fn plan(&self, mut search: Search, newest_only: bool) -> Result<(Timestamp, Vec<Unit>)> {
         if let Some(keys) = few_keys(&self.shard.keys) {
             let (time, plan) = (search.time, Plan { reader: self.clone(), search, claimed: None });
-            return Ok(vec![Unit { plan: Arc::new(plan), time, share: Share::Keys(keys) }]);
+            let unit = Unit { plan: Arc::new(plan), time, share: Share::Keys(keys) };
+            return Ok((time.start, vec![unit]));
         }
-        self.units(
-            snapshots(&self.shard, search.time, &search.filter.clone().into()).await?,
-            search,
-        )
+        let wanted = Wanted::Spans { filter: search.filter.clone(), newest_only };
+        let snapshots = snapshots(&self.shard, search.time, &wanted).await?;
+        for snapshot in &snapshots {
+            search.time.start = search.time.start.max(HeadSpans::of(snapshot)?.complete_from);
+        }
+        Ok((search.time.start, self.units(snapshots, search)?))
     }
 
     pub(super) fn units(&self, snapshots: Vec<Snapshot>, search: Search) -> Result<Vec<Unit>> {
@@ -127,14 +153,11 @@ impl Reader {
         let (time, keys) =
             (time.intersect(snapshot.bounds.time), self.shard.keys.clip(snapshot.bounds.keys));
         let Some(hull) = keys.ranges().iter().copied().reduce(key_hull) else { return Ok(()) };
-        let (mut charge, mut head) = (Charge::new(self.query()), unflushed(&snapshot)?);
+        let (mut charge, head) = (Charge::new(self.query()), HeadSpans::rows(&snapshot)?);
         charge.add(
             snapshot.unflushed.len() + size_of_val(&head.rows[..]) + head.catalog.memory_bytes(),
         )?;
-        let starts = head.rows.iter().map(|row| head.span(row).header.start);
-        let head_time =
-            starts.fold(TimeRange::EMPTY, |all, at| all.hull(TimeRange::inclusive(at, at)));
-        head.rows.sort_unstable_by_key(|row| row.key);
+        let head_time = HeadSpans::of(&snapshot)?.time()?;
 
         let records = head.rows.len() as u64;
         let mut inputs =
@@ -224,15 +247,50 @@ impl Unit {
         self.time
     }
 
+    /// The part of the unit that lies in `time`, if there is any.
+    pub fn within(self, time: TimeRange) -> Option<Self> {
+        Some(Self { time: self.time.intersect(time), ..self }).filter(|unit| !unit.time.is_empty())
+    }
+
     pub async fn read(self) -> Result<Spans> {
-        let Plan { reader, search, claimed } = &*self.plan;
-        let mut matches = Vec::new();
+        self.collect(self.matches().await?).await
+    }
+
+    /// Reads about the newest `count` matching spans, and returns the rest of the unit.
+    pub async fn read_newest(self, count: usize) -> Result<(Spans, Option<Self>)> {
+        let (mut matches, mut newest, mut cut) =
+            (self.matches().await?, Vec::new(), self.time.start);
+        for hits in &matches {
+            let starts = &hits.source.frame().starts;
+            for start in hits.rows.iter().map(|&row| starts[row as usize]) {
+                newest.extend((start > cut.0).then_some(start));
+                if newest.len() > 2 * count {
+                    cut.0 = *newest.select_nth_unstable_by_key(count, |&start| Reverse(start)).1;
+                    newest.truncate(count);
+                }
+            }
+        }
+        for Hits { source, rows } in &mut matches {
+            source.frame().narrow_to(TimeRange::new(cut, Timestamp::MAX), rows);
+        }
+        Ok((self.collect(matches).await?, self.within(TimeRange::new(Timestamp::MIN, cut))))
+    }
+
+    /// The rows that pass the filter, with repeats.
+    pub(super) async fn matches(&self) -> Result<Vec<Hits>> {
+        let (Plan { reader, search, .. }, mut matches) = (&*self.plan, Vec::new());
         for mut hits in self.candidates().await? {
             reader.query().record(|stats| stats.records_scanned += hits.rows.len() as u64);
-            hits.narrow(&search.filter)?;
+            narrow(&*hits.source, &search.filter, &mut hits.rows)?;
+            hits.source.frame().narrow_to(self.time, &mut hits.rows);
             matches.extend(Some(hits).filter(|hits| !hits.rows.is_empty()));
             tokio::task::yield_now().await;
         }
+        Ok(matches)
+    }
+
+    async fn collect(&self, mut matches: Vec<Hits>) -> Result<Spans> {
+        let Plan { reader, search, claimed } = &*self.plan;
         if search.whole_traces {
             let traces =
                 matches.iter().flat_map(|hits| hits.source.frame().with_traces(&hits.rows));
@@ -245,11 +303,15 @@ impl Unit {
             }
             matches.clear();
             matches = reader.gather(keys, TimeRange::ALL, &|_| true).await?;
+            for filter in &search.required {
+                require(&mut matches, filter)?;
+                tokio::task::yield_now().await;
+            }
         }
         Spans::collect(reader.query(), &matches, &search.fields)
     }
 
-    /// The rows within the unit's keys and time.
+    /// The rows within the unit's keys, of the blocks that may match.
     async fn candidates(&self) -> Result<Vec<Hits>> {
         let (Plan { reader, search, .. }, time) = (&*self.plan, self.time);
         let (Database { snapshot, head, .. }, files, keys) = match &self.share {
@@ -265,9 +327,7 @@ impl Unit {
         for range in keys.ranges() {
             let first = head.rows.partition_point(|row| row.key < range.first);
             let end = head.rows.partition_point(|row| row.key <= range.last);
-            all.extend(
-                (first < end).then(|| Hits::unflushed(RowSource::new(head.clone(), first..end))),
-            );
+            all.extend((first < end).then(|| Hits::new(RowSource::new(head.clone(), first..end))));
         }
         for hits in &mut all {
             let frame = hits.source.frame();
@@ -277,12 +337,29 @@ impl Unit {
                 let row = |trace: usize| {
                     frame.traces.get(trace).map_or(frame.len() as u32, |t| t.rows.start)
                 };
-                let rows = row(first)..row(end);
-                hits.rows.extend(
-                    rows.filter(|&row| time.contains(Timestamp(frame.starts[row as usize]))),
-                );
+                hits.rows.extend(row(first)..row(end));
             }
         }
         Ok(all)
     }
+}
+
+/// Keeps the traces in which some span passes.
+fn require(all: &mut Vec<Hits>, filter: &Filter) -> Result<()> {
+    let mut keys = foldhash::HashSet::default();
+    for Hits { source, rows } in &*all {
+        let mut rows = rows.clone();
+        narrow(&**source, filter, &mut rows)?;
+        let passed = source.frame().with_traces(&rows).map(|(trace, _)| trace.key);
+        keys.extend(itertools::Itertools::dedup(passed));
+    }
+    all.retain_mut(|Hits { source, rows }| {
+        let (frame, mut is_kept) = (source.frame(), vec![false; source.frame().len()]);
+        for trace in frame.traces.iter().filter(|trace| keys.contains(&trace.key)) {
+            is_kept[trace.rows.start as usize..trace.rows.end as usize].fill(true);
+        }
+        keep(rows, |row| is_kept[row]);
+        !rows.is_empty()
+    });
+    Ok(())
 }

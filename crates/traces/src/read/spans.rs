@@ -2,19 +2,15 @@
 
 use std::ops::Range;
 
-use treering_core::{Key, Query, Result, Timestamp};
+use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh};
 
-use super::{Charge, stored::Hits};
+use super::stored::Hits;
 use crate::{
-    Field, TraceId, Value, Values,
-    rows::Rows,
-    source::{codes_of, duration_nanos},
-    values::Interner,
+    Column, Field, TraceId, column::NO_VALUE, rows::Rows, source::duration_nanos, values::Interner,
 };
 
 /// A result's row, and what it takes to sort one.
 const ROW_BYTES: usize = 64;
-const UNKNOWN: u32 = u32::MAX;
 
 /// Spans without repeats, as columns, grouped by trace. Within one they are ordered by start,
 /// span id and content. They count against their query's memory while they live.
@@ -29,47 +25,9 @@ pub struct Spans {
     pub starts: Vec<Timestamp>,
     /// End minus start, or 0 if that is negative.
     pub durations_nanos: Vec<u64>,
-    /// One for each field that was asked for.
+    /// One for each field that was asked for. Each value stands once in it.
     pub columns: Vec<Column>,
     charge: Charge,
-}
-
-/// One field of each row: no value, one, or (for events and links) several.
-#[derive(Debug, Default)]
-pub struct Column {
-    ends: Vec<u32>,
-    codes: Vec<u32>,
-    items: Vec<u32>,
-    values: Values,
-}
-
-impl Column {
-    /// The row's first value.
-    #[inline]
-    pub fn get(&self, row: usize) -> Option<Value<'_>> {
-        self.all(row).next()
-    }
-
-    #[inline]
-    pub fn all(&self, row: usize) -> impl Iterator<Item = Value<'_>> {
-        self.codes(row).iter().map(|&code| self.values.get(code))
-    }
-
-    /// The row's values as positions in [`Self::values`], where each value stands once.
-    #[inline]
-    pub fn codes(&self, row: usize) -> &[u32] {
-        codes_of(&self.ends, &self.codes, row)
-    }
-
-    /// For each of the row's codes, which of its events or links it belongs to. Empty for a field
-    /// that is not part of either.
-    pub fn items(&self, row: usize) -> &[u32] {
-        if self.items.is_empty() { &[] } else { codes_of(&self.ends, &self.items, row) }
-    }
-
-    pub fn values(&self) -> &Values {
-        &self.values
-    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,11 +67,16 @@ impl Spans {
             columns: Vec::new(),
             charge,
         };
+        if fields.is_empty() {
+            return Ok(spans);
+        }
+        let mut moves: Vec<_> =
+            all.iter().map(|hits| Vec::with_capacity(hits.rows.len())).collect();
+        for (position, pick) in (0..).zip(&picks) {
+            moves[pick.source as usize].push((pick.row, position));
+        }
         for field in fields {
-            let column = project(all, &picks, field, &mut spans.charge)?;
-            let integers = column.ends.len() + column.codes.len() + column.items.len();
-            spans.charge.add(4 * integers)?;
-            spans.columns.push(column);
+            spans.columns.push(project(all, &moves, picks.len(), field, &mut spans.charge)?);
         }
         Ok(spans)
     }
@@ -190,48 +153,60 @@ fn settle_ties(
     Ok(kept)
 }
 
-fn project(all: &[Hits], picks: &[Pick], field: &Field, charge: &mut Charge) -> Result<Column> {
-    let (mut values, has_items) = (Interner::default(), field.place.item_opener().is_some());
+/// `moves` has, for each source, its chosen rows and their positions among the `count` results.
+fn project(
+    all: &[Hits],
+    moves: &[Vec<(u32, u32)>],
+    count: usize,
+    field: &Field,
+    charge: &mut Charge,
+) -> Result<Column> {
+    let (mut values, mut known, mut column) = (Interner::default(), Vec::new(), Column::default());
+    // From sources in which a row can have several values: each one's position, code and item.
+    let mut several = Vec::new();
     // One source at a time, so that only the chosen rows' values are ever held.
-    let (mut by_source, mut known) = (Vec::new(), Vec::new());
-    for hits in all {
-        let (cells, held) = (hits.cells(field)?, values.values.memory_bytes());
+    for (hits, moves) in all.iter().zip(moves).filter(|(_, moves)| !moves.is_empty()) {
+        let (from, held) = (hits.source.column(field)?, values.values.memory_bytes());
         known.clear();
-        known.resize(cells.code_count(), UNKNOWN);
-        let mut codes = vec![UNKNOWN; cells.codes.len()];
-        for &row in hits.rows.iter().filter(|_| !cells.codes.is_empty()) {
-            let first = row.checked_sub(1).map_or(0, |previous| cells.ends[previous as usize]);
-            for (code, &own) in codes[first as usize..].iter_mut().zip(cells.of(row as usize)) {
-                if known[own as usize] == UNKNOWN {
-                    let (kind, bytes) = cells.value(own);
-                    known[own as usize] = values.intern(kind, bytes);
-                }
-                *code = known[own as usize];
+        known.resize(from.values.len(), NO_VALUE);
+        let mut translate = |code: u32| match known.get_mut(code as usize) {
+            Some(known @ &mut NO_VALUE) => {
+                *known = values.intern(from.values.kind(code), from.values.bytes(code));
+                *known
+            }
+            Some(known) => *known,
+            None => NO_VALUE,
+        };
+        if !from.ends.is_empty() {
+            for &(row, position) in moves {
+                let mut items = from.items(row as usize).iter().copied();
+                let codes = from.codes(row as usize).iter();
+                several.extend(codes.map(|&code| (position, translate(code), items.next())));
+            }
+        } else if !from.codes.is_empty() {
+            column.codes.resize(count, NO_VALUE);
+            for &(row, position) in moves {
+                column.codes[position as usize] = translate(from.codes[row as usize]);
             }
         }
         charge.add(values.values.memory_bytes() - held)?;
-        by_source.push(Column {
-            ends: cells.ends,
-            codes,
-            items: cells.items,
-            values: Values::default(),
-        });
     }
-    let mut column = Column { values: values.values, ..Column::default() };
-    if column.values.is_empty() {
-        return Ok(column);
+    if values.values.is_empty() {
+        return Ok(Column::default());
     }
-    column.ends.reserve(picks.len());
-    for pick in picks {
-        let (from, row) = (&by_source[pick.source as usize], pick.row as usize);
-        match from.codes(row) {
-            &[only] => column.codes.push(only),
-            codes => column.codes.extend_from_slice(codes),
+    if !several.is_empty() {
+        let singles = (0..).zip(std::mem::take(&mut column.codes));
+        several.extend(
+            singles.filter(|&(_, code)| code != NO_VALUE).map(|(at, code)| (at, code, None)),
+        );
+        several.sort_by_key(|&(position, ..)| position);
+        for (position, code, item) in several {
+            column.ends.resize(position as usize, column.codes.len() as u32);
+            column.codes.push(code);
+            column.items.extend(item);
         }
-        if has_items {
-            column.items.extend_from_slice(from.items(row));
-        }
-        column.ends.push(column.codes.len() as u32);
+        column.ends.resize(count, column.codes.len() as u32);
     }
-    Ok(column)
+    charge.add(column.weight_bytes())?;
+    Ok(Column { values: values.values, ..column })
 }

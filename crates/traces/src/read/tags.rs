@@ -1,59 +1,54 @@
 //! Lists attribute names and values, for autocomplete and for Jaeger's services and operations.
 //!
-//! Files that lie wholly within the time range answer from their lists of names where they can.
-//! Those lists cover all of a database's keys, and last until their newest span expires.
+//! A file that lies wholly within the time range answers from its lists of names where it can.
+//! For one that lies partly within, the lists say what a scan could still find, which is usually
+//! nothing. They cover all of a database's keys.
 
 use std::collections::BTreeSet;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_core::{FileMeta, Result, Snapshot, TimeRange};
+use treering_core::{Charge, FileMeta, Result, Snapshot, TimeRange, wire};
 
-use super::{Charge, Reader, Search, snapshots, unflushed};
+use super::{Reader, Search, snapshots};
 use crate::{
-    Field, Filter, Test, Values,
-    head::Wanted,
-    names::{Names, TenantNames},
-    record::slots,
-    segment::directory::Directory,
+    Field, Filter, Place, Test, Values,
+    names::Names,
     summary::{INDEX, SEGMENT},
+    value::Type,
     values::Interner,
+    wanted::{HeadListing, Subject, Wanted},
 };
 
 const PARALLEL_READS: usize = 32;
 const PARALLEL_UNITS: usize = 4;
 
-type Ask<'a, T> = &'a (dyn Fn(&TenantNames) -> Option<T> + Sync);
+struct Listing<'a> {
+    reader: &'a Reader,
+    subject: Subject,
+    filter: Filter,
+    time: TimeRange,
+    limit: usize,
+}
+
+/// What the lists of one database's files tell.
+#[derive(Default)]
+struct Listed {
+    sure: Vec<Values>,
+    /// The other segments, each with all that it can hold, if that is known.
+    open: Vec<(FileMeta, Option<Values>)>,
+}
 
 impl Reader {
-    /// The attributes of the spans in `time`, and perhaps of spans stored beside them.
+    /// The attributes of the spans in `time`, perhaps with those of other shards.
     pub async fn tag_names(&self, time: TimeRange) -> Result<BTreeSet<Field>> {
-        let wanted = Wanted { filter: Filter::All, examples_only: true };
-        let mut snapshots = snapshots(&self.shard, time, &wanted).await?;
-        let listed =
-            self.ask_names(&mut snapshots, time, &|names| Some(names.fields.clone())).await?;
-        let (mut names, mut reads) =
-            (BTreeSet::from_iter(listed.into_iter().flatten()), Vec::new());
-        for snapshot in &snapshots {
-            reads.extend(
-                snapshot.list.iter().map(|file| Directory::read(&snapshot.files, file).boxed()),
-            );
-            let catalog = unflushed(snapshot)?.catalog;
-            let of_spans = (0..catalog.layouts.values.len() as u32).map(|id| catalog.layout(id));
-            let origins = 0..catalog.origins.values.len() as u32;
-            let layouts: BTreeSet<_> =
-                of_spans.chain(origins.map(|id| catalog.origin(id).layout)).collect();
-            let all = layouts.into_iter().flat_map(slots);
-            names.extend(all.map(|slot| Field::new(slot.place, String::from_utf8_lossy(slot.key))));
-        }
-        let mut reads = stream::iter(reads).buffer_unordered(PARALLEL_READS);
-        while let Some(directory) = reads.try_next().await? {
-            let own = directory.sections.iter().filter(|s| s.tenant == *self.query().tenant());
-            for section in own.filter(|section| section.time.overlaps(time)) {
-                names.extend(section.fields.iter().cloned());
-            }
-        }
-        names.retain(|field| field.place.is_attribute());
-        Ok(names)
+        let (subject, filter) = (Subject::Attributes, Filter::All);
+        let found =
+            Listing { reader: self, subject, filter, time, limit: usize::MAX }.run().await?;
+        let each = (0..found.len() as u32).filter_map(|code| {
+            let (&place, key) = found.bytes(code).split_first()?;
+            Some(Field::new(Place::from_stored(place)?, String::from_utf8_lossy(key)))
+        });
+        Ok(each.collect())
     }
 
     /// Up to `limit` distinct values of a field, among the spans that pass `filter`, perhaps with
@@ -66,91 +61,143 @@ impl Reader {
         filter: &Filter,
         limit: usize,
     ) -> Result<Values> {
-        let filter = Filter::And(vec![filter.clone(), Filter::Field(field.clone(), Test::Present)]);
-        let wanted = Wanted { filter, examples_only: field.is_told_by_example() };
-        let mut snapshots = snapshots(&self.shard, time, &wanted).await?;
-        let Wanted { filter, .. } = wanted;
-        let listed =
-            self.ask_names(&mut snapshots, time, &|names| names.values(field, &filter)).await?;
+        let (subject, filter) = (Subject::Values(field.clone()), filter.clone());
+        let found = Listing { reader: self, subject, filter, time, limit }.run().await?;
+        let mut kept = Values::default();
+        for code in 0..found.len().min(limit) as u32 {
+            kept.push(found.kind(code), found.bytes(code));
+        }
+        Ok(kept)
+    }
+}
 
-        let (mut found, mut charge) = (Interner::default(), Charge::new(self.query()));
-        let mut add_until_full = |values: &Values| {
-            let before = found.values.memory_bytes();
-            for code in 0..values.len() as u32 {
-                if found.values.len() < limit {
-                    found.intern(values.kind(code), values.bytes(code));
+impl Listing<'_> {
+    async fn run(&self) -> Result<Values> {
+        let (mut snapshots, unflushed) = self.ask_heads().await?;
+        let listed =
+            try_join_all(snapshots.iter().map(|snapshot| self.ask_lists(snapshot))).await?;
+        let (mut found, mut charge) = (Interner::default(), Charge::new(self.reader.query()));
+        let mut charged = 0;
+        let mut count = |found: &Interner| {
+            let bytes = found.values.memory_bytes();
+            charge.add(bytes - std::mem::replace(&mut charged, bytes)).map(|()| found.values.len())
+        };
+        for values in unflushed.iter().chain(listed.iter().flat_map(|listed| &listed.sure)) {
+            found.extend(values);
+            if count(&found)? >= self.limit {
+                return Ok(found.values);
+            }
+        }
+
+        let (mut unseen, mut is_bounded) = (Interner::default(), true);
+        for (snapshot, listed) in snapshots.iter_mut().zip(listed) {
+            let unread = listed.open.into_iter().filter(|(_, bound)| {
+                is_bounded &= bound.is_some();
+                let Some(bound) = bound else { return true };
+                let each =
+                    (0..bound.len() as u32).map(|code| (bound.kind(code), bound.bytes(code)));
+                let new = each.filter(|&(kind, bytes)| !found.contains(kind, bytes));
+                new.map(|(kind, bytes)| unseen.intern(kind, bytes)).count() > 0
+            });
+            snapshot.list = unread.map(|(file, _)| file).collect::<Vec<_>>().into();
+        }
+        let most = if is_bounded { found.values.len() + unseen.values.len() } else { usize::MAX };
+
+        let mut filters = vec![self.filter.clone()];
+        if let Subject::Values(field) = &self.subject {
+            filters.push(Filter::Field(field.clone(), Test::Present));
+        }
+        let search = Search { time: self.time, filter: Filter::And(filters), ..Search::default() };
+        let units = self.reader.units(snapshots, search)?;
+        let reads: Vec<_> = units.iter().map(|unit| unit.matches().boxed()).collect();
+        let mut reads = stream::iter(reads).buffered(PARALLEL_UNITS);
+        while let Some(matches) = reads.try_next().await? {
+            for hits in matches {
+                self.subject.list(&*hits.source, &hits.rows, &mut found)?;
+                if count(&found)? >= most.min(self.limit) {
+                    return Ok(found.values);
                 }
             }
-            charge.add(found.values.memory_bytes() - before).map(|()| found.values.len() == limit)
-        };
-        let mut is_full = false;
-        for values in &listed {
-            is_full = add_until_full(values)?;
-        }
-        let search = Search { time, filter, fields: vec![field.clone()], whole_traces: false };
-        let reads: Vec<_> =
-            self.units(snapshots, search)?.into_iter().map(|unit| unit.read().boxed()).collect();
-        let mut reads = stream::iter(reads).buffered(PARALLEL_UNITS);
-        while !is_full && let Some(spans) = reads.try_next().await? {
-            is_full = add_until_full(spans.columns[0].values())?;
         }
         Ok(found.values)
     }
 
-    /// Asks the lists of names, and leaves in each snapshot only the segments still to be read.
-    async fn ask_names<T: Send>(
-        &self,
-        snapshots: &mut [Snapshot],
-        time: TimeRange,
-        ask: Ask<'_, T>,
-    ) -> Result<Vec<T>> {
-        let each = snapshots.iter_mut().map(|snapshot| async move {
-            let visible = time.intersect(snapshot.bounds.time);
-            let of_kind = |kind| {
-                let all = snapshot.list.iter().filter(move |file| file.kind == kind);
-                all.filter(|file| file.time.overlaps(visible)).collect::<Vec<_>>()
-            };
-            let mut segments = of_kind(SEGMENT);
-            segments.retain(|file| self.shard.keys.overlaps(file.keys));
-            // Between them, the index files list the names of every compacted segment.
-            let rolled_up = self.ask_files(snapshot, &of_kind(INDEX), time, ask).await?;
-            let rolled_up: Option<Vec<_>> = rolled_up.into_iter().collect();
-            segments.retain(|file| file.level == 0 || rolled_up.is_none());
-
-            let (mut answers, mut unread) = (rolled_up.unwrap_or_default(), Vec::new());
-            for (answer, &file) in
-                self.ask_files(snapshot, &segments, time, ask).await?.into_iter().zip(&segments)
-            {
-                match answer {
-                    Some(answer) => answers.push(answer),
-                    None => unread.push(file.clone()),
+    /// Snapshots without their unflushed spans, and what those spans have.
+    async fn ask_heads(&self) -> Result<(Vec<Snapshot>, Vec<Values>)> {
+        let (subject, filter) = (self.subject.clone(), self.filter.clone());
+        let (wanted, mut time) =
+            (Wanted::Listing { subject, filter, limit: self.limit }, self.time);
+        loop {
+            let (asked, mut all) = (time, Vec::new());
+            let mut snapshots = snapshots(&self.reader.shard, time, &wanted).await?;
+            for snapshot in snapshots.iter_mut().filter(|snapshot| !snapshot.unflushed.is_empty()) {
+                let listing: HeadListing = wire::decode(&std::mem::take(&mut snapshot.unflushed))?;
+                // A head does not know the retention floor, so it is asked again from there.
+                if listing.oldest < snapshot.bounds.time.start {
+                    time.start = time.start.max(snapshot.bounds.time.start);
                 }
+                all.push(listing.values);
             }
-            snapshot.list = unread.into();
-            Result::<_>::Ok(answers)
-        });
-        Ok(try_join_all(each).await?.into_iter().flatten().collect())
+            if time == asked {
+                return Ok((snapshots, all));
+            }
+        }
     }
 
-    async fn ask_files<T: Send>(
+    async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {
+        let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
+        let of_kind = |kind| {
+            let all = snapshot.list.iter().filter(move |file| file.kind == kind);
+            all.filter(|file| file.time.overlaps(visible))
+        };
+        // Between them, the index files list the names of every compacted segment.
+        let (inside, mut unlisted): (Vec<_>, Vec<_>) =
+            of_kind(INDEX).partition(|file| visible.covers(file.time));
+        for (answer, file) in self.ask_files(snapshot, &inside).await?.into_iter().zip(inside) {
+            match answer {
+                Some(answer) => listed.sure.push(answer),
+                None => unlisted.push(file),
+            }
+        }
+        let segments = of_kind(SEGMENT).filter(|file| {
+            let is_open =
+                file.level == 0 || unlisted.iter().any(|index| index.time.overlaps(file.time));
+            is_open && self.reader.shard.keys.overlaps(file.keys)
+        });
+        let segments: Vec<_> = segments.collect();
+        let answers = match &self.subject {
+            Subject::Values(field) if !field.is_listed() => vec![None; segments.len()],
+            _ => self.ask_files(snapshot, &segments).await?,
+        };
+        for (answer, file) in answers.into_iter().zip(segments) {
+            match answer {
+                Some(answer) if visible.covers(file.time) => listed.sure.push(answer),
+                bound => listed.open.push((file.clone(), bound)),
+            }
+        }
+        Ok(listed)
+    }
+
+    async fn ask_files(
         &self,
         snapshot: &Snapshot,
         files: &[&FileMeta],
-        time: TimeRange,
-        ask: Ask<'_, T>,
-    ) -> Result<Vec<Option<T>>> {
-        let each = files.iter().map(|file| {
-            let answer = async move {
-                if !time.covers(file.time) {
-                    return Ok(None);
+    ) -> Result<Vec<Option<Values>>> {
+        let each: Vec<_> = files.iter().map(|file| self.ask_file(snapshot, file).boxed()).collect();
+        stream::iter(each).buffered(PARALLEL_READS).try_collect().await
+    }
+
+    async fn ask_file(&self, snapshot: &Snapshot, file: &FileMeta) -> Result<Option<Values>> {
+        let all = Names::read(&snapshot.files, file).await?;
+        Ok(all.of(self.reader.query().tenant()).and_then(|names| match &self.subject {
+            Subject::Values(field) => names.values(field, &self.filter),
+            Subject::Attributes => {
+                let mut values = Values::default();
+                for Field { place, key } in names.fields.iter().filter(|f| f.place.is_attribute()) {
+                    values.push(Type::Bytes, &Subject::attribute(*place, key.as_bytes()));
                 }
-                Ok(Names::read(&snapshot.files, file)
-                    .await?
-                    .of(self.query().tenant())
-                    .and_then(ask))
-            };
-            answer.boxed()
-        });
-        stream::iter(each.collect::<Vec<_>>()).buffered(PARALLEL_READS).try_collect().await
+                Some(values)
+            }
+        }))
     }
 }

@@ -12,10 +12,11 @@ use super::{
     tree::Trees,
 };
 use crate::{
-    Field,
+    Place,
+    column::{Column, NO_VALUE},
     record::RecordBuilder,
     rows::{Catalog, Rows, Shared},
-    source::{Cells, Frame, Source},
+    source::{Frame, distinct},
     values::{Stream, Values, position},
 };
 
@@ -26,8 +27,8 @@ const UNKNOWN: u32 = u32::MAX;
 pub(crate) struct Block {
     trees: Trees,
     first_span: u32,
-    /// The codes and literals of the columns that have any, in column order.
-    columns: Vec<(u32, Bytes)>,
+    /// The codes and literals of the columns that have any, still encoded.
+    columns: Bytes,
 }
 
 impl Block {
@@ -37,37 +38,71 @@ impl Block {
         tenant_seed: u64,
         first_span: u32,
     ) -> Result<Self> {
-        let trees = Trees::decode(&mut input, dictionary, tenant_seed, first_span)?;
-        let rest = Bytes::copy_from_slice(input);
-        let (mut input, mut columns) = (&rest[..], Vec::new());
-        while !input.is_empty() {
-            let column = take_count(&mut input, dictionary.columns.len().saturating_sub(1))?;
-            columns.push((column as u32, rest.slice_ref(take_bytes(&mut input)?)));
-        }
-        Ok(Self { trees, first_span, columns })
+        let trees =
+            Trees::decode(&mut take_bytes(&mut input)?, dictionary, tenant_seed, first_span)?;
+        Ok(Self { trees, first_span, columns: Bytes::copy_from_slice(input) })
+    }
+
+    /// The values of a column that a stored block spells out. Nothing else is decoded.
+    pub fn literals(mut input: &[u8], column: usize) -> Result<Values> {
+        take_bytes(&mut input)?;
+        Ok(std::mem::take(Cursor::find(input, column)?.literals()?))
     }
 }
 
 impl Weigh for Block {
     fn weight_bytes(&self) -> usize {
-        let frame = &self.trees.frame;
-        let columns = self.columns.iter().map(|(_, bytes)| 40 + bytes.len()).sum::<usize>();
-        columns + frame.ids.len() + 28 * frame.len() + size_of_val(&frame.traces[..])
+        self.columns.len() + self.trees.frame.memory_bytes() + 8 * self.trees.shapes.len()
     }
 }
 
-/// Reads one column's values, slot after slot.
+/// Reads one column's values, slot after slot. It decodes nothing until it must.
 #[derive(Default)]
-struct Cursor {
+struct Cursor<'a> {
+    stored_codes: Option<&'a [u8]>,
+    stored_literals: Option<&'a [u8]>,
     codes: Stream,
     literals: Values,
+    /// Codes to pass over before the next.
+    skipped: usize,
     literals_used: i64,
 }
 
-impl Cursor {
-    fn open(mut input: &[u8]) -> Result<Self> {
-        let codes = Stream::take(&mut input)?;
-        Ok(Self { codes, literals: Values::decode(&mut input)?, literals_used: 0 })
+impl<'a> Cursor<'a> {
+    /// The next column of a block, after its number.
+    fn take(input: &mut &'a [u8]) -> Result<(usize, Self)> {
+        let column = take_count(input, usize::MAX)?;
+        let (stored_codes, stored_literals) = (Some(take_bytes(input)?), Some(take_bytes(input)?));
+        Ok((column, Self { stored_codes, stored_literals, ..Self::default() }))
+    }
+
+    fn find(mut input: &'a [u8], wanted: usize) -> Result<Self> {
+        while !input.is_empty() {
+            if let (column, cursor) = Self::take(&mut input)?
+                && column == wanted
+            {
+                return Ok(cursor);
+            }
+        }
+        Ok(Self::default())
+    }
+
+    #[inline(always)]
+    fn literals(&mut self) -> Result<&mut Values> {
+        if let Some(mut stored) = self.stored_literals {
+            (self.literals, self.stored_literals) = (Values::decode(&mut stored)?, None);
+        }
+        Ok(&mut self.literals)
+    }
+
+    #[cold]
+    fn catch_up(&mut self) -> Result<()> {
+        if let Some(mut stored) = self.stored_codes.take() {
+            self.codes = Stream::take(&mut stored)?;
+        }
+        let skipped = std::mem::take(&mut self.skipped);
+        self.literals_used += self.codes.skip_counting(skipped, LITERAL)? as i64;
+        Ok(())
     }
 
     /// A position in the column's `listed` values followed by its literals.
@@ -79,10 +114,16 @@ impl Cursor {
         ordinal: u32,
         listed: usize,
     ) -> Result<u32> {
-        match if ordinal >= context.varies_from { self.codes.next()? } else { FIRST_RANK } {
+        if ordinal < context.varies_from {
+            return of.entry(context, 0);
+        }
+        if self.skipped > 0 || self.stored_codes.is_some() {
+            self.catch_up()?;
+        }
+        match self.codes.next()? {
             code @ (LITERAL | REPEAT) => {
                 self.literals_used += i64::from(code == LITERAL);
-                Ok(listed as u32 + position(self.literals_used - 1, self.literals.len())?)
+                Ok(listed as u32 + position(self.literals_used - 1, self.literals()?.len())?)
             }
             code => of.entry(context, code.wrapping_sub(FIRST_RANK)),
         }
@@ -137,13 +178,18 @@ pub(crate) struct BlockSource {
 }
 
 impl BlockSource {
-    /// [`Source::expand`], for a caller that expands many blocks into one catalog.
-    pub fn expand_with(&self, rows: &[u32], known: &mut Translation, out: &mut Rows) -> Result<()> {
+    pub fn frame(&self) -> &Frame {
+        &self.block.trees.frame
+    }
+
+    /// Adds the spans at `rows`, which rise. `known` must always come with the same catalog.
+    pub fn expand(&self, rows: &[u32], known: &mut Translation, out: &mut Rows) -> Result<()> {
         let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
         let mut cursors: Vec<_> = dictionary.columns.iter().map(|_| Cursor::default()).collect();
-        for (column, bytes) in columns {
-            *cursors.get_mut(*column as usize).ok_or_else(|| damaged("a column"))? =
-                Cursor::open(bytes)?;
+        let mut columns = &columns[..];
+        while !columns.is_empty() {
+            let (column, cursor) = Cursor::take(&mut columns)?;
+            *cursors.get_mut(column).ok_or_else(|| damaged("a column"))? = cursor;
         }
         let (mut buffer, mut unread) = (Vec::with_capacity(rows.len() * 192), 0);
         for (trace, wanted) in trees.frame.with_traces(rows) {
@@ -156,24 +202,24 @@ impl BlockSource {
                 }
                 let shape = &dictionary.shapes[trees.shapes[row as usize] as usize];
                 let contexts = &dictionary.contexts[shape.first_context as usize..];
+                let slots = dictionary.layouts[shape.layout as usize].iter().zip(contexts);
                 let ordinal = first_span.wrapping_add(row);
-                for (&(column, _), &context) in
-                    dictionary.layouts[shape.layout as usize].iter().zip(contexts)
-                {
-                    let (cursor, listed) = (
-                        &mut cursors[column as usize],
-                        &dictionary.columns[column as usize].values,
-                    );
-                    let code = cursor.next(dictionary, context, ordinal, listed.len())?;
-                    if row == wanted {
-                        put_bytes(
-                            &mut buffer,
-                            match code.checked_sub(listed.len() as u32) {
-                                Some(literal) => cursor.literals.bytes(literal),
-                                None => listed.bytes(code),
-                            },
-                        );
+                if row < wanted {
+                    for (&(column, _), context) in slots {
+                        cursors[column as usize].skipped +=
+                            usize::from(ordinal >= context.varies_from);
                     }
+                    continue;
+                }
+                for (&(column, _), &context) in slots {
+                    let cursor = &mut cursors[column as usize];
+                    let listed = &dictionary.columns[column as usize].values;
+                    let code = cursor.next(dictionary, context, ordinal, listed.len())?;
+                    let value = match code.checked_sub(listed.len() as u32) {
+                        Some(literal) => cursor.literals.bytes(literal),
+                        None => listed.bytes(code),
+                    };
+                    put_bytes(&mut buffer, value);
                 }
             }
             unread = wanted + 1;
@@ -192,23 +238,33 @@ impl BlockSource {
         out.buffers.push(buffer.into());
         Ok(())
     }
-}
 
-impl Source for BlockSource {
-    fn frame(&self) -> &Frame {
-        &self.block.trees.frame
+    /// Shows `visit` the place and key of each field that any of `rows` has.
+    pub fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8])) {
+        let (trees, dictionary) = (&self.block.trees, &*self.dictionary);
+        let layouts = rows.iter().flat_map(|&row| {
+            let shape = &dictionary.shapes[trees.shapes[row as usize] as usize];
+            let of_origin = |origin: u32| dictionary.origins[origin as usize].layout;
+            [shape.layout, of_origin(shape.scope), of_origin(trees.resources[row as usize])]
+        });
+        let slots = distinct(dictionary.layouts.len(), layouts)
+            .flat_map(|layout| &dictionary.layouts[layout as usize]);
+        for column in distinct(dictionary.columns.len(), slots.map(|&(column, _)| column)) {
+            let field = &dictionary.fields[column as usize];
+            visit(field.place, field.key.as_bytes());
+        }
     }
 
-    fn cells(&self, field: &Field) -> Result<Cells<'_>> {
+    /// The column that has this number in the dictionary.
+    pub fn column(&self, id: usize) -> Result<Column> {
         let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
-        let Some(id) = dictionary.column_of(field) else { return Ok(Cells::default()) };
+        let field = &dictionary.fields[id];
         let column = &dictionary.columns[id];
         let mut by_layout: Vec<&[Use]> = vec![&[]; dictionary.layouts.len()];
         for uses in column.uses.chunk_by(|a, b| a.layout == b.layout) {
             by_layout[uses[0].layout as usize] = uses;
         }
-        let stored = columns.iter().find(|&&(column, _)| column as usize == id);
-        let mut cursor = stored.map_or(Ok(Cursor::default()), |(_, bytes)| Cursor::open(bytes))?;
+        let mut cursor = Cursor::find(columns, id)?;
 
         let count = trees.shapes.len();
         let (mut ends, mut codes) = (Vec::with_capacity(count), Vec::with_capacity(count));
@@ -251,10 +307,19 @@ impl Source for BlockSource {
             }
             ends.push(codes.len() as u32);
         }
-        Ok(Cells { ends, codes, items, shared: Some(&column.values), own: cursor.literals })
-    }
-
-    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
-        self.expand_with(rows, &mut Translation::new(&self.dictionary), out)
+        // The listed values that the block uses follow its literals, so the column stands alone.
+        let (mut values, listed) = (std::mem::take(cursor.literals()?), &column.values);
+        let mut known = vec![NO_VALUE; listed.len()];
+        for code in &mut codes {
+            *code = match known.get_mut(*code as usize) {
+                Some(known @ &mut NO_VALUE) => {
+                    *known = values.push(listed.kind(*code), listed.bytes(*code));
+                    *known
+                }
+                Some(known) => *known,
+                None => *code - listed.len() as u32,
+            };
+        }
+        Ok(Column { ends, codes, items, values }.simplified())
     }
 }

@@ -343,6 +343,7 @@ impl Trees {
             return Err(damaged("a block's traces"));
         }
         trees.frame.ids = ids.into();
+        trees.frame.find_time();
         Ok(trees)
     }
 }

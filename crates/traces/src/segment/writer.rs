@@ -156,13 +156,17 @@ impl SectionWriter<'_> {
     fn end_block(&mut self) {
         let Some(open) = self.open.take() else { return };
         let (encoder, mut block, mut stored) = (&mut self.segment.encoder, Vec::new(), Vec::new());
-        self.tree.encode(encoder, &mut block);
+        self.tree.encode(encoder, &mut stored);
+        put_bytes(&mut block, &stored);
+        stored.clear();
         self.model.open_columns.sort_unstable();
         for id in self.model.open_columns.drain(..) {
             let column = &mut self.model.columns[id as usize];
-            put_integers(encoder, &column.codes, &mut stored);
-            column.literals.encode(encoder, &mut stored);
             put_varint(&mut block, id.into());
+            put_integers(encoder, &column.codes, &mut stored);
+            put_bytes(&mut block, &stored);
+            stored.clear();
+            column.literals.encode(encoder, &mut stored);
             put_bytes(&mut block, &stored);
             column.codes.clear();
             column.literals.clear();

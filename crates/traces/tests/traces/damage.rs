@@ -25,7 +25,7 @@ fn damage(random: &mut Random, bytes: &mut [u8]) {
 
 async fn read_everything(local: &Local) -> Result<Vec<Vec<u8>>> {
     let fields = vec![Field::service(), Place::Name.into(), Field::new(Place::EventAttribute, "a")];
-    let search = Search { time: TimeRange::ALL, filter: Filter::Root, fields, whole_traces: true };
+    let search = Search { filter: Filter::Root, fields, whole_traces: true, ..Search::default() };
     for unit in reader(local).search(search).await? {
         unit.read().await?;
     }

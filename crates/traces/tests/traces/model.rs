@@ -165,7 +165,12 @@ async fn check_search(reader: &Reader, spans: &[&Single], search: Search) {
         let start = Timestamp(single.span().start_time_unix_nano as i64);
         search.time.contains(start) && passes(single, &search.filter)
     };
-    let traces: BTreeSet<_> = spans.iter().filter(|s| is_match(s)).map(|s| s.trace_id()).collect();
+    let mut traces: BTreeSet<_> =
+        spans.iter().filter(|s| is_match(s)).map(|s| s.trace_id()).collect();
+    for filter in &search.required {
+        traces =
+            &traces & &spans.iter().filter(|s| passes(s, filter)).map(|s| s.trace_id()).collect();
+    }
     let wanted = spans.iter().filter(|s| match search.whole_traces {
         true => traces.contains(&s.trace_id()),
         false => is_match(s),
@@ -211,7 +216,8 @@ async fn check_tags(reader: &Reader, spans: &[&Single], random: &mut Random) {
 
     let names = reader.tag_names(time).await.unwrap();
     for field in PLACES.iter().flat_map(|&place| KEYS.map(|key| Field::new(place, key))) {
-        assert!(names.contains(&field) || in_time().all(|s| values(s, &field).is_empty()));
+        let is_present = in_time().any(|s| !values(s, &field).is_empty());
+        assert_eq!(names.contains(&field), is_present, "{field:?} in {time:?}");
     }
 }
 
@@ -241,7 +247,9 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
     for whole_traces in [false, false, true] {
         let (time, filter, fields) =
             (time(random), filter(random, 2), vec![field(random), field(random)]);
-        check_search(&reader, &spans, Search { time, filter, fields, whole_traces }).await;
+        let required = (0..random.below(2)).map(|_| self::filter(random, 1)).collect();
+        check_search(&reader, &spans, Search { time, filter, fields, whole_traces, required })
+            .await;
     }
     let (reader, spans) =
         (Reader::new(local.shard(&query(tenant))), Vec::from_iter(model.values()));
@@ -295,14 +303,10 @@ async fn run(seed: u64) {
         }
     }
     local.flush().await.unwrap();
-    let distinct = models.iter().map(|model| model.len() as u64).sum();
-    assert!(local.verify().await.unwrap() >= distinct);
+    let distinct: u64 = models.iter().map(|model| model.len() as u64).sum();
+    assert_eq!(local.verify().await.unwrap(), distinct);
     local.compact(Phase::Closed).await.unwrap();
-    // Only a single segment is sure to hold no repeat.
-    let stored = local.verify().await.unwrap();
-    assert!(
-        stored == distinct || (stored > distinct && engine.settled_bytes == small.settled_bytes)
-    );
+    assert_eq!(local.verify().await.unwrap(), distinct);
     for (tenant, model) in tenants.iter().zip(&models) {
         check(&local.cold(), tenant, model, &mut random).await;
     }

@@ -11,7 +11,7 @@ use treering_traces::{Field, Filter, Place, Reader, Search, Test, Value};
 use crate::support::*;
 
 async fn count(reader: &Reader, time: TimeRange, whole_traces: bool) -> usize {
-    let search = Search { time, filter: Filter::All, fields: Vec::new(), whole_traces };
+    let search = Search { time, whole_traces, ..Search::default() };
     let mut total = 0;
     for unit in reader.search(search).await.unwrap() {
         total += unit.read().await.unwrap().starts.len();

@@ -1,0 +1,257 @@
+//! A stretch of a head's records, and how readers are answered from them.
+//!
+//! The first search to meet a chunk parses it and keeps the result, with the columns that it
+//! read. The chunk then takes no more records. Without searches, nothing is parsed or kept.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use treering_core::{Key, KeySet, Result, Selection, TimeRange, Timestamp, Weigh, wire};
+
+use crate::{
+    Column, Field, Filter, Place,
+    column::keep,
+    part::{self, Part},
+    rows::{Row, Rows},
+    source::{Frame, RowSource, Source, narrow},
+    values::Interner,
+    wanted::{HeadListing, HeadSpans, Subject, Wanted},
+};
+
+const CHUNK_SPANS: usize = 16 << 10;
+/// What a reader gets that wants only the newest spans.
+const NEWEST_SPANS: usize = 1 << 10;
+/// Up to this many keys are picked from their records, without parsing whole chunks.
+const FEW_KEYS: usize = 256;
+const MAX_KEPT_COLUMNS: usize = 32;
+
+#[derive(Default)]
+pub(crate) struct Chunk {
+    /// Each record, and its stretch of `keys`.
+    records: Vec<(Bytes, Range<usize>)>,
+    keys: Vec<Key>,
+    /// Covers the starts.
+    time: Option<TimeRange>,
+    bytes: usize,
+    /// By tenant.
+    parsed: Mutex<BTreeMap<String, Arc<Parsed>>>,
+    parsed_bytes: Arc<AtomicUsize>,
+}
+
+/// One tenant's spans of a chunk, in the order in which they came.
+struct Parsed {
+    source: RowSource,
+    columns: Mutex<foldhash::HashMap<Field, Arc<Column>>>,
+    chunk_bytes: Arc<AtomicUsize>,
+}
+
+impl Chunk {
+    pub fn has_room(&mut self) -> bool {
+        self.keys.len() < CHUNK_SPANS && self.parsed.get_mut().is_empty()
+    }
+
+    pub fn push(&mut self, record: &Bytes, part: &Part) {
+        let (first, mut times) = (self.keys.len(), self.time.unwrap_or(TimeRange::EMPTY));
+        self.keys.extend(part.places().map(|(key, time)| {
+            times = times.hull(TimeRange::inclusive(time, time));
+            key
+        }));
+        self.time = Some(times);
+        // A flush needs a row for each span, which is counted here.
+        self.bytes += record.len() + (self.keys.len() - first) * (8 + size_of::<Row>()) + 64;
+        self.records.push((record.clone(), first..self.keys.len()));
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = Result<Part<'_>>> {
+        self.records.iter().map(|(record, _)| Part::open(record))
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes + self.parsed_bytes.load(Relaxed)
+    }
+
+    fn parsed(&self, tenant: &str) -> Result<Arc<Parsed>> {
+        let mut all = self.parsed.lock();
+        if let Some(parsed) = all.get(tenant) {
+            return Ok(parsed.clone());
+        }
+        let mut rows = Rows::default();
+        for part in self.parts() {
+            if let part = part?
+                && part.tenant == tenant
+            {
+                part.read_into(&mut rows, |_, _| true)?;
+            }
+        }
+        let (count, bytes) = (rows.rows.len(), rows.catalog.memory_bytes());
+        let source = RowSource::new(Arc::new(rows), 0..count);
+        let bytes = bytes + count * size_of::<Row>() + source.frame().memory_bytes();
+        self.parsed_bytes.fetch_add(bytes + size_of::<Parsed>() + tenant.len(), Relaxed);
+        let (columns, chunk_bytes) = (Mutex::default(), self.parsed_bytes.clone());
+        Ok(all
+            .entry(tenant.into())
+            .or_insert(Arc::new(Parsed { source, columns, chunk_bytes }))
+            .clone())
+    }
+}
+
+impl Source for Parsed {
+    fn frame(&self) -> &Frame {
+        self.source.frame()
+    }
+
+    fn column(&self, field: &Field) -> Result<Arc<Column>> {
+        let mut columns = self.columns.lock();
+        if let Some(column) = columns.get(field) {
+            return Ok(column.clone());
+        }
+        let column = self.source.column(field)?;
+        if columns.len() < MAX_KEPT_COLUMNS {
+            self.chunk_bytes.fetch_add(column.weight_bytes() + field.key.len(), Relaxed);
+            columns.insert(field.clone(), column.clone());
+        }
+        Ok(column)
+    }
+
+    fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8])) {
+        self.source.fields(rows, visit);
+    }
+
+    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
+        self.source.expand(rows, out)
+    }
+}
+
+/// A set of keys that turns most strangers away without a search, if it consists of single keys.
+struct KeyTest<'a> {
+    keys: &'a KeySet,
+    /// By the low bits of a key.
+    suspects: Option<Vec<bool>>,
+}
+
+impl<'a> KeyTest<'a> {
+    fn new(keys: &'a KeySet) -> Self {
+        let suspects = keys.ranges().iter().all(|range| range.first == range.last).then(|| {
+            let mut table =
+                vec![false; (64 * keys.ranges().len()).next_power_of_two().min(1 << 20)];
+            let mask = table.len() - 1;
+            keys.ranges().iter().for_each(|range| table[range.first.0 as usize & mask] = true);
+            table
+        });
+        Self { keys, suspects }
+    }
+
+    #[inline(always)]
+    fn contains(&self, key: Key) -> bool {
+        match (self.keys.ranges(), &self.suspects) {
+            ([only], _) => key.0.wrapping_sub(only.first.0) <= only.last.0 - only.first.0,
+            (_, Some(table)) if !table[key.0 as usize & (table.len() - 1)] => false,
+            _ => self.keys.contains(key),
+        }
+    }
+}
+
+/// The reply of a head with these chunks.
+pub(crate) fn answer(chunks: &[Arc<Chunk>], selection: &Selection) -> Result<Bytes> {
+    let chunks =
+        chunks.iter().filter(|chunk| chunk.time.is_some_and(|t| t.overlaps(selection.time)));
+    let chunks = chunks.map(Arc::as_ref).collect();
+    let reading = Reading { chunks, selection, keys: KeyTest::new(&selection.keys) };
+    let is_few = reading.keys.suspects.is_some() && selection.keys.ranges().len() <= FEW_KEYS;
+    Ok(match wire::decode(&selection.filter)? {
+        Wanted::Spans { .. } if is_few => reading.spans_of_few_keys()?.encode(),
+        Wanted::Spans { filter, newest_only } => reading.spans(&filter, newest_only)?.encode(),
+        Wanted::Listing { subject, filter, limit } => {
+            wire::encode(&reading.listing(&subject, &filter, limit)?)
+        }
+    })
+}
+
+struct Reading<'a> {
+    chunks: Vec<&'a Chunk>,
+    selection: &'a Selection,
+    keys: KeyTest<'a>,
+}
+
+impl Reading<'_> {
+    fn spans_of_few_keys(&self) -> Result<HeadSpans> {
+        let (Selection { tenant, time, .. }, mut found) = (self.selection, Rows::default());
+        for chunk in &self.chunks {
+            for (record, keys) in &chunk.records {
+                if chunk.keys[keys.clone()].iter().any(|&key| self.keys.contains(key))
+                    && let part = Part::open(record)?
+                    && part.tenant == tenant.as_str()
+                {
+                    part.read_into(&mut found, |key, at| {
+                        self.keys.contains(key) && time.contains(at)
+                    })?;
+                }
+            }
+        }
+        let part =
+            (!found.rows.is_empty()).then(|| part::encode(tenant, &found, found.rows.iter()));
+        Ok(HeadSpans { complete_from: Timestamp::MIN, parts: part.into_iter().collect() })
+    }
+
+    fn matches(&self, chunk: &Chunk, filter: &Filter) -> Result<(Arc<Parsed>, Vec<u32>)> {
+        let parsed = chunk.parsed(self.selection.tenant.as_str())?;
+        let mut rows = (0..parsed.frame().len() as u32).collect();
+        narrow(&*parsed, filter, &mut rows)?;
+        parsed.frame().narrow_to(self.selection.time, &mut rows);
+        // With one tenant in the chunk, its keys are in the order of the rows, and packed closer.
+        let all = &parsed.source.all.rows;
+        match all.len() == chunk.keys.len() {
+            true => keep(&mut rows, |row| self.keys.contains(chunk.keys[row])),
+            false => keep(&mut rows, |row| self.keys.contains(all[row].key)),
+        }
+        Ok((parsed, rows))
+    }
+
+    fn spans(&self, filter: &Filter, newest_only: bool) -> Result<HeadSpans> {
+        let (mut found, mut newest, mut complete_from) = (Vec::new(), Vec::new(), Timestamp::MIN);
+        for chunk in self.chunks.iter().rev() {
+            if chunk.time.is_some_and(|time| time.end <= complete_from) {
+                continue;
+            }
+            let (parsed, rows) = self.matches(chunk, filter)?;
+            if newest_only {
+                let starts = rows.iter().map(|&row| parsed.frame().starts[row as usize]);
+                newest.extend(starts.filter(|&start| start >= complete_from.0));
+                if newest.len() > NEWEST_SPANS {
+                    complete_from.0 =
+                        *newest.select_nth_unstable_by(NEWEST_SPANS, |a, b| b.cmp(a)).1;
+                    newest.truncate(NEWEST_SPANS);
+                }
+            }
+            found.push((parsed, rows));
+        }
+        let parts = found.into_iter().filter_map(|(parsed, mut rows)| {
+            parsed.frame().narrow_to(TimeRange::new(complete_from, Timestamp::MAX), &mut rows);
+            let all = &parsed.source.all;
+            let chosen = rows.iter().map(|&row| &all.rows[row as usize]);
+            (!rows.is_empty()).then(|| part::encode(&self.selection.tenant, all, chosen))
+        });
+        Ok(HeadSpans { complete_from, parts: parts.collect() })
+    }
+
+    fn listing(&self, subject: &Subject, filter: &Filter, limit: usize) -> Result<HeadListing> {
+        let (mut found, mut oldest) = (Interner::default(), Timestamp::MAX);
+        for chunk in self.chunks.iter().rev() {
+            if found.values.len() >= limit {
+                break;
+            }
+            let (parsed, rows) = self.matches(chunk, filter)?;
+            subject.list(&*parsed, &rows, &mut found)?;
+            oldest = oldest.min(parsed.frame().time.start.max(self.selection.time.start));
+        }
+        Ok(HeadListing { oldest, values: found.values })
+    }
+}
