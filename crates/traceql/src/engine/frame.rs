@@ -377,6 +377,18 @@ impl<'a> Frame<'a> {
         }
     }
 
+    /// [`Self::identity`] of each row.
+    pub fn identity_of_each(&self, source: Source, rows: &[Row]) -> Vec<u64> {
+        match source {
+            Source::Stored(slot) if slot.repeated().is_none() => {
+                let column = &self.spans.columns[slot.column];
+                let first = |&row: &Row| column.codes(row as usize).first();
+                rows.iter().map(|row| first(row).map_or(0, |&code| u64::from(code) + 1)).collect()
+            }
+            _ => rows.iter().map(|&row| self.identity(source, self.at(row))).collect(),
+        }
+    }
+
     /// A bound on [`Self::identity`], if it has a small one.
     pub fn identities(&self, source: Source) -> Option<usize> {
         match source {

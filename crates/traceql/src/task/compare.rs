@@ -3,7 +3,10 @@
 //! Its tally has two kinds of key: `[field, side]` for the spans that have the field at all, and
 //! `[field, side, value]`.
 
-use std::cmp::Reverse;
+use std::{
+    cmp::Reverse,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use foldhash::HashMap;
 use itertools::Itertools;
@@ -37,7 +40,8 @@ const INTRINSICS: [Intrinsic; 8] = [
 ];
 
 pub struct Counter {
-    fields: Vec<(Datum, Source)>,
+    /// Each with whether some batch has found it crowded, so that others count only totals.
+    fields: Vec<(Datum, Source, AtomicBool)>,
     selection: Condition,
     window: (i64, i64),
     steps: Steps,
@@ -56,7 +60,9 @@ impl Counter {
         let fields = attributes
             .filter(|field| matches!(field, Field::Attribute(Some(Span | Resource), _)))
             .chain(INTRINSICS.map(Field::from))
-            .map(|field| (Datum::Text(field.to_string()), program.projection.bind(&field)))
+            .map(|field| {
+                (Datum::Text(field.to_string()), program.projection.bind(&field), false.into())
+            })
             .collect();
         let selection = Condition::new(selection, &mut program.projection)?;
         Ok(Self { fields, selection, window: window.unwrap_or((i64::MIN, i64::MAX)), steps })
@@ -70,14 +76,28 @@ impl Counter {
         });
         let mut tally = Tally::default();
         for (side, rows) in [("baseline", baseline), ("selection", selected)] {
-            for (field, source) in &self.fields {
-                let (by, steps) = (vec![*source], self.steps);
-                let grouper = Grouper { by, operand: None, buckets: false, steps };
-                let mut values = grouper.tally(frame, &rows).groups;
-                values.remove(&[Datum::Nil][..]);
+            for (field, source, is_crowded) in &self.fields {
                 let prefix = vec![field.clone(), Datum::Text(side.into())];
+                let count = |by, rows: &[Row]| {
+                    Grouper { by, operand: None, buckets: false, steps: self.steps }
+                        .tally(frame, rows)
+                        .groups
+                };
+                let has_value = |&row: &Row| !frame.value(*source, frame.at(row)).is_nil();
+                let rows: Vec<_> = rows.iter().copied().filter(has_value).collect();
+                for cells in count(Vec::new(), &rows).into_values() {
+                    tally.groups.insert(prefix.clone(), cells);
+                }
+                if is_crowded.load(Relaxed) {
+                    continue;
+                }
+                let values = count(vec![*source], &rows);
+                if values.len() > MAX_COUNTED_VALUES {
+                    is_crowded.store(true, Relaxed);
+                    tally.crowded.insert(field.clone());
+                    continue;
+                }
                 for (value, cells) in values {
-                    tally.add(prefix.clone(), cells.iter().map(|(&step, &cell)| (step, cell)));
                     tally.groups.insert([prefix.clone(), value].concat(), cells);
                 }
             }

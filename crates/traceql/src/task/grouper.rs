@@ -84,15 +84,15 @@ impl Grouper {
         }
         let rows = if self.operand.is_some() { &measured } else { rows };
         let step = |row: Row| self.steps.index(spans.starts[row as usize]);
-        let mut groups = Numbers::new(rows.iter().map(|&row| step(row) as u64).collect());
+        let mut groups =
+            Numbers::new(self.steps.indexes(rows.iter().map(|&row| spans.starts[row as usize])));
         if self.buckets {
             let mut buckets = Numbers::new(buckets.clone());
             buckets.compact();
             groups.refine(buckets);
         }
         for &source in self.by.iter().take_while(|_| !frame.is_abandoned()) {
-            let identities = rows.iter().map(|&row| frame.identity(source, frame.at(row)));
-            groups.refine(Numbers::new(identities.collect()));
+            groups.refine(Numbers::new(frame.identity_of_each(source, rows)));
         }
         groups.compact();
 

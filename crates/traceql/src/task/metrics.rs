@@ -48,6 +48,25 @@ impl Steps {
         (time.0.max(self.grid.start).abs_diff(self.grid.start)).div_ceil(self.grid.step as u64)
             as usize
     }
+
+    /// [`Self::index`] of each time. Neighbours usually share a step, which spares a division.
+    pub fn indexes(&self, times: impl Iterator<Item = Timestamp>) -> Vec<u64> {
+        let (mut index, mut same) = (0, TimeRange::EMPTY);
+        let each = times.map(|time| {
+            if !same.contains(time) {
+                index = self.index(time) as u64;
+                let point = Timestamp(
+                    self.grid
+                        .start
+                        .saturating_add_unsigned(index.saturating_mul(self.grid.step as u64)),
+                );
+                same = TimeRange::inclusive(point.plus_nanos(1 - self.grid.step), point);
+                same = if point == Timestamp::MAX { TimeRange::EMPTY } else { same };
+            }
+            index
+        });
+        each.collect()
+    }
 }
 
 pub struct Series {

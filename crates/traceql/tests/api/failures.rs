@@ -8,7 +8,7 @@ use treering_core::{Phase, QueryLimits, Timestamp};
 use crate::{
     grafana::span_count,
     language::series,
-    server::{MILLISECOND, SECOND, Server, Span, T0, span},
+    server::{MILLISECOND, SECOND, Server, Span, T0, span, span_ids},
 };
 
 #[tokio::test]
@@ -124,4 +124,29 @@ fn an_abandoned_query_stops_in_the_middle_of_a_batch() {
     std::thread::sleep(std::time::Duration::from_millis(500));
     request.abort();
     assert!(runtime.block_on(request).unwrap_err().is_cancelled());
+}
+
+/// The newest spans pass the prefilter but not the query, so the search must go on past them.
+#[tokio::test]
+async fn a_search_finds_the_newest_matches_behind_thousands_of_near_misses() {
+    let server = Server::new().await;
+    let numbered = |id: u64| Span {
+        attributes: json!({ "n": id, "request": format!("r{id}") }),
+        ..span(id.into(), id, 0, "a", "b")
+    };
+    for round in 0..5 {
+        // Each round brings spans of all times, and each search ends a chunk of the head.
+        let ids = || (1..=20_000).filter(move |id| id % 5 <= round);
+        server.write(&ids().filter(|id| id % 5 == round).map(numbered).collect::<Vec<_>>()).await;
+        for below in [30, 9_000, 19_000, 30_000] {
+            let query = format!("{{ span.n + 0 < {below} }}");
+            let reply = server.json("/api/search", &[("q", &query), ("limit", "5")]).await;
+            let expected: Vec<_> = ids().filter(|&id| id < below).collect();
+            assert_eq!(span_ids(&reply), expected[expected.len() - 5..], "{query}");
+        }
+        assert_eq!(server.span_ids("{ span.request = `r12345` && span.n > 1 }").await, [12_345]);
+        if round % 2 == 1 {
+            server.local.flush().await.unwrap();
+        }
+    }
 }

@@ -197,3 +197,25 @@ async fn spans_below_the_retention_floor_are_hidden_in_the_head_and_in_files() {
         local.flush().await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn names_and_values_below_the_retention_floor_are_not_listed() {
+    let local = store().await;
+    let mut old = traces(0..10, START);
+    for single in &mut old {
+        single.span_mut().name = "old".into();
+        single.span_mut().attributes.push(text("gone", "yes"));
+    }
+    write(&local, &[old, traces(0..5, START + SECOND)].concat()).await;
+    let databases = Arc::new(Floored(local.clone(), Timestamp((START + SECOND) as i64)));
+    let reader = Reader::new(Shard { databases, ..local.shard(&Query::default()) });
+    for round in 0..3 {
+        assert_eq!(reader.tag_names(TimeRange::ALL).await.unwrap(), [Field::service()].into());
+        let names = reader.tag_values(TimeRange::ALL, &Place::Name.into(), &Filter::All, 9).await;
+        assert!(names.unwrap().iter().eq([Value::Str("work")]));
+        local.flush().await.unwrap();
+        if round == 1 {
+            local.compact(Phase::Closed).await.unwrap();
+        }
+    }
+}
