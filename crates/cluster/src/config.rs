@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use treering_core::Headroom;
 
 /// The kinds of work that a node takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +38,8 @@ pub struct Config {
     pub flush_interval: Duration,
     /// What this node's tables and log queues may hold before writes are refused.
     pub memory_bytes: u64,
+    /// As this runs out, compactions wait, tables flush early, and then writes are refused.
+    pub headroom: Headroom,
     /// How many compactions this node computes at once.
     pub compactions: usize,
     /// How long a file outlives its manifest entry. Longer than any query may run.
@@ -58,6 +61,7 @@ impl Config {
             flush_bytes: 128 << 20,
             flush_interval: Duration::from_secs(120),
             memory_bytes: 2 << 30,
+            headroom: Headroom::default(),
             compactions: 2,
             delete_after: Duration::from_secs(150),
             quiet_after: Duration::from_secs(120),

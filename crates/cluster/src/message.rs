@@ -53,6 +53,8 @@ pub(crate) struct Target {
 pub(crate) struct PartHead {
     pub target: Target,
     pub signal: Signal,
+    /// The tenant's seed, by which a full writer tells a storm from its neighbours.
+    pub tenant: u64,
     /// The newest record's time. A writer whose horizon is not past it reads the map again.
     pub newest: Timestamp,
     pub length: u64,

@@ -15,7 +15,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use treering_core::{Batch, Databases, Error, Query, Refusals, Result, Selection, Sink, Snapshot};
+use treering_core::{
+    Batch, Databases, Error, Query, Refusals, Result, Selection, Signal, Sink, Snapshot, Tenant,
+};
 
 use crate::{
     Config, Counters, Env, Holding, Lane, Map, MemberId, Scaling, Status, Transport,
@@ -314,6 +316,10 @@ impl Transport for Parts {
 impl Sink for Node {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
         self.0.gateway.write(&*batch).await
+    }
+
+    fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
+        self.0.gateway.check_room(tenant, signal)
     }
 }
 

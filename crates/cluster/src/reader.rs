@@ -54,7 +54,11 @@ impl Reader {
             .map(|database| self.snapshot(query, &selection, database, map.floor))
             .buffered(PARALLEL_DATABASES)
             .try_collect();
-        within(READ_DEADLINE, "a database's owner", snapshots).await?
+        let snapshots: Vec<Snapshot> =
+            within(READ_DEADLINE, "a database's owner", snapshots).await??;
+        // From here on each engine charges what it keeps.
+        query.release(snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum());
+        Ok(snapshots)
     }
 
     pub async fn fresh_map(&self) -> Result<Arc<Map>> {
@@ -86,6 +90,7 @@ impl Reader {
                 break answer;
             }
         };
+        query.charge(unflushed.len())?;
         let time = database.bounds.time.intersect(TimeRange::new(floor, Timestamp::MAX));
         let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
         Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed })

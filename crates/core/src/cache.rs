@@ -62,6 +62,11 @@ impl Cache {
         Self(Arc::new(sync::Cache::with_options(options, ByBytes, hasher, lifecycle)))
     }
 
+    /// Evicts what no longer fits.
+    pub fn resize(&self, capacity_bytes: u64) {
+        self.0.set_capacity(capacity_bytes);
+    }
+
     pub fn used_bytes(&self) -> u64 {
         self.0.weight()
     }

@@ -9,6 +9,7 @@ mod cache;
 mod error;
 mod file;
 mod files;
+mod headroom;
 mod key;
 mod labels;
 #[cfg(feature = "local")]
@@ -29,6 +30,7 @@ pub use cache::Cache;
 pub use error::{Error, Result};
 pub use file::{Extent, FileBuilder, FileList, FileMeta};
 pub use files::{FileWriter, Files, Weigh};
+pub use headroom::Headroom;
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::{DatabaseId, Error, Result, Tenant};
+use crate::{DatabaseId, Error, Headroom, Result, Tenant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
@@ -89,11 +89,24 @@ impl Drop for Usage {
 pub struct MemoryPool {
     held_bytes: AtomicU64,
     limit_bytes: u64,
+    headroom: Headroom,
 }
 
 impl MemoryPool {
     pub fn new(limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self { held_bytes: AtomicU64::new(0), limit_bytes })
+        Self::within(limit_bytes, Headroom::default())
+    }
+
+    /// A pool that shrinks with the process's headroom, before writes are refused.
+    pub fn within(limit_bytes: u64, headroom: Headroom) -> Arc<Self> {
+        Arc::new(Self { held_bytes: AtomicU64::new(0), limit_bytes, headroom })
+    }
+
+    /// Small queries have a little more, so that heavy ones cannot fail dashboards and alerts.
+    fn limit_for(&self, query_bytes: u64) -> u64 {
+        let limit = self.limit_bytes.min(self.headroom.bytes());
+        let is_small = query_bytes <= self.limit_bytes / 32;
+        if is_small { limit.saturating_add(self.limit_bytes / 4) } else { limit }
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -133,8 +146,11 @@ impl Query {
             held.fetch_add(bytes as u64, Ordering::Relaxed).saturating_add(bytes as u64)
         };
         let own = add(&self.usage.held_bytes);
-        let crowded =
-            self.usage.pool.as_ref().is_some_and(|pool| add(&pool.held_bytes) > pool.limit_bytes);
+        let crowded = self
+            .usage
+            .pool
+            .as_ref()
+            .is_some_and(|pool| add(&pool.held_bytes) > pool.limit_for(own));
         if own > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
                 "the query needs more than {} MiB on one node (--query-memory): \

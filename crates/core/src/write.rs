@@ -6,11 +6,13 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Result, Signal, Timestamp};
+use crate::{Key, Result, Signal, Tenant, Timestamp};
 
 /// One tenant's records of one signal, as numbered rows that a gateway can split by database.
 pub trait Batch: Send + Sync + 'static {
     fn signal(&self) -> Signal;
+
+    fn tenant(&self) -> &Tenant;
 
     /// Each row's key and time, which alone decide its database.
     fn places(&self) -> &[(Key, Timestamp)];
@@ -27,6 +29,11 @@ pub trait Batch: Send + Sync + 'static {
 pub trait Sink: Send + Sync + 'static {
     /// Returns once every row is durable or refused for good. After an error, any may be stored.
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals>;
+
+    /// Fails while such records are being turned away, so that a request need not be decoded.
+    fn check_room(&self, _tenant: &Tenant, _signal: Signal) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Why a record is refused for good.

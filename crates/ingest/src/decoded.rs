@@ -1,6 +1,6 @@
 //! What decoding a request needs, and what it gives.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
 use treering_core::{Batch, Refusals, Tenant, Timestamp};
 
@@ -15,6 +15,9 @@ pub(crate) struct Context<'a> {
     pub otlp_suffixes: bool,
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,
+    pub take_memory: &'a dyn Fn(usize) -> treering_core::Result<()>,
+    /// How far the request may expand on the memory taken so far.
+    pub covered_bytes: Cell<usize>,
 }
 
 /// How many of each kind a metrics request held.
@@ -46,6 +49,12 @@ impl Decoded {
 impl Context<'_> {
     pub fn check_expansion(&self, expanded_bytes: usize) -> treering_core::Result<()> {
         if expanded_bytes <= self.max_expanded_bytes {
+            if expanded_bytes > self.covered_bytes.get() {
+                // A buffer that doubles holds its old bytes and their copy.
+                let added = expanded_bytes * 5 / 4 - self.covered_bytes.get();
+                (self.take_memory)(added * 2)?;
+                self.covered_bytes.update(|covered| covered + added);
+            }
             return Ok(());
         }
         Err(treering_core::Error::Limit(format!(

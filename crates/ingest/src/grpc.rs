@@ -65,7 +65,7 @@ async fn export(
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
         let body = body::read(body, max_bytes, &mut permit).await?;
         let request = Request::from_parts(parts, Full::new(body));
-        ingest.offload(call(ingest.clone(), permit, request)).await
+        ingest.offload(permit, |permit| call(ingest.clone(), permit, request)).await
     };
     reply.await.unwrap_or_else(|error| status(signal, &error).into_http())
 }

@@ -136,7 +136,8 @@ async fn receive(
         let mut permit = ingest.permit(tenant, signal);
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
         let shared = ingest.clone();
-        ingest.offload(async move { shared.store(format, &encodings, body, permit).await }).await
+        let store = async move |permit| shared.store(format, &encodings, body, permit).await;
+        ingest.offload(permit, store).await
     };
     stored.await.inspect_err(|error| count_failure(signal, error))
 }

@@ -1,15 +1,12 @@
 //! The path that every write takes: admit, decode, store, count.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use axum::Router;
 use bytes::Bytes;
 use metrics::{counter, histogram};
 use tokio::runtime::Handle;
-use treering_core::{Batch, Error, Refusals, Result, Signal, Sink, Tenant, Timestamp};
+use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 
 use crate::{
     admission::{Admission, Permit},
@@ -18,12 +15,13 @@ use crate::{
     grpc, http, loki, otlp, remote_write,
 };
 
-/// A request that waited this long for a core is refused, so that the work that is done is for
-/// senders that are still waiting.
-const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
 const MAX_EXPANSION: usize = 4;
+/// A decoder may copy this much before it asks the budget. There is one on each thread.
+const UNBUDGETED_BYTES: usize = 2 << 20;
 /// Parsed JSON takes about this many times its text.
 const JSON_MEMORY_FACTOR: usize = 6;
+/// What a row takes in its batch and its part, apart from labels and text.
+const ROW_BYTES: usize = 80;
 const METADATA_ENTRIES: usize = 1 << 18;
 
 #[derive(Clone)]
@@ -32,6 +30,7 @@ pub struct Config {
     pub max_request_bytes: usize,
     /// For all requests in flight.
     pub memory_bytes: usize,
+    pub headroom: Headroom,
     /// For each tenant and signal, on this node.
     pub tenant_records_per_sec: u64,
     /// Whether OTLP metric names gain their unit and `_total`.
@@ -68,29 +67,34 @@ pub(crate) struct Stored {
 impl Ingest {
     /// The routes, which expect a [`Tenant`] among each request's extensions.
     pub fn router(sink: Arc<dyn Sink>, config: Config) -> Router {
-        let admission = Admission::new(config.memory_bytes, config.tenant_records_per_sec);
+        let admission = Admission::new(
+            config.memory_bytes,
+            config.headroom.clone(),
+            config.runtime.metrics().num_workers(),
+            config.tenant_records_per_sec,
+        );
         let seen_metadata = SeenMetadata::new(METADATA_ENTRIES);
         let ingest = Arc::new(Self { sink, config, admission, seen_metadata });
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
     pub(crate) fn permit(&self, tenant: Tenant, signal: Signal) -> Permit {
-        self.admission.permit(tenant, signal)
+        let room = self.sink.check_room(&tenant, signal);
+        self.admission.permit((tenant, signal), room, Instant::now())
     }
 
     /// Runs the CPU-heavy part of a request on the gateway's threads.
-    pub(crate) async fn offload<T: Send + 'static>(
+    pub(crate) async fn offload<T: Send + 'static, F>(
         &self,
-        work: impl Future<Output = Result<T>> + Send + 'static,
-    ) -> Result<T> {
-        let queued = Instant::now();
-        let task = self.config.runtime.spawn(async move {
-            if queued.elapsed() > MAX_QUEUE_TIME {
-                return Err(Error::Unavailable("overloaded: this node's cores are busy".into()));
-            }
-            work.await
-        });
-        task.await?
+        mut permit: Permit,
+        work: impl FnOnce(Permit) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        permit.take_turn().await?;
+        self.sink.check_room(permit.tenant(), permit.signal())?;
+        self.config.runtime.spawn(work(permit)).await?
     }
 
     pub(crate) async fn store(
@@ -105,8 +109,9 @@ impl Ingest {
         let Decoded { records, exemplars, metadata, mut refusals, mut counts, expanded_bytes } =
             decoded;
         let rows = records.places().len();
-        permit.grow(expanded_bytes)?;
-        permit.spend(rows, started)?;
+        // Lines and spans are copied into parts, and a series' labels seldom are.
+        let copies = if permit.signal() == Signal::Metrics { 1 } else { 2 };
+        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES, rows, started);
 
         let (metadata, described) = metadata.unzip();
         let (of_records, of_exemplars, _) = tokio::try_join!(
@@ -147,14 +152,17 @@ impl Ingest {
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
             permit.grow(body.len() * JSON_MEMORY_FACTOR)?;
         }
+        let (tenant, signal) = (permit.tenant().clone(), permit.signal());
+        let permit = RefCell::new(permit);
         let context = Context {
-            tenant: permit.tenant(),
+            tenant: &tenant,
+            take_memory: &|bytes| permit.borrow_mut().grow(bytes),
+            covered_bytes: UNBUDGETED_BYTES.into(),
             now: (self.config.now)(),
             seen_metadata: &self.seen_metadata,
             otlp_suffixes: self.config.otlp_suffixes,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
-        let signal = permit.signal();
         match format {
             Format::RemoteWrite1 => remote_write::decode_v1(&context, &body),
             Format::RemoteWrite2 => remote_write::decode_v2(&context, &body),

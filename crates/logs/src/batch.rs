@@ -92,6 +92,10 @@ impl LogBatchBuilder {
 }
 
 impl Batch for LogBatch {
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
     fn signal(&self) -> Signal {
         Signal::Logs
     }

@@ -101,6 +101,10 @@ impl SampleBatch {
 }
 
 impl Batch for SampleBatch {
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
     fn signal(&self) -> Signal {
         Signal::Metrics
     }

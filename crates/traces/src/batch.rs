@@ -110,6 +110,10 @@ fn shown_name(span: &[u8]) -> String {
 }
 
 impl Batch for SpanBatch {
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
     fn signal(&self) -> Signal {
         Signal::Traces
     }

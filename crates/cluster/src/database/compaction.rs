@@ -20,6 +20,8 @@ const RETRY_DAMAGED_AFTER: Duration = Duration::from_secs(300);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Only a lost reply takes this long: a compactor that dies is noticed through the map.
 const REMOTE_TIMEOUT: Duration = Duration::from_secs(300);
+/// About the most that an engine holds during one job.
+const JOB_BYTES: u64 = 256 << 20;
 
 /// This node's capacity for computing compactions, its own and others'.
 pub(crate) struct Compactor {
@@ -35,7 +37,16 @@ impl Compactor {
     /// Computes a compaction here, or gives `None` if there is no room for one.
     pub async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
         let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
+        if !self.has_memory() {
+            return Ok(None);
+        }
         self.compute(work).await.map(Some)
+    }
+
+    /// A small node settles for less, or it would never compact.
+    fn has_memory(&self) -> bool {
+        let config = &self.cx.config;
+        config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
     }
 
     async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
@@ -65,7 +76,7 @@ impl Compactor {
             }
             tokio::select! {
                 biased;
-                Ok(_permit) = self.permits.acquire(), if computes_here => {
+                Ok(_permit) = self.permits.acquire(), if computes_here && self.has_memory() => {
                     return self.compute(work).await;
                 }
                 () = sleep(ASK_AGAIN_AFTER) => {}

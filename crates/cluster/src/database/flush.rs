@@ -11,6 +11,8 @@ use super::{Database, State, manifest::Position};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(2);
+/// About the most that a table holds for each byte of its log.
+const MEMORY_PER_LOG_BYTE: u64 = 2;
 
 impl Database {
     pub(super) async fn keep_flushing(self: Arc<Self>, signal: Signal) -> Result<()> {
@@ -46,10 +48,13 @@ impl Database {
         self.commit(change, Some(signal)).await?;
         self.release_stem(&stem);
         self.measure_memory();
-        let resident_bytes = self.memory_bytes.lock()[index];
+        let held_bytes = self.memory_bytes.lock()[index];
         self.state.update(|state| {
             let table = &mut state.tables[index];
-            (table.flushed_bytes, table.resident_bytes) = (table.frozen_bytes, resident_bytes);
+            table.flushed_bytes = table.frozen_bytes;
+            // What arrived during the flush is no bloat, though a storm brings plenty.
+            let arrived_bytes = table.unflushed_bytes() * MEMORY_PER_LOG_BYTE;
+            table.resident_bytes = held_bytes.saturating_sub(arrived_bytes);
         });
         self.cx.count(|counters| {
             counters.flushes += 1;

@@ -34,7 +34,7 @@ use crate::{
 };
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
-const MAX_FLUSHES_BEHIND: u64 = 3;
+const MAX_FLUSHES_BEHIND: f64 = 3.0;
 
 pub(crate) struct Database {
     cx: Arc<Context>,
@@ -150,10 +150,17 @@ impl Database {
         Ok(database)
     }
 
-    pub async fn write(&self, signal: Signal, part: Bytes, bounds: Bounds) -> Result<Outcome> {
+    /// A tenant may go up to one flush further behind, by its `modesty` from 0 to 1.
+    pub async fn write(
+        &self,
+        signal: Signal,
+        part: Bytes,
+        bounds: Bounds,
+        modesty: f64,
+    ) -> Result<Outcome> {
         let index = signal as usize;
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
-        if unflushed >= MAX_FLUSHES_BEHIND * self.cx.config.flush_bytes {
+        if unflushed as f64 >= (MAX_FLUSHES_BEHIND + modesty) * self.cx.config.flush_bytes as f64 {
             self.cx.count(|counters| counters.overload_refusals += 1);
             return Err(Error::Unavailable(format!(
                 "flushes of {} in database {} are behind",

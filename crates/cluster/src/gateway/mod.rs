@@ -1,18 +1,22 @@
 //! The gateway role: splits a batch by database, and sees each part through to its owner.
 
+mod brakes;
 mod outbox;
 mod route;
 mod sampler;
 
 use std::{sync::Arc, time::Duration};
 
+use brakes::{Brakes, OFFER_AGAIN_AFTER};
 use bytes::Bytes;
 use futures::{TryStreamExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
 use sampler::Sampler;
 use tokio::time::{Instant, timeout_at};
-use treering_core::{Batch, DatabaseId, Error, Outcome, Refusals, Result, Timestamp};
+use treering_core::{
+    Batch, DatabaseId, Error, Outcome, Refusals, Result, Signal, Tenant, Timestamp,
+};
 
 use crate::{
     Holding, Lease, Map,
@@ -29,6 +33,8 @@ use crate::{
 
 /// Past max-future by this much, a record is past the horizon of any map, seen or not.
 const SURELY_PAST_HORIZON: Duration = HORIZON_STEP.saturating_mul(2);
+/// A part that is still refused this close to its deadline fails with the writer's own reason.
+const BRAKE_MARGIN: Duration = Duration::from_millis(500);
 
 pub(crate) struct Gateway {
     cx: Arc<Context>,
@@ -36,12 +42,18 @@ pub(crate) struct Gateway {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
+    brakes: Brakes,
 }
 
 impl Gateway {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
-        Self { outbox: Arc::new(Outbox::new(cx.clone())), cx, writer, membership, sampler }
+        let outbox = Arc::new(Outbox::new(cx.clone()));
+        Self { outbox, cx, writer, membership, sampler, brakes: Brakes::default() }
+    }
+
+    pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
+        self.brakes.check((tenant.seed(), signal), self.cx.now())
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
@@ -50,8 +62,10 @@ impl Gateway {
         let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await?;
         let mut refusals = Refusals::default();
         let parts = route::route(&map, batch.places(), &mut refusals).into_iter();
+        // A lone part's refusal wastes nothing that another writer has stored.
+        let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         let mut deliveries: FuturesUnordered<_> =
-            parts.map(|(database, rows)| self.deliver(batch, database, rows)).collect();
+            parts.map(|(database, rows)| self.deliver(batch, database, rows, patience)).collect();
         loop {
             match timeout_at(deadline, deliveries.try_next()).await {
                 Ok(Ok(Some(refused))) => refusals.merge(refused),
@@ -105,8 +119,9 @@ impl Gateway {
         batch: &dyn Batch,
         database: DatabaseId,
         mut rows: Vec<u32>,
+        offer_until: Instant,
     ) -> Result<Refusals> {
-        let (places, signal) = (batch.places(), batch.signal());
+        let (places, signal, tenant) = (batch.places(), batch.signal(), batch.tenant().seed());
         let time = |row: &u32| places[*row as usize].1;
         let (oldest, newest) = rows
             .iter()
@@ -133,10 +148,22 @@ impl Gateway {
                 self.membership.ask_to_wake(database);
             }
             let send = |lease, target| {
-                let head = PartHead { target, signal, newest, length: part.len() as u64 };
+                let head = PartHead { target, signal, tenant, newest, length: part.len() as u64 };
                 self.send(&map, lease, head, part.clone())
             };
-            let Some(outcome) = attempts.ask(&map, send).await? else { continue };
+            let outcome = match attempts.ask(&map, send).await {
+                Ok(Some(outcome)) => outcome,
+                Ok(None) => continue,
+                Err(cause) if cause.is_transient() => {
+                    self.brakes.apply((tenant, signal), cause.clone(), self.cx.now());
+                    if Instant::now() >= offer_until {
+                        return Err(cause);
+                    }
+                    tokio::time::sleep(OFFER_AGAIN_AFTER).await;
+                    continue;
+                }
+                Err(error) => return Err(error),
+            };
             if outcome.incomplete.is_empty() {
                 refusals.merge(outcome.refusals);
                 return Ok(refusals);

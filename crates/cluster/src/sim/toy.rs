@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Batch, Bounds, Engine, FileBuilder, FileList, FileMeta, FileWriter, Files, Job, Key, Log,
-    Outcome, Phase, Result, Selection, Signal, Snapshot, Table, TimeRange, Timestamp, wire,
+    Outcome, Phase, Result, Selection, Signal, Snapshot, Table, Tenant, TimeRange, Timestamp, wire,
 };
 
 use crate::{
@@ -36,6 +36,7 @@ pub fn engines() -> Engines {
 }
 
 pub struct ToyBatch {
+    tenant: Tenant,
     signal: Signal,
     records: Vec<Record>,
     places: Vec<(Key, Timestamp)>,
@@ -44,11 +45,15 @@ pub struct ToyBatch {
 impl ToyBatch {
     pub fn new(signal: Signal, records: Vec<Record>) -> Arc<Self> {
         let places = records.iter().map(|record| (record.key, record.time)).collect();
-        Arc::new(Self { signal, records, places })
+        Arc::new(Self { tenant: Tenant::default(), signal, records, places })
     }
 }
 
 impl Batch for ToyBatch {
+    fn tenant(&self) -> &Tenant {
+        &self.tenant
+    }
+
     fn signal(&self) -> Signal {
         self.signal
     }

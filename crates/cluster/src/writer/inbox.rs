@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
-use treering_core::{Error, Outcome, Result};
+use treering_core::{Error, Outcome, Result, Signal};
 
 use super::Writer;
 use crate::{
@@ -32,12 +32,18 @@ impl Writer {
         heads: Vec<PartHead>,
         mut tail: Bytes,
     ) -> Result<Written> {
-        let pending = Pending::new();
+        let (pending, is_mixed) = (Pending::new(), heads.len() > 1);
         for (head, position) in heads.into_iter().zip(0..) {
             if head.length > tail.len() as u64 {
                 return Err(Error::Unavailable("a write from another node is cut short".into()));
             }
-            let outcome = self.write(head, tail.split_to(head.length as usize));
+            let mut part = tail.split_to(head.length as usize);
+            if is_mixed && head.signal != Signal::Metrics {
+                // A table keeps lines and spans as they came, and a slice would keep the whole
+                // message alive until they are flushed.
+                part = Bytes::copy_from_slice(&part);
+            }
+            let outcome = self.write(head, part);
             pending.push(outcome.map(move |outcome| (position, outcome)).boxed());
         }
         self.gather(pending).await

@@ -46,7 +46,7 @@ pub(crate) struct Writer {
 impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
         Self {
-            budget: Arc::new(Budget::new(cx.config.memory_bytes)),
+            budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Arc::new(Compactor::new(cx.clone())),
             news: Notify::new(),
             tenures: Mutex::default(),
@@ -104,7 +104,8 @@ impl Writer {
         head: PartHead,
         part: Bytes,
     ) -> BoxFuture<'static, Result<Outcome>> {
-        let admitted = match self.budget.admit(head.signal, part.len()) {
+        let admitted = match self.budget.admit(head.signal, head.tenant, part.len(), self.cx.now())
+        {
             Ok(admitted) => admitted,
             Err(error) => {
                 self.cx.count(|counters| counters.overload_refusals += 1);
@@ -113,13 +114,13 @@ impl Writer {
         };
         let (writer, (sender, outcome)) = (self.clone(), oneshot::channel());
         self.cx.spawn(Lane::Ingest, async move {
-            let _ = sender.send(writer.store(head, part).await);
+            let _ = sender.send(writer.store(head, part, admitted.modesty).await);
             drop(admitted);
         });
         outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()
     }
 
-    async fn store(self: &Arc<Self>, head: PartHead, part: Bytes) -> Result<Outcome> {
+    async fn store(self: &Arc<Self>, head: PartHead, part: Bytes, modesty: f64) -> Result<Outcome> {
         let ready = async {
             let serving = self.tenure(head.target).await?.serving().await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;
@@ -129,7 +130,7 @@ impl Writer {
             Result::<_>::Ok((serving, Bounds { time, ..placement.bounds }))
         };
         let (serving, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
-        let outcome = serving.database.write(head.signal, part, bounds).await?;
+        let outcome = serving.database.write(head.signal, part, bounds, modesty).await?;
         if outcome.incomplete.is_empty() {
             self.cx.sleep_until(serving.acknowledges_from).await;
         }
@@ -142,7 +143,7 @@ impl Writer {
         let worthwhile_bytes = (config.flush_bytes / 8).min(config.memory_bytes / 64).max(1);
         let mut was_tight = false;
         loop {
-            tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
             let is_tight = self.budget.is_tight();
             if is_tight {
                 // Many small tables, as in a backfill, can fill the budget with none large.

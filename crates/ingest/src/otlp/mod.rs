@@ -21,8 +21,10 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
         Signal::Metrics => metrics::decode(context, &body),
         Signal::Logs => logs::decode(context, &body),
         Signal::Traces => {
+            let bytes = body.len();
+            (context.take_memory)(bytes)?;
             let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
-            Ok(Decoded::new(spans, refusals, 0))
+            Ok(Decoded::new(spans, refusals, bytes))
         }
     }
 }

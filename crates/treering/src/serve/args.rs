@@ -7,12 +7,15 @@ use bytesize::ByteSize;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_cluster::Roles;
-use treering_core::QueryLimits;
+use treering_core::{Headroom, QueryLimits};
 
+use super::default_memory_bytes;
 use crate::bucket::Bucket;
 
 /// More cache than this rarely pays for itself unless it is asked for.
 const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
+/// A node runs one compaction at a time for each this much memory.
+const BYTES_PER_COMPACTION: u64 = 2 << 30;
 /// A deleted file must outlive every query that may still name it.
 const DELETION_MARGIN: Duration = Duration::from_secs(30);
 
@@ -136,6 +139,8 @@ pub struct Args {
 /// How a node's memory is shared out, in bytes. What is left is for flushes, compactions and the
 /// allocator.
 pub struct Budget {
+    pub total: u64,
+    pub headroom: Headroom,
     pub requests: u64,
     pub tables: u64,
     pub cache: u64,
@@ -161,6 +166,8 @@ impl Args {
     pub fn budget(&self) -> Budget {
         let total = self.memory.map_or_else(default_memory_bytes, |size| size.0);
         Budget {
+            total,
+            headroom: Headroom::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
             cache: self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0),
@@ -178,6 +185,8 @@ impl Args {
         bound: SocketAddr,
         budget: &Budget,
     ) -> Result<treering_cluster::Config> {
+        let defaults = treering_cluster::Config::new(self.own_url(bound)?);
+        let affordable_compactions = (budget.total / BYTES_PER_COMPACTION).max(1) as usize;
         Ok(treering_cluster::Config {
             roles: self.roles(),
             retention: self.retention,
@@ -186,9 +195,12 @@ impl Args {
             flush_interval: self.flush_interval,
             quiet_after: self.quiet_after,
             memory_bytes: budget.tables,
-            compactions: self.cores().div_ceil(2).min(4),
+            headroom: budget.headroom.clone(),
+            // So that one table can fill while the last is being flushed.
+            flush_bytes: defaults.flush_bytes.min(budget.tables / 4),
+            compactions: self.cores().div_ceil(2).min(4).min(affordable_compactions),
             delete_after: self.query_timeout + DELETION_MARGIN,
-            ..treering_cluster::Config::new(self.own_url(bound)?)
+            ..defaults
         })
     }
 
@@ -210,12 +222,4 @@ impl Args {
             Err(_) => format!("{scheme}://{host}:{}", bound.port()),
         })
     }
-}
-
-pub fn default_memory_bytes() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
-    let machine = system.total_memory();
-    let cgroup = system.cgroup_limits().map(|limits| limits.total_memory);
-    cgroup.filter(|&limit| limit < machine).unwrap_or(machine / 2)
 }

@@ -13,6 +13,8 @@ use tokio::net::TcpSocket;
 
 /// Every sender reconnects at once when another node stops.
 const BACKLOG: u32 = 4096;
+/// An idle connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
+const BUFFER_BYTES: usize = 72 << 10;
 /// Longer than a write is held, so none is cut off.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
 
@@ -50,7 +52,8 @@ impl Listener {
     /// Serves until `leave` has finished, then lets the requests in flight end.
     pub async fn serve(self, routes: Router, leave: impl Future<Output = ()>) -> Result<()> {
         let handle = Handle::new();
-        let server = axum_server::from_tcp(self.socket)?.handle(handle.clone());
+        let mut server = axum_server::from_tcp(self.socket)?.handle(handle.clone());
+        server.http_builder().http1().max_buf_size(BUFFER_BYTES);
         let service = routes.into_make_service();
         let serving = async {
             match self.tls {

@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod args;
 mod listener;
+mod memory;
 mod page;
 mod peers;
 mod queries;
@@ -19,7 +20,6 @@ use treering_cluster::{Clock, Env, Node, Runtimes, SystemClock};
 use treering_core::{Backend, Cache, MemoryPool, Timestamp};
 use treering_ingest::Ingest;
 
-pub use self::args::{Args, default_memory_bytes};
 use self::{
     access::{Access, Right},
     admin::Admin,
@@ -31,6 +31,7 @@ use self::{
     telemetry::Telemetry,
     threads::Threads,
 };
+pub use self::{args::Args, memory::default_memory_bytes};
 use crate::{bucket::Traffic, signals};
 
 pub fn run(args: Args) -> Result<()> {
@@ -59,6 +60,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
 
     let peers = Arc::new(Peers::new(args.tls_ca.as_deref())?);
     let env = environment(args, threads, &budget, peers.clone())?;
+    memory::watch(&budget, env.cache.clone())?;
     let join = async {
         args.store.probe(&args.store.connect(Traffic::Command)?).await?;
         anyhow::Ok(Node::start(config, env.clone()).await?)
@@ -66,7 +68,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.admit(&node.secret());
 
-    let pool = MemoryPool::new(budget.queries);
+    let pool = MemoryPool::within(budget.queries, budget.headroom.clone());
     let scatter = Arc::new(Scatter::new(
         node.clone(),
         peers.clone(),
@@ -131,6 +133,7 @@ fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node, en
     let config = treering_ingest::Config {
         max_request_bytes: args.max_request_size.0 as usize,
         memory_bytes: budget.requests as usize,
+        headroom: budget.headroom.clone(),
         tenant_records_per_sec: args.tenant_rate,
         otlp_suffixes: args.otlp_suffixes,
         runtime: threads.gateway.handle().clone(),

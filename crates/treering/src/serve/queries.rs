@@ -1,7 +1,8 @@
 //! What surrounds every query: its place in the queue, its threads, its time-out and its figures.
 
 use std::{
-    sync::Arc,
+    collections::HashMap,
+    sync::{Arc, Weak},
     time::{Duration, Instant},
 };
 
@@ -13,6 +14,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use metrics::histogram;
+use parking_lot::Mutex;
 use tokio::{runtime::Handle, sync::Semaphore, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 use treering_core::{MemoryPool, Query, QueryLimits, Tenant};
@@ -20,7 +22,9 @@ use treering_core::{MemoryPool, Query, QueryLimits, Tenant};
 /// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
 pub const STATS_HEADER: &str = "x-treering-stats";
 /// Queries mostly wait for the store or for other nodes, so many may share a core.
-const QUERIES_PER_CORE: usize = 32;
+const QUERIES_PER_CORE: usize = 48;
+/// Fewer, so that no tenant waits behind another's queue.
+const TENANT_QUERIES_PER_CORE: usize = 32;
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(10);
 
 pub struct Queries {
@@ -28,11 +32,21 @@ pub struct Queries {
     pool: Arc<MemoryPool>,
     runtime: Handle,
     running: Semaphore,
+    tenant_places: usize,
+    /// For the tenants with a query running or waiting.
+    running_by_tenant: Mutex<HashMap<Tenant, Weak<Semaphore>>>,
 }
 
 impl Queries {
     pub fn new(limits: QueryLimits, pool: Arc<MemoryPool>, runtime: Handle, cores: usize) -> Self {
-        Self { limits, pool, runtime, running: Semaphore::new(cores * QUERIES_PER_CORE) }
+        Self {
+            limits,
+            pool,
+            runtime,
+            running: Semaphore::new(cores * QUERIES_PER_CORE),
+            tenant_places: cores * TENANT_QUERIES_PER_CORE,
+            running_by_tenant: Mutex::default(),
+        }
     }
 
     /// Gives each of the routes' requests a [`Query`].
@@ -58,7 +72,7 @@ async fn govern(
     let query = Query::pooled(tenant, queries.limits, queries.pool.clone());
     request.extensions_mut().insert(query.clone());
 
-    let mut response = queries.run(api, next.run(request)).await;
+    let mut response = queries.run(api, query.tenant(), next.run(request)).await;
     let status = response.status().as_str().to_owned();
     histogram!("treering_query_duration_seconds", "api" => api, "status" => status)
         .record(started.elapsed());
@@ -71,12 +85,25 @@ async fn govern(
 }
 
 impl Queries {
+    fn places_of(&self, tenant: &Tenant) -> Arc<Semaphore> {
+        let mut tenants = self.running_by_tenant.lock();
+        tenants.get(tenant).and_then(Weak::upgrade).unwrap_or_else(|| {
+            tenants.retain(|_, places| places.strong_count() > 0);
+            let places = Arc::new(Semaphore::new(self.tenant_places));
+            tenants.insert(tenant.clone(), Arc::downgrade(&places));
+            places
+        })
+    }
+
     async fn run(
         &self,
         api: &str,
+        tenant: &Tenant,
         query: impl Future<Output = Response> + Send + 'static,
     ) -> Response {
-        let Ok(_turn) = timeout(MAX_QUEUE_TIME, self.running.acquire()).await else {
+        let places = self.places_of(tenant);
+        let turn = async { (places.acquire().await, self.running.acquire().await) };
+        let Ok(_turn) = timeout(MAX_QUEUE_TIME, turn).await else {
             return unavailable(
                 api,
                 "unavailable",

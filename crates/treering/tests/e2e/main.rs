@@ -8,6 +8,7 @@ mod deploy;
 mod harness;
 mod lifecycle;
 mod otlp_metrics;
+mod overload;
 mod page;
 mod remote_write;
 mod senders;

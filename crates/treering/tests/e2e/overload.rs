@@ -1,0 +1,146 @@
+//! Storms and limits, on nodes with little memory: who is refused, why, and what is kept.
+
+use std::{fs, thread};
+
+use reqwest::blocking::RequestBuilder;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, HTTP, eventually, now_millis, only_value},
+    senders::{deliver, loki_push, nanos, remote_write, series},
+};
+
+const MEMORY: (&str, &str) = ("TREERING_MEMORY", "512MiB");
+const MEMORY_KIB: u64 = 512 << 10;
+const LINES: u64 = 100;
+
+fn attempt(request: RequestBuilder) -> (u16, String) {
+    let response = request.send().unwrap();
+    (response.status().as_u16(), response.text().unwrap())
+}
+
+/// Push `number` of a tenant: a line of `line_bytes` for each of many services, and so for each writer.
+fn push(url: &str, tenant: &str, number: u64, line_bytes: usize, millis: i64) -> RequestBuilder {
+    let line = format!("{number} {}", "x".repeat(line_bytes));
+    let stream = |service| json!({"stream": {"service_name": format!("s{service}")}, "values": [[nanos(millis), line]]});
+    loki_push(url, (0..LINES).map(stream).collect()).header("x-scope-orgid", tenant)
+}
+
+fn count_lines(url: &str, tenant: &str) -> u64 {
+    let query = [("query", r#"sum(count_over_time({service_name=~".+"}[1h]))"#)];
+    let request = HTTP.get(format!("{url}/loki/api/v1/query")).query(&query);
+    let (status, text) = deliver(request.header("x-scope-orgid", tenant));
+    assert_eq!(status, 200, "{text}");
+    only_value(&serde_json::from_str::<Value>(&text).unwrap()["data"]["result"]) as u64
+}
+
+fn assert_within_memory(cluster: &Cluster) {
+    for node in cluster.nodes.iter().filter(|_| cfg!(target_os = "linux")) {
+        let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
+        let peak = status.split("VmHWM:").nth(1).unwrap().split_whitespace().next().unwrap();
+        assert!(peak.parse::<u64>().unwrap() < MEMORY_KIB, "a node peaked at {peak} KiB");
+    }
+}
+
+#[test]
+fn a_storm_that_fills_the_writers_is_refused_alone_and_loses_nothing() {
+    let cluster = Cluster::start(2, &[MEMORY]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let no_flushes = json!({"rules": [{"fault": "slow_down", "key_contains": "/segments/"}]});
+    HTTP.put(&faults).json(&no_flushes).send().unwrap().error_for_status().unwrap();
+
+    let storm = |number| push(url, "storm", number, 80_000, millis);
+    let is_full = |text: &str| text.contains("unflushed data") || text.contains("are behind");
+    let last = (0..100).find(|&number| {
+        eventually("an answer from the writers", || match attempt(storm(number)) {
+            (204, _) => Some(false),
+            (503, text) => is_full(&text).then_some(true),
+            other => panic!("{other:?}"),
+        })
+    });
+    let last = last.expect("the writers took more than their memory");
+
+    // Nothing can flush, so these are stored only if the storm has left them room.
+    for number in 0..3 {
+        assert_eq!(deliver(push(url, "quiet", number, 100, millis)).0, 204);
+        let up = (0..50).map(|job| {
+            series(&[("__name__", &format!("up{job}"))], &[(millis + number as i64, 1.0)])
+        });
+        let metrics = remote_write(url, up.collect()).header("x-scope-orgid", "storm");
+        assert_eq!(deliver(metrics).0, 204);
+    }
+    assert_eq!(attempt(storm(last)).0, 503);
+    assert_eq!(count_lines(cluster.url(1), "quiet"), 3 * LINES);
+
+    HTTP.delete(&faults).send().unwrap();
+    assert_eq!(deliver(storm(last)).0, 204);
+    assert_eq!(count_lines(cluster.url(1), "storm"), (last + 1) * LINES);
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn many_bombs_and_large_requests_at_once_stay_within_the_memory() {
+    let cluster = Cluster::start(1, &[MEMORY]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let bomb = zstd::encode_all(&vec![0; 100 << 20][..], 1).unwrap();
+    thread::scope(|scope| {
+        for number in 0..8 {
+            let bomb = bomb.clone();
+            scope.spawn(move || {
+                let request = HTTP.post(format!("{url}/v1/logs")).body(bomb);
+                let request = request.header("content-type", "application/x-protobuf");
+                let (status, text) = deliver(request.header("content-encoding", "zstd"));
+                assert!(status == 413 && text.contains("--max-request-size"), "{status} {text}");
+                assert_eq!(deliver(push(url, "large", number, 150_000, millis)).0, 204);
+            });
+        }
+    });
+    assert_eq!(count_lines(url, "large"), 8 * LINES);
+    let (status, text) = deliver(push(url, "large", 8, 600_000, millis));
+    assert!(status == 413 && text.contains("(--memory)"), "{status} {text}");
+    assert_within_memory(&cluster);
+}
+
+#[test]
+fn each_limit_is_named_by_its_refusal() {
+    let limits = [
+        MEMORY,
+        ("TREERING_TENANT_SERIES", "1000"),
+        ("TREERING_TENANT_RATE", "1"),
+        ("TREERING_QUERY_MEMORY", "1MiB"),
+    ];
+    let cluster = Cluster::start(1, &limits);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let write = |tenant, series| remote_write(url, series).header("x-scope-orgid", tenant);
+    let wide: Vec<_> = (0..200).map(|label| format!("label{label}")).collect();
+    let wide = wide.iter().map(|name| (name.as_str(), "x")).chain([("__name__", "wide")]);
+    let wide = series(&wide.collect::<Vec<_>>(), &[(millis, 1.0)]);
+    let one = |id: u32| series(&[("__name__", "m"), ("id", &id.to_string())], &[(millis, 1.0)]);
+    let query = |text: &str| {
+        let (start, end) = ((millis / 1000).to_string(), (millis / 1000 + 290).to_string());
+        let form = [("query", text), ("start", &start), ("end", &end), ("step", "0.1")];
+        HTTP.post(format!("{url}/api/v1/query_range")).form(&form).header("x-scope-orgid", "b")
+    };
+    let nested = format!("{}1{}", "(".repeat(5000), ")".repeat(5000));
+    for ((status, text), expected, cause) in [
+        (deliver(write("a", vec![wide])), 400, "128"),
+        (deliver(write("b", (0..2000).map(one).collect())), 400, "series_limit"),
+        (attempt(write("b", vec![one(0)])), 503, "--tenant-rate"),
+        (deliver(write("c", vec![one(0)])), 204, ""),
+        (deliver(query(&"1+".repeat(100_000))), 400, "131072"),
+        (deliver(query(&nested)), 400, "nested more than 128"),
+        (deliver(query("m")), 422, "--query-memory"),
+    ] {
+        assert!(status == expected && text.contains(cause), "{status} {text:.300}: {cause}");
+    }
+    assert_within_memory(&cluster);
+
+    let cluster = Cluster::start(1, &[MEMORY, ("TREERING_QUERY_TIMEOUT", "1s")]);
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    HTTP.put(faults).json(&json!({"rules": [{"fault": "black_hole"}]})).send().unwrap();
+    let slow = || attempt(HTTP.get(format!("{}/api/v1/query?query=m", cluster.url(0))));
+    let (status, text) = eventually("a stale map", || Some(slow()).filter(|reply| reply.0 != 200));
+    assert!(status == 503 && text.contains("--query-timeout"), "{status} {text}");
+    HTTP.delete(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"])).send().unwrap();
+}
