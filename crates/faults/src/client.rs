@@ -48,10 +48,11 @@ impl Client {
     }
 
     pub fn pick_node(&self, random: &mut impl Rng) -> usize {
-        (0..self.urls.len())
-            .filter(|node| !self.drained[*node].load(Ordering::Relaxed))
-            .choose(random)
-            .unwrap_or(0)
+        (0..self.urls.len()).filter(|node| self.is_in_service(*node)).choose(random).unwrap_or(0)
+    }
+
+    pub fn is_in_service(&self, node: usize) -> bool {
+        !self.drained[node].load(Ordering::Relaxed)
     }
 
     pub fn set_drained(&self, node: usize, is_drained: bool) {
@@ -152,6 +153,11 @@ impl Client {
                 let gauges =
                     Event::Gauges { reroutes: reroutes as u64, resident_bytes: resident as u64 };
                 self.history.record(start_us, Some(node), gauges);
+            } else {
+                self.history.note(
+                    Some(node),
+                    Event::Stuck("/metrics lacks the reroutes or the memory".into()),
+                );
             }
         }
     }

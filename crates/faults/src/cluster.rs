@@ -44,6 +44,8 @@ pub struct Layout {
     /// Flushes, dormancy and deletion come within seconds, and traffic passes through relays. Otherwise nodes have
     /// their default timers and talk directly, as for measuring.
     pub is_hurried: bool,
+    /// Even nodes write and coordinate. Odd ones face the clients and compact.
+    pub splits_roles: bool,
 }
 
 pub struct Cluster {
@@ -219,6 +221,15 @@ impl Cluster {
             format!("--max-future={}ms", settings.max_future_ms),
         ]);
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
+        if self.layout.splits_roles {
+            let is_writer = node.is_multiple_of(2);
+            command.arg(if is_writer {
+                "--roles=writer,coordinator"
+            } else {
+                "--roles=gateway,querier,compactor"
+            });
+            self.client.set_drained(node, is_writer);
+        }
         if *is_hurried {
             command.args(["--flush-interval=3s", "--quiet-after=3s", "--query-timeout=8s"]);
         }
@@ -258,8 +269,10 @@ impl Cluster {
     pub fn signal(&self, node: usize, signal: Signal) -> Option<u32> {
         let mut slot = self.nodes[node].lock();
         let process = slot.as_mut()?;
-        process.was_asked_to_stop |= signal == Signal::TERM;
-        kill_process(Pid::from_child(&process.child), signal).ok()?;
+        // A second SIGTERM would not be the graceful stop that is being tested.
+        if signal != Signal::TERM || !std::mem::replace(&mut process.was_asked_to_stop, true) {
+            kill_process(Pid::from_child(&process.child), signal).ok()?;
+        }
         Some(process.child.id())
     }
 
@@ -275,6 +288,13 @@ impl Cluster {
                 .history
                 .note(Some(node), Event::Fault("SIGKILL, after SIGTERM went unheeded".into()));
             self.kill(node);
+        }
+    }
+
+    /// Waits for a node that has had SIGTERM to end, so that it can be started again.
+    pub async fn finish_stopping(&self, node: usize) {
+        if self.nodes[node].lock().as_ref().is_some_and(|process| process.was_asked_to_stop) {
+            self.terminate(node).await;
         }
     }
 

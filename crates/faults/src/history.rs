@@ -64,6 +64,8 @@ pub struct Selection {
     pub scope: Scope,
     pub after_ms: i64,
     pub until_ms: i64,
+    /// Only the line or span with this id, sought by its text or attribute.
+    pub id: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,6 +86,8 @@ pub enum Answer {
     Counts(Vec<(u32, u64)>),
     /// Ids added up, by service.
     Sums(Vec<(u32, u64)>),
+    /// The values of the label or tag `stream`. It may name streams that have records only nearby.
+    Streams(Vec<u32>),
 }
 
 /// The part of `GET /admin/status` that the promises speak of. Times are in nanoseconds.

@@ -50,6 +50,9 @@ pub struct Run {
     duration: Duration,
     #[arg(long, default_value_t = 4)]
     nodes: usize,
+    /// Make even nodes writers and coordinators, and odd ones gateways, queriers and compactors
+    #[arg(long)]
+    split_roles: bool,
     /// The first loopback port to try. A run takes 32
     #[arg(long, default_value_t = 27000)]
     port: u16,
@@ -123,6 +126,7 @@ impl Run {
             nodes: self.nodes,
             settings: settings.clone(),
             is_hurried,
+            splits_roles: self.split_roles,
         };
         let cluster = Cluster::start(layout, history).await?;
         let outcome = self.exercise(&cluster, settings).await;
@@ -168,10 +172,11 @@ impl Run {
             )
             .await?;
         }
-        // A node that got SIGTERM in the last fault may still be on its way out.
-        tokio::time::sleep(Duration::from_secs(3)).await;
+        for node in cluster.nodes() {
+            cluster.finish_stopping(node).await;
+            cluster.start_node(node, 0, true)?;
+        }
         workload.drain().await;
-        cluster.nodes().try_for_each(|node| cluster.start_node(node, 0, true))?;
         workload.audit(&ready_nodes(client, true).await).await;
 
         // Whatever was read must be in the bucket, and not merely in some node's memory.

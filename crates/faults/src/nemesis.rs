@@ -186,7 +186,10 @@ impl Nemesis {
                 cluster.kill(victim);
                 sleep(duration.mul_f64(self.random.random())).await;
             }
-            Fault::KillAll => cluster.nodes().for_each(|node| cluster.kill(node)),
+            Fault::KillAll => {
+                cluster.nodes().for_each(|node| cluster.kill(node));
+                sleep(duration).await;
+            }
             Fault::Pause => {
                 cluster.signal(victim, Signal::STOP);
                 sleep(duration).await;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::Value;
 
 use crate::history::{Answer, Record, Scope, Selection, Signal};
-use crate::send::{line, trace_id};
+use crate::send::{line, trace_id, unique_word};
 
 const LISTING_LIMIT: usize = 100_000;
 
@@ -15,6 +15,7 @@ pub enum Form {
     Listing,
     Counts,
     Sums,
+    Streams,
 }
 
 /// A query over whole steps. A listing gives one answer, and the other forms one for each step.
@@ -36,14 +37,32 @@ impl Query {
     ) -> Self {
         let after_ms = (first_ms - 1) / step_ms * step_ms;
         let until_ms = (last_ms + step_ms - 1) / step_ms * step_ms;
-        let mut selection = Selection { signal, scope, after_ms, until_ms };
+        let mut selection = Selection { signal, scope, after_ms, until_ms, id: None };
         if let (Signal::Traces, Scope::Stream(_), Form::Listing) = (signal, scope, form) {
             (selection.after_ms, selection.until_ms) = (0, i64::MAX);
         }
         Self { selection, form, step_ms }
     }
 
+    /// Seeks one line or span in all streams, which leans on the filters that prune files and blocks.
+    pub fn seeking(signal: Signal, record: &Record, form: Form, step_ms: i64) -> Self {
+        let mut query =
+            Self::covering(signal, Scope::All, form, (record.time_ms, record.time_ms), step_ms);
+        query.selection.id = Some(record.id);
+        query
+    }
+
     fn selector(&self) -> String {
+        match (self.selection.signal, self.selection.id) {
+            (Signal::Logs, Some(id)) => {
+                format!(r#"{} |= "{}""#, self.streams_selector(), unique_word(id))
+            }
+            (Signal::Traces, Some(id)) => format!("{{span.n={id}}}"),
+            _ => self.streams_selector(),
+        }
+    }
+
+    fn streams_selector(&self) -> String {
         match (self.selection.signal, self.selection.scope) {
             (Signal::Metrics, Scope::All) => r#"{__name__=~"m.+"}"#.into(),
             (Signal::Metrics, Scope::Service(service)) => format!("m{service}"),
@@ -62,7 +81,7 @@ impl Query {
 
     /// The path and its parameters.
     pub fn request(&self) -> (String, Vec<(&'static str, String)>) {
-        let Selection { signal, scope, after_ms, until_ms } = self.selection;
+        let Selection { signal, scope, after_ms, until_ms, .. } = self.selection;
         let (after, until, step, selector) =
             (after_ms / 1000, until_ms / 1000, self.step_ms / 1000, self.selector());
         let range = |name, text: String, start: i64| {
@@ -84,7 +103,26 @@ impl Query {
             )
         };
         let limit = ("limit", LISTING_LIMIT.to_string());
+        let look_up = |path: &str, name| {
+            (
+                path.into(),
+                vec![
+                    (name, selector.clone()),
+                    ("start", after.to_string()),
+                    ("end", (until + 1).to_string()),
+                ],
+            )
+        };
         match (signal, self.form, scope) {
+            (Signal::Metrics, Form::Streams, _) => {
+                look_up("/api/v1/label/stream/values", "match[]")
+            }
+            (Signal::Logs, Form::Streams, _) => {
+                look_up("/loki/api/v1/label/stream/values", "query")
+            }
+            (Signal::Traces, Form::Streams, _) => {
+                look_up("/api/v2/search/tag/span.stream/values", "q")
+            }
             (Signal::Metrics, Form::Listing, _) => {
                 let text = format!("{selector}[{}s]", until - after);
                 ("/api/v1/query".into(), vec![("query", text), ("time", until.to_string())])
@@ -143,6 +181,14 @@ impl Query {
     pub fn answers(&self, body: &str) -> Result<Vec<(Selection, Answer)>> {
         let reply: Value = serde_json::from_str(body)?;
         let Selection { signal, after_ms, until_ms, .. } = self.selection;
+        if self.form == Form::Streams {
+            let values =
+                items(&reply["data"]).chain(items(&reply["tagValues"]).map(|tag| &tag["value"]));
+            return Ok(vec![(
+                self.selection,
+                Answer::Streams(values.map(parsed).collect::<Result<_>>()?),
+            )]);
+        }
         if self.form == Form::Listing {
             let records = match signal {
                 Signal::Metrics => samples(&reply)?,

@@ -21,6 +21,8 @@ pub enum Scenario {
     Zombie,
     /// With clocks 90 s apart, records come hours late and re-batched, through nodes with stale maps, across cutovers
     LateRecords,
+    /// With wrong clocks, all nodes or the store are gone for over a minute, so that cluster time must jump
+    LongAbsence,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
 }
@@ -44,6 +46,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
         }
         Scenario::Zombie => zombie(nemesis, end).await,
         Scenario::LateRecords => late_records(nemesis, end).await,
+        Scenario::LongAbsence => long_absence(nemesis, end).await,
         Scenario::Recovery => recovery(nemesis).await,
     }
 }
@@ -135,6 +138,23 @@ async fn late_records(mut nemesis: Nemesis, end: Instant) -> Result<()> {
         cluster.network.heal(&cuts);
         client.history.record(start_us, Some(stale), Event::Fault("a stale map".into()));
         sleep(seconds(4)).await;
+    }
+    Ok(())
+}
+
+async fn long_absence(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    sleep(seconds(10)).await;
+    while Instant::now() < end {
+        let fault = if nemesis.random.random_ratio(2, 3) { Fault::KillAll } else { Fault::Outage };
+        nemesis
+            .strike(Strike {
+                fault,
+                moment: Moment::Cutover,
+                at_coordinator: false,
+                duration: seconds(80),
+            })
+            .await?;
+        sleep(seconds(30)).await;
     }
     Ok(())
 }

@@ -42,11 +42,12 @@ pub fn trace_id(stream: u32) -> String {
     format!("fa{:030x}", stream)
 }
 
+pub fn unique_word(id: u64) -> String {
+    format!("{:016x}", id.wrapping_mul(0x9e37_79b9_7f4a_7c15))
+}
+
 pub fn line(id: u64) -> String {
-    format!(
-        "id={id} request={:016x} msg=\"checked from outside\"",
-        id.wrapping_mul(0x9e37_79b9_7f4a_7c15)
-    )
+    format!("id={id} request={} msg=\"checked from outside\"", unique_word(id))
 }
 
 fn attribute(key: &str, value: impl ToString) -> Value {

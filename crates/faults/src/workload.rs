@@ -252,8 +252,14 @@ impl Workload {
         step_ms: i64,
         random: &mut StdRng,
     ) {
-        let form =
-            [Form::Listing, Form::Listing, Form::Counts, Form::Sums][random.random_range(0..4)];
+        let node = self.client.pick_node(random);
+        let form = [Form::Listing, Form::Counts, Form::Sums][random.random_range(0..3)];
+        if signal != Signal::Metrics && random.random_ratio(1, 8) {
+            self.client.read(node, Query::seeking(signal, &record, form, step_ms)).await;
+            return;
+        }
+        let form = [form, form, form, form, Form::Listing, Form::Listing, Form::Streams]
+            [random.random_range(0..7)];
         // Wide listings would fill the history, and a search lists whole traces.
         let is_large = form == Form::Listing && (signal == Signal::Traces || step_ms > 15_000);
         let scope = match random.random_range(0..if is_large { 30 } else { 3 }) {
@@ -315,6 +321,8 @@ impl Workload {
 
     /// Lists every record once, and has each of the nodes count and sum them all.
     pub async fn audit(&self, nodes: &[usize]) {
+        let nodes: Vec<_> =
+            nodes.iter().copied().filter(|node| self.client.is_in_service(*node)).collect();
         let (times, step_ms) = self.all_time();
         let mut reads = Vec::new();
         for signal in Signal::ALL {

@@ -34,6 +34,8 @@ pub enum Violation {
     Overwritten,
     /// A count or sum is outside what the records allow.
     WrongTotal,
+    /// A list of label or tag values lacks one that a visible record has.
+    PartialLookUp,
     UndueRefusal,
     MissingRefusal,
     /// A failure that senders or dashboards would not retry, or an unreadable success.

@@ -27,6 +27,10 @@ fn identities(selection: &Selection, stream: u32) -> std::ops::RangeInclusive<Id
         ..=(selection.signal, stream, selection.until_ms, u64::MAX)
 }
 
+fn is_sought(selection: &Selection, identity: &Identity) -> bool {
+    selection.id.is_none_or(|id| id == identity.3)
+}
+
 struct Fate {
     /// Each value, and the start of the first request with it that may have stored it.
     offers: BTreeMap<u64, i64>,
@@ -242,10 +246,11 @@ impl Ledger<'_> {
         let kept_from_ms = self.kept_from_ms(entry);
         for copies in listing.chunk_by(|a, b| a == b) {
             let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
-            let is_covered = selection
-                .scope
-                .streams()
-                .any(|stream| identities(selection, stream).contains(&identity));
+            let is_covered = is_sought(selection, &identity)
+                && selection
+                    .scope
+                    .streams()
+                    .any(|stream| identities(selection, stream).contains(&identity));
             let was_offered = |fate: &&mut Fate| {
                 fate.offers.get(&record.id).is_some_and(|sent_us| *sent_us < entry.end_us)
             };
@@ -284,7 +289,10 @@ impl Ledger<'_> {
         let mut missing = BTreeMap::<Violation, (usize, String)>::new();
         for stream in selection.scope.streams() {
             for (identity, fate) in self.fates.range_mut(identities(selection, stream)) {
-                if identity.2 < kept_from_ms || listed.binary_search(identity).is_ok() {
+                if identity.2 < kept_from_ms
+                    || !is_sought(selection, identity)
+                    || listed.binary_search(identity).is_ok()
+                {
                     continue;
                 }
                 if entry.start_us <= fate.visible_by_us() {
@@ -313,9 +321,44 @@ impl Ledger<'_> {
         }
     }
 
+    fn covered(
+        &self,
+        selection: &Selection,
+        stream: u32,
+    ) -> impl Iterator<Item = (&Identity, &Fate)> {
+        self.fates
+            .range(identities(selection, stream))
+            .filter(|(identity, _)| is_sought(selection, identity))
+    }
+
+    fn is_owed(&self, read: &Entry, identity: &Identity, fate: &Fate) -> bool {
+        fate.visible_by_us() < read.start_us && identity.2 >= self.kept_from_ms(read)
+    }
+
+    fn check_streams(&mut self, entry: &Entry, selection: &Selection, query: &str, named: &[u32]) {
+        let is_owed = |stream: &u32| {
+            self.covered(selection, *stream)
+                .any(|(identity, fate)| self.is_owed(entry, identity, fate))
+        };
+        let missing: Vec<_> = selection
+            .scope
+            .streams()
+            .filter(|stream| !named.contains(stream))
+            .filter(is_owed)
+            .collect();
+        if !missing.is_empty() {
+            self.report.flag(
+                Violation::PartialLookUp,
+                entry,
+                format_args!("{missing:?} missing in {query}"),
+            );
+        }
+    }
+
     fn check_totals(&mut self, entry: &Entry, selection: &Selection, query: &str, answer: &Answer) {
         let (totals, is_sum) = match answer {
             Answer::Listing(_) => return,
+            Answer::Streams(named) => return self.check_streams(entry, selection, query, named),
             Answer::Counts(totals) => (totals, false),
             Answer::Sums(totals) => (totals, true),
         };
@@ -325,7 +368,7 @@ impl Ledger<'_> {
         for stream in selection.scope.streams() {
             let [least, _, most] =
                 groups.entry(if is_sum { stream % SERVICES } else { stream }).or_default();
-            for (identity, fate) in self.fates.range(identities(selection, stream)) {
+            for (identity, fate) in self.covered(selection, stream) {
                 let ids = || {
                     fate.offers
                         .keys()
@@ -333,7 +376,7 @@ impl Ledger<'_> {
                 };
                 let amounts =
                     || ids().map(|id| selection.signal.copies(*id) * if is_sum { *id } else { 1 });
-                if fate.visible_by_us() < entry.start_us && identity.2 >= self.kept_from_ms(entry) {
+                if self.is_owed(entry, identity, fate) {
                     *least += amounts().min().unwrap_or(0);
                 }
                 if fate.invisible_until_us() < entry.end_us {

@@ -63,6 +63,7 @@ impl Story {
             scope: Scope::All,
             after_ms: NOW_MS - 1000,
             until_ms: i64::MAX,
+            id: None,
         };
         self.then(Event::Read { selection, query: String::new(), reply: Ok(answer) })
     }
@@ -153,6 +154,13 @@ fn counts_and_sums_are_as_exact_as_listings() {
         story().answers(Answer::Sums(vec![(1, 1), (2, 2)])).breaks(&[]);
         story().answers(Answer::Sums(vec![(1, 1), (2, 4)])).breaks(&[WrongTotal]);
     }
+}
+
+#[test]
+fn a_look_up_names_every_stream_with_records() {
+    let story = || Story::new(Signal::Logs).acked(&[A, B]);
+    story().answers(Answer::Streams(vec![0, 1, 2])).breaks(&[]);
+    story().answers(Answer::Streams(vec![2])).breaks(&[PartialLookUp]);
 }
 
 #[test]
