@@ -267,12 +267,7 @@ impl Workload {
             1 => Scope::Service(record.stream % SERVICES),
             _ => Scope::Stream(record.stream),
         };
-        self.client
-            .read(
-                self.client.pick_node(random),
-                Query::covering(signal, scope, form, times, step_ms),
-            )
-            .await;
+        self.client.read(node, Query::covering(signal, scope, form, times, step_ms)).await;
     }
 
     /// Reads as dashboards do: the last seconds, the time around an earlier record, or everything.
