@@ -40,8 +40,9 @@ pub(crate) struct Lines<'a> {
 }
 
 impl<'a> Lines<'a> {
-    pub fn new(context: &'a Context<'a>) -> Self {
-        let batch = LogBatchBuilder::new(context.tenant);
+    pub fn new(context: &'a Context<'a>, body_bytes: usize) -> Self {
+        let mut batch = LogBatchBuilder::new(context.tenant);
+        batch.reserve(body_bytes);
         Self { context, batch, refusals: Refusals::default(), expanded_bytes: 0, stream: Ok(None) }
     }
 

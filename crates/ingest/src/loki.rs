@@ -16,7 +16,7 @@ use crate::{
 
 pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let (mut lines, mut labels, mut metadata) =
-        (Lines::new(context), LabelSet::default(), LabelSet::default());
+        (Lines::new(context, body.len()), LabelSet::default(), LabelSet::default());
     for stream in Fields(body).repeated(1) {
         let stream = Fields(stream?);
         let written = text(stream.bytes(1)?);
@@ -101,7 +101,7 @@ fn unquote<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
     *rest = rest.strip_prefix('"')?;
     let mut unescaped = Vec::new();
     loop {
-        let (plain, after) = rest.split_at(rest.find(['"', '\\'])?);
+        let (plain, after) = rest.split_at(memchr::memchr2(b'"', b'\\', rest.as_bytes())?);
         *rest = &after[1..];
         if after.starts_with('"') && unescaped.is_empty() {
             return Some(plain.into());
@@ -201,7 +201,7 @@ pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded>
     let body = text(body);
     let push: Push<'_> = serde_json::from_str(&body)
         .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
-    let (mut lines, mut labels) = (Lines::new(context), LabelSet::default());
+    let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
     for Stream { stream, values } in push.streams {
         labels.clear();
         stream.iter().for_each(|(name, value)| push_metadata(&mut labels, &name.0, &value.0));

@@ -35,7 +35,7 @@ const STREAM_ATTRIBUTES: [&str; 18] = [
 ];
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let mut lines = Lines::new(context);
+    let mut lines = Lines::new(context, body.len());
     let (mut labels, mut metadata, mut line) =
         (LabelSet::default(), LabelSet::default(), String::new());
     for resource_logs in Fields(body).repeated(1) {
