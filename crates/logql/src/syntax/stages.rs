@@ -70,10 +70,9 @@ impl Parser<'_> {
     fn line_filter(&mut self, op: LineOp, negated: bool) -> Result<Stage> {
         let mut operands = Vec::new();
         while operands.is_empty() || self.take("or") {
-            self.count_regexes(usize::from(op == LineOp::Regex))?;
             operands.push(match self.take("ip") {
                 true => Operand::Ip(self.enclosed(Self::string)?),
-                false => Operand::Text(self.string()?),
+                false => Operand::Text(self.string_or_regex(op == LineOp::Regex)?),
             });
         }
         Ok(Stage::Line(LineFilter { op, negated, operands }))
@@ -89,9 +88,7 @@ impl Parser<'_> {
             ("decolorize", _) => |_| Ok(Stage::Decolorize),
             // After the four above, these start a line filter.
             (_, "!=" | "!~") => return self.filter_stage(),
-            ("regexp", _) => {
-                |parser| parser.count_regexes(1).and(parser.string()).map(Stage::Regexp)
-            }
+            ("regexp", _) => |parser| parser.string_or_regex(true).map(Stage::Regexp),
             ("pattern", _) => |parser| parser.string().map(Stage::Pattern),
             ("line_format", _) => |parser| parser.template().map(Stage::LineFormat),
             ("label_format", _) => |parser| parser.list(Self::assignment).map(Stage::LabelFormat),
@@ -133,9 +130,17 @@ impl Parser<'_> {
         })
     }
 
+    fn string_or_regex(&mut self, is_regex: bool) -> Result<String> {
+        let text = self.string()?;
+        self.count_regexes(is_regex.into(), &text).map(|()| text)
+    }
+
     fn template(&mut self) -> Result<String> {
         let text = self.string()?;
-        self.count_regexes(text.matches("regexReplaceAll").chain(text.matches("count")).count())?;
+        self.count_regexes(
+            text.matches("regexReplaceAll").chain(text.matches("count")).count(),
+            &text,
+        )?;
         Ok(text)
     }
 
@@ -161,9 +166,9 @@ impl Parser<'_> {
 
     fn matcher_of(&mut self, name: &str) -> Result<Matcher> {
         let op = self.take_from(MATCH_OPS).ok_or_else(|| self.unexpected("= or =~ or !~ or !="))?;
-        self.count_regexes(usize::from(matches!(op, MatchOp::Regex | MatchOp::NotRegex)))?;
         let operand = self.peek();
-        Matcher::new(name, op, self.string()?).map_err(|error| self.error(operand, error))
+        let value = self.string_or_regex(matches!(op, MatchOp::Regex | MatchOp::NotRegex))?;
+        Matcher::new(name, op, value).map_err(|error| self.error(operand, error))
     }
 
     fn label_filter(&mut self) -> Result<LabelFilter> {

@@ -3,13 +3,14 @@
 use std::fmt::Display;
 
 use logos::Logos;
-use treering_core::{Error, QueryLimits, Result};
+use treering_core::{Error, QueryLimits, Result, re2};
 use treering_eval::text::parse_duration;
 
 use crate::convert::{self, Unit};
 
-/// Each may take megabytes once compiled.
 const MAX_REGEXES: usize = 256;
+/// Each may take a megabyte once compiled.
+const MAX_COSTLY_REGEXES: usize = re2::MAX_COSTLY_PATTERNS;
 
 #[derive(Logos, Clone, Copy, Debug, PartialEq, Eq)]
 #[logos(skip r"[ \t\r\n]+|#[^\n]*")]
@@ -50,6 +51,7 @@ pub struct Parser<'s> {
     depth: usize,
     max_depth: usize,
     regexes: usize,
+    costly_regexes: usize,
     pub allows_any_stream: bool,
 }
 
@@ -69,6 +71,7 @@ impl<'s> Parser<'s> {
             depth: 0,
             max_depth,
             regexes: 0,
+            costly_regexes: 0,
             allows_any_stream: false,
         };
         for (kind, span) in Kind::lexer(source).spanned() {
@@ -214,7 +217,16 @@ impl<'s> Parser<'s> {
         Ok(())
     }
 
-    pub fn count_regexes(&mut self, count: usize) -> Result<()> {
+    /// Counts expressions that are written in `text`.
+    pub fn count_regexes(&mut self, count: usize, text: &str) -> Result<()> {
+        self.costly_regexes += if re2::is_costly(text) { count } else { 0 };
+        if self.costly_regexes > MAX_COSTLY_REGEXES {
+            let cause = format!(
+                "the query has more than {MAX_COSTLY_REGEXES} regular expressions with counted \
+                 repeats or Unicode classes"
+            );
+            return Err(self.error(self.peek(), cause));
+        }
         self.regexes += count;
         if self.regexes > MAX_REGEXES {
             let cause = format!("the query has more than {MAX_REGEXES} regular expressions");

@@ -82,6 +82,7 @@ async fn work_past_a_limit_is_refused_by_name() {
     for (query, message) in [
         (format!("{all} |= `{}`", "x".repeat(200_000)), "over the limit of 131072"),
         (format!("{all}{}", " |~ `a`".repeat(300)), "256 regular expressions"),
+        (format!("{all}{}", " |~ `a{9}`".repeat(65)), "64 regular expressions with counted"),
         (format!("count_over_time({all} | logfmt [1m])"), "--query-memory"),
         (all.into(), "--query-memory"),
     ] {
