@@ -1,5 +1,7 @@
 //! A substring to search for, with the parts of it that templates can vouch for.
 
+use std::{borrow::Cow, cell::RefCell};
+
 use memchr::memmem::Finder;
 
 /// More words than this add little.
@@ -34,6 +36,8 @@ impl std::ops::Not for Verdict {
 pub struct Needle {
     pub(crate) finder: Finder<'static>,
     stop: Option<u8>,
+    /// The finders are in lower case, and text is put in lower case before it is searched.
+    any_case: bool,
     /// Parts that can only lie in fixed text or in a word variable.
     pub(crate) words: Vec<Finder<'static>>,
     /// The longest part that can only lie in a word variable or a hex id.
@@ -50,12 +54,31 @@ impl Needle {
         let mut words: Vec<_> = runs.filter(|run| is_word(run)).collect();
         words.sort_by_key(|word| std::cmp::Reverse(word.len()));
         let words = words.into_iter().take(MAX_WORDS).map(finder).collect();
-        Self { finder: finder(text), stop, words, mixed_run }
+        Self { finder: finder(text), stop, any_case: false, words, mixed_run }
+    }
+
+    /// A needle whose ASCII letters match in either case.
+    pub fn any_case(text: &[u8], stop: Option<u8>) -> Self {
+        Self { any_case: true, mixed_run: None, ..Self::new(&text.to_ascii_lowercase(), stop) }
     }
 
     #[inline]
     pub fn is_in(&self, row: &[u8]) -> bool {
-        self.finder.find(row).is_some_and(|at| !self.scope(&row[..at]).1)
+        thread_local!(static LOWER: RefCell<Vec<u8>> = RefCell::default());
+        let found = match self.any_case {
+            false => self.finder.find(row),
+            true => LOWER.with_borrow_mut(|lower| {
+                lower.clear();
+                lower.extend(row.iter().map(u8::to_ascii_lowercase));
+                self.finder.find(lower)
+            }),
+        };
+        found.is_some_and(|at| !self.scope(&row[..at]).1)
+    }
+
+    /// `text` as the finders expect it.
+    pub(crate) fn folded<'a>(&self, text: &'a [u8]) -> Cow<'a, [u8]> {
+        if self.any_case { text.to_ascii_lowercase().into() } else { text.into() }
     }
 
     /// The part of `text` before the stop, and whether there is one.

@@ -44,7 +44,8 @@ pub struct Sieve {
 }
 
 impl Sieve {
-    pub(crate) fn of_ids(rows: &[&[u8]]) -> Self {
+    /// Filters that rule out ids alone.
+    pub fn of_ids(rows: &[&[u8]]) -> Self {
         let (mut sieve, mut keys) = (Self::default(), <[Vec<u64>; ID_LANES]>::default());
         let mut add = |key| keys[lane_of(key)].push(key);
         let mut previous: &[u8] = &[];
@@ -207,6 +208,10 @@ impl Probe {
         }
         let longest_id = ids.first().map_or(0, |(_, id)| id.len());
         Self { grams: grams(needle).collect(), longest_id, id_keys }
+    }
+
+    pub fn has_id(&self) -> bool {
+        self.longest_id > 0
     }
 
     fn question(&self, longest_id: u32) -> Question<'_> {

@@ -164,7 +164,7 @@ impl Strings {
     }
 
     #[inline]
-    pub(crate) fn span(&self, row: usize) -> std::ops::Range<usize> {
+    pub fn span(&self, row: usize) -> std::ops::Range<usize> {
         let start = row.checked_sub(1).map_or(0, |previous| self.ends[previous]);
         start as usize..self.ends[row] as usize
     }

@@ -47,7 +47,7 @@ impl Text {
         }
     }
 
-    /// Each row's text between `opening` and the next `closing`, or nothing if it has no `opening`.
+    /// Each template's text between its last `opening` and the next `closing`, or nothing if it has no `opening`.
     /// `None` unless the templates alone can say. `opening` starts and ends outside ASCII.
     pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
         match &self.0 {
@@ -55,6 +55,14 @@ impl Text {
                 templates.fixed_field(opening, closing)
             }
             _ => None,
+        }
+    }
+
+    /// Each row's template, and how many there are, unless the text is already decoded.
+    pub fn templates(&self) -> Option<(&[u32], usize)> {
+        match &self.0 {
+            Form::Templates { templates, .. } => Some(templates.of_rows()),
+            Form::Decoded(_) => None,
         }
     }
 

@@ -75,7 +75,8 @@ async fn report_queries(local: &Local, service: &str, needles: &[(&str, String)]
         time: TimeRange::ALL,
         prefilter: Prefilter::All,
         lines: false,
-        metadata: false,
+        metadata: Some(Vec::new()),
+        limit: None,
     };
     let contains = |text: &str, lines| Select {
         prefilter: Prefilter::Contains(text.into()),

@@ -6,7 +6,11 @@ use bytes::Bytes;
 use hashbrown::HashMap;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
-use crate::{entry::put_text, part::PartWriter, stream::StreamId};
+use crate::{
+    entry::put_text,
+    part::{EntryWriter, PartWriter},
+    stream::StreamId,
+};
 
 /// Collects one request's lines.
 pub struct LogBatchBuilder {
@@ -116,9 +120,13 @@ impl Batch for LogBatch {
             PartWriter::section_bytes(entries, labels.len() + text_bytes)
         });
         let mut part = PartWriter::new(&self.tenant, sizes.sum());
+        let mut entries = EntryWriter::default();
         for (key, labels, rows) in sections {
-            let entries = rows.map(|row| (row.time.0, row.ordinal, &self.texts[row.text.clone()]));
-            part.section(key, labels, entries);
+            entries.clear();
+            for row in rows {
+                entries.push(row.time.0, row.ordinal, [&[], &self.texts[row.text.clone()]]);
+            }
+            part.section(key, labels, &entries);
         }
         part.finish()
     }

@@ -133,6 +133,9 @@ impl Rows {
 
     /// The rows of `run` that lie in `time`.
     pub fn within(&self, run: &RunEntry, time: TimeRange) -> Range<usize> {
+        if time.covers(run.time()) {
+            return run.rows();
+        }
         let before = |end: Timestamp| self.times[run.rows()].partition_point(|&own| own < end.0);
         run.row as usize + before(time.start)..run.row as usize + before(time.end)
     }

@@ -5,7 +5,12 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Matcher, Result, Shard, TimeRange};
 
-use crate::{Blocks, Order, Prefilter, Scan, Select, Unit, entry::Form, scan::plan};
+use crate::{
+    Blocks, Order, Scan, Select, Unit,
+    entry::Form,
+    output::{Kept, Projection},
+    scan::plan,
+};
 
 const PARALLEL_UNITS: usize = 16;
 
@@ -24,8 +29,8 @@ async fn plan_all(
     time: TimeRange,
     form: Form,
 ) -> Result<Scan> {
-    let (matchers, lines) = (matchers.to_vec(), form == Form::Digest);
-    let select = Select { matchers, time, prefilter: Prefilter::All, lines, metadata: false };
+    let (lines, metadata) = (form == Form::Digest, Some(Vec::new()));
+    let select = Select { lines, metadata, ..Select::all(matchers.to_vec(), time) };
     plan(shard, select, Order::OldestFirst, form).await
 }
 
@@ -33,7 +38,7 @@ fn read(units: Vec<Unit>) -> impl Stream<Item = Result<Blocks>> {
     stream::iter(units).map(Unit::read).buffer_unordered(PARALLEL_UNITS)
 }
 
-/// The matching streams that have an entry in `time`, in label order. Label names and values
+/// The matching streams that have an entry in `time`, in any order. Label names and values
 /// follow from them.
 pub async fn streams(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let Scan { streams, mut units } = plan_all(shard, matchers, time, Form::Presence).await?;
@@ -53,10 +58,16 @@ pub async fn streams(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Re
             block?.runs().iter().for_each(|run| present[run.stream] = true);
         }
     }
-    let mut found: Vec<_> =
-        streams.iter().zip(present).filter(|s| s.1).map(|s| s.0.clone()).collect();
-    found.sort_unstable();
-    Ok(found)
+    Ok(streams.iter().zip(present).filter(|s| s.1).map(|s| s.0.clone()).collect())
+}
+
+/// Each run's stream, entries and bytes of lines.
+fn sizes_of(kept: Kept<'_>, _: &Projection) -> Result<Vec<(usize, u64, u64)>> {
+    let sizes = kept.runs.iter().map(|run| {
+        let line_bytes = run.rows.clone().map(|row| kept.form.line_bytes(kept.text(row)));
+        (run.stream, run.rows.len() as u64, line_bytes.sum())
+    });
+    Ok(sizes.collect())
 }
 
 /// The same streams with their exact sizes.
@@ -83,15 +94,11 @@ pub async fn volumes(
     }
     let mut rest = read(units);
     while let Some(mut blocks) = rest.try_next().await? {
-        while let Some(kept) = blocks.next_as(|kept, _| Ok(kept)).transpose()? {
-            for run in &kept.runs {
-                let line_bytes = run.rows.clone().map(|row| kept.form.line_bytes(kept.text(row)));
-                add(run.stream, run.rows.len() as u64, line_bytes.sum());
-            }
+        while let Some(sizes) = blocks.next_as(sizes_of).transpose()? {
+            sizes.into_iter().for_each(|(stream, entries, bytes)| add(stream, entries, bytes));
             tokio::task::yield_now().await;
         }
     }
     volumes.retain(|volume| volume.entries > 0);
-    volumes.sort_unstable_by(|a, b| a.labels.cmp(&b.labels));
     Ok(volumes)
 }

@@ -31,8 +31,9 @@ pub(crate) async fn compact(
     let sources: Vec<_> = sources.map_ok(Arc::new).try_collect().await?;
     let mut pieces: Vec<_> =
         sources.iter().flat_map(|source| Piece::select(source, |_| true)).collect();
-    StreamNumbers::default().assign(&mut pieces);
-    overlap::find_rivals(&mut pieces);
+    let mut numbers = StreamNumbers::default();
+    numbers.assign(&mut pieces);
+    overlap::find_rivals(&mut pieces, numbers.labels.len());
     pieces.sort_by_key(first_service);
 
     let mut writer = SegmentWriter::new(out, tiers::successor(inputs));
@@ -86,7 +87,7 @@ async fn fetch_from_one_source(pieces: &[(usize, &Piece)]) -> Result<Vec<(usize,
     let source = &pieces[0].1.source;
     let is_settled = |piece: &Piece| source.index.blocks[piece.block].settled;
     let (mut moving, opening): (Vec<_>, Vec<_>) =
-        pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && piece.rivals.is_empty());
+        pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && !piece.is_contested());
     let opened =
         overlap::open(&opening.iter().map(|(_, piece)| *piece).collect::<Vec<_>>()).await?;
     let mut fetched = Vec::new();

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) const END: u8 = 0xff;
 const EQUALS: u8 = 0xfe;
 const DIGEST_BYTES: usize = 16;
+pub(crate) const SUMMARY_BYTES: usize = DIGEST_BYTES + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Entry<'a> {
@@ -26,14 +27,15 @@ pub(crate) fn put_text(line: &str, metadata: LabelsRef<'_>, out: &mut Vec<u8>) {
         if index == 0 {
             out.push(END);
         }
-        put_label(name, value, out);
+        put_label(name.as_bytes(), value.as_bytes(), out);
     }
 }
 
-pub(crate) fn put_label(name: &str, value: &str, out: &mut Vec<u8>) {
-    out.extend_from_slice(name.as_bytes());
+#[inline]
+pub(crate) fn put_label(name: &[u8], value: &[u8], out: &mut Vec<u8>) {
+    out.extend_from_slice(name);
     out.push(EQUALS);
-    out.extend_from_slice(value.as_bytes());
+    out.extend_from_slice(value);
     out.push(END);
 }
 
@@ -84,24 +86,34 @@ pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Form {
     Whole,
-    /// A hash of the text and the line's length: enough to count entries and to find repeats.
+    /// The wanted metadata, then a hash of the text and the line's length: enough to count
+    /// entries and to find repeats.
     Digest,
     /// Nothing, and only enough entries to show that a stream has some.
     Presence,
 }
 
 impl Form {
-    pub fn summarise(text: &[u8]) -> [u8; DIGEST_BYTES + 4] {
-        let mut summary = [0; DIGEST_BYTES + 4];
+    pub fn summarise(text: &[u8]) -> [u8; SUMMARY_BYTES] {
+        let mut summary = [0; SUMMARY_BYTES];
         summary[..DIGEST_BYTES].copy_from_slice(&xxh3_128(text).to_le_bytes());
         summary[DIGEST_BYTES..].copy_from_slice(&(line_of(text).len() as u32).to_le_bytes());
         summary
     }
 
     pub fn digest(self, text: &[u8]) -> u128 {
-        match (self, text.first_chunk()) {
-            (Self::Digest, Some(&digest)) => u128::from_le_bytes(digest),
+        match (self, text.last_chunk::<SUMMARY_BYTES>()) {
+            (Self::Digest, Some(&[digest @ .., _, _, _, _])) => u128::from_le_bytes(digest),
             _ => xxh3_128(text),
+        }
+    }
+
+    /// The line, and what follows it.
+    #[inline]
+    pub fn split(self, text: &[u8]) -> (&[u8], &[u8]) {
+        match self {
+            Self::Digest => (&[], &text[..text.len().saturating_sub(SUMMARY_BYTES)]),
+            _ => text.split_at(line_of(text).len()),
         }
     }
 

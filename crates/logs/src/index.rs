@@ -2,6 +2,7 @@
 
 use std::{array, ops::Range};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_columns::{
     Effort, Encoder, LANES, MAX_ROWS,
@@ -9,7 +10,8 @@ use treering_columns::{
     decode_dictionary, decode_integers, decode_strings,
 };
 use treering_core::{
-    Error, Extent, FileMeta, Labels, Result, Tenant, TimeRange, Timestamp, Weigh, wire,
+    Error, Extent, FileMeta, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp, Weigh,
+    wire,
 };
 
 use crate::{
@@ -43,6 +45,8 @@ impl Summary {
 #[derive(Default)]
 pub(crate) struct Index {
     pub streams: Vec<Stream>,
+    /// The streams, cut wherever tenant or service name changes. Only a reader has them.
+    pub services: Vec<Range<usize>>,
     pub blocks: Vec<BlockEntry>,
     pub runs: Vec<RunEntry>,
 }
@@ -105,6 +109,18 @@ impl IndexBuilder {
 }
 
 impl Index {
+    #[must_use]
+    pub fn with_services(mut self) -> Self {
+        let names = self.streams.iter().map(|s| (&s.tenant, s.labels.get(SERVICE_NAME)));
+        let mut end = 0;
+        let ranges = names.dedup_with_count().map(|(count, _)| {
+            end += count;
+            end - count..end
+        });
+        self.services = ranges.collect();
+        self
+    }
+
     pub fn runs_of(&self, block: usize) -> &[RunEntry] {
         &self.runs[self.blocks[block].runs.clone()]
     }
@@ -196,7 +212,7 @@ impl Index {
                 runs: start..index.runs.len(),
             });
         }
-        Ok(index)
+        Ok(index.with_services())
     }
 }
 
@@ -225,7 +241,11 @@ impl Weigh for Index {
     fn weight_bytes(&self) -> usize {
         let labels: usize =
             self.streams.iter().map(|stream| 16 + stream.labels.packed().len()).sum();
-        labels + size_of_val(&*self.streams) + size_of_val(&*self.blocks) + size_of_val(&*self.runs)
+        labels
+            + size_of_val(&*self.services)
+            + size_of_val(&*self.streams)
+            + size_of_val(&*self.blocks)
+            + size_of_val(&*self.runs)
     }
 }
 

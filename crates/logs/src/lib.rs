@@ -10,9 +10,12 @@
 mod batch;
 mod block;
 mod catalog;
+mod chunk;
 mod compact;
+mod crowd;
 mod engine;
 mod entry;
+mod head;
 mod index;
 mod output;
 mod overlap;

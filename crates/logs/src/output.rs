@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
+use hashbrown::HashMap;
 use treering_columns::{Dictionary, Strings, Text, cursor::damaged};
 use treering_core::{Labels, LabelsRef, Result, Timestamp};
 
 use crate::{
     Select,
-    entry::{END, Form, label_opening, labels_of, line_of},
+    entry::{END, Form, label_opening, labels_of},
 };
+
+/// This many kinds of metadata are searched one by one, before any text is made.
+const FEW_KINDS: usize = 8;
 
 pub(crate) struct Projection {
     lines: bool,
@@ -18,7 +22,9 @@ pub(crate) struct Projection {
 
 impl Projection {
     pub fn of(select: &Select) -> Self {
-        Self { lines: select.lines, names: (!select.metadata).then(Vec::new) }
+        let mut projection = Self { lines: select.lines, names: None };
+        projection.narrow(true, select.metadata.as_deref());
+        projection
     }
 
     pub fn narrow(&mut self, lines: bool, names: Option<&[String]>) {
@@ -37,24 +43,35 @@ impl Projection {
     }
 
     /// The values of each wanted name, if the templates have all that is wanted.
-    pub fn fixed_fields(&self, text: &Text) -> Option<Vec<Dictionary>> {
+    pub fn fixed_fields<'a>(&self, text: &'a Text) -> Option<Fields<'a>> {
         let names = self.names.as_ref().filter(|_| !self.lines)?;
-        names.iter().map(|name| text.fixed_field(&label_opening(name), END)).collect()
+        let values = names.iter().map(|name| text.fixed_field(&label_opening(name), END));
+        let (templates, template_count) =
+            if names.is_empty() { (&[][..], 0) } else { text.templates()? };
+        Some(Fields { values: values.collect::<Option<_>>()?, templates, template_count })
     }
 }
 
+/// Metadata that follows from each row's template.
+pub(crate) struct Fields<'a> {
+    /// For each wanted name, its value by template.
+    values: Vec<Dictionary>,
+    templates: &'a [u32],
+    template_count: usize,
+}
+
 /// The wanted entries of one block.
-pub(crate) struct Kept {
+pub(crate) struct Kept<'a> {
     pub runs: Vec<Run>,
     pub times: Vec<Timestamp>,
     /// Each entry's place in `fields` if there are such, and otherwise in `texts`.
     pub places: Vec<u32>,
-    pub fields: Option<Vec<Dictionary>>,
+    pub fields: Option<Fields<'a>>,
     pub texts: Strings,
     pub form: Form,
 }
 
-impl Kept {
+impl Kept<'_> {
     pub fn text(&self, row: usize) -> &[u8] {
         self.texts.get(self.places[row] as usize)
     }
@@ -64,10 +81,46 @@ impl Kept {
 pub struct Block {
     runs: Vec<Run>,
     times: Vec<Timestamp>,
-    /// Each row's line, then its packed metadata.
+    text: Vec<u8>,
+    /// Each row's line in `text`, checked to be UTF-8.
+    lines: Vec<Range<u32>>,
+    /// Packed, by kind.
+    metadata: Texts,
+    kinds: Vec<u32>,
+}
+
+#[derive(Default)]
+struct Texts {
     text: String,
-    /// Zero, then where each of those ends.
-    bounds: Vec<u32>,
+    ends: Vec<u32>,
+}
+
+impl Texts {
+    /// Makes an item of the text added since the last one, and returns its number.
+    #[inline]
+    fn end(&mut self) -> u32 {
+        self.ends.push(self.text.len() as u32);
+        self.ends.len() as u32 - 1
+    }
+
+    /// Like [`Self::end`], but text that is `known` is taken back and has its earlier number.
+    fn end_once(&mut self, known: &mut HashMap<String, u32>) -> u32 {
+        let start = self.ends.last().map_or(0, |&end| end as usize);
+        let next = self.ends.len() as u32;
+        let number = *known.entry_ref(&self.text[start..]).or_insert(next);
+        if number == next {
+            return self.end();
+        }
+        self.text.truncate(start);
+        number
+    }
+
+    #[inline]
+    fn get(&self, index: usize) -> &str {
+        let Some(&end) = self.ends.get(index) else { return "" };
+        &self.text
+            [index.checked_sub(1).map_or(0, |before| self.ends[before]) as usize..end as usize]
+    }
 }
 
 /// The rows of one stream in a block, oldest first.
@@ -83,44 +136,77 @@ fn utf8(bytes: &[u8]) -> Result<&str> {
 }
 
 impl Block {
-    pub(crate) fn new(kept: Kept, projection: &Projection) -> Result<Self> {
-        let room = if projection.lines { kept.texts.total_bytes() } else { 0 };
-        let (mut text, mut bounds) = (String::with_capacity(room), vec![0]);
-        let wants_metadata = projection.names.as_ref().is_none_or(|names| !names.is_empty());
+    pub(crate) fn new(mut kept: Kept<'_>, projection: &Projection) -> Result<Self> {
+        let (runs, times) = (std::mem::take(&mut kept.runs), std::mem::take(&mut kept.times));
+        let (text, lines, metadata, kinds) = Default::default();
+        let mut block = Self { runs, times, text, lines, metadata, kinds };
         match &kept.fields {
-            Some(fields) if fields.is_empty() => {}
-            Some(fields) => {
-                let values = fields.iter().map(|field| field.values.iter().map(utf8).collect());
-                let values = values.collect::<Result<Vec<Vec<_>>>>()?;
-                let names = projection.names.iter().flatten();
-                for &row in &kept.places {
-                    bounds.push(text.len() as u32);
-                    for ((name, field), values) in names.clone().zip(fields).zip(&values) {
-                        let value = values[field.ids[row as usize] as usize];
-                        if !value.is_empty() {
-                            Labels::pack(&mut text, name, value);
-                        }
-                    }
-                    bounds.push(text.len() as u32);
-                }
-            }
-            None => {
-                for whole in (0..kept.places.len()).map(|row| kept.text(row)) {
-                    let (line, rest) = whole.split_at(line_of(whole).len());
-                    if projection.lines {
-                        text.push_str(utf8(line)?);
-                    }
-                    bounds.push(text.len() as u32);
-                    if wants_metadata && !rest.is_empty() {
-                        for (name, value) in labels_of(rest).filter(|l| projection.has(l.0)) {
-                            Labels::pack(&mut text, utf8(name)?, utf8(value)?);
-                        }
-                    }
-                    bounds.push(text.len() as u32);
-                }
-            }
+            Some(fields) => block.add_fields(fields, &kept.places, projection)?,
+            None => block.add_texts(&kept, projection)?,
         }
-        Ok(Self { runs: kept.runs, times: kept.times, text, bounds })
+        block.text = kept.texts.into_parts().0;
+        Ok(block)
+    }
+
+    /// Rows of one template have one kind.
+    fn add_fields(
+        &mut self,
+        fields: &Fields<'_>,
+        rows: &[u32],
+        projection: &Projection,
+    ) -> Result<()> {
+        if fields.values.is_empty() {
+            self.kinds = vec![self.metadata.end(); rows.len()];
+            return Ok(());
+        }
+        let (mut known, mut first_templates) = (HashMap::new(), Vec::<usize>::new());
+        let mut kinds = Vec::with_capacity(fields.template_count);
+        for template in 0..fields.template_count {
+            let has_same_values = |&other: &usize| {
+                fields.values.iter().all(|field| field.ids[other] == field.ids[template])
+            };
+            if let Some(kind) = first_templates.iter().take(FEW_KINDS).position(has_same_values) {
+                kinds.push(kind as u32);
+                continue;
+            }
+            for (name, field) in projection.names.iter().flatten().zip(&fields.values) {
+                let value = utf8(field.values.get(field.ids[template] as usize))?;
+                if !value.is_empty() {
+                    Labels::pack(&mut self.metadata.text, name, value);
+                }
+            }
+            kinds.push(self.metadata.end_once(&mut known));
+            first_templates.resize(self.kind_count(), template);
+        }
+        self.kinds =
+            rows.iter().map(|&row| kinds[fields.templates[row as usize] as usize]).collect();
+        Ok(())
+    }
+
+    fn add_texts(&mut self, kept: &Kept<'_>, projection: &Projection) -> Result<()> {
+        self.kinds.reserve(kept.places.len());
+        let wants_metadata = projection.names.as_ref().is_none_or(|names| !names.is_empty());
+        let (mut known, mut previous, mut kind) = (HashMap::new(), None, 0);
+        for row in 0..kept.places.len() {
+            let (line, rest) = kept.form.split(kept.text(row));
+            if projection.lines {
+                let start = kept.texts.span(kept.places[row] as usize).start as u32;
+                self.lines.push(start..start + utf8(line)?.len() as u32);
+            }
+            let rest = if wants_metadata { rest } else { &[END][..] };
+            if previous.replace(rest) != Some(rest) {
+                for (name, value) in labels_of(rest).filter(|label| projection.has(label.0)) {
+                    Labels::pack(&mut self.metadata.text, utf8(name)?, utf8(value)?);
+                }
+                // Whole metadata tends to have ids, and so to differ in each row.
+                kind = match projection.names {
+                    Some(_) => self.metadata.end_once(&mut known),
+                    None => self.metadata.end(),
+                };
+            }
+            self.kinds.push(kind);
+        }
+        Ok(())
     }
 
     pub fn runs(&self) -> &[Run] {
@@ -134,19 +220,23 @@ impl Block {
     /// Empty unless lines were selected.
     #[inline]
     pub fn line(&self, row: usize) -> &str {
-        self.field(2 * row)
+        let Some(line) = self.lines.get(row) else { return "" };
+        // SAFETY: these bytes were checked when the range was noted.
+        unsafe { str::from_utf8_unchecked(&self.text[line.start as usize..line.end as usize]) }
     }
 
     /// Empty unless metadata was selected.
     #[inline]
     pub fn metadata(&self, row: usize) -> LabelsRef<'_> {
-        LabelsRef::from_packed(self.field(2 * row + 1))
+        LabelsRef::from_packed(self.metadata.get(self.kinds[row] as usize))
     }
 
-    #[inline]
-    fn field(&self, index: usize) -> &str {
-        self.bounds
-            .get(index..index + 2)
-            .map_or("", |at| &self.text[at[0] as usize..at[1] as usize])
+    /// A number for each row, below [`Self::kind_count`]. Rows that share one have equal metadata.
+    pub fn kinds(&self) -> &[u32] {
+        &self.kinds
+    }
+
+    pub fn kind_count(&self) -> usize {
+        self.metadata.ends.len()
     }
 }

@@ -12,12 +12,15 @@ use treering_core::{Labels, Result, TimeRange};
 
 use crate::{
     block::Rows,
+    crowd::Crowd,
     source::{Piece, Rival, Source},
     stream::Stream,
 };
 
 /// How many rival blocks are open at once.
 const RIVALS_AT_ONCE: usize = 32;
+/// A stream with more overlapping pairs than this for each run is left to [`Crowd`].
+const MAX_PAIRS_PER_RUN: usize = 3;
 
 /// Gives each stream one number across sources.
 #[derive(Default)]
@@ -48,43 +51,77 @@ impl StreamNumbers {
     }
 }
 
-/// Notes each piece's rivals. The pieces are of one database, numbered, and in source order.
-pub(crate) fn find_rivals(pieces: &mut [Piece]) {
-    let sources: Vec<_> = pieces.chunk_by(Piece::shares_source).collect();
-    let (mut runs, mut at) = (Vec::new(), 0);
-    for (rank, own) in sources.iter().enumerate() {
-        let time = own[0].source.time;
-        let others = sources.iter().enumerate().filter(|&(other, _)| other != rank);
-        let shared = others.map(|(_, other)| other[0].source.time.intersect(time));
-        let shared: Vec<TimeRange> = shared.filter(|shared| !shared.is_empty()).collect();
-        for piece in *own {
-            for (position, pick) in piece.picks.iter().enumerate() {
-                let run = piece.run(pick);
-                if shared.iter().any(|shared| shared.overlaps(run.time())) {
-                    runs.push((pick.stream, run.first, run.last, rank, at, position));
-                }
+/// A picked run of a stream that two sources may both have at some time.
+struct Suspect {
+    stream: u32,
+    time: TimeRange,
+    piece: usize,
+    pick: usize,
+}
+
+/// Notes each piece's rivals, or its place in a crowd. The pieces are of one database, in source
+/// order, and numbered below `stream_count`.
+pub(crate) fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
+    let mut crowded = Vec::new();
+    for runs in suspects(pieces, stream_count).chunk_by(|a, b| a.stream == b.stream) {
+        let pairs = runs.iter().enumerate().flat_map(|(at, run)| {
+            let later = runs[at + 1..].iter().take_while(|other| other.time.start < run.time.end);
+            later.map(move |other| [run, other])
+        });
+        if pairs.clone().nth(MAX_PAIRS_PER_RUN * runs.len()).is_some() {
+            crowded.extend(runs.iter().map(|run| (run.piece, run.pick)));
+            continue;
+        }
+        for mut pair in pairs {
+            pair.sort_unstable_by_key(|run| run.piece);
+            let [earlier, later] = pair;
+            let theirs = &pieces[earlier.piece];
+            if !theirs.shares_source(&pieces[later.piece]) {
+                let (source, block) = (theirs.source.clone(), theirs.block);
+                let (run, own) = (theirs.picks[earlier.pick].run, &mut pieces[later.piece]);
+                own.picks[later.pick].contested = true;
+                own.rivals.push(Rival { source, block, run, own_run: own.picks[later.pick].run });
             }
-            at += 1;
         }
     }
 
-    runs.sort_unstable_by_key(|run| (run.0, run.1));
-    for (next, &(stream, _, last, rank, piece, pick)) in (1..).zip(&runs) {
-        let overlapping = runs[next..].iter().take_while(|run| run.0 == stream && run.1 <= last);
-        for &(.., other_piece, other_pick) in overlapping.filter(|run| run.3 != rank) {
-            let mut pair = [(piece, pick), (other_piece, other_pick)];
-            pair.sort_unstable();
-            let [(earlier, earlier_pick), (later, later_pick)] = pair;
-            let rival = Rival {
-                source: pieces[earlier].source.clone(),
-                block: pieces[earlier].block,
-                run: pieces[earlier].picks[earlier_pick].run,
-                own_run: pieces[later].picks[later_pick].run,
-            };
-            pieces[later].picks[later_pick].contested = true;
-            pieces[later].rivals.push(rival);
+    crowded.sort_unstable();
+    let by_piece = || crowded.chunk_by(|a, b| a.0 == b.0);
+    let members = by_piece().map(|runs| {
+        let piece = &mut pieces[runs[0].0];
+        runs.iter().for_each(|&(_, pick)| piece.picks[pick].contested = true);
+        Piece::new(&piece.source, piece.block, runs.iter().map(|run| piece.picks[run.1]).collect())
+    });
+    let crowd = Crowd::new(members.collect());
+    for (member, runs) in by_piece().enumerate() {
+        pieces[runs[0].0].crowd = Some((crowd.clone(), member));
+    }
+}
+
+/// By stream and start. A stream that is sent in order has none, and costs no sorting.
+fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
+    let mut earlier = vec![TimeRange::EMPTY; stream_count];
+    let mut shared = earlier.clone();
+    for own in pieces.chunk_by(Piece::shares_source) {
+        let runs = own.iter().flat_map(|piece| {
+            piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))
+        });
+        for (stream, time) in runs.clone().filter(|run| earlier[run.0].overlaps(run.1)) {
+            shared[stream] = shared[stream].hull(earlier[stream].intersect(time));
+        }
+        runs.for_each(|(stream, time)| earlier[stream] = earlier[stream].hull(time));
+    }
+    let mut suspects = Vec::new();
+    for (at, piece) in pieces.iter().enumerate() {
+        for (pick, own) in piece.picks.iter().enumerate() {
+            let time = piece.run(own).time();
+            if shared[own.stream as usize].overlaps(time) {
+                suspects.push(Suspect { stream: own.stream, time, piece: at, pick });
+            }
         }
     }
+    suspects.sort_unstable_by_key(|run| (run.stream, run.time.start));
+    suspects
 }
 
 /// An open block, and those of its rows that an earlier source has, rising.
@@ -102,6 +139,9 @@ pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
 
     let mut contests = Vec::new();
     for (at, piece) in pieces.iter().enumerate() {
+        if let Some((crowd, member)) = &piece.crowd {
+            opened[at].repeats = crowd.repeats_of(*member).await?.to_vec();
+        }
         // One very late entry stretches a run over many others, none of which need be opened.
         let is_reached = |rival: &&Rival| {
             let own = &first.source.index.runs[rival.own_run as usize];

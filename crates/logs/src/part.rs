@@ -31,34 +31,63 @@ impl PartWriter {
         SECTION_HEADER_BYTES + 5 + 20 * entries + bytes
     }
 
-    /// Adds a section, unless there are no entries. Each is a time, an ordinal and a text.
-    pub fn section<T: AsRef<[u8]>>(
-        &mut self,
-        key: Key,
-        labels: &str,
-        entries: impl Iterator<Item = (i64, u32, T)>,
-    ) {
-        let mut entries = entries.peekable();
-        if entries.peek().is_none() {
+    /// Adds a section, unless it has no entries.
+    pub fn section(&mut self, key: Key, labels: &str, entries: &EntryWriter) {
+        if entries.is_empty() {
             return;
         }
         let (start, out) = (self.0.len(), &mut self.0);
         out.extend([0; SECTION_HEADER_BYTES]);
         put_bytes(out, labels.as_bytes());
-        let (mut first, mut last, mut previous) = (i64::MAX, i64::MIN, 0);
-        for (time, ordinal, text) in entries {
-            put_signed(out, time.wrapping_sub(previous));
-            put_varint(out, ordinal.into());
-            put_bytes(out, text.as_ref());
-            (first, last, previous) = (first.min(time), last.max(time), time);
-        }
+        out.extend_from_slice(&entries.bytes);
         let length = out.len() - start - SECTION_HEADER_BYTES;
-        let header = [key.0, first as u64, last as u64, length as u64].map(u64::to_le_bytes);
-        out[start..start + SECTION_HEADER_BYTES].copy_from_slice(header.as_flattened());
+        let header = [key.0, entries.first as u64, entries.last as u64, length as u64];
+        for (out, field) in out[start..].as_chunks_mut().0.iter_mut().zip(header) {
+            *out = field.to_le_bytes();
+        }
     }
 
     pub fn finish(self) -> bytes::Bytes {
         self.0.into()
+    }
+}
+
+/// One section's entries.
+#[derive(Default)]
+pub(crate) struct EntryWriter {
+    bytes: Vec<u8>,
+    first: i64,
+    last: i64,
+    previous: i64,
+}
+
+impl EntryWriter {
+    /// Adds an entry whose text is in two halves.
+    #[inline]
+    pub fn push(&mut self, time: i64, ordinal: u32, [start, end]: [&[u8]; 2]) {
+        if self.is_empty() {
+            (self.first, self.last, self.previous) = (time, time, 0);
+        }
+        put_signed(&mut self.bytes, time.wrapping_sub(self.previous));
+        put_varint(&mut self.bytes, ordinal.into());
+        put_varint(&mut self.bytes, (start.len() + end.len()) as u64);
+        if !start.is_empty() {
+            self.bytes.extend_from_slice(start);
+        }
+        self.bytes.extend_from_slice(end);
+        (self.first, self.last, self.previous) = (self.first.min(time), self.last.max(time), time);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub fn size(&self) -> usize {
+        self.bytes.len()
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
     }
 }
 
@@ -96,7 +125,8 @@ impl<'a> Part<'a> {
 
     fn section(&mut self) -> Result<Section<'a>> {
         let header = take(&mut self.rest, SECTION_HEADER_BYTES)?.as_chunks().0;
-        let [key, first, last, length] = [0, 1, 2, 3].map(|at| u64::from_le_bytes(header[at]));
+        let field = |at: usize| u64::from_le_bytes(header[at]);
+        let (key, first, last, length) = (field(0), field(1), field(2), field(3));
         let body = take(&mut self.rest, length as usize)?;
         Ok(Section {
             key: Key(key),

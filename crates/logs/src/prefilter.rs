@@ -14,6 +14,8 @@ pub enum Prefilter {
     All,
     /// The line contains this text.
     Contains(String),
+    /// The line contains this text, with its ASCII letters in either case.
+    ContainsAnyCase(String),
     /// The entry's metadata or its stream has this label, with this value.
     Label {
         name: String,
@@ -32,7 +34,7 @@ pub(crate) struct Test {
 
 pub(crate) struct Leaf {
     pub needle: Needle,
-    /// Absent under a negation, where a filter's "no" would rule nothing out.
+    /// Absent if case is ignored, and under a negation, where a filter's "no" rules nothing out.
     pub probe: Option<Probe>,
     label: Option<(String, String)>,
 }
@@ -56,9 +58,14 @@ impl Node {
                 return Self::Not(Box::new(Self::new(inner, !negated, leaves)));
             }
             Prefilter::Contains(text) => (text.clone().into_bytes(), Some(END), None),
+            Prefilter::ContainsAnyCase(text) => {
+                let needle = Needle::any_case(text.as_bytes(), Some(END));
+                leaves.push(Leaf { needle, probe: None, label: None });
+                return Self::Leaf(leaves.len() - 1);
+            }
             Prefilter::Label { name, value } => {
                 let mut text = vec![END];
-                put_label(name, value, &mut text);
+                put_label(name.as_bytes(), value.as_bytes(), &mut text);
                 (text, None, Some((name.clone(), value.clone())))
             }
         };
@@ -94,6 +101,12 @@ impl Test {
         Self { root: Node::new(prefilter, false, &mut leaves), leaves }
     }
 
+    /// Whether filters that admit only these leaves rule out the entries of every stream.
+    pub fn rules_out_all(&self, admitted: &[bool]) -> bool {
+        let may_hold = |leaf: usize| admitted[leaf] || self.leaves[leaf].label.is_some();
+        self.root.verdict(&|leaf| Verdict::from(may_hold(leaf)).min(Verdict::Maybe)) == Verdict::No
+    }
+
     pub fn for_stream(&self, labels: &LabelsRef<'_>) -> StreamTest<'_> {
         let has = |leaf: &Leaf| {
             leaf.label.as_ref().is_some_and(|(name, value)| labels.get(name) == Some(value))
@@ -116,6 +129,11 @@ impl StreamTest<'_> {
     pub fn verdict(&self, needle: impl Fn(usize) -> Verdict) -> Verdict {
         let leaf = |index| if self.settled.contains(&index) { Verdict::Yes } else { needle(index) };
         self.test.root.verdict(&leaf)
+    }
+
+    #[inline]
+    pub fn verdict_from_filters(&self, admitted: &[bool]) -> Verdict {
+        self.verdict(|leaf| Verdict::from(admitted[leaf]).min(Verdict::Maybe))
     }
 
     #[inline]

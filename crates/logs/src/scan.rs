@@ -13,12 +13,13 @@ use treering_core::{
 use crate::{
     Prefilter, Unit,
     entry::Form,
+    head::HeadRequest,
     index::Summary,
     overlap::{StreamNumbers, find_rivals},
+    part::Part,
     prefilter::Test,
     source::{Piece, Source},
-    stream::service_keys,
-    table::HeadRequest,
+    stream::{Stream, service_keys},
 };
 
 /// How many files are planned at once. Each takes two round trips when it is cold.
@@ -37,7 +38,18 @@ pub struct Select {
     pub time: TimeRange,
     pub prefilter: Prefilter,
     pub lines: bool,
-    pub metadata: bool,
+    /// The names of the wanted metadata, or `None` for all.
+    pub metadata: Option<Vec<String>>,
+    /// If the reader keeps only the first so many entries in its order, those behind them in
+    /// time may be left out.
+    pub limit: Option<usize>,
+}
+
+impl Select {
+    /// Every entry of the matching streams, whole.
+    pub fn all(matchers: Vec<Matcher>, time: TimeRange) -> Self {
+        Self { matchers, time, prefilter: Prefilter::All, lines: true, metadata: None, limit: None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,7 +83,7 @@ impl Drop for Context {
 }
 
 pub async fn scan(shard: &Shard, select: Select, order: Order) -> Result<Scan> {
-    let form = if select.lines || select.metadata { Form::Whole } else { Form::Digest };
+    let form = if select.lines { Form::Whole } else { Form::Digest };
     plan(shard, select, order, form).await
 }
 
@@ -82,13 +94,16 @@ pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form
     if keys.is_empty() || select.time.is_empty() {
         return Ok(Scan { streams: Arc::default(), units: Vec::new() });
     }
-    let request = HeadRequest {
-        matchers: select.matchers.clone(),
-        prefilter: select.prefilter.clone(),
-        form,
+    let (shard, mut request) = (shard.within(&keys), HeadRequest { select, order, form });
+    let snapshots = loop {
+        let filter = wire::encode(&request);
+        let snapshots = shard.snapshots(Signal::Logs, request.select.time, filter).await?;
+        // Entries past retention are hidden, so they must not have used up a writer's limit.
+        if request.select.limit.take().is_none() || !snapshots.iter().any(has_hidden_entries) {
+            break snapshots;
+        }
     };
-    let snapshots =
-        shard.within(&keys).snapshots(Signal::Logs, select.time, wire::encode(&request)).await?;
+    let select = request.select;
     let charged_bytes = snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum();
     let test = Test::new(&select.prefilter);
     let context = Arc::new(Context { query: query.clone(), select, test, keys, charged_bytes });
@@ -100,7 +115,7 @@ pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form
     {
         numbers.assign(&mut pieces);
         if form != Form::Presence {
-            find_rivals(&mut pieces);
+            find_rivals(&mut pieces, numbers.labels.len());
         }
         let time = context.time_in(snapshot);
         while let Some(last) = pieces.last() {
@@ -119,6 +134,11 @@ pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form
     }
     sort_in(order, &mut units, Unit::time);
     Ok(Scan { streams: numbers.labels.into(), units })
+}
+
+fn has_hidden_entries(Snapshot { unflushed, bounds, .. }: &Snapshot) -> bool {
+    let mut sections = Part::parse(unflushed).into_iter().flatten().flatten();
+    sections.any(|section| section.first < bounds.time.start)
 }
 
 fn sort_in<T>(order: Order, items: &mut [T], time: impl Fn(&T) -> TimeRange) {
@@ -189,12 +209,24 @@ impl Context {
     }
 
     async fn pieces_of(&self, source: Arc<Source>, time: TimeRange) -> Result<Vec<Piece>> {
-        let wanted = source.index.streams.iter().map(|stream| {
-            self.keys.contains(stream.id.key())
-                && stream.tenant == *self.query.tenant()
-                && self.select.matchers.iter().all(|m| m.matches_labels(&stream.labels.iter()))
-        });
-        let wanted: Vec<_> = wanted.collect();
+        let index = &source.index;
+        let (of_service, others): (Vec<_>, Vec<_>) =
+            self.select.matchers.iter().partition(|matcher| matcher.name() == SERVICE_NAME);
+        let mut wanted = vec![false; index.streams.len()];
+        for own in &index.services {
+            let streams = &index.streams[own.clone()];
+            let matches = |stream: &Stream, matchers: &[&Matcher]| {
+                matchers.iter().all(|matcher| matcher.matches_labels(&stream.labels.iter()))
+            };
+            let mut is_service = None;
+            for (stream, wanted) in streams.iter().zip(&mut wanted[own.clone()]) {
+                *wanted = self.keys.contains(stream.id.key())
+                    && *is_service.get_or_insert_with(|| {
+                        stream.tenant == *self.query.tenant() && matches(stream, &of_service)
+                    })
+                    && matches(stream, &others);
+            }
+        }
         let mut pieces =
             Piece::select(&source, |run| wanted[run.stream as usize] && run.time().overlaps(time));
         if !source.is_filtered() && !self.test.leaves.is_empty() {
@@ -226,10 +258,13 @@ impl Context {
                 .map(|probe| probe.map_or(Ok(true), |p| p.admits(longest_id(piece), lanes)));
             let admitted =
                 admitted.collect::<Result<Vec<_>>>().map_err(|error| source.blame(error))?;
+            if self.test.rules_out_all(&admitted) {
+                piece.picks.clear();
+            }
             piece.picks.retain(|pick| {
                 let stream = source.index.stream_of(&source.index.runs[pick.run as usize]);
-                let needle = |leaf: usize| Verdict::from(admitted[leaf]).min(Verdict::Maybe);
-                self.test.for_stream(&stream.labels.iter()).verdict(needle) != Verdict::No
+                let test = self.test.for_stream(&stream.labels.iter());
+                test.verdict_from_filters(&admitted) != Verdict::No
             });
         }
         pieces.retain(|piece| !piece.picks.is_empty());

@@ -8,6 +8,7 @@ use treering_core::{Error, FileMeta, Files, Result, TimeRange};
 
 use crate::{
     block::{Draft, MAX_ROWS, Rows},
+    crowd::Crowd,
     entry::Form,
     index::{BlockEntry, Index, IndexBuilder, RunEntry, Summary},
     part::Gathered,
@@ -16,7 +17,6 @@ use crate::{
 /// Blocks that hold no entry twice.
 pub(crate) struct Source {
     pub index: Arc<Index>,
-    pub time: TimeRange,
     pub form: Form,
     home: Home,
 }
@@ -31,7 +31,7 @@ impl Source {
     pub async fn file(files: Files, file: FileMeta) -> Result<Self> {
         let extent = Summary::of(&file).map_err(|error| files.blame(&file, error))?.index;
         let index = files.decoded(&file, extent, |bytes| Index::decode(&bytes)).await?;
-        Ok(Self { index, time: file.time, form: Form::Whole, home: Home::File(files, file.into()) })
+        Ok(Self { index, form: Form::Whole, home: Home::File(files, file.into()) })
     }
 
     pub fn reply(reply: &[u8], form: Form) -> Result<Self> {
@@ -52,8 +52,8 @@ impl Source {
             }
         }
         close(draft);
-        let index = Arc::new(index.index);
-        Ok(Self { time: index.time(), index, form, home: Home::Reply(blocks) })
+        let index = Arc::new(index.index.with_services());
+        Ok(Self { index, form, home: Home::Reply(blocks) })
     }
 
     pub fn is_filtered(&self) -> bool {
@@ -111,6 +111,8 @@ pub(crate) struct Piece {
     /// In row order.
     pub picks: Vec<Pick>,
     pub rivals: Vec<Rival>,
+    /// The crowd that has some of its runs, and its number there.
+    pub crowd: Option<(Arc<Crowd>, usize)>,
 }
 
 #[derive(Clone, Copy)]
@@ -119,7 +121,7 @@ pub(crate) struct Pick {
     pub run: u32,
     /// The same for one stream in every source.
     pub stream: u32,
-    /// Whether it has a rival.
+    /// Whether it has a rival or is in a crowd.
     pub contested: bool,
 }
 
@@ -132,6 +134,14 @@ pub(crate) struct Rival {
 }
 
 impl Piece {
+    pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
+        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.picks.iter().any(|pick| pick.contested)
+    }
+
     /// A piece for each block that has a run which passes `wanted`.
     pub fn select(source: &Arc<Source>, wanted: impl Fn(&RunEntry) -> bool) -> Vec<Self> {
         let index = &source.index;
@@ -139,12 +149,7 @@ impl Piece {
             let runs = entry.runs.clone().filter(|&run| wanted(&index.runs[run]));
             let picks: Vec<_> =
                 runs.map(|run| Pick { run: run as u32, stream: 0, contested: false }).collect();
-            (!picks.is_empty()).then(|| Self {
-                source: source.clone(),
-                block,
-                picks,
-                rivals: Vec::new(),
-            })
+            (!picks.is_empty()).then(|| Self::new(source, block, picks))
         });
         pieces.collect()
     }

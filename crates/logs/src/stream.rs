@@ -21,13 +21,19 @@ pub(crate) struct StreamId {
     hash: [u64; 2],
 }
 
+#[inline]
+pub(crate) fn label_hash(tenant_seed: u64, labels: &LabelsRef<'_>) -> [u64; 2] {
+    let hash = xxh3_128_with_seed(labels.packed().as_bytes(), tenant_seed);
+    [hash as u64, (hash >> 64) as u64]
+}
+
 impl StreamId {
     #[inline]
     pub fn new(tenant_seed: u64, labels: &LabelsRef<'_>) -> Self {
-        let hash = xxh3_128_with_seed(labels.packed().as_bytes(), tenant_seed);
+        let hash = label_hash(tenant_seed, labels);
         let service = labels.get(SERVICE_NAME).unwrap_or_default();
-        let key = Key::named(tenant_seed, service, hash as u64);
-        Self { order: key.0.rotate_left(SALT_BITS), hash: [hash as u64, (hash >> 64) as u64] }
+        let key = Key::named(tenant_seed, service, hash[0]);
+        Self { order: key.0.rotate_left(SALT_BITS), hash }
     }
 
     #[inline]

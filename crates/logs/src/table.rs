@@ -1,37 +1,23 @@
 //! A database's unflushed lines: the parts as they arrived, and a flat list of their sections.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use itertools::process_results;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use treering_columns::cursor::damaged;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Key, Log, Matcher, Outcome, Result, Selection, Table,
-    Tenant, TimeRange, Timestamp, wire,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Result, Selection, Table, Tenant,
+    Timestamp, wire,
 };
 
 use crate::{
-    Prefilter,
-    entry::Form,
-    part::{Body, Gathered, Part, PartWriter},
-    prefilter::Test,
+    chunk::{Chunk, Place},
+    head,
+    part::{Body, Gathered, Part},
     stream::StreamId,
     writer::SegmentWriter,
 };
-
-/// A reader shares full chunks, and copies the open one under the lock.
-const CHUNK_SECTIONS: usize = 2048;
-
-/// What a reader asks of a writer.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct HeadRequest {
-    pub matchers: Vec<Matcher>,
-    pub prefilter: Prefilter,
-    pub form: Form,
-}
 
 #[derive(Default)]
 pub(crate) struct LogTable(Mutex<Head>);
@@ -42,22 +28,6 @@ struct Head {
     chunks: Vec<Arc<Chunk>>,
     frozen: usize,
     open: Chunk,
-}
-
-#[derive(Clone, Default)]
-struct Chunk {
-    parts: Vec<Bytes>,
-    /// Kept side by side, so that a reader passes over other streams without a cache miss each.
-    sections: Vec<Place>,
-    memory_bytes: usize,
-}
-
-#[derive(Clone)]
-struct Place {
-    key: Key,
-    time: TimeRange,
-    part: u32,
-    body: Range<u32>,
 }
 
 impl Head {
@@ -98,18 +68,10 @@ impl Table for LogTable {
     }
 
     fn apply(&self, record: Bytes) -> Result<Bytes> {
-        let sections = Part::parse(&record)?.collect::<Result<Vec<_>>>()?;
-        let head = &mut *self.0.lock();
-        let open = &mut head.open;
-        open.sections.extend(sections.iter().map(|section| {
-            let start = (section.body.as_ptr().addr() - record.as_ptr().addr()) as u32;
-            let body = start..start + section.body.len() as u32;
-            Place { key: section.key, time: section.time(), part: open.parts.len() as u32, body }
-        }));
-        open.memory_bytes +=
-            record.len() + size_of::<Bytes>() + sections.len() * size_of::<Place>();
-        open.parts.push(record);
-        if open.sections.len() >= CHUNK_SECTIONS {
+        let places = Place::all_in(&record)?;
+        let mut head = self.0.lock();
+        head.open.push(record, places);
+        if head.open.is_full() {
             head.close_chunk();
         }
         Ok(Bytes::new())
@@ -147,50 +109,15 @@ impl Table for LogTable {
     }
 
     fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
-        let request: HeadRequest = wire::decode(&selection.filter)?;
-        let test = Test::new(&request.prefilter);
         let chunks: Vec<_> = {
             let head = self.0.lock();
-            head.chunks.iter().cloned().chain([Arc::new(head.open.clone())]).collect()
+            head.chunks.iter().cloned().chain([Arc::new(head.open.copy())]).collect()
         };
-        let mut reply = PartWriter::new(&selection.tenant, 0);
-        for (chunk, place) in chunks.iter().flat_map(|c| c.sections.iter().map(move |p| (c, p))) {
-            if !selection.time.overlaps(place.time) || !selection.keys.contains(place.key) {
-                continue;
-            }
-            let part = &chunk.parts[place.part as usize];
-            let body = Body::parse(&part[place.body.start as usize..place.body.end as usize])?;
-            let labels = body.labels.clone();
-            if Part::parse(part)?.tenant != selection.tenant.as_str()
-                || !request.matchers.iter().all(|matcher| matcher.matches_labels(&labels))
-            {
-                continue;
-            }
-            let test = test.for_stream(&labels);
-            process_results(body, |entries| {
-                let entries = entries
-                    .filter(|e| selection.time.contains(Timestamp(e.time)) && test.passes(e.text));
-                let (key, labels) = (place.key, labels.packed());
-                match request.form {
-                    Form::Whole => {
-                        reply.section(key, labels, entries.map(|e| (e.time, e.ordinal, e.text)))
-                    }
-                    Form::Digest => {
-                        let summaries =
-                            entries.map(|e| (e.time, e.ordinal, Form::summarise(e.text)));
-                        reply.section(key, labels, summaries);
-                    }
-                    Form::Presence => {
-                        reply.section(key, labels, entries.take(1).map(|e| (e.time, 0, [])))
-                    }
-                }
-            })?;
-        }
-        Ok(reply.finish())
+        head::answer(&chunks, selection, &wire::decode(&selection.filter)?)
     }
 
     fn memory_bytes(&self) -> usize {
         let head = self.0.lock();
-        head.open.memory_bytes + head.chunks.iter().map(|chunk| chunk.memory_bytes).sum::<usize>()
+        head.chunks.iter().map(|chunk| &**chunk).chain([&head.open]).map(Chunk::memory_bytes).sum()
     }
 }

@@ -10,7 +10,7 @@ use crate::{
     output::{Kept, Projection},
     overlap::{self, Opened},
     scan::Context,
-    source::Piece,
+    source::{Pick, Piece},
 };
 
 /// Some blocks that are fetched together. It can move to a task of its own.
@@ -104,7 +104,7 @@ impl Blocks {
     /// The next block that has a wanted entry, in the form that `shape` gives it.
     pub(crate) fn next_as<T>(
         &mut self,
-        shape: impl Fn(Kept, &Projection) -> Result<T>,
+        shape: impl Fn(Kept<'_>, &Projection) -> Result<T>,
     ) -> Option<Result<T>> {
         loop {
             let (piece, opened) = self.pieces.next()?;
@@ -116,8 +116,8 @@ impl Blocks {
         }
     }
 
-    fn keep(&self, piece: &Piece, Opened { rows, repeats }: &Opened) -> Result<Kept> {
-        let Context { query, test, .. } = &*self.context;
+    fn keep<'a>(&self, piece: &Piece, opened: &'a Opened) -> Result<Kept<'a>> {
+        let (Context { query, test, .. }, Opened { rows, repeats }) = (&*self.context, opened);
         let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), self.time)));
         let spans: Vec<_> = spans.filter(|(_, span)| !span.is_empty()).collect();
         let scanned: usize = spans.iter().map(|(_, span)| span.len()).sum();
@@ -125,6 +125,26 @@ impl Blocks {
 
         let fields = self.projection.fixed_fields(&rows.text);
         let wants_text = fields.is_none();
+
+        if repeats.is_empty() && (test.leaves.is_empty() || piece.source.is_filtered()) {
+            let passes = |pick: &Pick| {
+                let stream = piece.source.index.stream_of(piece.run(pick));
+                piece.source.is_filtered() || test.for_stream(&stream.labels.iter()).passes(&[])
+            };
+            let (mut runs, mut times, mut places) =
+                (Vec::new(), Vec::with_capacity(scanned), Vec::with_capacity(scanned));
+            for (pick, span) in spans.into_iter().filter(|(pick, _)| passes(pick)) {
+                let own = times.len()..times.len() + span.len();
+                runs.push(Run { stream: pick.stream as usize, rows: own });
+                times.extend(rows.times[span.clone()].iter().map(|&time| Timestamp(time)));
+                places.extend(span.start as u32..span.end as u32);
+            }
+            let texts = rows.texts(if wants_text { &places } else { &[] })?;
+            if wants_text {
+                places = (0..times.len() as u32).collect();
+            }
+            return Ok(Kept { runs, times, places, fields, texts, form: piece.source.form });
+        }
 
         // First what the templates say, then the text of the rows that they leave open.
         let is_tested = scanned > 0 && !piece.source.is_filtered();
@@ -137,8 +157,12 @@ impl Blocks {
                 test.for_stream(&piece.source.index.stream_of(piece.run(pick)).labels.iter());
             let fixed = if is_tested { test.verdict(|_| Verdict::Maybe) } else { Verdict::Yes };
             let start = candidates.len();
+            let unmatched = test.verdict(|_| Verdict::No);
             for row in span {
                 let verdict = match fixed {
+                    Verdict::Maybe if verdicts.iter().all(|own| own[row] == Verdict::No) => {
+                        unmatched
+                    }
                     Verdict::Maybe => test.verdict(|leaf| verdicts[leaf][row]),
                     fixed => fixed,
                 };

@@ -11,8 +11,8 @@ use rand::{
     seq::{IndexedRandom, SliceRandom},
 };
 use treering_core::{
-    Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Sink, Tenant, TimeRange,
-    Timestamp, local::Local,
+    Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Shard, Sink, Tenant,
+    TimeRange, Timestamp, local::Local,
 };
 use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, streams, volumes};
 
@@ -41,6 +41,9 @@ fn passes(prefilter: &Prefilter, line: &Line) -> bool {
     match prefilter {
         Prefilter::All => true,
         Prefilter::Contains(text) => line.line.contains(text),
+        Prefilter::ContainsAnyCase(text) => {
+            line.line.to_ascii_lowercase().contains(&text.to_ascii_lowercase())
+        }
         Prefilter::Label { name, value } => {
             [&line.stream, &line.metadata].iter().any(|labels| labels.get(name) == Some(value))
         }
@@ -133,7 +136,11 @@ impl World {
             1 => Prefilter::Contains(self.pick(&["error", "absent", "", "level", "é"]).into()),
             2 | 3 => {
                 let (skipped, length) = (self.rng.random_range(0..50), self.pick(&[5, 16, 32, 45]));
-                Prefilter::Contains(line.line.chars().skip(skipped).take(length).collect())
+                let text: String = line.line.chars().skip(skipped).take(length).collect();
+                match self.rng.random_bool(0.25) {
+                    true => Prefilter::ContainsAnyCase(text.to_ascii_uppercase()),
+                    false => Prefilter::Contains(text),
+                }
             }
             4 => {
                 let name = self.pick(&["level", "trace_id"]);
@@ -162,8 +169,28 @@ impl World {
             TimeRange::new(one.min(other), one.max(other)),
             TimeRange::inclusive(one, one),
         ]);
-        let (lines, metadata) = self.rng.random();
-        Select { matchers, time, prefilter: self.prefilter(2), lines, metadata }
+        let (lines, prefilter) = (self.rng.random(), self.prefilter(2));
+        let metadata = self.pick(&[None, None, Some(Vec::new()), Some(vec!["level".into()])]);
+        Select { matchers, time, prefilter, lines, metadata, limit: None }
+    }
+
+    /// A scan with a limit has every entry up to the time at which the limit is reached.
+    async fn check_limit(&mut self, shard: &Shard, select: &Select, order: Order, all: &[Line]) {
+        let limit = self.pick(&[1, 7, 100]);
+        let scan = scan(shard, Select { limit: Some(limit), ..select.clone() }, order);
+        let mut found = Vec::new();
+        for unit in scan.await.unwrap().units {
+            unit.read().await.unwrap().for_each(|block| found.extend(block.unwrap().times()));
+        }
+        let [found, expected] = [found, all.iter().map(|line| line.time).collect()].map(|times| {
+            let sign = if order == Order::NewestFirst { -1 } else { 1 };
+            let mut ranks: Vec<_> = times.iter().map(|time: &Timestamp| sign * time.0).collect();
+            ranks.sort_unstable();
+            let cut = ranks.get(limit - 1).copied().unwrap_or(i64::MAX);
+            ranks.retain(|&rank| rank <= cut);
+            ranks
+        });
+        assert_eq!(found, expected, "{limit} of {select:?}");
     }
 
     async fn check(&mut self) {
@@ -187,18 +214,23 @@ impl World {
             let size = sizes.entry(line.stream.clone()).or_default();
             *size = (size.0 + 1, size.1 + line.line.len() as u64);
         }
-        let found = streams(&shard, &select.matchers, select.time).await.unwrap();
+        let mut found = streams(&shard, &select.matchers, select.time).await.unwrap();
+        found.sort();
         assert!(found.iter().eq(sizes.keys()), "streams of {select:?}");
-        let found = volumes(&shard, &select.matchers, select.time).await.unwrap().into_iter();
+        let mut found = volumes(&shard, &select.matchers, select.time).await.unwrap();
+        found.sort_by(|a, b| a.labels.cmp(&b.labels));
         assert!(
-            found.map(|v| (v.labels, (v.entries, v.line_bytes))).eq(sizes),
+            found.into_iter().map(|v| (v.labels, (v.entries, v.line_bytes))).eq(sizes),
             "volumes of {select:?}"
         );
 
         let names =
             names.map(|names| names.iter().map(|&name| name.to_owned()).collect::<Vec<_>>());
         let wanted = |name: &str| {
-            select.metadata && names.as_ref().is_none_or(|all| all.iter().any(|own| own == name))
+            [&select.metadata, &names]
+                .into_iter()
+                .flatten()
+                .all(|all| all.iter().any(|own| own == name))
         };
         let projected = selected.filter(|line| passes(&select.prefilter, line)).map(|line| Line {
             line: if select.lines { line.line.clone() } else { String::new() },
@@ -206,6 +238,7 @@ impl World {
             ..line.clone()
         });
         let mut expected: Vec<_> = projected.collect();
+        self.check_limit(&shard, &select, order, &expected).await;
         let (mut found, mut tallied) = (Vec::new(), 0);
         let takes_tallies = self.rng.random_bool(0.3);
         let scan = scan(&shard, select.clone(), order).await.unwrap();

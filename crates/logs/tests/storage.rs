@@ -42,13 +42,7 @@ async fn stored(flushes: impl IntoIterator<Item = Arc<LogBatch>>) -> Local {
 
 async fn lines_with(local: &Local, query: &Query, text: &str) -> Result<Vec<String>> {
     let prefilter = Prefilter::Contains(text.into());
-    let select = Select {
-        matchers: Vec::new(),
-        time: TimeRange::ALL,
-        prefilter,
-        lines: true,
-        metadata: true,
-    };
+    let select = Select { prefilter, ..Select::all(Vec::new(), TimeRange::ALL) };
     let mut lines = Vec::new();
     for unit in scan(&local.cold().shard(query), select, Order::OldestFirst).await?.units {
         for block in unit.read().await? {
@@ -144,4 +138,32 @@ async fn a_bad_or_misrouted_part_is_refused_before_it_can_block_a_flush() {
     log.0.freeze();
     let list = log.0.flush(1, &files.writer("1".into())).await.unwrap();
     assert!(LogEngine.verify(&files, &list, Bounds::ALL).await.unwrap() >= 3);
+}
+
+#[tokio::test]
+async fn a_backfill_in_random_order_is_counted_once() {
+    const FILES: i64 = 60;
+    // Each file spans the whole time, and repeats half of the one before.
+    let lines = |file: i64| {
+        let numbers = (0..400).map(move |n| n * 1000 + file + n % 2 * (file % 2));
+        batch(numbers.map(|n| (n, format!("line {n}"))))
+    };
+    let local = stored((0..FILES).map(lines)).await;
+    let distinct = 200 * FILES as u64 + 200 * (FILES as u64 / 2 + 1);
+    let query = Query::default();
+    let shard = local.cold().shard(&query);
+    assert_eq!(volumes(&shard, &[], TimeRange::ALL).await.unwrap()[0].entries, distinct);
+    local.compact(Phase::Closed).await.unwrap();
+    assert_eq!(local.verify().await.unwrap(), distinct);
+}
+
+#[tokio::test]
+async fn unflushed_ids_are_found_before_and_after_searches_have_built_filters() {
+    let local = stored([]).await;
+    local.write(requests(0..40_000)).await.unwrap();
+    local.write(requests(40_000..80_000)).await.unwrap();
+    for number in (0..88_000).step_by(8_000) {
+        let found = lines_with(&local, &Query::default(), &trace_id(number)[3..19]).await.unwrap();
+        assert_eq!(found.len(), usize::from(number < 80_000));
+    }
 }

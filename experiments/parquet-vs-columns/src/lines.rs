@@ -47,13 +47,7 @@ pub async fn compare() -> Result<(), Box<dyn Error>> {
     local.flush().await?;
     timed(&mut encoding, local.compact(Phase::Closed)).await?;
     let (shard, prefilter) = (local.cold().shard(&query), Prefilter::Contains(word.clone()));
-    let select = Select {
-        matchers: Vec::new(),
-        time: TimeRange::ALL,
-        prefilter,
-        lines: true,
-        metadata: true,
-    };
+    let select = Select { prefilter, ..Select::all(Vec::new(), TimeRange::ALL) };
     let finding = async {
         let mut found = 0;
         for unit in scan(&shard, select, Order::OldestFirst).await?.units {

@@ -121,27 +121,37 @@ impl Templates {
             + self.words.memory_bytes()
     }
 
+    pub fn of_rows(&self) -> (&[u32], usize) {
+        (&self.rows, self.starts.len() - 1)
+    }
+
     /// See [`crate::Text::fixed_field`].
     pub fn fixed_field(&self, opening: &[u8], closing: u8) -> Option<Dictionary> {
         let (finder, mut values) = (Finder::new(opening), Interner::default());
         values.refer(&[][..]);
-        let pieces = self.piece_texts.iter().map(|text| {
-            let Some(at) = finder.find(text) else { return Some(None) };
-            let rest = &text[at + opening.len()..];
-            Some(Some(values.refer(&rest[..memchr::memchr(closing, rest)?]).id))
-        });
-        let pieces: Vec<_> = pieces.collect::<Option<_>>()?;
-        let first = |template| self.pieces_of(template).iter().find_map(|&p| pieces[p as usize]);
-        let ids: Vec<_> = (0..self.starts.len() - 1).map(|t| first(t).unwrap_or(0)).collect();
-        let mut field = Dictionary::default();
+        let (texts, mut ids) = (&self.piece_texts, vec![0; self.starts.len() - 1]);
+        let (mut pieces, mut piece) = (Vec::new(), 0);
+        for at in finder.find_iter(&texts.bytes) {
+            pieces.resize(texts.len(), None);
+            while texts.span(piece).end <= at {
+                piece += 1;
+            }
+            let rest = texts.bytes.get(at + opening.len()..texts.span(piece).end)?;
+            pieces[piece] = Some(values.refer(&rest[..memchr::memchr(closing, rest)?]).id);
+        }
+        for (template, id) in ids.iter_mut().enumerate().filter(|_| !pieces.is_empty()) {
+            let mut own = self.pieces_of(template).iter().rev();
+            *id = own.find_map(|&piece| pieces[piece as usize]).unwrap_or(0);
+        }
+        let mut field = Dictionary { ids, ..Dictionary::default() };
         values.values().iter().for_each(|value| field.values.push(value));
-        field.ids = self.rows.iter().map(|&template| ids[template as usize]).collect();
         Some(field)
     }
 
     /// Whether each row holds the needle. No number is decoded, and no row put together.
     pub fn search(&self, variables: &[u8], needle: &Needle) -> Result<Vec<Verdict>> {
-        let in_words = |finder: &Finder<'_>| finder.find(&self.words.bytes).is_some();
+        let [words, texts] = [&self.words, &self.piece_texts].map(|own| needle.folded(&own.bytes));
+        let in_words = |finder: &Finder<'_>| finder.find(&words).is_some();
         let holders = match &needle.mixed_run {
             Some(run) => match self.rows_holding(variables, run)? {
                 None => return Ok(vec![Verdict::No; self.rows.len()]),
@@ -156,7 +166,8 @@ impl Templates {
             needle.words.iter().enumerate().map(|(bit, word)| u32::from(found(word)) << bit).sum()
         };
         let from_words = mask(&in_words);
-        let pieces = self.piece_texts.iter().zip(&self.piece_columns).map(|(text, &column)| {
+        let pieces = self.piece_columns.iter().enumerate().map(|(piece, &column)| {
+            let text = &texts[self.piece_texts.span(piece)];
             let own = mask(&|word| word.find(text).is_some());
             let (scope, stops) = needle.scope(text);
             let is_word = self.kinds[column as usize] == Kind::Word;

@@ -40,6 +40,8 @@ struct Piece<'a> {
     /// For text with no word in it, the column of the variable before, which then names this one.
     after: Option<u32>,
     column: u32,
+    /// The piece that came after it last time, and so most likely comes next.
+    follower: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -70,6 +72,7 @@ pub(crate) struct Split<'a> {
     hasher: DefaultHashBuilder,
     text_bytes: usize,
     piece_bytes: usize,
+    last_piece: u32,
     piece_ids: HashTable<u32>,
     pieces: Vec<Piece<'a>>,
     names: Interner<ColumnName<'a>>,
@@ -88,6 +91,7 @@ impl<'a> Split<'a> {
             hasher: DefaultHashBuilder::default(),
             text_bytes: rows.iter().map(|row| row.len()).sum(),
             piece_bytes: 0,
+            last_piece: 0,
             piece_ids: HashTable::new(),
             pieces: Vec::new(),
             names: Interner::default(),
@@ -159,6 +163,14 @@ impl<'a> Split<'a> {
         previous: u32,
         may_be_new: bool,
     ) -> Option<u32> {
+        if let Some(id) = self.pieces.get(self.last_piece as usize).map(|last| last.follower)
+            && let guess = &self.pieces[id as usize]
+            && guess.kind == kind
+            && guess.after.is_none_or(|after| after == previous)
+            && guess.text == text
+        {
+            return Some(self.take_piece(id));
+        }
         let has_word = kind == Kind::End || text.iter().rev().any(u8::is_ascii_alphabetic);
         let after = (!has_word).then_some(previous);
         let hash = hash_piece(&self.hasher, text, kind, after);
@@ -171,8 +183,15 @@ impl<'a> Split<'a> {
             None if may_be_new => self.new_piece(hash, text, kind, after),
             None => return None,
         };
+        self.pieces[self.last_piece as usize].follower = id;
+        Some(self.take_piece(id))
+    }
+
+    #[inline]
+    fn take_piece(&mut self, id: u32) -> u32 {
         self.template_pieces.push(id);
-        Some(self.pieces[id as usize].column)
+        self.last_piece = id;
+        self.pieces[id as usize].column
     }
 
     #[cold]
@@ -188,7 +207,7 @@ impl<'a> Split<'a> {
         }
         self.piece_bytes += text.len();
         let id = self.pieces.len() as u32;
-        self.pieces.push(Piece { text, kind, after, column: column.id });
+        self.pieces.push(Piece { text, kind, after, column: column.id, follower: id });
         self.piece_ids.insert_unique(hash, id, |&id| {
             let piece = &self.pieces[id as usize];
             hash_piece(&self.hasher, piece.text, piece.kind, piece.after)

@@ -30,9 +30,14 @@ pub(super) fn put_ids(ids: &[&[u8]], width: usize, encoder: &mut Encoder, out: &
             }
             _ => id,
         };
-        for (position, pair) in digits.chunks(2).enumerate() {
-            planes[position * ids.len() + row] =
-                nibble(pair[0]) << 4 | nibble(pair[pair.len() - 1]);
+        let (pairs, odd) = digits.as_chunks();
+        let mut at = row;
+        for &[high, low] in pairs {
+            planes[at] = nibble(high) << 4 | nibble(low);
+            at += ids.len();
+        }
+        if let &[last] = odd {
+            planes[at] = nibble(last) << 4 | nibble(last);
         }
     }
     let split = ids.len() >= MIN_PLANE_ROWS;

@@ -153,7 +153,7 @@ fn uuid_case(text: &[u8]) -> Option<bool> {
         return None;
     }
     let (mut classes, mut others) = (0, 0);
-    for class in id.map(|byte| CLASSES[usize::from(byte)]) {
+    for class in id.iter().map(|&byte| CLASSES[usize::from(byte)]) {
         classes |= class;
         others += usize::from(class == 0);
     }

@@ -122,7 +122,8 @@ impl Kind {
             Self::Clock { scale, comma } => {
                 let unit = POWERS[usize::from(scale)];
                 let seconds = value / unit;
-                let [h, m, s] = [seconds / 3600, seconds / 60 % 60, seconds % 60].map(two_digits);
+                let (h, m) = (two_digits(seconds / 3600), two_digits(seconds / 60 % 60));
+                let s = two_digits(seconds % 60);
                 out.extend_from_slice(&[h[0], h[1], b':', m[0], m[1], b':', s[0], s[1]]);
                 if scale > 0 {
                     out.push(if comma { b',' } else { b'.' });
@@ -130,7 +131,8 @@ impl Kind {
                 }
             }
             Self::Date => {
-                let [c, y, m, d] = [1_000_000, 10_000, 100, 1].map(|unit| two_digits(value / unit));
+                let (c, y) = (two_digits(value / 1_000_000), two_digits(value / 10_000));
+                let (m, d) = (two_digits(value / 100), two_digits(value));
                 out.extend_from_slice(&[
                     c[0], c[1], y[0], y[1], b'-', m[0], m[1], b'-', d[0], d[1],
                 ]);

@@ -66,15 +66,18 @@ impl LineTest {
 
     /// A test for storage that every passing line meets, and whether no other line does.
     pub fn prefilter(&self) -> (Prefilter, bool) {
-        let exact = self.any.iter().all(|test| matches!(test, Test::Contains(_)));
-        let each = self.any.iter().map(|test| match test {
-            Test::Contains(finder) => contains(finder.needle()),
-            Test::Regex(regex) => {
-                regex_syntax::parse(regex.as_str()).map_or(Prefilter::All, |hir| required(&hir))
-            }
-            Test::Pattern(pattern) => all_of(pattern.literals().map(contains)),
-            Test::Ip(_) => Prefilter::All,
-        });
+        let (each, exact): (Vec<_>, Vec<_>) = (self.any.iter())
+            .map(|test| match test {
+                Test::Contains(finder) => (contains(finder.needle()), true),
+                Test::Regex(regex) => match regex_syntax::parse(regex.as_str()) {
+                    Ok(hir) => required(&hir),
+                    Err(_) => (Prefilter::All, false),
+                },
+                Test::Pattern(pattern) => (all_of(pattern.literals().map(contains)), false),
+                Test::Ip(_) => (Prefilter::All, false),
+            })
+            .unzip();
+        let exact = !exact.contains(&false);
         match (self.negated, exact) {
             (false, _) => (any_of(each), exact),
             (true, true) => (Prefilter::Not(Box::new(any_of(each))), true),

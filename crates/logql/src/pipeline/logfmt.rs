@@ -5,7 +5,7 @@ use bumpalo::Bump;
 use super::{
     extract::{Stop, Wanted, finish, label_name, store},
     record::Record,
-    scanner::Quoted,
+    scanner::{Quoted, first_of},
 };
 
 const FAILURE: &str = "LogfmtParserErr";
@@ -80,20 +80,12 @@ impl<'a> Pairs<'a> {
         &rest[..length]
     }
 
-    /// Most of the stage's time goes here, so it tests sixteen bytes at once.
     #[inline]
     fn word(&mut self) -> &'a str {
-        let start = self.at;
-        let ends = |byte: u8| (byte <= b' ') | (byte == b'=') | (byte == b'"');
-        while let Some(chunk) = self.line.as_bytes()[self.at..].first_chunk::<16>() {
-            let found = u128::from_le_bytes(chunk.map(|byte| u8::from(ends(byte))));
-            self.at += found.trailing_zeros() as usize / 8;
-            if found != 0 {
-                return &self.line[start..self.at];
-            }
-        }
-        self.at += self.line.as_bytes()[self.at..].iter().take_while(|&&byte| !ends(byte)).count();
-        &self.line[start..self.at]
+        let rest = &self.line[self.at..];
+        let length = first_of(rest.as_bytes(), b'!', [b'=', b'"']).unwrap_or(rest.len());
+        self.at += length;
+        &rest[..length]
     }
 
     fn peek(&self) -> Option<u8> {

@@ -87,6 +87,13 @@ impl Pipeline {
         &self.wanted
     }
 
+    /// Whether every line that passes the prefilter passes the rest.
+    pub fn keeps_every_line(&self) -> bool {
+        let drops =
+            |step: &Step| matches!(step, Step::Line(_) | Step::Filter(_) | Step::Unwrap(..));
+        !self.tests_line() && !self.steps.iter().any(drops)
+    }
+
     pub fn tests_line(&self) -> bool {
         !self.line_tests.is_empty()
     }

@@ -1,6 +1,7 @@
 //! The tests that storage runs for a pipeline, so that most lines are never read or parsed.
 
-use regex_syntax::hir::{Hir, HirKind};
+use itertools::Itertools;
+use regex_syntax::hir::{Class, Hir, HirKind};
 use treering_core::MatchOp;
 use treering_logs::Prefilter;
 
@@ -31,17 +32,68 @@ pub fn any_of(tests: impl IntoIterator<Item = Prefilter>) -> Prefilter {
     }
 }
 
-/// What every match of an expression contains. Its parser bounds the depth.
-pub fn required(expression: &Hir) -> Prefilter {
+/// What every match of an expression contains, and whether that is enough for a match. Its parser
+/// bounds the depth.
+pub fn required(expression: &Hir) -> (Prefilter, bool) {
     match expression.kind() {
-        HirKind::Literal(literal) if literal.0.len() >= MIN_LITERAL_BYTES => contains(&literal.0),
-        HirKind::Capture(capture) => required(&capture.sub),
-        HirKind::Repetition(repetition) if repetition.min > 0 => required(&repetition.sub),
-        HirKind::Alternation(branches) if branches.len() <= MAX_ALTERNATIVES => {
-            any_of(branches.iter().map(required))
+        HirKind::Literal(literal) if literal.0.len() >= MIN_LITERAL_BYTES => {
+            let test = contains(&literal.0);
+            (test.clone(), test != Prefilter::All)
         }
-        HirKind::Concat(parts) => all_of(parts.iter().map(required)),
-        _ => Prefilter::All,
+        HirKind::Capture(capture) => required(&capture.sub),
+        HirKind::Repetition(repetition) if repetition.min > 0 => {
+            (required(&repetition.sub).0, false)
+        }
+        HirKind::Alternation(branches) if branches.len() <= MAX_ALTERNATIVES => {
+            let (tests, exact): (Vec<_>, Vec<_>) = branches.iter().map(required).unzip();
+            (any_of(tests), !exact.contains(&false))
+        }
+        HirKind::Concat(parts) => {
+            let is_plain = |part: &Hir| any_case(part).is_some();
+            let stretches = parts.chunk_by(|a, b| is_plain(a) && is_plain(b));
+            let (tests, exact): (Vec<_>, Vec<_>) = stretches.map(required_of_stretch).unzip();
+            (all_of(tests), exact == [true])
+        }
+        _ => (Prefilter::All, false),
+    }
+}
+
+/// A stretch is one part, or several that each have a text in [`any_case`].
+fn required_of_stretch(parts: &[Hir]) -> (Prefilter, bool) {
+    if let [part] = parts {
+        return required(part);
+    }
+    let (text, rare): (String, String) = parts.iter().filter_map(any_case).unzip();
+    if text.len() < MIN_LITERAL_BYTES {
+        return (Prefilter::All, false);
+    }
+    let has_case = |part: &Hir| match part.kind() {
+        HirKind::Literal(literal) => literal.0.iter().any(u8::is_ascii_alphabetic),
+        _ => false,
+    };
+    let exact = rare.is_empty() && !parts.iter().any(has_case);
+    let rare = rare.chars().unique().map(|letter| Prefilter::Contains(letter.into()));
+    (any_of(rare.chain([Prefilter::ContainsAnyCase(text)])), exact)
+}
+
+/// The text of a literal, or of a class of one ASCII letter in both cases. With it comes the
+/// class's third member, since `k` and `s` each have a case outside ASCII.
+fn any_case(part: &Hir) -> Option<(String, String)> {
+    match part.kind() {
+        HirKind::Literal(literal) => Some((str::from_utf8(&literal.0).ok()?.into(), String::new())),
+        HirKind::Class(Class::Unicode(class)) => {
+            let members = class.iter().flat_map(|range| range.start()..=range.end());
+            match members.take(4).collect_vec()[..] {
+                [upper @ 'A'..='Z', lower, ref rare @ ..]
+                    if lower == upper.to_ascii_lowercase()
+                        && matches!(rare, [] | ['\u{17f}' | '\u{212a}']) =>
+                {
+                    Some((lower.into(), rare.iter().collect()))
+                }
+                _ => None,
+            }
+        }
+        _ => None,
     }
 }
 

@@ -4,7 +4,6 @@
 //! control characters in strings, and keeps numbers as they were written.
 
 use bumpalo::{Bump, collections::String as ArenaString};
-use memchr::memchr2;
 
 use super::extract::Stop;
 
@@ -13,6 +12,25 @@ const BAD_ARRAY: &str = "Value is array, but can't find closing ']' symbol";
 const BAD_STRING: &str = "Value is string, but can't find closing '\"' symbol";
 const BAD_VALUE: &str = "Unknown value type";
 const BAD_JSON: &str = "Malformed JSON error";
+
+/// The place of the first byte that is below `least` or is one of `marks`, all of them ASCII.
+/// Fields are mostly too short to repay a call of `memchr`, so it tests eight bytes in a word.
+#[inline(always)]
+pub fn first_of(text: &[u8], least: u8, marks: [u8; 2]) -> Option<usize> {
+    const ONES: u64 = u64::MAX / 255;
+    let below = |word: u64, least: u8| word.wrapping_sub(ONES * u64::from(least)) & !word;
+    let (chunks, rest) = text.as_chunks();
+    for (index, &chunk) in chunks.iter().enumerate() {
+        let word = u64::from_le_bytes(chunk);
+        let equal = |mark: u8| below(word ^ (ONES * u64::from(mark)), 1);
+        let found = (below(word, least) | equal(marks[0]) | equal(marks[1])) & (ONES * 0x80);
+        if found != 0 {
+            return Some(8 * index + found.trailing_zeros() as usize / 8);
+        }
+    }
+    let at = rest.iter().position(|byte| *byte < least || marks.contains(byte))?;
+    Some(8 * chunks.len() + at)
+}
 
 /// The text between two quotes.
 #[derive(Clone, Copy)]
@@ -27,7 +45,7 @@ impl<'a> Quoted<'a> {
     pub fn at(text: &'a str, open: usize) -> Option<(Self, usize)> {
         let (mut at, mut escaped) = (open + 1, false);
         loop {
-            at += memchr2(b'"', b'\\', text.as_bytes().get(at..)?)?;
+            at += first_of(text.as_bytes().get(at..)?, 0, [b'"', b'\\'])?;
             if text.as_bytes()[at] == b'"' {
                 return Some((Self { raw: &text[open + 1..at], escaped }, at + 1));
             }
@@ -177,6 +195,20 @@ impl<'a> Scanner<'a> {
                     }
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::first_of;
+
+    #[test]
+    fn the_first_mark_is_found_beside_any_byte() {
+        for (first, second) in (0..=255).flat_map(|a| (0..=255).map(move |b| (a, b))) {
+            let text = [b'a', first, second, b'a', b'a', b'a', b'a', b'a', b'=', b'a'];
+            let expected = text.iter().position(|&b| b <= b' ' || b == b'=' || b == b'"');
+            assert_eq!(first_of(&text, b'!', [b'=', b'"']), expected);
         }
     }
 }

@@ -25,8 +25,9 @@ use crate::{
 };
 
 const FIRST_UNITS: usize = 4;
-const NEAR_FRACTION: i64 = 64;
-const MIN_NEAR_NANOS: i64 = 3600 * SECOND;
+const FIRST_WINDOW_NANOS: i64 = 3600 * SECOND;
+const MIN_GROWTH: usize = 4;
+const MAX_GROWTH: usize = 24;
 const ENTRY_OVERHEAD_BYTES: usize = 200;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,34 +75,37 @@ impl Entry {
 }
 
 impl Entries {
-    /// The entries, in the task's order. The near end of a long range is tried first: it often
-    /// has enough, and then the indexes of the other days are never read.
+    /// The entries, in the task's order. A long range is read in widening windows from its near
+    /// end, which often has enough, and then the indexes of the other days are never read.
     pub async fn fetch(self, source: Source<'_>) -> Result<Vec<Entry>> {
-        let TimeRange { start, end } = self.time;
-        let length = end.0.saturating_sub(start.0);
-        if length < 4 * MIN_NEAR_NANOS {
-            return self.fetch_at_once(source).await;
-        }
-        let near = (length / NEAR_FRACTION).max(MIN_NEAR_NANOS);
-        let split = |middle| [TimeRange::new(start, middle), TimeRange::new(middle, end)];
-        let [first, second] = match self.order {
-            Order::OldestFirst => split(start.plus_nanos(near)),
-            Order::NewestFirst => {
-                let [older, newer] = split(end.plus_nanos(-near));
-                [newer, older]
+        let (mut rest, mut window_nanos, mut entries) = (self.time, FIRST_WINDOW_NANOS, Vec::new());
+        while entries.len() < self.limit && !rest.is_empty() {
+            let mut time = rest;
+            match self.order {
+                _ if rest.end.0.saturating_sub(rest.start.0) / 4 < window_nanos => {
+                    rest = TimeRange::EMPTY
+                }
+                Order::OldestFirst => {
+                    time.end = rest.start.plus_nanos(window_nanos);
+                    rest.start = time.end;
+                }
+                Order::NewestFirst => {
+                    time.start = rest.end.plus_nanos(-window_nanos);
+                    rest.end = time.start;
+                }
             }
-        };
-        let mut entries = Self { time: first, ..self.clone() }.fetch_at_once(source).await?;
-        let rest = Self { time: second, limit: self.limit - entries.len(), ..self };
-        entries.extend(rest.fetch_at_once(source).await?);
+            let limit = self.limit - entries.len();
+            entries.extend(Self { time, limit, ..self.clone() }.fetch_at_once(source).await?);
+            // Twice what the lines so far suggest, since each window costs round trips.
+            let growth = (2 * self.limit / entries.len().max(1)).clamp(MIN_GROWTH, MAX_GROWTH);
+            let growth = if entries.is_empty() { MAX_GROWTH } else { growth };
+            window_nanos = window_nanos.saturating_mul(growth as i64);
+        }
         Ok(entries)
     }
 
     async fn fetch_at_once(self, source: Source<'_>) -> Result<Vec<Entry>> {
         let (time, order, limit) = (self.time, self.order, self.limit);
-        if limit == 0 {
-            return Ok(Vec::new());
-        }
         let keys = selector_keys(source.query.tenant(), &self.logs.matchers);
         let replies: Vec<Vec<Entry>> = source.scatter(keys, time, Task::Entries(self)).await?;
         let mut entries: Vec<_> = replies.into_iter().flatten().collect();
@@ -139,7 +143,8 @@ impl Entries {
         let pipeline = Pipeline::new(&self.logs.stages, Wanted::All)?;
         let Self { logs: LogQuery { matchers, .. }, time, order, limit } = self;
         let prefilter = pipeline.prefilter();
-        let select = Select { matchers, time, prefilter, lines: true, metadata: true };
+        let kept = pipeline.keeps_every_line().then_some(limit);
+        let select = Select { prefilter, limit: kept, ..Select::all(matchers, time) };
         let scan = scan(shard, select, order).await?;
         let bound = if order == Order::NewestFirst { i64::MIN } else { i64::MAX };
         let search = Arc::new(Search {

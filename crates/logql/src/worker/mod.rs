@@ -1,5 +1,6 @@
 //! The half of a query that runs beside the data, and the tasks that the other half sends it.
 
+mod counter;
 mod entries;
 mod lookup;
 mod samples;

@@ -12,16 +12,14 @@ use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp};
 use treering_eval::{Grid, Grouping, Groups};
 use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
-use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, each_unit};
+use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit};
 use crate::{
-    panes::{Pane, Panes, Windows},
+    panes::{Panes, Windows},
     pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
 };
 
 const GROUP_OVERHEAD_BYTES: usize = 128;
-/// How many kinds of metadata are summed at once, which are searched one by one.
-const MAX_KINDS: usize = 12;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Samples {
@@ -104,17 +102,29 @@ impl Samples {
         let uses_line = pipeline.steps_use_line();
         let lines = uses_line || pipeline.tests_line() || measure == Measure::Bytes;
         let (matchers, prefilter) = (range.logs.matchers, pipeline.prefilter());
-        let select = Select { matchers, time: windows.time(), prefilter, lines, metadata: true };
+        let is_required = |name: &str| matchers.iter().any(|m| m.name() == name && !m.matches(""));
+        let metadata = pipeline.wanted().metadata(is_required);
+        let select = Select { prefilter, lines, metadata, ..Select::all(matchers, windows.time()) };
         let Scan { streams, mut units } = scan(shard, select, Order::OldestFirst).await?;
         let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
         let metadata = pipeline.wanted().metadata(in_all);
         units.iter_mut().for_each(|unit| unit.project(lines, metadata.as_deref()));
 
-        let (query, op, settled) = (shard.query.clone(), range.op, Vec::new());
+        let (query, op, (settled, groups)) = (shard.query.clone(), range.op, Default::default());
         let by_labels = !uses_line && measure != Measure::Value;
-        let mut plan =
-            Plan { query, op, measure, by_labels, windows, grouping, pipeline, streams, settled };
-        plan.settled = plan.settle();
+        let mut plan = Plan {
+            query,
+            op,
+            measure,
+            by_labels,
+            windows,
+            grouping,
+            pipeline,
+            streams,
+            settled,
+            groups,
+        };
+        (plan.settled, plan.groups) = plan.settle();
         let plan = Arc::new(plan);
         let mut total = Partials::default();
         let start = |unit| Some(plan.clone().read(unit));
@@ -134,9 +144,11 @@ enum Measure {
 
 /// What a stream's labels alone say of its lines.
 enum Settled {
-    Open,
+    /// Streams with the same number treat equal metadata alike.
+    Open(usize),
     Dropped,
-    Group(Labels),
+    /// Its place in [`Plan::groups`].
+    Group(Range<usize>),
 }
 
 struct Plan {
@@ -150,6 +162,8 @@ struct Plan {
     pipeline: Pipeline,
     streams: Arc<[Labels]>,
     settled: Vec<Settled>,
+    /// The packed labels of settled groups.
+    groups: String,
 }
 
 /// One task's buffers.
@@ -159,163 +173,191 @@ struct Scratch {
     arena: Bump,
     group: String,
     lines_since_turn: usize,
+    /// For each kind of metadata in a block, the [`Settled::Open`] number it last had, and its group.
+    kinds: Vec<(usize, Option<u32>)>,
+}
+
+impl Scratch {
+    #[inline]
+    async fn take_turn(&mut self) {
+        self.lines_since_turn += 1;
+        if self.lines_since_turn.is_multiple_of(LINES_PER_TURN) {
+            tokio::task::yield_now().await;
+        }
+    }
 }
 
 impl Plan {
-    fn settle(&self) -> Vec<Settled> {
-        let Scratch { mut arena, mut group, .. } = Scratch::default();
-        let settle = |labels: &Labels| {
-            let metadata = self.pipeline.wanted().metadata(|name| labels.get(name).is_some());
-            if !self.by_labels || metadata.is_none_or(|names| !names.is_empty()) {
-                return Settled::Open;
+    fn settle(&self) -> (Vec<Settled>, String) {
+        let (Scratch { mut arena, mut group, .. }, mut groups) =
+            (Scratch::default(), String::with_capacity(1024));
+        let wanted = self.pipeline.wanted();
+        let can_settle = self.by_labels && wanted.metadata(|_| true).is_some_and(|n| n.is_empty());
+        let read = wanted.metadata(|_| false).filter(|_| self.by_labels);
+        let (mut stream, mut first_alike) = (Vec::new(), foldhash::HashMap::default());
+        let settled = self.streams.iter().enumerate().map(|(number, labels)| {
+            let Some(read) = &read else { return Settled::Open(number) };
+            stream.clear();
+            stream.extend(labels.iter().filter(|(name, _)| read.iter().any(|own| own == name)));
+            if !can_settle || stream.len() < read.len() {
+                return Settled::Open(*first_alike.entry(stream.clone()).or_insert(number));
             }
             arena.reset();
-            let stream: Vec<_> = labels.iter().collect();
             match self.sample(Record::new(&arena, &stream, Timestamp(0), ""), &mut group) {
-                Ok(Some(_)) => Settled::Group(Labels::from_packed(&group)),
+                Ok(Some(_)) => {
+                    if !groups.ends_with(&group) {
+                        groups.push_str(&group);
+                    }
+                    Settled::Group(groups.len() - group.len()..groups.len())
+                }
                 Ok(None) => Settled::Dropped,
                 // It is a failure only if the stream has a line in some window.
-                Err(_) => Settled::Open,
+                Err(_) => Settled::Open(number),
             }
-        };
-        self.streams.iter().map(settle).collect()
+        });
+        (settled.collect(), groups)
     }
 
     async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
         let mut scratch = Scratch::default();
-        unit.take_tallies(|tally| self.take_tally(tally, &mut scratch.partials));
+        let mut counter = Counter::new(&self.query, self.windows, unit.time());
+        unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
         for block in unit.read().await? {
             let block = block?;
+            scratch.kinds.clear();
+            scratch.kinds.resize(block.kind_count(), (usize::MAX, None));
             for run in block.runs() {
-                self.read_run(&block, run, &mut scratch).await?;
+                if self.by_labels {
+                    self.count_run(&block, run, &mut counter, &mut scratch).await?;
+                } else {
+                    self.read_run(&block, run, &counter, &mut scratch).await?;
+                }
+            }
+            if counter.is_full() {
+                counter.drain_into(&mut scratch.partials, self.op);
+                scratch.partials.charge(&self.query)?;
             }
             tokio::task::yield_now().await;
         }
+        counter.drain_into(&mut scratch.partials, self.op);
         scratch.partials.charge(&self.query).map(|()| scratch.partials)
     }
 
-    fn take_tally(&self, tally: &Tally, partials: &mut Partials) -> bool {
-        let (pane, last) = self.windows.locate(tally.first);
+    #[inline]
+    fn take_tally(&self, tally: &Tally, counter: &mut Counter) -> bool {
+        let slot = counter.slot_of(tally.first, 0);
+        let (pane, last) = counter.slot(slot);
         match (&self.settled[tally.stream], pane) {
             (Settled::Dropped, _) => true,
             _ if tally.last > last => false,
             (_, None) => true,
-            (Settled::Group(labels), Some(pane)) if !self.pipeline.tests_line() => {
+            (Settled::Group(labels), Some(_)) if !self.pipeline.tests_line() => {
                 let amount =
                     if self.measure == Measure::One { tally.entries } else { tally.line_bytes };
-                partials.update(labels.iter(), |panes| {
-                    panes.add(self.op, pane, tally.first, amount as f64)
-                });
+                let group = counter.group(&self.groups[labels.clone()]);
+                counter.add(group, slot, amount);
                 true
             }
             _ => false,
         }
     }
 
-    async fn read_run(&self, block: &Block, run: &Run, scratch: &mut Scratch) -> Result<()> {
-        let settled = match &self.settled[run.stream] {
-            Settled::Dropped => return Ok(()),
-            Settled::Group(labels) => Some(labels),
-            Settled::Open => None,
-        };
-        let stream: Vec<_> =
-            if settled.is_none() { self.streams[run.stream].iter().collect() } else { Vec::new() };
-        let mut start = run.rows.start;
-        while start < run.rows.end {
-            let times = &block.times()[start..run.rows.end];
-            let (pane, last) = self.windows.locate(times[0]);
-            let rows =
-                start..start + times.partition_point(|&time| time <= last).min(LINES_PER_TURN);
-            start = rows.end;
-            scratch.lines_since_turn += rows.len();
-            match (pane, settled) {
-                (None, _) => {}
-                (Some(pane), Some(labels)) => {
-                    if let Some(total) = self.total(block, rows) {
-                        scratch.partials.update(labels.iter(), |panes| {
-                            panes.add(self.op, pane, last, total as f64)
-                        });
-                    }
-                }
-                (Some(pane), None) if self.by_labels => {
-                    self.read_kinds(block, rows, &stream, pane, scratch)?
-                }
-                (Some(pane), None) => {
-                    for row in rows.filter(|&row| self.pipeline.admits(block.line(row))) {
-                        self.read_line((block, row), &stream, pane, None, scratch)?;
-                    }
-                }
-            }
-            if scratch.lines_since_turn >= LINES_PER_TURN {
-                scratch.lines_since_turn = 0;
-                tokio::task::yield_now().await;
-            }
-        }
-        scratch.partials.charge(&self.query)
-    }
-
-    /// The count or the bytes of the rows that pass the line tests, if any does.
-    fn total(&self, block: &Block, rows: Range<usize>) -> Option<usize> {
-        if self.measure == Measure::One && !self.pipeline.tests_line() {
-            return Some(rows.len());
-        }
-        rows.filter_map(|row| self.amount(block.line(row))).reduce(|a, b| a + b)
-    }
-
-    #[inline]
-    fn amount(&self, line: &str) -> Option<usize> {
-        self.pipeline
-            .admits(line)
-            .then(|| if self.measure == Measure::One { 1 } else { line.len() })
-    }
-
-    /// Sums the rows with equal metadata, and lets the first of each kind stand for them all.
-    fn read_kinds(
+    /// Sums a run whose labels decide its groups. The pipeline runs once for each kind of metadata.
+    async fn count_run(
         &self,
         block: &Block,
-        mut rows: Range<usize>,
-        stream: &StreamLabels<'_>,
-        pane: Pane,
+        run: &Run,
+        counter: &mut Counter,
         scratch: &mut Scratch,
     ) -> Result<()> {
-        while !rows.is_empty() {
-            let (mut kinds, mut count) = ([("", 0, 0); MAX_KINDS], 0);
-            while count < MAX_KINDS
-                && let Some(row) = rows.next()
-            {
-                let Some(amount) = self.amount(block.line(row)) else { continue };
-                let metadata = block.metadata(row).packed();
-                match kinds[..count].iter_mut().find(|(own, ..)| *own == metadata) {
-                    Some((.., total)) => *total += amount,
-                    None => (kinds[count], count) = ((metadata, row, amount), count + 1),
-                }
+        let (settled, likeness) = match &self.settled[run.stream] {
+            Settled::Dropped => return Ok(()),
+            Settled::Group(labels) => (Some(counter.group(&self.groups[labels.clone()])), 0),
+            &Settled::Open(number) => (None, number),
+        };
+        let (mut stream, mut slot, mut rest) = (Vec::new(), 0, run.rows.clone());
+        let (times, kinds, tests_line) = (block.times(), block.kinds(), self.pipeline.tests_line());
+        while !rest.is_empty() {
+            slot = counter.slot_of(times[rest.start], slot);
+            let (pane, last) = counter.slot(slot);
+            let count = match &times[rest.clone()] {
+                [.., end] if *end <= last => rest.len(),
+                times => times.iter().take_while(|&&time| time <= last).count(),
+            };
+            let rows = rest.start..rest.start + count;
+            rest.start = rows.end;
+            if pane.is_none() {
+                continue;
+            } else if let (Some(group), Measure::One, false) = (settled, self.measure, tests_line) {
+                counter.add(group, slot, count as u64);
+                continue;
             }
-            for &(_, row, total) in &kinds[..count] {
-                self.read_line((block, row), stream, pane, Some(total as f64), scratch)?;
+            for row in rows {
+                if tests_line {
+                    scratch.take_turn().await;
+                    if !self.pipeline.admits(block.line(row)) {
+                        continue;
+                    }
+                }
+                let kind = kinds[row] as usize;
+                if settled.is_none() && scratch.kinds[kind].0 != likeness {
+                    if stream.is_empty() {
+                        stream.extend(self.streams[run.stream].iter());
+                    }
+                    let passes = self.sample_row((block, row), &stream, scratch)?.is_some();
+                    scratch.kinds[kind] = (likeness, passes.then(|| counter.group(&scratch.group)));
+                    counter.charge()?;
+                    scratch.take_turn().await;
+                }
+                if let Some(group) = settled.or(scratch.kinds[kind].1) {
+                    let is_count = self.measure == Measure::One;
+                    counter.add(
+                        group,
+                        slot,
+                        if is_count { 1 } else { block.line(row).len() as u64 },
+                    );
+                }
             }
         }
         Ok(())
     }
 
-    /// Adds a line's sample, or `total` in its place.
+    async fn read_run(
+        &self,
+        block: &Block,
+        run: &Run,
+        counter: &Counter,
+        scratch: &mut Scratch,
+    ) -> Result<()> {
+        let (stream, mut slot) = (self.streams[run.stream].iter().collect::<Vec<_>>(), 0);
+        for row in run.rows.clone() {
+            let time = block.times()[row];
+            slot = counter.slot_of(time, slot);
+            if let Some(pane) = counter.slot(slot).0
+                && self.pipeline.admits(block.line(row))
+                && let Some(value) = self.sample_row((block, row), &stream, scratch)?
+            {
+                let add = |panes: &mut Panes| panes.add(self.op, pane, time, value);
+                scratch.partials.update(LabelsRef::from_packed(&scratch.group), add);
+                scratch.partials.charge(&self.query)?;
+            }
+            scratch.take_turn().await;
+        }
+        Ok(())
+    }
+
+    /// A row's sample, if it passes. Its group is left in the scratch.
     #[inline]
-    fn read_line(
+    fn sample_row(
         &self,
         (block, row): (&Block, usize),
         stream: &StreamLabels<'_>,
-        pane: Pane,
-        total: Option<f64>,
-        Scratch { partials, arena, group, .. }: &mut Scratch,
-    ) -> Result<()> {
-        let time = block.times()[row];
+        Scratch { arena, group, .. }: &mut Scratch,
+    ) -> Result<Option<f64>> {
         arena.reset();
-        let mut record = Record::new(arena, stream, time, block.line(row));
+        let mut record = Record::new(arena, stream, block.times()[row], block.line(row));
         record.add_metadata(block.metadata(row));
-        if let Some(value) = self.sample(record, group)? {
-            let add = |panes: &mut Panes| panes.add(self.op, pane, time, total.unwrap_or(value));
-            partials.update(LabelsRef::from_packed(group), add);
-        }
-        partials.charge(&self.query)
+        self.sample(record, group)
     }
 
     /// Runs the pipeline, and packs the labels of the sample's group.

@@ -193,3 +193,42 @@ async fn functions_take_any_arguments_without_a_panic() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn expressions_that_storage_answers_match_as_the_regex_library_does() {
+    const WORDS: &[&str] = &[
+        "error",
+        "ERROR",
+        "Disk",
+        "diſk",
+        "DIS\u{212a}",
+        "É",
+        "é",
+        "Ab12Cd",
+        "f00D",
+        " ",
+        "-",
+        "7",
+    ];
+    let mut generator = Generator::new(7);
+    let mut text = |most| {
+        let count = generator.0.random_range(1..most);
+        (0..count).map(|_| generator.pick(WORDS)).collect::<String>()
+    };
+    let lines: Vec<_> =
+        (0..600).map(|n| Line::new(r#"app="a""#, START + 1 + n, &text(6), "")).collect();
+    let shapes =
+        ["(?i)A", "(?i)A|B", "A|B", "A(?i:B)", "(?i)(A).*B", "(?i)^A", "(?i)(A)+B", "[Ee]rrorA"];
+    for layout in [Layout::Head, Layout::Compacted] {
+        let store = Store::new(layout, &lines).await;
+        for (shape, op) in shapes.iter().cycle().zip(["|~", "|~", "!~"].iter().cycle()).take(240) {
+            let pattern = shape.replace('B', &text(3)).replacen('A', &text(3), 1);
+            let regex = regex::Regex::new(&pattern).unwrap();
+            let passing = lines.iter().filter(|line| regex.is_match(&line.text) == (*op == "|~"));
+            let query = format!("{{app=`a`}} {op} `{pattern}`");
+            let found = store.range(&query, &[("limit", "5000")]).await.unwrap();
+            let count: usize = items(&found).iter().map(|own| items(&own["values"]).len()).sum();
+            assert_eq!(count, passing.count(), "{layout:?} {query}");
+        }
+    }
+}

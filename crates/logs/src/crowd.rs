@@ -1,0 +1,101 @@
+//! Finds repeats in streams whose runs nearly all overlap, as after a backfill in random order.
+//!
+//! Comparing such runs in pairs is quadratic. Instead one pass over their blocks finds the times
+//! that a stream has twice, and a second decodes only the entries at those times.
+
+use std::sync::Arc;
+
+use hashbrown::HashSet;
+use itertools::Itertools;
+use tokio::sync::OnceCell;
+use treering_core::Result;
+
+use crate::{block::Rows, source::Piece};
+
+/// More entries than this are dealt into rounds, which bounds the memory.
+const ROUND_ROWS: usize = 8 << 20;
+const BLOCKS_AT_ONCE: usize = 32;
+
+/// The crowded runs of one database. The first reader that needs its repeats finds them for all.
+pub(crate) struct Crowd {
+    /// In source order.
+    members: Vec<Piece>,
+    repeats: OnceCell<Vec<Vec<u32>>>,
+}
+
+impl Crowd {
+    pub fn new(members: Vec<Piece>) -> Arc<Self> {
+        Arc::new(Self { members, repeats: OnceCell::new() })
+    }
+
+    /// The rows of a member that an earlier one also has, rising.
+    pub async fn repeats_of(&self, member: usize) -> Result<&[u32]> {
+        Ok(&self.repeats.get_or_try_init(|| self.find_repeats()).await?[member])
+    }
+
+    async fn find_repeats(&self) -> Result<Vec<Vec<u32>>> {
+        let runs = self.members.iter().flat_map(|p| p.picks.iter().map(|pick| p.run(pick)));
+        let rounds = runs.map(|run| run.count as usize).sum::<usize>().div_ceil(ROUND_ROWS) as u64;
+        let mut repeats = vec![Vec::new(); self.members.len()];
+        for round in 0..rounds {
+            let is_due = |instant: u64| ((instant >> 32) * rounds) >> 32 == round;
+            let mut all = Vec::new();
+            self.each_block(|_, piece, rows| {
+                all.extend(instants(piece, rows).map(|own| own.2).filter(|&own| is_due(own)));
+                Ok(())
+            })
+            .await?;
+            all.sort_unstable();
+            let pairs = all.into_iter().tuple_windows();
+            let tied: HashSet<_> = pairs.filter_map(|(a, b)| (a == b).then_some(a)).collect();
+            if tied.is_empty() {
+                continue;
+            }
+
+            let mut seen = HashSet::new();
+            self.each_block(|member, piece, rows| {
+                let ties = instants(piece, rows).filter(|own| tied.contains(&own.2)).collect_vec();
+                let texts = rows.texts(&ties.iter().map(|tie| tie.0).collect_vec())?;
+                for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
+                    let (time, ordinal) = (rows.times[row as usize], rows.ordinal(row as usize));
+                    if !seen.insert((stream, ordinal, time, piece.source.form.digest(text))) {
+                        repeats[member].push(row);
+                    }
+                }
+                Ok(())
+            })
+            .await?;
+        }
+        repeats.iter_mut().for_each(|rows| rows.sort_unstable());
+        Ok(repeats)
+    }
+
+    async fn each_block(
+        &self,
+        mut visit: impl FnMut(usize, &Piece, &Rows) -> Result<()>,
+    ) -> Result<()> {
+        let of_sources = self.members.chunk_by(Piece::shares_source);
+        let batches = of_sources.flat_map(|own| own.chunks(BLOCKS_AT_ONCE)).collect_vec();
+        let mut member = 0;
+        for pieces in batches {
+            let (source, blocks) =
+                (&pieces[0].source, pieces.iter().map(|p| p.block).collect_vec());
+            for (piece, rows) in pieces.iter().zip(source.open(&blocks).await?) {
+                visit(member, piece, &rows).map_err(|error| source.blame(error))?;
+                member += 1;
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Each picked row, its stream, and a hash of its stream and time.
+fn instants<'a>(piece: &'a Piece, rows: &'a Rows) -> impl Iterator<Item = (u32, u32, u64)> {
+    piece.picks.iter().flat_map(move |pick| {
+        piece.run(pick).rows().map(move |row| {
+            let time = rows.times[row].to_le_bytes();
+            (row as u32, pick.stream, treering_columns::token_hash(&time, pick.stream.into()))
+        })
+    })
+}
