@@ -5,10 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use treering_core::{
-    Bounds, DatabaseId, Error, FileList, Query, Result, Selection, Signal, Snapshot, TimeRange,
-    Timestamp,
+    Bounds, DatabaseId, Error, Extent, FileList, Query, Result, Selection, Signal, Snapshot,
+    TimeRange, Timestamp, Weigh,
 };
 
 use crate::{
@@ -27,17 +26,13 @@ use crate::{
 
 const PARALLEL_DATABASES: usize = 128;
 
-/// What has been learnt of one database. Both parts are keyed by version, so neither goes stale.
-#[derive(Default)]
-struct Known {
-    lists: [Option<(u64, FileList)>; 3],
-    dormant: (u64, Arc<OnceCell<Arc<Manifest>>>),
-}
+/// Each signal's last file list from a database's owner, with its version.
+type Lists = [Option<(u64, FileList)>; 3];
 
 pub(crate) struct Reader {
     cx: Arc<Context>,
     writer: Arc<Writer>,
-    known: Mutex<BTreeMap<DatabaseId, Known>>,
+    known: Mutex<BTreeMap<DatabaseId, Lists>>,
 }
 
 impl Reader {
@@ -47,7 +42,7 @@ impl Reader {
 
     pub async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         let map = self.fresh_map().await?;
-        self.forget_expired(&map);
+        self.forget_unowned(&map);
         let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
         let snapshots = stream::iter(databases)
@@ -132,25 +127,20 @@ impl Reader {
         if version == 0 {
             return Ok(Arc::default());
         }
-        let cell = {
-            let mut known = self.known.lock();
-            let known = known.entry(id).or_default();
-            if known.dormant.0 < version {
-                *known = Known { dormant: (version, Arc::default()), ..Known::default() };
-            }
-            known.dormant.1.clone()
-        };
-        let load = || async {
+        let load = async {
             query.inspect(|query| query.record(|stats| stats.requests += 1));
             let manifest = Stored::load(&self.cx.data, id).await?.manifest;
             if manifest.version >= version {
-                return Ok(manifest);
+                return Ok(Arc::unwrap_or_clone(manifest));
             }
             let cause =
                 format!("it is missing or older than version {version}, which the map names");
             Err(Error::Corrupt(cause).in_object(layout::manifest(id)))
         };
-        cell.get_or_try_init(load).await.cloned()
+        // Never on disk: a bucket that is restored from a copy gives versions new meanings.
+        let identity =
+            u128::from(id.epoch) << 96 | u128::from(id.range) << 64 | u128::from(version);
+        self.cx.env.cache.get_or_load(identity, Extent::default(), load).await
     }
 
     fn with_list<R>(
@@ -159,13 +149,18 @@ impl Reader {
         signal: Signal,
         action: impl FnOnce(&mut Option<(u64, FileList)>) -> R,
     ) -> R {
-        action(&mut self.known.lock().entry(id).or_default().lists[signal as usize])
+        action(&mut self.known.lock().entry(id).or_default()[signal as usize])
     }
 
-    fn forget_expired(&self, map: &Map) {
-        let (mut known, first) = (self.known.lock(), map.epochs.first().map_or(0, |e| e.id));
-        while let Some(expired) = known.first_entry().filter(|entry| entry.key().epoch < first) {
-            expired.remove();
-        }
+    fn forget_unowned(&self, map: &Map) {
+        self.known.lock().retain(|&id, _| map.holding(id).and_then(Holding::owner).is_some());
+    }
+}
+
+impl Weigh for Manifest {
+    fn weight_bytes(&self) -> usize {
+        let files = self.tables.iter().flat_map(|table| table.files.iter());
+        let listed = files.map(|file| size_of_val(file) + file.name.len() + file.summary.len());
+        size_of::<Self>() + size_of_val(&*self.logs) + listed.sum::<usize>()
     }
 }

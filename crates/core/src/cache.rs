@@ -1,44 +1,70 @@
-//! A node's memory cache. Entries are keyed by immutable file identity, so none can go stale.
+//! A node's caches of what is in the bucket. Entries are keyed by immutable identity, so none can
+//! go stale.
 
 use std::{
     any::{Any, TypeId},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
+use async_trait::async_trait;
+use bytes::Bytes;
 use quick_cache::{Weighter, sync};
 
-use crate::Extent;
+use crate::{Extent, Result, files::Fetcher};
 
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// Few, because no entry can be larger than its shard.
 const SHARDS: usize = 4;
 
+/// The memory that a cached value holds.
+pub trait Weigh: Send + Sync + 'static {
+    fn weight_bytes(&self) -> usize;
+}
+
+/// A second tier for blocks as they are stored, which outlives the process. It may forget any
+/// block, but must never give one that was put under another key or by another cluster.
+#[async_trait]
+pub trait Disk: Send + Sync + 'static {
+    async fn get(&self, key: u128) -> Option<Bytes>;
+
+    /// Returns at once.
+    fn put(&self, key: u128, block: &[u8]);
+
+    async fn clear(&self);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct Slot {
-    pub file: u128,
-    pub extent: Extent,
-    pub kind: TypeId,
+struct Slot {
+    object: u128,
+    extent: Extent,
+    kind: TypeId,
+}
+
+impl Slot {
+    fn of<T: 'static>(object: u128, extent: Extent) -> Self {
+        Self { object, extent, kind: TypeId::of::<T>() }
+    }
 }
 
 #[derive(Clone)]
-pub(crate) struct Entry {
+struct Entry {
     value: Arc<dyn Any + Send + Sync>,
     bytes: usize,
 }
 
 impl Entry {
-    pub fn new<T: Send + Sync + 'static>(value: Arc<T>, bytes: usize) -> Self {
-        Self { value, bytes }
+    fn new<T: Weigh>(value: Arc<T>) -> Self {
+        Self { bytes: value.weight_bytes(), value }
     }
 
-    pub fn value<T: Send + Sync + 'static>(self) -> Arc<T> {
+    fn value<T: Weigh>(self) -> Arc<T> {
         self.value.downcast().expect("a slot names its entry's type")
     }
 }
 
 #[derive(Clone)]
-pub(crate) struct ByBytes;
+struct ByBytes;
 
 impl Weighter<Slot, Entry> for ByBytes {
     fn weight(&self, _: &Slot, entry: &Entry) -> u64 {
@@ -47,8 +73,16 @@ impl Weighter<Slot, Entry> for ByBytes {
 }
 
 /// Holds whole files that this node wrote, blocks that it read, and what was decoded from them.
+///
+/// An entry is named by an object's identity, an extent in it, and the type of the value.
 #[derive(Clone)]
-pub struct Cache(pub(crate) Arc<sync::Cache<Slot, Entry, ByBytes>>);
+pub struct Cache(Arc<Tiers>);
+
+struct Tiers {
+    memory: sync::Cache<Slot, Entry, ByBytes>,
+    disk: OnceLock<Arc<dyn Disk>>,
+    fetcher: Arc<Fetcher>,
+}
 
 impl Cache {
     pub fn new(capacity_bytes: u64) -> Self {
@@ -59,15 +93,63 @@ impl Cache {
             .build()
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
-        Self(Arc::new(sync::Cache::with_options(options, ByBytes, hasher, lifecycle)))
+        let memory = sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
+        Self(Arc::new(Tiers { memory, disk: OnceLock::new(), fetcher: Arc::default() }))
+    }
+
+    /// Adds the second tier, once. It comes late because it must know which cluster this is.
+    pub fn attach(&self, disk: Arc<dyn Disk>) {
+        self.0.disk.get_or_init(|| disk);
     }
 
     /// Evicts what no longer fits.
     pub fn resize(&self, capacity_bytes: u64) {
-        self.0.set_capacity(capacity_bytes);
+        self.0.memory.set_capacity(capacity_bytes);
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.0.weight()
+        self.0.memory.weight()
+    }
+
+    pub fn clear_memory(&self) {
+        self.0.memory.clear();
+    }
+
+    pub async fn clear_disk(&self) {
+        if let Some(disk) = self.disk() {
+            disk.clear().await;
+        }
+    }
+
+    /// Runs `load` only if the value is absent, and once however many callers ask at a time.
+    pub async fn get_or_load<T: Weigh>(
+        &self,
+        object: u128,
+        extent: Extent,
+        load: impl Future<Output = Result<T>>,
+    ) -> Result<Arc<T>> {
+        let slot = Slot::of::<T>(object, extent);
+        let load = async { load.await.map(|value| Entry::new(Arc::new(value))) };
+        self.0.memory.get_or_insert_async(&slot, load).await.map(Entry::value)
+    }
+
+    pub(crate) fn get<T: Weigh>(&self, object: u128, extent: Extent) -> Option<Arc<T>> {
+        self.0.memory.get(&Slot::of::<T>(object, extent)).map(Entry::value)
+    }
+
+    pub(crate) fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
+        self.0.memory.insert(Slot::of::<T>(object, extent), Entry::new(value));
+    }
+
+    pub(crate) fn remove<T: Weigh>(&self, object: u128, extent: Extent) {
+        self.0.memory.remove(&Slot::of::<T>(object, extent));
+    }
+
+    pub(crate) fn disk(&self) -> Option<&dyn Disk> {
+        self.0.disk.get().map(|disk| &**disk)
+    }
+
+    pub(crate) fn fetcher(&self) -> &Arc<Fetcher> {
+        &self.0.fetcher
     }
 }

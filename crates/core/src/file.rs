@@ -19,7 +19,8 @@ pub struct FileMeta {
     /// Set by [`crate::FileWriter::put`], as are `size` and `checksum`.
     pub name: String,
     pub size: u64,
-    pub checksum: u32,
+    /// XXH3-64. A CRC of blocks that end in their own CRCs would depend only on their lengths.
+    pub checksum: u64,
     /// Which of its engine's layouts the file has. A changed layout takes a new number.
     pub kind: u8,
     /// How many rounds of compaction made it.

@@ -1,41 +1,50 @@
 //! Reads and writes one database's files: checksummed, cached, coalesced and hedged.
 
+mod fetch;
+#[cfg(test)]
+mod tests;
+
 use std::{
-    any::TypeId,
     ops::Range,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+pub(crate) use fetch::Fetcher;
+use fetch::Flight;
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
-    Cache, Error, Extent, FileBuilder, FileMeta, Query, Result,
-    cache::{Entry, Slot},
-    file::open_block,
+    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, file::open_block,
 };
 
 /// Blocks this close are read in one request: a GET costs more than the bytes between them.
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
 const MAX_REQUEST_BYTES: u64 = 16 << 20;
 const PARALLEL_REQUESTS: usize = 16;
-/// A GET is sent again if it takes this long, plus its time at `HEDGE_BYTES_PER_MS`.
-const HEDGE_AFTER: Duration = Duration::from_millis(350);
-const HEDGE_BYTES_PER_MS: u64 = 30_000;
-
-/// The memory that a cached value holds.
-pub trait Weigh: Send + Sync + 'static {
-    fn weight_bytes(&self) -> usize;
-}
 
 /// A file just as it was stored.
 struct WholeFile(Bytes);
+
+/// A block that has been verified.
+struct Block(Bytes);
+
+impl Weigh for WholeFile {
+    fn weight_bytes(&self) -> usize {
+        self.0.len()
+    }
+}
+
+impl Weigh for Block {
+    fn weight_bytes(&self) -> usize {
+        self.0.len()
+    }
+}
 
 /// A handle on the folder of one database's files. Cheap to clone.
 #[derive(Clone)]
@@ -80,39 +89,7 @@ impl Files {
 
     /// Reads blocks, in as few requests as is worthwhile, and returns them in the order given.
     pub async fn blocks(&self, file: &FileMeta, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        let identity = self.identity(file);
-        let whole = self.cached::<WholeFile>(identity, Extent::default());
-        let mut blocks = vec![Bytes::new(); extents.len()];
-        let mut missing = Vec::new();
-        for (index, &extent) in extents.iter().enumerate() {
-            if let Some(whole) = &whole {
-                blocks[index] = self.cut(file, &whole.0, 0, extent)?;
-            } else if let Some(block) = self.cached::<Bytes>(identity, extent) {
-                blocks[index] = Bytes::clone(&block);
-            } else {
-                missing.push(index);
-            }
-        }
-        self.count(|stats| stats.blocks_read += extents.len() as u64);
-
-        missing.sort_unstable_by_key(|&index| extents[index].offset);
-        let mut replies = stream::iter(coalesce(extents, missing))
-            .map(|(range, members)| async move {
-                Ok::<_, Error>((range.start, self.fetch(file, range).await?, members))
-            })
-            .buffer_unordered(PARALLEL_REQUESTS);
-        while let Some((start, bytes, members)) = replies.try_next().await? {
-            for index in members {
-                let mut block = self.cut(file, &bytes, start, extents[index])?;
-                if self.fills_cache {
-                    // A slice would keep the whole reply alive.
-                    block = Bytes::copy_from_slice(&block);
-                    self.keep(identity, extents[index], Arc::new(block.clone()), block.len());
-                }
-                blocks[index] = block;
-            }
-        }
-        Ok(blocks)
+        self.read(file, extents, self.fills_cache).await
     }
 
     /// Reads a block and decodes it once, however many callers ask at the same time.
@@ -124,20 +101,16 @@ impl Files {
     ) -> Result<Arc<T>> {
         let identity = self.identity(file);
         let load = async {
-            let block = self.passing().block(file, extent).await?;
-            let value = decode(block).map_err(|error| self.blame(file, error))?;
-            let weight = value.weight_bytes();
-            Ok(Entry::new(Arc::new(value), weight))
+            let block = self.read(file, &[extent], false).await?.remove(0);
+            decode(block).map_err(|error| self.blame(file, error))
         };
-        let slot = slot::<T>(identity, extent);
-        let entry = if self.fills_cache {
-            self.cache.0.get_or_insert_async(&slot, load).await
-        } else if let Some(entry) = self.cache.0.get(&slot) {
-            Ok(entry)
+        if self.fills_cache {
+            self.cache.get_or_load(identity, extent, load).await
+        } else if let Some(value) = self.cache.get(identity, extent) {
+            Ok(value)
         } else {
-            load.await
-        };
-        entry.map(Entry::value)
+            load.await.map(Arc::new)
+        }
     }
 
     /// Like [`Self::decoded`] for many blocks, with coalesced requests. `decode` is given the
@@ -149,14 +122,19 @@ impl Files {
         mut decode: impl FnMut(usize, Bytes) -> Result<T> + Send,
     ) -> Result<Vec<Arc<T>>> {
         let identity = self.identity(file);
-        let mut values: Vec<_> = extents.iter().map(|&e| self.cached::<T>(identity, e)).collect();
+        let mut values: Vec<_> = extents.iter().map(|&e| self.cache.get(identity, e)).collect();
         let missing: Vec<_> = (0..extents.len()).filter(|&i| values[i].is_none()).collect();
         let wanted: Vec<_> = missing.iter().map(|&index| extents[index]).collect();
-        let blocks = self.passing().blocks(file, &wanted).await?;
+        let blocks = self.read(file, &wanted, false).await?;
         for (index, block) in missing.into_iter().zip(blocks) {
+            // A reader that shared the GET may have decoded it already.
+            values[index] = self.cache.get(identity, extents[index]);
+            if values[index].is_some() {
+                continue;
+            }
             let value = Arc::new(decode(index, block).map_err(|error| self.blame(file, error))?);
             if self.fills_cache {
-                self.keep(identity, extents[index], value.clone(), value.weight_bytes());
+                self.cache.insert(identity, extents[index], value.clone());
             }
             values[index] = Some(value);
         }
@@ -165,7 +143,7 @@ impl Files {
 
     /// What [`Self::keep_derived`] kept for this `part` of a block, if the cache still has it.
     pub fn derived<T: Weigh>(&self, file: &FileMeta, block: Extent, part: u32) -> Option<Arc<T>> {
-        self.cached(self.identity(file), Extent { length: part, ..block })
+        self.cache.get(self.identity(file), Extent { length: part, ..block })
     }
 
     /// Caches something that was worked out from a block, such as one of its columns.
@@ -178,7 +156,7 @@ impl Files {
     ) -> Arc<T> {
         let (value, at) = (Arc::new(value), Extent { length: part, ..block });
         if self.fills_cache {
-            self.keep(self.identity(file), at, value.clone(), value.weight_bytes());
+            self.cache.insert(self.identity(file), at, value.clone());
         }
         value
     }
@@ -186,7 +164,7 @@ impl Files {
     /// Reads the whole file from the store and checks its size and checksum.
     pub async fn verify(&self, file: &FileMeta) -> Result<()> {
         let bytes = self.store.get(&self.path(file)).await?.bytes().await?;
-        if bytes.len() as u64 == file.size && crc32fast::hash(&bytes) == file.checksum {
+        if bytes.len() as u64 == file.size && xxh3_64(&bytes) == file.checksum {
             return Ok(());
         }
         Err(self.blame(file, Error::Corrupt("it differs from its manifest entry".into())))
@@ -199,48 +177,99 @@ impl Files {
 
     /// Frees the cached copy of a file that no manifest lists any more.
     pub fn forget(&self, file: &FileMeta) {
-        self.cache.0.remove(&slot::<WholeFile>(self.identity(file), Extent::default()));
+        self.cache.remove::<WholeFile>(self.identity(file), Extent::default());
     }
 
-    async fn fetch(&self, file: &FileMeta, range: Range<u64>) -> Result<Bytes> {
-        let path = self.path(file);
-        let length = range.end - range.start;
-        let get = || async {
-            self.count(|stats| {
-                stats.requests += 1;
-                stats.bytes_fetched += length;
-            });
-            self.store.get_range(&path, range.clone()).await
+    /// Takes each block from memory, the disk or the store. Those from the last two are left in
+    /// memory only if `keeps`.
+    async fn read(&self, file: &FileMeta, extents: &[Extent], keeps: bool) -> Result<Vec<Bytes>> {
+        let identity = self.identity(file);
+        self.count(|stats| stats.blocks_read += extents.len() as u64);
+        if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {
+            let cut = |&extent| cut(&whole.0, 0, extent).and_then(open_block);
+            let blocks = extents.iter().map(cut).collect::<Result<_>>();
+            return blocks.map_err(|error| self.blame(file, error));
+        }
+        let mut blocks = vec![Bytes::new(); extents.len()];
+        let mut missing = Vec::new();
+        for (index, &extent) in extents.iter().enumerate() {
+            match self.cache.get::<Block>(identity, extent) {
+                Some(block) => blocks[index] = block.0.clone(),
+                None => missing.push(index),
+            }
+        }
+        let mut found = |index: usize, mut block: Bytes| {
+            if keeps {
+                // A slice would keep the whole reply alive.
+                block = Bytes::copy_from_slice(&block);
+                self.cache.insert(identity, extents[index], Arc::new(Block(block.clone())));
+            }
+            blocks[index] = block;
         };
-        let hedge = async {
-            let transfer = Duration::from_millis(length / HEDGE_BYTES_PER_MS);
-            tokio::time::sleep(HEDGE_AFTER + transfer).await;
-            get().await
-        };
-        Ok(tokio::select! { biased; bytes = get() => bytes, bytes = hedge => bytes }?)
+
+        if let Some(disk) = self.cache.disk() {
+            let reads = missing.iter().map(|&index| from_disk(disk, identity, extents[index]));
+            let mut on_disk = join_all(reads).await.into_iter();
+            missing.retain(|&index| on_disk.next().flatten().map(|b| found(index, b)).is_none());
+        }
+
+        let mut replies = stream::iter(self.flights(file, extents, missing))
+            .map(|(Flight { start, bytes }, members)| async move {
+                bytes.await.map(|bytes| (start, bytes, members))
+            })
+            .buffer_unordered(PARALLEL_REQUESTS);
+        while let Some((start, bytes, members)) = replies.try_next().await? {
+            for index in members {
+                let (extent, blame) = (extents[index], |error| self.blame(file, error));
+                let stored = cut(&bytes, start, extent).map_err(blame)?;
+                found(index, open_block(stored.clone()).map_err(blame)?);
+                if let Some(disk) = self.cache.disk().filter(|_| self.fills_cache) {
+                    disk.put(disk_key(identity, extent), &stored);
+                }
+            }
+        }
+        Ok(blocks)
     }
 
-    /// Takes a block out of `bytes`, which begin at `start` in the file.
-    fn cut(&self, file: &FileMeta, bytes: &Bytes, start: u64, extent: Extent) -> Result<Bytes> {
-        let from = (u64::from(extent.offset) - start) as usize;
-        let block = match bytes.get(from..from + extent.length as usize) {
-            Some(stored) => open_block(bytes.slice_ref(stored)),
-            None => Err(Error::Corrupt("a block lies past its end".into())),
-        };
-        block.map_err(|error| self.blame(file, error))
+    /// The GETs that bring the extents at `indexes`: other readers' where there are any, and new
+    /// ones for the rest. Each comes with the indexes that it serves.
+    fn flights(
+        &self,
+        file: &FileMeta,
+        extents: &[Extent],
+        mut indexes: Vec<usize>,
+    ) -> Vec<(Flight, Vec<usize>)> {
+        let (identity, fetcher) = (self.identity(file), self.cache.fetcher());
+        let mut flights = Vec::new();
+        indexes.retain(|&index| {
+            let shared = fetcher.find(identity, &extents[index].range());
+            shared.map(|flight| flights.push((flight, vec![index]))).is_none()
+        });
+        indexes.sort_unstable_by_key(|&index| extents[index].offset);
+        let own = coalesce(extents, indexes).into_iter().map(|(range, members)| {
+            let request = Arc::new((self.clone(), self.path(file), range.clone()));
+            let get = move || {
+                let request = request.clone();
+                async move { request.0.get(&request.1, request.2.clone()).await }
+            };
+            (fetcher.start(identity, range, get), members)
+        });
+        // A reader's own go first, since the others are being sent anyway.
+        own.chain(flights).collect()
     }
 
+    async fn get(&self, path: &Path, range: Range<u64>) -> Result<Bytes> {
+        self.count(|stats| {
+            stats.requests += 1;
+            stats.bytes_fetched += range.end - range.start;
+        });
+        Ok(self.store.get_range(path, range).await?)
+    }
+
+    /// A name alone would not do: a bucket that is restored from a copy uses names again.
     fn identity(&self, file: &FileMeta) -> u128 {
         let folder = xxh3_64(self.folder.as_ref().as_bytes());
-        xxh3_128_with_seed(file.name.as_bytes(), folder ^ u64::from(file.checksum))
-    }
-
-    fn cached<T: Send + Sync + 'static>(&self, identity: u128, extent: Extent) -> Option<Arc<T>> {
-        self.cache.0.get(&slot::<T>(identity, extent)).map(Entry::value)
-    }
-
-    fn keep<T: Send + Sync + 'static>(&self, file: u128, at: Extent, value: Arc<T>, bytes: usize) {
-        self.cache.0.insert(slot::<T>(file, at), Entry::new(value, bytes));
+        xxh3_128_with_seed(file.name.as_bytes(), folder ^ file.checksum)
     }
 
     fn count(&self, change: impl FnOnce(&mut crate::Stats)) {
@@ -250,8 +279,22 @@ impl Files {
     }
 }
 
-fn slot<T: 'static>(file: u128, extent: Extent) -> Slot {
-    Slot { file, extent, kind: TypeId::of::<T>() }
+/// Takes a stored block out of `bytes`, which begin at `start` in the file.
+fn cut(bytes: &Bytes, start: u64, extent: Extent) -> Result<Bytes> {
+    let from = (u64::from(extent.offset) - start) as usize;
+    let stored = bytes.get(from..from + extent.length as usize);
+    Ok(bytes.slice_ref(stored.ok_or_else(|| Error::Corrupt("a block lies past its end".into()))?))
+}
+
+/// A damaged copy is a miss, since the bucket has the original.
+async fn from_disk(disk: &dyn Disk, identity: u128, extent: Extent) -> Option<Bytes> {
+    let stored = disk.get(disk_key(identity, extent)).await?;
+    open_block(Some(stored).filter(|stored| stored.len() == extent.length as usize)?).ok()
+}
+
+fn disk_key(identity: u128, extent: Extent) -> u128 {
+    let place = u64::from(extent.offset) << 32 | u64::from(extent.length);
+    xxh3_128_with_seed(&identity.to_le_bytes(), place)
 }
 
 /// Groups the extents at `indexes`, which are in file order, into requests.
@@ -287,13 +330,12 @@ impl FileWriter {
         let meta = FileMeta {
             name: format!("{}-{}", self.stem, self.next.fetch_add(1, Ordering::Relaxed)),
             size: bytes.len() as u64,
-            checksum: crc32fast::hash(&bytes),
+            checksum: xxh3_64(&bytes),
             ..meta
         };
         let files = &self.files;
         files.store.put(&files.path(&meta), bytes.clone().into()).await?;
-        let size = bytes.len();
-        files.keep(files.identity(&meta), Extent::default(), Arc::new(WholeFile(bytes)), size);
+        files.cache.insert(files.identity(&meta), Extent::default(), Arc::new(WholeFile(bytes)));
         Ok(meta)
     }
 }

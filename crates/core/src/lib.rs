@@ -26,10 +26,10 @@ mod time;
 pub mod wire;
 mod write;
 
-pub use cache::Cache;
+pub use cache::{Cache, Disk, Weigh};
 pub use error::{Error, Result};
 pub use file::{Extent, FileBuilder, FileList, FileMeta};
-pub use files::{FileWriter, Files, Weigh};
+pub use files::{FileWriter, Files};
 pub use headroom::Headroom;
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};

@@ -1,0 +1,134 @@
+//! Counts the requests that reads make, beside each other and through the caches.
+
+use std::{collections::HashMap, time::Duration};
+
+use async_trait::async_trait;
+use object_store::{
+    memory::InMemory,
+    throttle::{ThrottleConfig, ThrottledStore},
+};
+use parking_lot::Mutex;
+
+use super::*;
+
+#[derive(Default)]
+struct FakeDisk(Mutex<HashMap<u128, Bytes>>);
+
+#[async_trait]
+impl Disk for FakeDisk {
+    async fn get(&self, key: u128) -> Option<Bytes> {
+        self.0.lock().get(&key).cloned()
+    }
+
+    fn put(&self, key: u128, block: &[u8]) {
+        self.0.lock().insert(key, Bytes::copy_from_slice(block));
+    }
+
+    async fn clear(&self) {
+        self.0.lock().clear();
+    }
+}
+
+struct Stored {
+    files: Files,
+    query: Query,
+    file: FileMeta,
+    extents: Vec<Extent>,
+    blocks: Vec<Bytes>,
+}
+
+/// One file of four blocks, in a store that takes 50 ms, and nothing in memory.
+async fn store(content: &str, disk: Option<Arc<FakeDisk>>) -> Stored {
+    let wait_get_per_call = Duration::from_millis(50);
+    let store = ThrottledStore::new(
+        InMemory::new(),
+        ThrottleConfig { wait_get_per_call, ..Default::default() },
+    );
+    let (cache, query) = (Cache::new(1 << 20), Query::default());
+    disk.into_iter().for_each(|disk| cache.attach(disk));
+    let files = Files::new(Arc::new(store), cache, "db".into()).for_query(&query);
+    let blocks: Vec<_> = (0..4).map(|n| Bytes::from(format!("{content} {n}"))).collect();
+    let mut builder = FileBuilder::default();
+    let extents = blocks.iter().map(|block| builder.push(block)).collect();
+    let file = files.writer("1-0".into()).put(builder, FileMeta::default()).await.unwrap();
+    files.cache.clear_memory();
+    Stored { files, query, file, extents, blocks }
+}
+
+impl Stored {
+    async fn check(&self, part: Range<usize>) {
+        let read = self.files.blocks(&self.file, &self.extents[part.clone()]).await.unwrap();
+        assert_eq!(read, self.blocks[part]);
+    }
+
+    async fn requests_with_empty_memory(&self) -> u64 {
+        self.files.cache.clear_memory();
+        let before = self.query.stats().requests;
+        self.check(0..4).await;
+        self.query.stats().requests - before
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_the_same_blocks_share_one_request() {
+    let stored = store("a", None).await;
+    futures::join!(stored.check(0..3), stored.check(1..2), stored.check(0..3));
+    assert_eq!(stored.query.stats().requests, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_stalls_or_is_cancelled_holds_up_no_other() {
+    let stored = store("a", None).await;
+    let mut stalled = Box::pin(stored.check(0..2));
+    assert!(futures::poll!(&mut stalled).is_pending());
+    stored.check(0..1).await;
+
+    let (mut cancelled, mut second) = (Box::pin(stored.check(2..4)), Box::pin(stored.check(3..4)));
+    assert!(
+        futures::poll!(&mut cancelled).is_pending() && futures::poll!(&mut second).is_pending()
+    );
+    drop(cancelled);
+    second.await;
+    assert_eq!(stored.query.stats().requests, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_disk_spares_requests_until_its_copies_are_damaged() {
+    let disk = Arc::new(FakeDisk::default());
+    let stored = store("a", Some(disk.clone())).await;
+    assert_eq!(stored.requests_with_empty_memory().await, 1);
+    let damages: [fn(&Bytes) -> Bytes; 3] = [
+        |block| [&[!block[0]], &block[1..]].concat().into(),
+        |block| block.slice(1..),
+        // An empty block and its checksum.
+        |_| Bytes::from_static(&[0; 4]),
+    ];
+    for damage in damages {
+        assert_eq!(stored.requests_with_empty_memory().await, 0);
+        disk.0.lock().values_mut().for_each(|block| *block = damage(block));
+        assert_eq!(stored.requests_with_empty_memory().await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_of_the_same_name_and_size_does_not_meet_the_old_ones_blocks() {
+    let disk = Arc::new(FakeDisk::default());
+    for content in ["old", "new"] {
+        assert_eq!(store(content, Some(disk.clone())).await.requests_with_empty_memory().await, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pass_leaves_nothing_in_either_cache() {
+    let disk = Arc::new(FakeDisk::default());
+    let stored = store("a", Some(disk.clone())).await;
+    stored.files.passing().blocks(&stored.file, &stored.extents).await.unwrap();
+    assert_eq!((stored.files.cache.used_bytes(), disk.0.lock().len()), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_was_swapped_for_one_with_blocks_as_long_fails_its_check() {
+    let (old, new) = (store("old", None).await, store("new", None).await);
+    assert_eq!(new.files.verify(&new.file).await, Ok(()));
+    assert!(matches!(new.files.verify(&old.file).await, Err(Error::Corrupt(_))));
+}
