@@ -9,13 +9,15 @@ use humantime::parse_duration;
 use treering_cluster::Roles;
 use treering_core::{Headroom, QueryLimits};
 
-use super::default_memory_bytes;
+use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
 
 /// More cache than this rarely pays for itself unless it is asked for.
 const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
 /// A node runs one compaction at a time for each this much memory.
 const BYTES_PER_COMPACTION: u64 = 2 << 30;
+/// Query results get one part in this many of `--cache-size`.
+const RESULTS_SHARE: u64 = 16;
 /// A deleted file must outlive every query that may still name it.
 const DELETION_MARGIN: Duration = Duration::from_secs(30);
 
@@ -88,9 +90,11 @@ pub struct Args {
     /// The memory that this node may use [default: its cgroup's limit, or half the machine's].
     #[arg(long, env = "TREERING_MEMORY", help_heading = "Limits")]
     pub memory: Option<ByteSize>,
-    /// The part of that memory which caches files [default: a fifth, and at most 2 GiB].
+    /// The part of that memory which caches files and results [default: a fifth, and at most 2 GiB].
     #[arg(long, env = "TREERING_CACHE_SIZE", help_heading = "Limits")]
     pub cache_size: Option<ByteSize>,
+    #[command(flatten)]
+    pub disk: DiskArgs,
     /// The cores that this node may use [default: all that it is allowed].
     #[arg(long, env = "TREERING_CORES", help_heading = "Limits")]
     pub cores: Option<NonZero<usize>>,
@@ -144,6 +148,7 @@ pub struct Budget {
     pub requests: u64,
     pub tables: u64,
     pub cache: u64,
+    pub results: u64,
     pub queries: u64,
 }
 
@@ -165,12 +170,15 @@ impl Args {
 
     pub fn budget(&self) -> Budget {
         let total = self.memory.map_or_else(default_memory_bytes, |size| size.0);
+        let caches =
+            self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0);
         Budget {
             total,
             headroom: Headroom::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
-            cache: self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0),
+            cache: caches - caches / RESULTS_SHARE,
+            results: caches / RESULTS_SHARE,
             queries: self.query_memory.map_or(0, |size| size.0).max(total / 5),
         }
     }

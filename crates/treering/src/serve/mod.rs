@@ -3,11 +3,15 @@
 mod access;
 mod admin;
 mod args;
+mod caches;
+mod disk_cache;
 mod listener;
 mod memory;
 mod page;
 mod peers;
+mod placement;
 mod queries;
+mod results;
 mod scatter;
 mod telemetry;
 mod threads;
@@ -24,6 +28,7 @@ use self::{
     access::{Access, Right},
     admin::Admin,
     args::Budget,
+    caches::{Caches, reusing_results},
     listener::Listener,
     peers::Peers,
     queries::Queries,
@@ -59,26 +64,31 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let url = config.address.clone();
 
     let peers = Arc::new(Peers::new(args.tls_ca.as_deref())?);
-    let env = environment(args, threads, &budget, peers.clone())?;
+    let caches = Caches::new(&budget);
+    let env = environment(args, threads, caches.files.clone(), peers.clone())?;
     memory::watch(&budget, env.cache.clone())?;
+    let disk = args.disk.open(threads.queries.handle()).await?;
     let join = async {
         args.store.probe(&args.store.connect(Traffic::Command)?).await?;
         anyhow::Ok(Node::start(config, env.clone()).await?)
     };
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.admit(&node.secret());
+    caches.attach_disk(disk, &node);
 
     let pool = MemoryPool::within(budget.queries, budget.headroom.clone());
     let scatter = Arc::new(Scatter::new(
         node.clone(),
         peers.clone(),
         pool.clone(),
+        caches.results.clone(),
         threads.queries.handle().clone(),
     ));
     let admin = Admin::new(node.clone(), env.clone(), pool.clone(), telemetry);
     let mut routes = peers.routes(node.clone(), scatter.clone()).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
     routes = routes.merge(access.require(Right::Admin, admin.routes().merge(usage)));
+    routes = routes.merge(access.require(Right::Admin, caches.routes()));
     routes = routes.merge(page::files());
     if args.roles().gateway {
         routes = routes
@@ -91,7 +101,9 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
             threads.queries.handle().clone(),
             args.cores(),
         );
-        routes = routes.merge(access.require(Right::Read, queries.govern(read_routes(scatter))));
+        routes = routes.merge(
+            access.require(Right::Read, queries.govern(reusing_results(read_routes(scatter)))),
+        );
     }
 
     tracing::info!(%url, store = %args.store, "serving");
@@ -104,7 +116,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     listener.serve(routes, leave).await
 }
 
-fn environment(args: &Args, threads: &Threads, budget: &Budget, peers: Arc<Peers>) -> Result<Env> {
+fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) -> Result<Env> {
     let control_store = {
         let _on_control_thread = threads.control.enter();
         args.store.connect(Traffic::Control)?
@@ -121,7 +133,7 @@ fn environment(args: &Args, threads: &Threads, budget: &Budget, peers: Arc<Peers
             queries: threads.queries.handle().clone(),
         }),
         seed: rand::random(),
-        cache: Cache::new(budget.cache),
+        cache,
         engines: signals::engines(treering_metrics::MetricsEngine {
             max_series_per_tenant: args.tenant_series,
         }),

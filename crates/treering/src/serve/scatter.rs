@@ -7,18 +7,22 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future;
+use futures::{FutureExt, future};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
-use treering_cluster::{Map, MemberId, Node, Placement};
+use treering_cluster::{MemberId, Node};
 use treering_core::{
     Backend, Error, KeySet, MemoryPool, Query, QueryLimits, Result, Scope, Shard, Signal, Stats,
     Tenant, wire,
 };
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::peers::{Peers, TASK_PATH};
+use super::{
+    caches::may_reuse_results,
+    peers::{Peers, TASK_PATH},
+    placement,
+    results::Results,
+};
 use crate::signals;
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
@@ -30,6 +34,7 @@ pub struct Scatter {
     node: Node,
     peers: Arc<Peers>,
     pool: Arc<MemoryPool>,
+    results: Arc<Results>,
     runtime: Handle,
 }
 
@@ -40,13 +45,20 @@ struct Assignment {
     signal: Signal,
     keys: KeySet,
     task: Bytes,
+    may_reuse_results: bool,
 }
 
 type Reply = (Result<Bytes>, Stats);
 
 impl Scatter {
-    pub fn new(node: Node, peers: Arc<Peers>, pool: Arc<MemoryPool>, runtime: Handle) -> Self {
-        Self { node, peers, pool, runtime }
+    pub fn new(
+        node: Node,
+        peers: Arc<Peers>,
+        pool: Arc<MemoryPool>,
+        results: Arc<Results>,
+        runtime: Handle,
+    ) -> Self {
+        Self { node, peers, pool, results, runtime }
     }
 
     /// Runs a task that another node sent.
@@ -65,7 +77,12 @@ impl Scatter {
                 Query::pooled(assignment.tenant.clone(), assignment.limits, self.pool.clone());
             let databases = Arc::new(self.node.clone());
             let shard = Shard { query: query.clone(), keys: assignment.keys.clone(), databases };
-            let work = signals::worker(assignment.signal)(shard, assignment.task.clone());
+            let (signal, task) = (assignment.signal, assignment.task.clone());
+            let work = if assignment.may_reuse_results {
+                self.results.clone().run(signal, signals::worker(signal), shard, task).boxed()
+            } else {
+                signals::worker(signal)(shard, task)
+            };
             let result = AbortOnDropHandle::new(self.runtime.spawn(work))
                 .await
                 .unwrap_or_else(|error| Err(error.into()));
@@ -115,31 +132,17 @@ impl Scatter {
     }
 }
 
-/// A database's owner has its unflushed records, and the files that it wrote in its cache. Any
-/// other database goes by rendezvous hashing, so that it meets the same cache each time.
-fn worker_for(map: &Map, database: &Placement) -> Option<MemberId> {
-    let available =
-        |id: &MemberId| map.members.get(id).is_some_and(|m| m.roles.querier && !m.leaving);
-    let score = |id: &MemberId| {
-        xxh3_64_with_seed(map.members[id].address.as_bytes(), database.bounds.keys.first.0)
-    };
-    let owner = database.holding.owner().filter(available);
-    owner.or_else(|| map.members.keys().copied().filter(available).max_by_key(score))
-}
-
 #[async_trait]
 impl Backend for Scatter {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-        let map = self.node.map();
-        let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
-        let shards: Vec<_> = (map.databases_of(newest))
-            .map(|database| (scope.keys.clip(database.bounds.keys), database))
-            .filter(|(keys, _)| !keys.is_empty())
-            .map(|(keys, database)| {
-                let (tenant, limits) = (query.tenant().clone(), *query.limits());
+        let (limits, signal, may_reuse_results) =
+            (*query.limits(), scope.signal, may_reuse_results());
+        let shards: Vec<_> = (placement::shards(&self.node.map(), &scope).into_iter())
+            .map(|(keys, worker)| {
+                let (tenant, task) = (query.tenant().clone(), task.clone());
                 let assignment =
-                    Assignment { tenant, limits, signal: scope.signal, keys, task: task.clone() };
-                self.run(query, worker_for(&map, &database), assignment)
+                    Assignment { tenant, limits, signal, keys, task, may_reuse_results };
+                self.run(query, worker, assignment)
             })
             .collect();
         if shards.is_empty() && !scope.keys.is_empty() {

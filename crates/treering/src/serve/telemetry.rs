@@ -15,7 +15,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The metrics that are recorded where their events happen, with their help.
 #[rustfmt::skip]
-const RECORDED_ELSEWHERE: [(&str, &str); 13] = [
+const RECORDED_ELSEWHERE: [(&str, &str); 15] = [
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
@@ -23,6 +23,8 @@ const RECORDED_ELSEWHERE: [(&str, &str); 13] = [
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that got a 5xx or no answer."),
     ("treering_query_task_retries_total", "Query tasks run here because their worker failed."),
+    ("treering_result_cache_hits_total", "Query tasks answered from a remembered result."),
+    ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),

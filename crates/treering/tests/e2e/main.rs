@@ -10,6 +10,7 @@ mod lifecycle;
 mod otlp_metrics;
 mod overload;
 mod page;
+mod reads;
 mod remote_write;
 mod senders;
 mod writes;

@@ -1,0 +1,100 @@
+//! A node's caches as users meet them: their flags, the header that skips remembered results, and
+//! the endpoint that empties them.
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::Result;
+use axum::{
+    Router,
+    extract::{Query, Request},
+    http::{StatusCode, header::CACHE_CONTROL},
+    middleware::{self, Next},
+    routing::post,
+};
+use bytesize::ByteSize;
+use serde::Deserialize;
+use tokio::runtime::Handle;
+use treering_cluster::Node;
+use treering_core::Cache;
+
+use super::{args::Budget, disk_cache::DiskCache, results::Results};
+
+tokio::task_local! {
+    static MAY_REUSE_RESULTS: bool;
+}
+
+#[derive(clap::Args)]
+pub struct DiskArgs {
+    /// A folder, of this node's own, that caches what queries read. It may be lost at any time.
+    #[arg(long, env = "TREERING_CACHE_DIR", help_heading = "Limits")]
+    cache_dir: Option<PathBuf>,
+    /// The space that --cache-dir may use.
+    #[arg(
+        long,
+        env = "TREERING_CACHE_DISK_SIZE",
+        default_value = "10GiB",
+        help_heading = "Limits"
+    )]
+    cache_disk_size: ByteSize,
+}
+
+impl DiskArgs {
+    /// Called before the node joins, since a large cache takes a while to open.
+    pub async fn open(&self, runtime: &Handle) -> Result<Option<DiskCache>> {
+        let Some(dir) = &self.cache_dir else { return Ok(None) };
+        DiskCache::open(dir, self.cache_disk_size.0, runtime.clone()).await.map(Some)
+    }
+}
+
+#[derive(Clone)]
+pub struct Caches {
+    pub files: Cache,
+    pub results: Arc<Results>,
+}
+
+#[derive(Deserialize)]
+struct Emptying {
+    #[serde(default)]
+    keep_disk: bool,
+}
+
+impl Caches {
+    pub fn new(budget: &Budget) -> Self {
+        Self { files: Cache::new(budget.cache), results: Arc::new(Results::new(budget.results)) }
+    }
+
+    pub fn attach_disk(&self, disk: Option<DiskCache>, node: &Node) {
+        if let Some(disk) = disk {
+            self.files.attach(Arc::new(disk.of_cluster(&node.secret())));
+        }
+    }
+
+    /// For measuring cold queries. No answer ever depends on it.
+    pub fn routes(&self) -> Router {
+        let caches = self.clone();
+        let empty = |Query(Emptying { keep_disk })| async move {
+            if !keep_disk {
+                caches.files.clear_disk().await;
+            }
+            caches.files.clear_memory();
+            caches.results.clear();
+            StatusCode::NO_CONTENT
+        };
+        Router::new().route("/admin/empty-caches", post(empty))
+    }
+}
+
+/// Lets these routes' queries use remembered results, unless they say `Cache-Control: no-store`.
+pub fn reusing_results(routes: Router) -> Router {
+    routes.route_layer(middleware::from_fn(|request: Request, next: Next| {
+        let mut values = request.headers().get_all(CACHE_CONTROL).iter();
+        let refuses =
+            values.any(|value| value.to_str().is_ok_and(|text| text.contains("no-store")));
+        MAY_REUSE_RESULTS.scope(!refuses, next.run(request))
+    }))
+}
+
+/// False outside a request, as in a live tail, whose polls never repeat.
+pub fn may_reuse_results() -> bool {
+    MAY_REUSE_RESULTS.try_get().unwrap_or(false)
+}

@@ -1,0 +1,171 @@
+//! The second tier of a node's cache: blocks on a local disk, which may be old, foreign or damaged.
+//!
+//! An entry is used only if its checksum and its whole key match, and the key names the cluster.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result, ensure};
+use async_trait::async_trait;
+use bytes::Bytes;
+use foyer::{
+    BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCachePolicy, RecoverMode,
+};
+use sha2::{Digest, Sha256};
+use tokio::runtime::Handle;
+use treering_core::Disk;
+
+/// The unit of eviction, and the limit on an entry. Each is one open file.
+const REGION_BYTES: u64 = 16 << 20;
+const MAX_REGIONS: u64 = 2048;
+const MIN_BYTES: u64 = 4 * REGION_BYTES;
+/// Blocks that wait to be written. Past this they are dropped: a read never waits for the disk.
+const QUEUE_BYTES: usize = 32 << 20;
+
+pub struct DiskCache {
+    blocks: HybridCache<Vec<u8>, Bytes>,
+    cluster: [u8; 16],
+    _lock: fs::File,
+}
+
+impl DiskCache {
+    /// Takes up what an earlier process left in `dir`.
+    pub async fn open(dir: &Path, bytes: u64, runtime: Handle) -> Result<Self> {
+        ensure!(bytes >= MIN_BYTES, "--cache-disk-size must be at least {}MiB", MIN_BYTES >> 20);
+        let unusable = || format!("cannot use {} as --cache-dir", dir.display());
+        let lock = fs::create_dir_all(dir).and_then(|()| fs::File::create(dir.join("lock")));
+        let lock = lock.with_context(unusable)?;
+        ensure!(
+            lock.try_lock().is_ok(),
+            "another node is using {}: give each its own --cache-dir",
+            dir.display()
+        );
+        let device = FsDeviceBuilder::new(dir).with_capacity(bytes as usize).build();
+        let engine = BlockEngineConfig::new(device.with_context(unusable)?)
+            .with_block_size(REGION_BYTES.max(bytes / MAX_REGIONS) as usize)
+            .with_buffer_pool_size(QUEUE_BYTES)
+            .with_submit_queue_size_threshold(QUEUE_BYTES);
+        let blocks = HybridCache::builder()
+            .with_policy(HybridCachePolicy::WriteOnInsertion)
+            // The node has a memory tier of its own.
+            .memory(1)
+            .with_shards(1)
+            .storage()
+            .with_engine_config(engine)
+            .with_recover_mode(RecoverMode::Quiet)
+            .with_spawner(runtime.into())
+            .build();
+        Ok(Self { blocks: blocks.await.with_context(unusable)?, cluster: [0; 16], _lock: lock })
+    }
+
+    /// Hides every other cluster's blocks. Only a hash of `secret` reaches the disk.
+    pub fn of_cluster(self, secret: &[u8; 32]) -> Self {
+        let digest = Sha256::new().chain_update("disk cache").chain_update(secret).finalize();
+        Self { cluster: *digest.first_chunk().expect("a digest has 32 bytes"), ..self }
+    }
+
+    fn key(&self, block: u128) -> Vec<u8> {
+        [self.cluster, block.to_le_bytes()].concat()
+    }
+}
+
+#[async_trait]
+impl Disk for DiskCache {
+    async fn get(&self, key: u128) -> Option<Bytes> {
+        let found = self.blocks.get(&self.key(key)).await;
+        let outcome = match found {
+            Ok(Some(_)) => "hit",
+            Ok(None) => "miss",
+            Err(_) => "error",
+        };
+        metrics::counter!("treering_disk_cache_reads_total", "outcome" => outcome).increment(1);
+        Some(found.ok()??.value().clone())
+    }
+
+    fn put(&self, key: u128, block: &[u8]) {
+        self.blocks.insert(self.key(key), Bytes::copy_from_slice(block));
+    }
+
+    async fn clear(&self) {
+        if let Err(error) = self.blocks.clear().await {
+            tracing::warn!(%error, "cannot clear the disk cache");
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    const BLOCKS: u128 = 200;
+
+    fn block(key: u128) -> Vec<u8> {
+        (0..100 + key * 37).map(|n| (n * (key + 1)) as u8).collect()
+    }
+
+    async fn open(dir: &Path, secret: u8) -> DiskCache {
+        DiskCache::open(dir, MIN_BYTES, Handle::current()).await.unwrap().of_cluster(&[secret; 32])
+    }
+
+    async fn fill(dir: &Path) {
+        let cache = open(dir, 1).await;
+        (0..BLOCKS).for_each(|key| cache.put(key, &block(key)));
+        cache.blocks.close().await.unwrap();
+    }
+
+    /// Opens the cache again, and counts the blocks that it has. Each must be right.
+    async fn hits(dir: &Path, secret: u8) -> u128 {
+        let (cache, mut hits) = (open(dir, secret).await, 0);
+        for key in 0..BLOCKS {
+            if let Some(found) = cache.get(key).await {
+                assert_eq!(found, block(key));
+                hits += 1;
+            }
+        }
+        hits
+    }
+
+    #[tokio::test]
+    async fn blocks_outlive_the_process_and_serve_only_their_own_cluster() {
+        let dir = tempfile::tempdir().unwrap();
+        fill(dir.path()).await;
+        assert_eq!(hits(dir.path(), 1).await, BLOCKS);
+        assert_eq!(hits(dir.path(), 2).await, 0);
+    }
+
+    #[tokio::test]
+    async fn a_damaged_disk_gives_right_blocks_or_none() {
+        let mut found = 0;
+        for seed in 0..30 {
+            let (dir, mut random) = (tempfile::tempdir().unwrap(), StdRng::seed_from_u64(seed));
+            fill(dir.path()).await;
+            for entry in fs::read_dir(dir.path()).unwrap() {
+                let file = fs::File::options().write(true).open(entry.unwrap().path()).unwrap();
+                for _ in 0..300 {
+                    // Entries start on a page, and their headers matter most.
+                    let reach = if random.random() { 48 } else { 4096 };
+                    let at = random.random_range(0..320) * 4096 + random.random_range(0..reach);
+                    file.write_all_at(&[random.random()], at).unwrap();
+                }
+                if seed % 3 == 0 {
+                    file.set_len(random.random_range(0..1 << 20)).unwrap();
+                }
+            }
+            found += hits(dir.path(), 1).await;
+        }
+        assert!(0 < found && found < 20 * BLOCKS, "{found}");
+    }
+
+    #[tokio::test]
+    async fn a_folder_in_use_and_a_tiny_size_are_refused_with_the_fix() {
+        let dir = tempfile::tempdir().unwrap();
+        let _first = open(dir.path(), 1).await;
+        for (bytes, fix) in [(MIN_BYTES, "its own --cache-dir"), (1000, "at least 64MiB")] {
+            let opened = DiskCache::open(dir.path(), bytes, Handle::current()).await;
+            assert!(opened.err().unwrap().to_string().contains(fix));
+        }
+    }
+}

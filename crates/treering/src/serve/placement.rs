@@ -1,0 +1,108 @@
+//! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
+
+use treering_cluster::{Map, MemberId, Placement};
+use treering_core::{KeySet, Scope};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+/// A query is about history when it meets this many dormant databases for each of its shards.
+const HISTORY_DATABASES_PER_SHARD: usize = 2;
+
+/// A querier's address, which outlasts its restarts, and its id.
+type Worker<'a> = (&'a str, MemberId);
+
+/// The shards, in key order, with their workers. They follow the scope's newest epoch.
+pub fn shards(map: &Map, scope: &Scope) -> Vec<(KeySet, Option<MemberId>)> {
+    if map.epochs.is_empty() {
+        return Vec::new();
+    }
+    let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
+    let ranges: Vec<_> = map.databases_of(newest).collect();
+    let workers = (map.members.iter())
+        .filter(|(_, member)| member.roles.querier && !member.leaving)
+        .map(|(&id, member)| (member.address.as_str(), id));
+    let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
+    place(&scope.keys, &ranges, workers.collect(), dormant)
+}
+
+fn place(
+    keys: &KeySet,
+    ranges: &[Placement],
+    mut workers: Vec<Worker<'_>>,
+    mut dormant: impl Iterator,
+) -> Vec<(KeySet, Option<MemberId>)> {
+    let is_wide_history = (1..ranges.len()).contains(&workers.len())
+        && ranges.iter().all(|range| keys.overlaps(range.bounds.keys))
+        && dormant.nth(HISTORY_DATABASES_PER_SHARD * ranges.len() - 1).is_some();
+    workers.sort_unstable();
+    let shards = ranges.iter().enumerate().filter(|(_, range)| keys.overlaps(range.bounds.keys));
+    let placed = shards.map(|(index, range)| {
+        // Older databases straddle the shards' boundaries. With neighbouring shards on one worker,
+        // few of them are opened twice.
+        let worker = if is_wide_history {
+            workers.get(index * workers.len() / ranges.len())
+        } else {
+            usual_worker(&workers, range)
+        };
+        (keys.clip(range.bounds.keys), worker.map(|&(_, id)| id))
+    });
+    placed.collect()
+}
+
+/// A database's owner has its unflushed records, and the files that it wrote in its cache. Any
+/// other database goes by rendezvous hashing, so that it meets the same cache each time.
+fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
+    workers.iter().max_by_key(|&&(address, id)| {
+        let score = xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0);
+        (database.holding.owner() == Some(id), score)
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_cluster::{Holding, Lease, Token};
+    use treering_core::{Bounds, DatabaseId, Key, KeyRange, Tenant};
+
+    use super::*;
+
+    const WORKERS: [Worker<'_>; 3] = [("c", MemberId(2)), ("a", MemberId(0)), ("b", MemberId(1))];
+
+    /// Each shard's worker, over 16 ranges that were dealt in turn to three members.
+    fn chosen(keys: &KeySet, workers: &[Worker<'_>], dormant: usize) -> Vec<u64> {
+        let range = |range: u64| Placement {
+            id: DatabaseId { epoch: 9, range: range as u32 },
+            bounds: Bounds {
+                keys: KeyRange::new(Key(range << 60), Key(range << 60 | u64::MAX >> 4)),
+                ..Bounds::ALL
+            },
+            holding: Holding::Owned {
+                lease: Lease { member: MemberId(range % 3), token: Token(1) },
+                successor: None,
+            },
+        };
+        let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers.into(), 0..dormant);
+        assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
+        assert!(shards.is_sorted_by(|a, b| a.0.ranges()[0].last < b.0.ranges()[0].first));
+        shards.iter().map(|(_, worker)| worker.unwrap().0).collect()
+    }
+
+    #[test]
+    fn a_wide_query_about_history_puts_neighbouring_shards_together() {
+        let expected = [&[0; 6][..], &[1; 5], &[2; 5]].concat();
+        assert_eq!(chosen(&KeySet::all(), &WORKERS, 100), expected);
+    }
+
+    #[test]
+    fn recent_and_named_queries_go_to_the_owners() {
+        assert_eq!(chosen(&KeySet::all(), &WORKERS, 16), [0, 1, 2].repeat(6)[..16]);
+        let named = KeySet::named(&Tenant::default(), "up");
+        assert_eq!(chosen(&named, &WORKERS, 100), chosen(&named, &WORKERS, 0));
+    }
+
+    #[test]
+    fn the_shards_of_an_owner_that_takes_no_queries_go_to_the_others() {
+        let chosen = chosen(&KeySet::all(), &WORKERS[..2], 0);
+        assert!(
+            chosen.iter().zip(0..).all(|(&id, range)| id != 1 && [1, id].contains(&(range % 3)))
+        );
+    }
+}

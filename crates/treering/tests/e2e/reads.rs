@@ -1,0 +1,112 @@
+//! Queries through the caches, and through the loss of a worker.
+
+use std::{fs, thread, time::Duration};
+
+use rustix::process::Signal;
+use serde_json::Value;
+
+use crate::{
+    harness::{Cluster, HTTP, await_ready, eventually, now_millis, only_value, signal, treering},
+    senders::{count_all_signals, write_all_signals},
+};
+
+const RESULT_HITS: &str = "treering_result_cache_hits_total";
+const DISK_HITS: &str = r#"treering_disk_cache_reads_total{outcome="hit"}"#;
+
+fn counter(url: &str, name: &str) -> u64 {
+    let text = HTTP.get(format!("{url}/metrics")).send().unwrap().text().unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
+}
+
+fn await_flushed(url: &str) {
+    eventually("a flush of everything", || {
+        let status: Value =
+            serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+        let databases = status["epochs"][0]["databases"].as_array().unwrap();
+        databases.iter().all(|database| database["usage"]["unflushed_bytes"] == 0).then_some(())
+    });
+}
+
+#[test]
+fn remembered_results_hide_no_late_record_and_serve_no_other_tenant() {
+    let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "3s")]);
+    let (url, end) = (cluster.url(0), now_millis() - 600_000);
+    for round in 1..=3 {
+        write_all_signals(url, 10 * round..10 * round + 10, end - 60_000 * round as i64);
+        assert_eq!(count_all_signals(url, end), [10 * round; 3]);
+        await_flushed(url);
+        assert_eq!(count_all_signals(url, end), [10 * round; 3]);
+        let hits = counter(url, RESULT_HITS);
+        assert_eq!(count_all_signals(url, end), [10 * round; 3]);
+        assert!(counter(url, RESULT_HITS) >= hits + 3);
+    }
+
+    let count_with = |header: &str, value: &str| {
+        let (query, time) = ("count(last_over_time({id=~'.+'}[1d]))", (end / 1000).to_string());
+        let request = HTTP.get(format!("{url}/api/v1/query")).header(header, value);
+        let reply = request.query(&[("query", query), ("time", &time)]).send().unwrap();
+        only_value(&reply.json::<Value>().unwrap()["data"]["result"])
+    };
+    assert_eq!(count_with("accept", "*/*"), 30.0);
+    let hits = counter(url, RESULT_HITS);
+    assert_eq!(count_with("x-scope-orgid", "other"), 0.0);
+    assert_eq!(count_with("cache-control", "no-store"), 30.0);
+    assert_eq!(counter(url, RESULT_HITS), hits);
+}
+
+#[test]
+fn a_disk_cache_outlives_a_crash_and_its_damage_changes_no_answer() {
+    let cache = tempfile::tempdir().unwrap();
+    let variables = [
+        ("TREERING_FLUSH_INTERVAL", "1s"),
+        ("TREERING_CACHE_DIR", cache.path().to_str().unwrap()),
+        ("TREERING_CACHE_DISK_SIZE", "64MiB"),
+    ];
+    let cluster = Cluster::start(1, &variables);
+    let (node, end) = (&cluster.nodes[0], now_millis());
+    write_all_signals(&node.url, 0..50, end - 1000);
+    await_flushed(&node.url);
+    let empty = HTTP.post(format!("{}/admin/empty-caches?keep_disk=true", node.url));
+    assert_eq!(empty.send().unwrap().status(), 204);
+    assert_eq!(count_all_signals(&node.url, end), [50; 3]);
+
+    let regions = || fs::read_dir(cache.path()).unwrap().map(|entry| entry.unwrap().path());
+    eventually("blocks on disk", || {
+        regions().any(|path| fs::read(path).unwrap().iter().any(|&byte| byte != 0)).then_some(())
+    });
+    signal(node.pid, Signal::KILL);
+    eventually("the port to close", || std::net::TcpStream::connect(&node.url[7..]).err());
+    let hits_after_restart = || {
+        let _running = node.start_again();
+        await_ready(&format!("{}/ready", node.url));
+        assert_eq!(count_all_signals(&node.url, end), [50; 3]);
+        counter(&node.url, DISK_HITS)
+    };
+    let undamaged_hits = hits_after_restart();
+
+    for path in regions() {
+        let mut bytes = fs::read(&path).unwrap();
+        // The first page lists the entries. It is spared, so that each of them is read.
+        bytes.iter_mut().skip(4096 + 100).step_by(7).for_each(|byte| *byte ^= 1);
+        fs::write(path, bytes).unwrap();
+    }
+    assert!(hits_after_restart() < undamaged_hits);
+}
+
+#[test]
+fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
+    for last_signal in [Signal::KILL, Signal::STOP] {
+        let cluster = Cluster::start(3, &[]);
+        let (querier, worker, end) = (cluster.url(0), cluster.nodes[1].pid, now_millis());
+        write_all_signals(querier, 0..200, end - 1000);
+        signal(worker, Signal::STOP);
+        thread::scope(|scope| {
+            let counts = scope.spawn(|| count_all_signals(querier, end));
+            thread::sleep(Duration::from_millis(500));
+            assert!(!counts.is_finished(), "the worker was given no task");
+            signal(worker, last_signal);
+            assert_eq!(counts.join().unwrap(), [200; 3]);
+        });
+        assert!(counter(querier, "treering_query_task_retries_total") > 0);
+    }
+}
