@@ -20,6 +20,20 @@ pub enum Step {
     Queries,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Caches {
+    /// What earlier queries left
+    AsFound,
+    /// Nothing
+    Cold,
+    /// The query's own blocks, on disk alone
+    Disk,
+    /// The query's own blocks, in memory
+    Warm,
+    /// The query's own results
+    Results,
+}
+
 /// Sends generated load, checks the answers, and prints the figures and the bill
 #[derive(Clone, Debug, clap::Args)]
 #[command(args_override_self = true)]
@@ -125,6 +139,9 @@ pub struct Args {
     /// Only the suite's queries whose names contain this
     #[arg(long, default_value = "", hide_default_value = true, help_heading = "Queries")]
     pub only: String,
+    /// What Treering's caches hold when each query of the suite is timed
+    #[arg(long, default_value = "as-found", help_heading = "Queries")]
+    pub caches: Caches,
 
     /// Local processes whose CPU and memory count. Without any, each address's /metrics is read
     #[arg(long, value_delimiter = ',', help_heading = "Measuring")]
@@ -214,6 +231,11 @@ impl Args {
         ensure!(
             self.steps.contains(&Step::Send) || self.start.is_some(),
             "without the send step, give the --start that it printed"
+        );
+        ensure!(
+            self.product == Product::Treering
+                || matches!(self.caches, Caches::AsFound | Caches::Warm),
+            "a peer's caches can only be as-found or warm"
         );
         self.flat_out |= !self.backfill.is_empty();
         self.signals =

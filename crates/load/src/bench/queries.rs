@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Bench;
+use super::args::Caches;
 use super::meter::read_stores;
 use super::report::Report;
 use crate::check::{self, Ask, DASHBOARD, Question, SUITE, Scope, Verdict};
@@ -134,6 +136,22 @@ impl Bench {
         Ok(())
     }
 
+    async fn set_up_caches(&self, question: &mut Question, signal: Signal) -> anyhow::Result<()> {
+        let caches = self.args.caches;
+        question.allows_result_cache = caches == Caches::Results;
+        if matches!(caches, Caches::Disk | Caches::Warm | Caches::Results) {
+            question.ask(self.pool(signal)).await;
+        }
+        if matches!(caches, Caches::Cold | Caches::Disk) {
+            for url in self.pool(signal).urls() {
+                let request = self.client.post(format!("{url}/admin/empty-caches"));
+                let reply = request.query(&[("keep_disk", caches == Caches::Disk)]).send().await;
+                reply.and_then(|reply| reply.error_for_status()).context("emptying the caches")?;
+            }
+        }
+        Ok(())
+    }
+
     /// One query at a time, so that the store's counts are the query's own, apart from the cluster's polling.
     pub(super) async fn suite(&self, report: &mut Report) -> anyhow::Result<()> {
         let wanted = SUITE.into_iter().filter(|(name, signal, _)| {
@@ -144,7 +162,8 @@ impl Bench {
         for (name, signal, ask) in Vec::from_iter(wanted) {
             let (mut verdicts, mut costs) = (Verdicts::default(), Vec::new());
             for _ in 0..self.args.repeats {
-                let question = prepare(self.scope(signal), ask).await;
+                let mut question = prepare(self.scope(signal), ask).await;
+                self.set_up_caches(&mut question, signal).await?;
                 let before = read_counts().await?;
                 let answer = question.ask(self.pool(signal)).await;
                 let used = read_counts().await?.plus(-1.0, before);

@@ -135,6 +135,8 @@ pub struct Question {
     expected: Expected,
     /// How many records it counts, if it is part of an audit.
     pub counts: u64,
+    /// Off by default, so that a repeated query is run again.
+    pub allows_result_cache: bool,
 }
 
 pub enum Verdict {
@@ -151,7 +153,14 @@ impl Question {
         format: Format,
         expected: Expected,
     ) -> Self {
-        Self { path: path.into(), parameters, format, expected, counts: 0 }
+        Self {
+            path: path.into(),
+            parameters,
+            format,
+            expected,
+            counts: 0,
+            allows_result_cache: false,
+        }
     }
 
     /// A query in VictoriaLogs' language, which VictoriaTraces speaks too.
@@ -198,10 +207,10 @@ impl Question {
         let reply = loop {
             let url = pool.next();
             let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
-            // Mimir's result cache would answer a repeated query without running it.
-            let request = request
-                .header("accept", self.format.media_type())
-                .header("cache-control", "no-store");
+            let mut request = request.header("accept", self.format.media_type());
+            if !self.allows_result_cache {
+                request = request.header("cache-control", "no-store");
+            }
             match request.timeout(QUERY_TIMEOUT).send().await {
                 Err(error) if error.is_connect() && pool.fail_over(url) => {}
                 reply => break reply.map_err(reqwest::Error::without_url)?,
