@@ -29,6 +29,7 @@ pub struct Target {
         long,
         env = "TREERING_URL",
         hide_env_values = true,
+        value_parser = parse_url,
         default_value = "http://127.0.0.1:9400"
     )]
     url: Url,
@@ -38,6 +39,10 @@ pub struct Target {
     /// The PEM authority that signed the node's certificate [default: the system's].
     #[arg(long, env = "TREERING_TLS_CA")]
     tls_ca: Option<PathBuf>,
+}
+
+fn parse_url(text: &str) -> Result<Url, url::ParseError> {
+    if text.contains("://") { text.parse() } else { format!("http://{text}").parse() }
 }
 
 impl Target {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use humantime::parse_duration;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
-use treering_core::{QueryLimits, Timestamp};
+use treering_core::{QueryLimits, Tenant, Timestamp};
 use treering_eval::{http::now, text};
 
 use super::{Target, success};
@@ -38,7 +38,7 @@ impl fmt::Display for Language {
 #[derive(clap::Args)]
 pub struct Question {
     /// PromQL, LogQL, TraceQL or a trace id.
-    #[arg(allow_hyphen_values = true)]
+    #[arg(allow_negative_numbers = true)]
     query: String,
     /// The query's language [default: told from its text; a selector with no metric name is LogQL].
     #[arg(long, short)]
@@ -60,8 +60,8 @@ pub struct Question {
     #[arg(long, default_value_t = 100)]
     limit: usize,
     /// Whose data to read [default: the token's only tenant, or else anonymous].
-    #[arg(long, env = "TREERING_TENANT")]
-    tenant: Option<String>,
+    #[arg(long, env = "TREERING_TENANT", value_parser = Tenant::new)]
+    tenant: Option<Tenant>,
     #[command(flatten)]
     target: Target,
 }
@@ -125,7 +125,7 @@ impl Question {
         parameters.push((if language == Language::Traceql { "q" } else { "query" }, query.into()));
         let request = self.target.request(Method::GET, &path)?.query(&parameters);
         Ok(request
-            .header("x-scope-orgid", self.tenant.as_deref().unwrap_or_default())
+            .header("x-scope-orgid", self.tenant.as_ref().map_or("", Tenant::as_str))
             .header("x-loki-response-encoding-flags", "categorize-labels"))
     }
 }

@@ -11,6 +11,8 @@ import { lightUp } from "./map.js";
 import { extent, waterfall } from "./traces.js";
 
 const STEPS = 300;
+const EXAMPLE_REFRESH_MILLIS = 5000;
+const EXAMPLE_LIFE_MILLIS = 300_000;
 /** How far before and after a trace its log lines are looked for. */
 const LOG_MARGIN_SECONDS = 60;
 const FIELDS = ["language", "query", "range"];
@@ -26,7 +28,19 @@ export function startExplorer() {
   byId("range").onchange = runQuery;
   byId("language").onchange = () => runExample(offerExamples());
   window.onhashchange = followAddress;
+  if (!location.hash) keepExampleFresh();
   followAddress();
+}
+
+/** A new cluster has nothing to draw yet, so the first graph is redrawn until someone takes over. */
+function keepExampleFresh() {
+  const timer = setInterval(() => {
+    if (!document.hidden && byId("result").ariaBusy !== "true") runQuery();
+  }, EXAMPLE_REFRESH_MILLIS);
+  for (const event of ["pointerdown", "keydown", "input", "hashchange"]) {
+    window.addEventListener(event, () => clearInterval(timer));
+  }
+  setTimeout(() => clearInterval(timer), EXAMPLE_LIFE_MILLIS);
 }
 
 export async function followAddress() {

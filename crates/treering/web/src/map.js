@@ -87,9 +87,11 @@ function heading({ id, start, databases }, status) {
  */
 function cell(database, owner, heat) {
   const { id, state, first_key, last_key } = database;
-  const lines = [`${id} · ${bytes(sizeOf(database))}`, state.replace("_", " ")];
+  /** @param {number} value */
+  const known = (value) => bytes(database.usage ? value : Number.NaN);
+  const lines = [`${id} · ${known(sizeOf(database))}`, state.replace("_", " ")];
   if (database.owner)
-    lines.splice(1, 1, host(database.owner), `${lines[1]} · ${bytes(loadOf(database))}/s`);
+    lines.splice(1, 1, host(database.owner), `${lines[1]} · ${known(loadOf(database))}/s`);
   const made = element(`button.database.${state}`, ...lines.map((line) => element("span", line)));
   made.dataset.id = id;
   made.classList.toggle("touched", touched.has(id));
