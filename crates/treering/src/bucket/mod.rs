@@ -1,12 +1,12 @@
 //! Clients for the bucket that a URL names.
 
 mod metered;
+mod probe;
 mod spread;
 
 use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use futures::StreamExt;
 use object_store::{
     BackoffConfig, ClientConfigKey, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AmazonS3ConfigKey},
@@ -129,22 +129,5 @@ impl Bucket {
         let mut stores =
             endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;
         Ok(if stores.len() == 1 { stores.remove(0) } else { Arc::new(Spread(stores)) })
-    }
-
-    /// Fails, with the fix, if the bucket is absent, closed to these credentials or out of reach.
-    pub async fn probe(&self, store: &Arc<dyn ObjectStore>) -> Result<()> {
-        let Some(Err(error)) = store.list(Some(&"probe".into())).next().await else {
-            return Ok(());
-        };
-        let cause = error.to_string();
-        let fix = if cause.contains("404") {
-            "the bucket does not exist: create it, or correct --store"
-        } else if cause.contains("401") || cause.contains("403") {
-            "the credentials were refused: check them (AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY \
-             on S3), and that they may list, read, write and delete under the prefix"
-        } else {
-            "the store did not answer: check its address (AWS_ENDPOINT and AWS_REGION on S3)"
-        };
-        bail!("cannot use {self}: {fix}\n{cause}")
     }
 }

@@ -68,10 +68,10 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let env = environment(args, threads, caches.files.clone(), peers.clone())?;
     memory::watch(&budget, env.cache.clone())?;
     let disk = args.disk.open(threads.queries.handle()).await?;
-    let join = async {
-        args.store.probe(&args.store.connect(Traffic::Command)?).await?;
-        anyhow::Ok(Node::start(config, env.clone()).await?)
-    };
+    let join = args.store.once_usable(|| {
+        // A new seed, so that a second attempt does not meet the first one's probe.
+        Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
+    });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.admit(&node.secret());
     caches.attach_disk(disk, &node);

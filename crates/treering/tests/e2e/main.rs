@@ -13,4 +13,5 @@ mod page;
 mod reads;
 mod remote_write;
 mod senders;
+mod startup;
 mod writes;

@@ -1,0 +1,91 @@
+//! First contact with a bucket: telling a mistake, which ends a node, from a store in trouble,
+//! which a node waits out.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, anyhow};
+use futures::StreamExt;
+use object_store::{
+    ObjectStore,
+    client::{HttpError, HttpErrorKind},
+};
+use tokio::time::{Instant, sleep};
+use treering_core::Error;
+
+use super::{Bucket, Traffic};
+
+/// For a store that throttles, fails or drops connections.
+const WAIT_FOR_HEALTH: Duration = Duration::from_secs(600);
+/// An address that takes no connection is more likely mistyped than down.
+const WAIT_FOR_CONNECTION: Duration = Duration::from_secs(15);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+
+impl Bucket {
+    /// Fails, with the fix, if the bucket is absent, closed to these credentials or out of reach.
+    pub async fn probe(&self, store: &Arc<dyn ObjectStore>) -> Result<()> {
+        let Some(Err(error)) = store.list(Some(&"probe".into())).next().await else {
+            return Ok(());
+        };
+        let cause = error.to_string();
+        let fix = match http_status(&cause) {
+            Some(404) => "the bucket does not exist: create it, or correct --store",
+            Some(401 | 403) => {
+                "the credentials were refused: check them (AWS_ACCESS_KEY_ID and \
+                 AWS_SECRET_ACCESS_KEY on S3), and that they may list, read, write and delete \
+                 under the prefix"
+            }
+            Some(status) if is_transient(status) => "the store is throttling or failing",
+            _ => "the store did not answer: check its address (AWS_ENDPOINT and AWS_REGION on S3)",
+        };
+        let message = format!("cannot use {self}: {fix}\n{cause}");
+        Err(if failed_to_connect(&error) { NoConnection(message).into() } else { anyhow!(message) })
+    }
+
+    /// Probes the bucket and runs `start`, again and again while the trouble looks transient.
+    pub async fn once_usable<T, F: Future<Output = Result<T, Error>>>(
+        &self,
+        start: impl Fn() -> F,
+    ) -> Result<T> {
+        let (store, began) = (self.connect(Traffic::Command)?, Instant::now());
+        let mut connected_at = began;
+        loop {
+            let error = match self.probe(&store).await {
+                Ok(()) => match start().await {
+                    Err(error @ Error::Unavailable(_)) => error.into(),
+                    started => return Ok(started?),
+                },
+                Err(error) => error,
+            };
+            if !error.is::<NoConnection>() {
+                connected_at = Instant::now();
+            }
+            if http_status(&error.to_string()).is_some_and(|status| !is_transient(status))
+                || connected_at.elapsed() >= WAIT_FOR_CONNECTION
+                || began.elapsed() >= WAIT_FOR_HEALTH
+            {
+                return Err(error);
+            }
+            tracing::warn!(%error, "waiting for the object store");
+            sleep(RETRY_AFTER).await;
+        }
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct NoConnection(String);
+
+fn failed_to_connect(error: &(dyn std::error::Error + 'static)) -> bool {
+    let mut causes = std::iter::successors(Some(error), |error| error.source());
+    let kind = causes.find_map(|cause| cause.downcast_ref().map(HttpError::kind));
+    kind == Some(HttpErrorKind::Connect)
+}
+
+/// `object_store` gives the status of a failed listing only in its text.
+fn http_status(error: &str) -> Option<u16> {
+    error.split_once("status code: ")?.1.get(..3)?.parse().ok()
+}
+
+fn is_transient(status: u16) -> bool {
+    matches!(status, 408 | 409 | 429 | 500 | 502..)
+}
