@@ -3,7 +3,9 @@
 
 use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -11,6 +13,9 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OnceCell, broadcast, watch};
+use tokio::time::Instant;
+
+const SURVEY_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Callee {
@@ -37,8 +42,14 @@ pub struct Cut {
 pub struct Network {
     cuts: watch::Sender<Vec<Cut>>,
     process_ids: Mutex<BTreeMap<usize, u32>>,
+    survey: tokio::sync::Mutex<Survey>,
     /// Each node's store requests as they leave, by their first line. They show what step the node is at.
     store_requests: broadcast::Sender<(usize, String)>,
+}
+
+struct Survey {
+    started: Instant,
+    callers: BTreeMap<(u16, u16), usize>,
 }
 
 struct Connection {
@@ -46,12 +57,14 @@ struct Connection {
     callee: Callee,
     caller: OnceCell<Option<usize>>,
     ports: (u16, u16),
+    accepted: Instant,
 }
 
 impl Network {
     pub fn new() -> Arc<Self> {
         let (cuts, store_requests) = (watch::Sender::default(), broadcast::Sender::new(1024));
-        Arc::new(Self { cuts, process_ids: Mutex::default(), store_requests })
+        let survey = Survey { started: Instant::now(), callers: BTreeMap::new() }.into();
+        Arc::new(Self { cuts, survey, process_ids: Mutex::default(), store_requests })
     }
 
     pub fn cut(&self, cuts: &[Cut]) {
@@ -92,6 +105,7 @@ impl Network {
                     callee,
                     caller,
                     ports: (address.port(), port),
+                    accepted: Instant::now(),
                 };
                 tokio::spawn(connection.serve(near, target_port));
             }
@@ -159,28 +173,35 @@ impl Connection {
     }
 
     /// All nodes share the loopback address, so the caller is the process that holds the connection's other end.
+    /// Finding that out is dear, and a cut causes a storm of connections, so one survey serves all that wait for it.
     async fn find_caller(&self) -> Result<Option<usize>> {
-        let process_ids = self.network.process_ids.lock().clone();
-        let (local, remote) = (format!(":{:04X}", self.ports.0), format!(":{:04X}", self.ports.1));
-        let search = move || {
-            let table = std::fs::read_to_string("/proc/net/tcp").ok()?;
-            let mut rows = table.lines().map(|row| row.split_whitespace().collect::<Vec<_>>());
-            let row = rows.find(|row| {
-                row.len() > 9 && row[1].ends_with(&local) && row[2].ends_with(&remote)
-            })?;
-            let socket = format!("socket:[{}]", row[9]);
-            let holds_socket = |process_id: &u32| {
-                let mut files = std::fs::read_dir(format!("/proc/{process_id}/fd"))
-                    .into_iter()
-                    .flatten()
-                    .flatten();
-                files.any(|file| {
-                    std::fs::read_link(file.path())
-                        .is_ok_and(|target| target.as_os_str() == &*socket)
-                })
-            };
-            process_ids.iter().find(|(_, id)| holds_socket(id)).map(|(node, _)| *node)
-        };
-        Ok(tokio::task::spawn_blocking(search).await?)
+        let mut survey = self.network.survey.lock().await;
+        if survey.started <= self.accepted {
+            tokio::time::sleep_until(survey.started + SURVEY_INTERVAL).await;
+            let (started, process_ids) = (Instant::now(), self.network.process_ids.lock().clone());
+            let callers =
+                tokio::task::spawn_blocking(move || callers_by_ports(&process_ids)).await??;
+            *survey = Survey { started, callers };
+        }
+        Ok(survey.callers.get(&self.ports).copied())
     }
+}
+
+/// The node that holds each TCP socket, by the socket's own port and its peer's.
+fn callers_by_ports(process_ids: &BTreeMap<usize, u32>) -> Result<BTreeMap<(u16, u16), usize>> {
+    let mut holders = BTreeMap::new();
+    for (node, id) in process_ids {
+        let files = std::fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+        holders.extend(
+            files.flat_map(|file| std::fs::read_link(file.path())).map(|target| (target, *node)),
+        );
+    }
+    let caller = |row: &str| {
+        let fields: Vec<_> = row.split_whitespace().collect();
+        let port =
+            |index: usize| u16::from_str_radix(fields.get(index)?.split_once(':')?.1, 16).ok();
+        let socket = PathBuf::from(format!("socket:[{}]", fields.get(9)?));
+        Some(((port(1)?, port(2)?), *holders.get(&socket)?))
+    };
+    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().filter_map(caller).collect())
 }
