@@ -4,8 +4,17 @@ use treering_core::Result;
 
 use crate::{
     Dictionary, Encoder, Needle, Sieve, Strings, Verdict,
+    cursor::{damaged, take_byte},
+    strings::decode_plain,
     template::{Split, Templates, is_always_one_piece},
 };
+
+const TEMPLATES: u8 = 0;
+const WHOLE_ROWS: u8 = 1;
+const WHOLE_LEVEL: i32 = 7;
+const SAMPLE_BYTES: usize = 64 << 10;
+/// A whole block at [`WHOLE_LEVEL`] is seldom smaller than this, relative to a quick sample.
+const GAIN_OVER_SAMPLE: f64 = 0.6;
 
 impl Encoder {
     /// Writes a column and returns its filters. `times` has each
@@ -13,9 +22,36 @@ impl Encoder {
     pub fn text(&mut self, rows: &[&[u8]], times: &[i64], out: &mut Vec<u8>) -> Sieve {
         let mut sieve = Sieve::of_ids(rows);
         let (split, start) = (Split::new(rows, times), out.len());
+        out.push(TEMPLATES);
         split.encode(self, out);
+        if self.may_gain_from_whole_rows(rows, out.len() - start) {
+            let mut whole = vec![WHOLE_ROWS];
+            self.plain_strings(WHOLE_LEVEL, rows, &mut whole);
+            if whole.len() < out.len() - start {
+                out.splice(start.., whole);
+            }
+        }
         sieve.add_words(split.vocabulary(), out.len() - start);
         sieve
+    }
+
+    /// Templates lose where variables repeat together, or where few rows are alike. Compressing
+    /// a sample tells when that may be so, at a small part of the cost of trying.
+    fn may_gain_from_whole_rows(&mut self, rows: &[&[u8]], template_bytes: usize) -> bool {
+        let text_bytes: usize = rows.iter().map(|row| row.len() + 1).sum();
+        if text_bytes < SAMPLE_BYTES {
+            return false;
+        }
+        let (mut sample, mut packed) = (Vec::new(), Vec::new());
+        for row in &rows[rows.len() / 2..] {
+            if sample.len() < SAMPLE_BYTES {
+                sample.extend_from_slice(row);
+                sample.push(0);
+            }
+        }
+        self.bytes_at(1, &sample, &mut packed);
+        let estimate = packed.len() as f64 / sample.len() as f64 * text_bytes as f64;
+        estimate * GAIN_OVER_SAMPLE < template_bytes as f64
     }
 }
 
@@ -35,8 +71,15 @@ impl From<Strings> for Text {
 impl Text {
     /// Opens what [`Encoder::text`] wrote. The result does not keep `stored` alive.
     pub fn open(mut stored: &[u8], row_count: usize) -> Result<Self> {
-        let (templates, variables) = Templates::decode(&mut stored, row_count)?;
-        Ok(Self(Form::Templates { templates: Box::new(templates), variables: variables.into() }))
+        match take_byte(&mut stored)? {
+            TEMPLATES => {
+                let (templates, variables) = Templates::decode(&mut stored, row_count)?;
+                let (templates, variables) = (Box::new(templates), variables.into());
+                Ok(Self(Form::Templates { templates, variables }))
+            }
+            WHOLE_ROWS => decode_plain(&mut stored, row_count).map(Self::from),
+            _ => Err(damaged("a text column")),
+        }
     }
 
     /// What can be said cheaply of whether each row holds the needle.

@@ -230,3 +230,21 @@ fn damaged_columns_are_refused_or_decode_without_a_panic() {
     }
     assert!(refused > 5000);
 }
+
+#[test]
+fn variables_that_repeat_together_cost_no_more_than_under_zstd() {
+    let rng = &mut StdRng::seed_from_u64(4);
+    let mut rows = Vec::new();
+    for _ in 0..800 {
+        let (name, version) = (run_of(rng, "ghijklmnop", 9), run_of(rng, "0123.-+~", 24));
+        for state in ["unpacked", "half-configured", "configured", "installed"] {
+            rows.push(format!("status {state} {name} {version}").into_bytes());
+        }
+    }
+    let (stored, times, sieve) = encode_text(Effort::Tight, &rows);
+    assert!(stored.len() <= zstd::bulk::compress(&rows.join(&b'\n'), 3).unwrap().len());
+    let text = Text::open(&stored, rows.len()).unwrap();
+    assert!(text.templates().is_none());
+    assert!(text.render(&(0..3200).collect::<Vec<_>>(), &times).unwrap().iter().eq(&rows));
+    assert!(rows.iter().all(|row| admits(&sieve, row)) && !admits(&sieve, b"removed"));
+}

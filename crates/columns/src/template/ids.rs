@@ -94,10 +94,13 @@ impl Ids {
         for (position, plane) in planes.chunks(count.max(1)).enumerate() {
             binary.chunks_exact_mut(width).zip(plane).for_each(|(id, &byte)| id[position] = byte);
         }
-        let letters = if upper { b'A' } else { b'a' } - 10;
-        let digit = |nibble: u8| nibble + if nibble < 10 { b'0' } else { letters };
-        let text: Vec<_> =
-            binary.iter().map(|&byte| [digit(byte >> 4), digit(byte & 15)]).collect();
+        let to_letters = u16::from(if upper { b'A' } else { b'a' } - 10 - b'0');
+        let mut text = vec![[0; 2]; binary.len()];
+        for (pair, &byte) in text.iter_mut().zip(&binary) {
+            let nibbles = u16::from(byte >> 4) | u16::from(byte & 15) << 8;
+            let letters = ((nibbles + 0x0606) >> 4 & 0x0101) * to_letters;
+            *pair = (nibbles + 0x3030 + letters).to_le_bytes();
+        }
         Ok(Self {
             count,
             is_uuid: matches!(kind, Kind::Uuid { .. }),
