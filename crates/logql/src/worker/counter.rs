@@ -36,6 +36,7 @@ impl Counter {
             let next = last.plus_nanos(1);
             (next < time.end).then(|| windows.locate(next))
         });
+        // With a buffer, as an empty string without one is slow to compare.
         let recent = (String::with_capacity(GROUP_OVERHEAD_BYTES), None);
         let (numbers, sums, uncharged_bytes, charged_bytes) = Default::default();
         let open = Box::new([(NO_KEY, 0); OPEN_SUMS]);

@@ -219,7 +219,8 @@ impl Plan {
     }
 
     async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
-        let mut scratch = Scratch::default();
+        // Comparing an empty string that has no buffer makes some processors stall.
+        let mut scratch = Scratch { group: String::with_capacity(64), ..Scratch::default() };
         let mut counter = Counter::new(&self.query, self.windows, unit.time());
         unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
         for block in unit.read().await? {
@@ -230,7 +231,7 @@ impl Plan {
                 if self.by_labels {
                     self.count_run(&block, run, &mut counter, &mut scratch).await?;
                 } else {
-                    self.read_run(&block, run, &counter, &mut scratch).await?;
+                    self.read_run(&block, run, &mut counter, &mut scratch).await?;
                 }
             }
             if counter.is_full() {
@@ -326,7 +327,7 @@ impl Plan {
         &self,
         block: &Block,
         run: &Run,
-        counter: &Counter,
+        counter: &mut Counter,
         scratch: &mut Scratch,
     ) -> Result<()> {
         let (stream, mut slot) = (self.streams[run.stream].iter().collect::<Vec<_>>(), 0);
@@ -337,9 +338,15 @@ impl Plan {
                 && self.pipeline.admits(block.line(row))
                 && let Some(value) = self.sample_row((block, row), &stream, scratch)?
             {
-                let add = |panes: &mut Panes| panes.add(self.op, pane, time, value);
-                scratch.partials.update(LabelsRef::from_packed(&scratch.group), add);
-                scratch.partials.charge(&self.query)?;
+                if self.measure == Measure::Value {
+                    let add = |panes: &mut Panes| panes.add(self.op, pane, time, value);
+                    scratch.partials.update(LabelsRef::from_packed(&scratch.group), add);
+                    scratch.partials.charge(&self.query)?;
+                } else {
+                    let group = counter.group(&scratch.group);
+                    counter.add(group, slot, value as u64);
+                    counter.charge()?;
+                }
             }
             scratch.take_turn().await;
         }
