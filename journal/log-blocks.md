@@ -37,7 +37,14 @@ an earlier file is known to be free of repeats, which is nearly always. Otherwis
 decoded only for entries that tie. Each block is judged alone, and compaction uses the same code to decide whether a settled
 block can move. Counting 6.7M lines takes about 5 ms of CPU.
 
-The cost is quadratic in the number of files in which one stream covers the same time, as in a backfill sent in random order.
+**Pairs are quadratic** when one stream covers the same time in many files, as after a backfill in random order. A stream with
+over three overlapping pairs a run therefore joins its database's *crowd*: one pass over those blocks finds the instants that a
+stream has twice, and a second decodes only those entries, 8M at a time. One crowd for each stream was rejected on paper,
+because loose blocks would be opened once for each of their streams. A crowd ties its blocks together, so pairs stay the rule.
+
+**"Nearly always" was wrong for concurrent senders.** With 32 requests in flight, runs in seven uncompacted files overlapped so
+often that a count read 816,000 of 4M lines, and found no repeat. A cached index now remembers, for each block, the set of
+rivals that it was cleared against.
 
 ## Figures
 

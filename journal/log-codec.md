@@ -44,6 +44,20 @@ both of which count against templates.
 Templates lose where variables repeat together, as a package and its version do: zstd pays once for the pair, and each column
 pays for its half. Random words and random base64 come out level with zstd.
 
+So a block of 64 KiB or more is also tried whole, under zstd 7, if a 64 KiB sample at level 1 comes within 1/0.6 of the templates.
+Over 27 real samples (those above, Loki's others and apt's `term.log`) only two change: `dpkg.log` from 7.0 to 5.7, and
+`term.log` from 9.8 to 7.4 (zstd 3: 8.3). Without filters, none is now larger than zstd 3, and the geometric mean is 0.58 of it.
+
+Two guesses about those samples were wrong. The mean ratio to zstd 3, before that change, was 0.591:
+
+| Change | Ratio |
+| --- | --- |
+| fixed text at zstd 7, 12 and 16, however much there is | 0.589, 0.588, 0.584 (twice the CPU) |
+| never cutting fields, always cutting them | 0.589, 0.596 |
+
+Fixed text is 0.1 to 8 bytes a line there, and variables are mostly the largest part. What is left is to predict a variable
+from the one before it, which would make columns depend on each other when rows are skipped.
+
 ## What changed on the way
 
 - **Columns by the word before, not by template.** Chosen on paper: a JSON service has hundreds of templates, and a column for

@@ -1,6 +1,10 @@
 //! A file's index: its streams, where its blocks lie, and the totals of each stream in each block.
 
-use std::{array, ops::Range};
+use std::{
+    array,
+    ops::Range,
+    sync::atomic::{AtomicU64, Ordering},
+};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -45,10 +49,15 @@ impl Summary {
 #[derive(Default)]
 pub(crate) struct Index {
     pub streams: Vec<Stream>,
-    /// The streams, cut wherever tenant or service name changes. Only a reader has them.
+    /// The streams, cut wherever tenant or service name changes.
     pub services: Vec<Range<usize>>,
     pub blocks: Vec<BlockEntry>,
     pub runs: Vec<RunEntry>,
+    /// Tells it from every other index that this process has read.
+    pub serial: u64,
+    /// For each block, the rivals with which it was last found to share no entry. Requests that
+    /// pass each other make many runs overlap, and few of them hold a repeat.
+    pub cleared: Vec<AtomicU64>,
 }
 
 #[derive(Clone, Default)]
@@ -109,8 +118,9 @@ impl IndexBuilder {
 }
 
 impl Index {
+    /// Fills in `services`, `serial` and `cleared`, which are not stored.
     #[must_use]
-    pub fn with_services(mut self) -> Self {
+    pub fn for_readers(mut self) -> Self {
         let names = self.streams.iter().map(|s| (&s.tenant, s.labels.get(SERVICE_NAME)));
         let mut end = 0;
         let ranges = names.dedup_with_count().map(|(count, _)| {
@@ -118,6 +128,9 @@ impl Index {
             end - count..end
         });
         self.services = ranges.collect();
+        static SERIALS: AtomicU64 = AtomicU64::new(0);
+        self.serial = SERIALS.fetch_add(1, Ordering::Relaxed);
+        self.cleared = self.blocks.iter().map(|_| AtomicU64::new(0)).collect();
         self
     }
 
@@ -212,7 +225,7 @@ impl Index {
                 runs: start..index.runs.len(),
             });
         }
-        Ok(index.with_services())
+        Ok(index.for_readers())
     }
 }
 

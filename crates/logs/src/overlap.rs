@@ -4,17 +4,17 @@
 //! time columns nearly all the rest. Text is decoded only for entries that tie. Each block is
 //! judged alone, so no merge ties blocks together and all can be read in parallel.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
-use treering_core::{Labels, Result, TimeRange};
+use treering_columns::token_hash;
+use treering_core::{Labels, Result, Tenant, TimeRange};
 
 use crate::{
     block::Rows,
     crowd::Crowd,
-    source::{Piece, Rival, Source},
-    stream::Stream,
+    source::{Pick, Piece, Rival, Source},
 };
 
 /// How many rival blocks are open at once.
@@ -25,7 +25,8 @@ const MAX_PAIRS_PER_RUN: usize = 3;
 /// Gives each stream one number across sources.
 #[derive(Default)]
 pub(crate) struct StreamNumbers {
-    numbers: HashMap<Stream, u32>,
+    /// By tenant, and then by the hash of the labels.
+    numbers: HashMap<Tenant, HashMap<u128, u32>>,
     pub labels: Vec<Labels>,
 }
 
@@ -34,20 +35,24 @@ impl StreamNumbers {
         for pieces in pieces.chunk_by_mut(Piece::shares_source) {
             let index = pieces[0].source.index.clone();
             let mut known = vec![None; index.streams.len()];
-            for pick in pieces.iter_mut().flat_map(|piece| &mut piece.picks) {
-                let own = index.runs[pick.run as usize].stream as usize;
-                pick.stream = *known[own].get_or_insert_with(|| self.number(&index.streams[own]));
+            let stream_of = |pick: &Pick| index.runs[pick.run as usize].stream as usize;
+            let mut picks = pieces.iter_mut().flat_map(|piece| &mut piece.picks).peekable();
+            while let Some(first) = picks.peek() {
+                let tenant = &index.streams[stream_of(first)].tenant;
+                let numbers = self.numbers.entry(tenant.clone()).or_default();
+                while let Some(pick) =
+                    picks.next_if(|p| index.streams[stream_of(p)].tenant == *tenant)
+                {
+                    let (own, labels) = (stream_of(pick), &mut self.labels);
+                    pick.stream = *known[own].get_or_insert_with(|| {
+                        *numbers.entry(index.streams[own].id.label_hash()).or_insert_with(|| {
+                            labels.push(index.streams[own].labels.clone());
+                            labels.len() as u32 - 1
+                        })
+                    });
+                }
             }
         }
-    }
-
-    fn number(&mut self, stream: &Stream) -> u32 {
-        if let Some(&number) = self.numbers.get(stream) {
-            return number;
-        }
-        self.numbers.insert(stream.clone(), self.labels.len() as u32);
-        self.labels.push(stream.labels.clone());
-        self.labels.len() as u32 - 1
     }
 }
 
@@ -85,6 +90,13 @@ pub(crate) fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
         }
     }
 
+    for piece in pieces.iter_mut().filter(|piece| !piece.rivals.is_empty()) {
+        if piece.cleared().load(Ordering::Relaxed) == fingerprint(&piece.rivals) {
+            piece.rivals.clear();
+            piece.picks.iter_mut().for_each(|pick| pick.contested = false);
+        }
+    }
+
     crowded.sort_unstable();
     let by_piece = || crowded.chunk_by(|a, b| a.0 == b.0);
     let members = by_piece().map(|runs| {
@@ -96,6 +108,18 @@ pub(crate) fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
     for (member, runs) in by_piece().enumerate() {
         pieces[runs[0].0].crowd = Some((crowd.clone(), member));
     }
+}
+
+/// Names a set of rivals, in any order. It is never zero.
+fn fingerprint(rivals: &[Rival]) -> u64 {
+    let hashes = rivals.iter().map(|rival| {
+        let runs = u64::from(rival.run) << 32 | u64::from(rival.own_run);
+        token_hash(
+            &(u128::from(rival.source.index.serial) << 64 | u128::from(runs)).to_le_bytes(),
+            0,
+        )
+    });
+    hashes.fold(0, u64::wrapping_add).max(1)
 }
 
 /// By stream and start. A stream that is sent in order has none, and costs no sorting.
@@ -166,6 +190,11 @@ pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
                 }
             }
             tokio::task::yield_now().await;
+        }
+    }
+    for (piece, opened) in pieces.iter().zip(&opened) {
+        if opened.repeats.is_empty() && !piece.rivals.is_empty() {
+            piece.cleared().store(fingerprint(&piece.rivals), Ordering::Relaxed);
         }
     }
     Ok(opened)

@@ -1,6 +1,6 @@
 //! Where blocks come from, a file or a writer's reply, and the parts of them that are wanted.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicU64};
 
 use bytes::Bytes;
 use treering_columns::LANES;
@@ -52,7 +52,7 @@ impl Source {
             }
         }
         close(draft);
-        let index = Arc::new(index.index.with_services());
+        let index = Arc::new(index.index.for_readers());
         Ok(Self { index, form, home: Home::Reply(blocks) })
     }
 
@@ -136,6 +136,10 @@ pub(crate) struct Rival {
 impl Piece {
     pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
         Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
+    }
+
+    pub fn cleared(&self) -> &AtomicU64 {
+        &self.source.index.cleared[self.block]
     }
 
     pub fn is_contested(&self) -> bool {

@@ -41,6 +41,11 @@ impl StreamId {
         Key(self.order.rotate_right(SALT_BITS))
     }
 
+    #[inline]
+    pub fn label_hash(self) -> u128 {
+        u128::from(self.hash[1]) << 64 | u128::from(self.hash[0])
+    }
+
     /// The hash of tenant and service name.
     pub fn service(self) -> u32 {
         (self.order >> (SALT_BITS + SPREAD_BITS)) as u32

@@ -167,3 +167,18 @@ async fn unflushed_ids_are_found_before_and_after_searches_have_built_filters() 
         assert_eq!(found.len(), usize::from(number < 80_000));
     }
 }
+
+#[tokio::test]
+async fn overlapping_runs_are_compared_once_unless_they_hold_a_repeat() {
+    let lines = |times: [i64; 3]| batch(times.map(|time| (time, "tick".to_owned())));
+    let local = stored([lines([1, 3, 5]), lines([2, 4, 6])]).await;
+    let count = async || {
+        let query = Query::default();
+        let sizes = volumes(&local.shard(&query), &[], TimeRange::ALL).await.unwrap();
+        (sizes[0].entries, query.stats().records_scanned)
+    };
+    assert_eq!([count().await, count().await], [(6, 3), (6, 0)]);
+    local.write(lines([4, 5, 7])).await.unwrap();
+    local.flush().await.unwrap();
+    assert_eq!([count().await, count().await], [(7, 3), (7, 3)]);
+}
