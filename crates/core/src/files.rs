@@ -184,6 +184,12 @@ impl Files {
     /// memory only if `keeps`.
     async fn read(&self, file: &FileMeta, extents: &[Extent], keeps: bool) -> Result<Vec<Bytes>> {
         let identity = self.identity(file);
+        // The store would refuse such a range with an error that looks transient.
+        if extents.iter().any(|extent| extent.length == 0 || extent.range().end > file.size) {
+            return Err(
+                self.blame(file, Error::Corrupt("a block is empty or lies past its end".into()))
+            );
+        }
         self.count(|stats| stats.blocks_read += extents.len() as u64);
         if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {
             let cut = |&extent| cut(&whole.0, 0, extent).and_then(open_block);
