@@ -54,14 +54,20 @@ impl<'a> Samples<'a> {
         }
     }
 
+    /// Makes room at once, since growing would copy a batch several times over.
+    pub fn reserve(&mut self, series: usize, label_bytes: usize) {
+        self.batch.reserve(series, label_bytes);
+    }
+
     /// Starts the series that the next samples belong to. It has at most `count` labels.
     #[inline]
     pub fn series(&mut self, labels: &LabelsRef<'_>, count: usize) -> Result<()> {
-        let name = labels.get(METRIC_NAME).ok_or_else(|| {
+        let leads = labels.packed().starts_with("\x08__name__");
+        let name = (leads || labels.get(METRIC_NAME).is_some()).then_some(()).ok_or_else(|| {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
         });
         match check_label_limits(labels, count).and(name) {
-            Ok(_) => {
+            Ok(()) => {
                 self.refused = None;
                 self.batch.series(labels.clone());
             }

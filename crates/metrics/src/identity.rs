@@ -57,6 +57,12 @@ impl Hasher {
     #[inline]
     pub fn identify(&mut self, packed: &str) -> Identity {
         let hash = xxh3_128(packed.as_bytes()) ^ self.tenant_hash;
+        // A next name that sorts after `_` rules out the replica label.
+        if let Some((name, rest)) = leading_name(packed)
+            && matches!(rest.as_bytes(), [] | [1..0x40, b'`'..=0xff, ..])
+        {
+            return Identity { hash, key: self.key(name, hash) };
+        }
         let (mut name, mut merged_hash) = ("", hash);
         let mut rest = LabelsRef::from_packed(packed);
         loop {
@@ -73,8 +79,21 @@ impl Hasher {
                 _ => break,
             }
         }
-        Identity { hash, key: Key::named(self.seed, name, merged_hash as u64) }
+        Identity { hash, key: self.key(name, merged_hash) }
     }
+
+    #[inline]
+    fn key(&self, name: &str, hash: u128) -> Key {
+        Key::named(self.seed, name, hash as u64)
+    }
+}
+
+/// The metric name and the labels after it, where it comes first and is short, as nearly all do.
+#[inline]
+fn leading_name(packed: &str) -> Option<(&str, &str)> {
+    let rest = packed.strip_prefix("\x08__name__")?;
+    let length = *rest.as_bytes().first().filter(|&&length| length < 0x40)?;
+    rest.get(1..)?.split_at_checked(length.into())
 }
 
 /// Appends the stored form of a series: its tenant as a nameless first label, then its labels.

@@ -20,10 +20,17 @@ const KINDS: [&str; 8] =
     ["unknown", "counter", "gauge", "histogram", "gaugehistogram", "summary", "info", "stateset"];
 /// Packing stops here, far past the limit on labels, however often 2.0 repeats a long symbol.
 const MAX_PACKED_BYTES: usize = 1 << 20;
+/// Room is made for at most this many series before they are checked.
+const MAX_RESERVED_SERIES: usize = 16 << 10;
+const TYPICAL_LABEL_BYTES: usize = 256;
+/// Text shorter than this has a length of one byte when packed.
+const SHORT_TEXT_BYTES: usize = 64;
 
 pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let mut samples = Samples::new(context);
-    let (mut packer, mut exemplar_packer) = (Packer::default(), Packer::default());
+    let count = Fields(body).take(MAX_RESERVED_SERIES).count();
+    samples.reserve(count, body.len() * 3 / 4);
+    let (mut packer, mut exemplar_packer) = (Packer::new(body), Packer::new(body));
     for field in Fields(body) {
         match field? {
             (1, Value::Bytes(series)) => {
@@ -66,7 +73,9 @@ pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
 pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let symbols = Fields(body).repeated(4).collect::<Result<Vec<_>, _>>()?;
     let mut samples = Samples::new(context);
-    let (mut packer, mut exemplar_packer) = (Packer::default(), Packer::default());
+    let count = Fields(body).repeated(5).take(MAX_RESERVED_SERIES).count();
+    samples.reserve(count, count * TYPICAL_LABEL_BYTES);
+    let (mut packer, mut exemplar_packer) = (Packer::new(body), Packer::new(body));
     let mut described = (String::new(), &[][..]);
     for series in Fields(body).repeated(5) {
         let series = series?;
@@ -121,7 +130,12 @@ fn kind(number: u64) -> &'static str {
 
 #[inline]
 fn push_float(samples: &mut Samples<'_>, sample: &[u8]) -> Result<(), Malformed> {
-    let (mut bits, mut millis) = (0, 0);
+    let (mut bits, mut millis, mut sample) = (0, 0, sample);
+    if let [0x09, rest @ ..] = sample
+        && let Some((value, rest)) = rest.split_first_chunk()
+    {
+        (bits, sample) = (u64::from_le_bytes(*value), rest);
+    }
     for field in Fields(sample) {
         match field? {
             (1, Value::Fixed64(value)) => bits = value,
@@ -136,6 +150,8 @@ fn push_float(samples: &mut Samples<'_>, sample: &[u8]) -> Result<(), Malformed>
 /// Packs labels as they arrive. Nearly every sender sorts them, so that is the fast path.
 #[derive(Default)]
 struct Packer<'a> {
+    /// What every name and value is a slice of.
+    body: &'a [u8],
     packed: Vec<u8>,
     count: usize,
     previous: &'a [u8],
@@ -145,6 +161,17 @@ struct Packer<'a> {
 }
 
 impl<'a> Packer<'a> {
+    fn new(body: &'a [u8]) -> Self {
+        Self { body, ..Self::default() }
+    }
+
+    /// Text with what follows it in the body. Copying all that takes no call and no branch.
+    #[inline(always)]
+    fn padded(&self, text: &[u8]) -> Option<&'a [u8; SHORT_TEXT_BYTES]> {
+        let start = text.as_ptr().addr().wrapping_sub(self.body.as_ptr().addr());
+        self.body.get(start..)?.first_chunk().filter(|_| text.len() < SHORT_TEXT_BYTES)
+    }
+
     #[inline]
     fn clear(&mut self) {
         self.packed.clear();
@@ -158,8 +185,16 @@ impl<'a> Packer<'a> {
         self.irregular |= !ordered || value.is_empty();
         self.previous = name;
         self.count += 1;
-        if self.packed.len() < MAX_PACKED_BYTES {
-            Labels::pack_bytes(&mut self.packed, name, value);
+        if self.packed.len() >= MAX_PACKED_BYTES {
+            return;
+        }
+        let Some((padded_name, padded_value)) = self.padded(name).zip(self.padded(value)) else {
+            return Labels::pack_bytes(&mut self.packed, name, value);
+        };
+        for (padded, length) in [(padded_name, name.len()), (padded_value, value.len())] {
+            self.packed.push(length as u8);
+            self.packed.extend_from_slice(padded);
+            self.packed.truncate(self.packed.len() - SHORT_TEXT_BYTES + length);
         }
     }
 
@@ -168,6 +203,13 @@ impl<'a> Packer<'a> {
     fn read_v1(&mut self, message: &'a [u8]) -> Result<Fields<'a>, Malformed> {
         self.clear();
         let (mut fields, mut rest) = (Fields(message), None);
+        while let [0x0a, length @ ..0x80, after @ ..] = fields.0
+            && let Some((label, after)) = after.split_at_checked(usize::from(*length))
+        {
+            let (name, value) = Fields(label).pair()?;
+            self.push(name, value);
+            fields.0 = after;
+        }
         loop {
             let before = fields.clone();
             match fields.next().transpose()? {

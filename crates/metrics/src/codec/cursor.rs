@@ -21,6 +21,15 @@ pub fn trimmed_length(value: u64) -> u8 {
     ((71 - value.leading_zeros()) / 8) as u8
 }
 
+/// The bytes that each of some signed numbers needs: 0, 1, 2, 4 or 8.
+#[inline]
+pub fn width_of(numbers: impl Iterator<Item = i64>) -> u8 {
+    match trimmed_length(numbers.fold(0, |all, number| all | zigzag(number))) {
+        0 => 0,
+        length => length.next_power_of_two(),
+    }
+}
+
 pub trait Put {
     fn put_varint(&mut self, value: u64);
     fn put_signed(&mut self, value: i64);
@@ -93,6 +102,11 @@ impl<'a> Cursor<'a> {
     #[inline]
     pub fn bytes(&mut self) -> Result<&'a [u8]> {
         let length = self.count()?;
+        self.take(length)
+    }
+
+    #[inline]
+    pub fn take(&mut self, length: usize) -> Result<&'a [u8]> {
         self.0.split_off(..length).ok_or_else(cut_short)
     }
 

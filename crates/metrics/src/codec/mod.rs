@@ -3,7 +3,8 @@
 pub mod cursor;
 pub mod dictionary;
 pub mod histograms;
-mod packed;
+pub mod packed;
+mod plain;
 pub mod quick;
 mod sequence;
 mod streams;
@@ -72,7 +73,7 @@ impl Value for f64 {
     fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
         out.push(effort as u8);
         match effort {
-            Effort::Quick => quick::encode(runs, out),
+            Effort::Quick => plain::encode(runs, out),
             Effort::Packed => packed::encode(runs, out),
         }
     }
@@ -80,8 +81,8 @@ impl Value for f64 {
     fn decode(block: &[u8], wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
         let mut cursor = Cursor(block);
         match cursor.byte()? {
-            0 => quick::decode(cursor, wanted, out),
-            1 => packed::decode(cursor, wanted, out),
+            0 => plain::decode(cursor, wanted, out),
+            1 => packed::Opened::new(block)?.read(wanted, out),
             _ => Err(damaged("an unknown encoding")),
         }
     }

@@ -4,12 +4,15 @@
 //! decimal scale, as they were in the text that the scraper parsed. Where that is not exact (a
 //! stale marker, a sum that gathered rounding errors) a correction to the bits makes it so.
 
+use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
-use treering_core::Result;
+use treering_core::{Result, Weigh};
 
 use super::{
+    Effort,
     cursor::Cursor,
     damaged,
+    plain::whole,
     sequence::{SequenceReader, SequenceWriter},
     streams::{StreamReader, StreamWriter},
 };
@@ -63,9 +66,11 @@ fn scale(value: f64, digits: usize) -> Option<(i64, bool)> {
 
 /// Fills `integers`, and returns the number of digits and whether all values are exact.
 fn to_integers(values: &[f64], integers: &mut Vec<i64>) -> (usize, bool) {
+    if whole(values, integers) {
+        return (0, true);
+    }
     integers.clear();
-    let whole = |value: &f64| (*value as i64 as f64).to_bits() == value.to_bits();
-    if values.iter().all(whole) {
+    if values.iter().all(|&value| (value as i64 as f64).to_bits() == value.to_bits()) {
         integers.extend(values.iter().map(|&value| value as i64));
         return (0, true);
     }
@@ -136,60 +141,106 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     values.finish(out);
 }
 
-pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
-    let streams = StreamReader::new(&mut block, STREAMS)?;
-    let times = SequenceReader::new(&mut block, None)?;
-    let ids = streams.all(ID)?;
-    let scales = streams.slice(SCALE, 0, ids.len())?;
+struct Member {
+    id: u64,
+    column: u32,
+    scale: u32,
+    /// Where its corrections begin, if it has any.
+    corrections: u32,
+}
 
-    let (mut columns, mut counts) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
-    let mut known = 0usize;
-    for &back in streams.slice(COLUMN, 0, ids.len())? {
-        let column = known.wrapping_sub(back as usize);
-        known += usize::from(back == 0);
-        counts.push(times.count(column).ok_or_else(|| damaged("a bad column of times"))? as i64);
-        columns.push(column);
+/// A block with its headers decoded. Each stream of errors is decoded when it is first needed,
+/// and then kept, so a reader of a few series gains much from one that was opened before.
+pub struct Opened {
+    block_bytes: usize,
+    members: Vec<Member>,
+    streams: StreamReader,
+    times: SequenceReader,
+    values: SequenceReader,
+}
+
+impl Weigh for Opened {
+    fn weight_bytes(&self) -> usize {
+        let sequences = self.times.weight_bytes() + self.values.weight_bytes();
+        self.block_bytes + size_of_val(&self.members[..]) + self.streams.weight_bytes() + sequences
     }
-    let values = SequenceReader::new(&mut block, Some(&counts))?;
+}
 
-    let (mut id, mut corrections_end, mut next) = (0u64, 0, 0);
-    let (mut integers, mut before) = (Vec::new(), Vec::new());
-    let (mut column_times, mut column_decoded) = (Vec::new(), None);
-    for (series, (&id_step, &scale)) in ids.iter().zip(scales).enumerate() {
-        id = id.wrapping_add(id_step as u64);
-        let corrected = if scale & CORRECTED != 0 { counts[series] as usize } else { 0 };
-        corrections_end += corrected;
-        let Some(slot) = wanted.slot(id) else { continue };
-
-        if column_decoded.replace(columns[series]) != Some(columns[series]) {
-            column_times.clear();
-            times.append(columns[series], &mut column_times)?;
-        }
-        out.times.extend_from_slice(&column_times);
-        // `integers` holds the series before `next`. Resume there, or at the start of the chain.
-        let is_start = |&member: &usize| scales[member] & RELATIVE == 0;
-        for member in (next..=series).rfind(is_start).unwrap_or(next)..=series {
-            std::mem::swap(&mut integers, &mut before);
-            integers.clear();
-            values.append(member, &mut integers)?;
-            if !is_start(&member) {
-                integers.iter_mut().zip(&before).for_each(|(n, b)| *n = n.wrapping_add(*b));
-            }
-        }
-        next = series + 1;
-        let start = out.values.len();
-        match scale as usize / 4 {
-            0 => out.values.extend(integers.iter().map(|&integer| integer as f64)),
-            digits @ ..BITS => out.values.extend(integers.iter().map(|&n| unscale(n, digits))),
-            _ => out.values.extend(integers.iter().map(|&bits| f64::from_bits(bits as u64))),
-        }
-        if corrected > 0 {
-            let steps = streams.slice(CORRECTION, corrections_end - corrected, corrected)?;
-            for (value, &steps) in out.values[start..].iter_mut().zip(steps) {
-                *value = f64::from_bits(value.to_bits().wrapping_add(steps as u64));
-            }
-        }
-        out.close(slot);
+impl Opened {
+    pub fn suits(block: &[u8]) -> bool {
+        block.first() == Some(&(Effort::Packed as u8))
     }
-    Ok(())
+
+    pub fn new(block: &[u8]) -> Result<Self> {
+        // A slice could keep a whole file alive.
+        let block = Bytes::copy_from_slice(block);
+        let mut cursor = Cursor(&block);
+        cursor.byte()?;
+        let streams = StreamReader::new(&block, &mut cursor, STREAMS)?;
+        let times = SequenceReader::new(&block, &mut cursor, None)?;
+        let steps = streams.all(ID)?;
+        let count = steps.len();
+        let heads = streams.exactly(SCALE, count)?.into_iter().zip(streams.exactly(COLUMN, count)?);
+
+        let (mut members, mut counts) = (Vec::with_capacity(count), Vec::with_capacity(count));
+        let (mut id, mut known, mut corrections) = (0u64, 0usize, 0u32);
+        for (step, (scale, back)) in steps.into_iter().zip(heads) {
+            id = id.wrapping_add(step as u64);
+            let column = known.wrapping_sub(back as usize);
+            known += usize::from(back == 0);
+            let count = times.count(column).ok_or_else(|| damaged("a bad column of times"))?;
+            let is_relative = scale & RELATIVE != 0;
+            if is_relative && counts.last() != Some(&(count as i64)) {
+                return Err(damaged("a series relative to one of another length"));
+            }
+            counts.push(count as i64);
+            members.push(Member { id, column: column as u32, scale: scale as u32, corrections });
+            corrections = corrections.wrapping_add(count as u32 * (scale & CORRECTED) as u32);
+        }
+        let values = SequenceReader::new(&block, &mut cursor, Some(counts))?;
+        Ok(Self { block_bytes: block.len(), members, streams, times, values })
+    }
+
+    pub fn read(&self, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
+        let (mut integers, mut before) = (Vec::new(), Vec::new());
+        let (mut times, mut column, mut kept, mut next) = (Vec::new(), None, 0..0, 0);
+        let is_start = |&series: &usize| i64::from(self.members[series].scale) & RELATIVE == 0;
+        for (series, member) in self.members.iter().enumerate() {
+            let Some(slot) = wanted.slot(member.id) else { continue };
+            if column.replace(member.column) != Some(member.column) {
+                let column = member.column as usize;
+                self.times.read(column, self.times.count(column).unwrap_or(1), &mut times)?;
+                kept = out.window.among(&times);
+            }
+            if kept.is_empty() {
+                continue;
+            }
+            // `integers` holds the series before `next`. Resume there, or at the start of the chain.
+            for link in (next..=series).rfind(is_start).unwrap_or(next)..=series {
+                std::mem::swap(&mut integers, &mut before);
+                self.values.read(link, kept.end, &mut integers)?;
+                if !is_start(&link) {
+                    integers.iter_mut().zip(&before).for_each(|(n, b)| *n = n.wrapping_add(*b));
+                }
+            }
+            next = series + 1;
+            out.times.extend_from_slice(&times[kept.clone()]);
+            let (start, numbers) = (out.values.len(), integers[kept.clone()].iter());
+            match member.scale as usize / 4 {
+                0 => out.values.extend(numbers.map(|&integer| integer as f64)),
+                digits @ ..BITS => out.values.extend(numbers.map(|&n| unscale(n, digits))),
+                _ => out.values.extend(numbers.map(|&bits| f64::from_bits(bits as u64))),
+            }
+            if i64::from(member.scale) & CORRECTED != 0 {
+                before.clear();
+                let first = member.corrections as usize + kept.start;
+                self.streams.append(CORRECTION, first, kept.len(), &mut before)?;
+                for (value, &steps) in out.values[start..].iter_mut().zip(&before) {
+                    *value = f64::from_bits(value.to_bits().wrapping_add(steps as u64));
+                }
+            }
+            out.close(slot);
+        }
+        Ok(())
+    }
 }

@@ -1,12 +1,11 @@
-//! The cheap encoding of floats, for parts, the log and fresh flushes.
+//! The encoding of single samples, for parts and the log.
 //!
-//! A flush holds two to five samples of a series, too few to model. Each sample is one byte of
-//! two lengths and then two trimmed integers, which costs no unpredictable branch.
+//! Each is one byte of two lengths and then two trimmed integers, which costs no unpredictable
+//! branch.
 
 use treering_core::Result;
 
-use super::cursor::{Cursor, PADDING, Put, trimmed_length, unzigzag, zigzag};
-use crate::samples::{Gather, Run, Wanted};
+use super::cursor::{Cursor, Put, trimmed_length, unzigzag, zigzag};
 
 /// The length of a value that is stored as its bits.
 const RAW: u8 = 8;
@@ -56,45 +55,4 @@ impl Predictor {
         self.value = restore(self.value, lengths >> 4, cursor.trimmed(lengths >> 4)?);
         Ok((self.time_ms, self.value))
     }
-}
-
-pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
-    let start = Predictor { time_ms: runs[0].times[0], value: 0.0 };
-    let (mut last_id, mut directory) = (0, Vec::with_capacity(3 * runs.len()));
-    let mut body = Vec::with_capacity(32 * runs.len());
-    for run in runs {
-        let (before, mut predictor) = (body.len(), start);
-        for (&time_ms, &value) in run.times.iter().zip(run.values) {
-            predictor.put(&mut body, time_ms, value);
-        }
-        directory.put_varint(run.id - last_id);
-        directory.put_varint((body.len() - before) as u64);
-        last_id = run.id;
-    }
-    out.put_signed(start.time_ms);
-    out.put_bytes(&directory);
-    out.extend(body);
-    out.extend(PADDING);
-}
-
-pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
-    let start = Predictor { time_ms: block.signed()?, value: 0.0 };
-    let mut directory = Cursor(block.bytes()?);
-    let mut id = 0u64;
-    while !directory.0.is_empty() && !wanted.ends_before(id) {
-        id = id.wrapping_add(directory.varint()?);
-        let rest = block.0.get(directory.varint()? as usize..);
-        let rest = rest.ok_or_else(|| super::damaged("a series that runs past its block"))?;
-        if let Some(slot) = wanted.slot(id) {
-            let mut predictor = start;
-            while block.0.len() > rest.len() {
-                let (time_ms, value) = predictor.take(&mut block)?;
-                out.times.push(time_ms);
-                out.values.push(value);
-            }
-            out.close(slot);
-        }
-        block.0 = rest;
-    }
-    Ok(())
 }

@@ -4,6 +4,7 @@
 //! sequences whose errors are of like size, so that one entropy table fits them all. All arithmetic
 //! wraps, which keeps any input exact.
 
+use bytes::Bytes;
 use treering_core::Result;
 
 use super::{
@@ -114,16 +115,13 @@ fn append_errors<const KIND: u8>(model: Model, numbers: &[i64], out: &mut Vec<i6
     out.extend(errors::<KIND>(model, numbers));
 }
 
-fn rebuild<const KIND: u8>(head: &Head, errors: &[i64], out: &mut Vec<i64>) {
+/// Turns errors into numbers.
+fn rebuild<const KIND: u8>(head: &Head, numbers: &mut [i64]) {
     let mut state = State::<KIND>::new(head.model, 0);
-    let mut next = |error: i64| {
-        let number = state.predict().wrapping_add(error);
-        state.advance(number, error);
-        head.first.wrapping_add(number.wrapping_mul(head.unit))
-    };
-    match head.class {
-        EXACT => out.extend((1..head.count).map(|_| next(0))),
-        _ => out.extend(errors.iter().map(|&error| next(error))),
+    for slot in numbers {
+        let number = state.predict().wrapping_add(*slot);
+        state.advance(number, *slot);
+        *slot = head.first.wrapping_add(number.wrapping_mul(head.unit));
     }
 }
 
@@ -257,26 +255,26 @@ struct Head {
     start: usize,
 }
 
-pub struct SequenceReader<'a> {
-    streams: StreamReader<'a>,
+pub struct SequenceReader {
+    streams: StreamReader,
     heads: Vec<Head>,
 }
 
-impl<'a> SequenceReader<'a> {
+impl SequenceReader {
     /// Sequences of times carry their own lengths. Those of values are given theirs.
-    pub fn new(cursor: &mut Cursor<'a>, counts: Option<&[i64]>) -> Result<Self> {
-        let streams = StreamReader::new(cursor, ERRORS + CLASSES)?;
+    pub fn new(block: &Bytes, cursor: &mut Cursor<'_>, counts: Option<Vec<i64>>) -> Result<Self> {
+        let streams = StreamReader::new(block, cursor, ERRORS + CLASSES)?;
         let are_times = counts.is_none();
         let counts = counts.map_or_else(|| streams.all(COUNT), Ok)?;
-        let firsts = streams.slice(FIRST, 0, counts.len())?;
-        let units = streams.slice(UNIT, 0, counts.len())?;
-        let mut models = streams.all(MODEL)?.iter().zip(streams.all(CENTRE)?);
-        let mut phases = streams.all(PHASE)?.iter();
+        let firsts = streams.exactly(FIRST, counts.len())?;
+        let units = streams.exactly(UNIT, counts.len())?;
+        let mut models = streams.all(MODEL)?.into_iter().zip(streams.all(CENTRE)?);
+        let mut phases = streams.all(PHASE)?.into_iter();
         let bad = || damaged("a bad sequence header");
 
         let mut heads = Vec::with_capacity(counts.len());
         let (mut starts, mut total, mut last_first) = ([0; CLASSES + 1], 0usize, 0i64);
-        for ((&count, &first), &unit) in counts.iter().zip(firsts).zip(units) {
+        for ((count, first), unit) in counts.into_iter().zip(firsts).zip(units) {
             total = total.saturating_add(count as usize);
             if count < 1 || total > MAX_NUMBERS {
                 return Err(bad());
@@ -285,9 +283,9 @@ impl<'a> SequenceReader<'a> {
             last_first = first;
             let mut head = Head { count: count as usize, first, unit, ..Head::default() };
             if unit != 0 {
-                let (&code, &centre) = models.next().ok_or_else(bad)?;
+                let (code, centre) = models.next().ok_or_else(bad)?;
                 let kind = (code as usize % PREDICTORS) as u8;
-                let phase = if kind == GRID { *phases.next().ok_or_else(bad)? } else { 0 };
+                let phase = if kind == GRID { phases.next().ok_or_else(bad)? } else { 0 };
                 head.model = Model { kind, centre, phase };
                 head.class = code as usize / PREDICTORS;
                 let start = starts.get_mut(head.class).ok_or_else(bad)?;
@@ -303,18 +301,24 @@ impl<'a> SequenceReader<'a> {
         self.heads.get(sequence).map(|head| head.count)
     }
 
-    pub fn append(&self, sequence: usize, out: &mut Vec<i64>) -> Result<()> {
+    pub fn weight_bytes(&self) -> usize {
+        self.streams.weight_bytes() + size_of_val(&self.heads[..])
+    }
+
+    /// Replaces `out` by a sequence's first numbers, of which it must have `count`, and at least 1.
+    pub fn read(&self, sequence: usize, count: usize, out: &mut Vec<i64>) -> Result<()> {
         let head = &self.heads[sequence];
+        out.clear();
         if head.unit == 0 {
-            out.resize(out.len() + head.count, head.first);
+            out.resize(count, head.first);
             return Ok(());
         }
-        let errors = match head.class {
-            EXACT => &[],
-            class => self.streams.slice(ERRORS + class, head.start, head.count - 1)?,
-        };
         out.push(head.first);
-        with_predictor!(head.model.kind, rebuild(head, errors, out));
+        match head.class {
+            EXACT => out.resize(count, 0),
+            class => self.streams.append(ERRORS + class, head.start, count - 1, out)?,
+        }
+        with_predictor!(head.model.kind, rebuild(head, &mut out[1..]));
         Ok(())
     }
 }

@@ -4,7 +4,7 @@
 pub mod index;
 pub mod write;
 
-use std::sync::Arc;
+use std::{any::Any, sync::Arc};
 
 use bytes::Bytes;
 use futures::{
@@ -20,6 +20,7 @@ use crate::{
         cursor::Cursor,
         damaged,
         dictionary::{Dictionary, HashIndex},
+        packed::Opened,
     },
     samples::{Gather, Millis, Wanted},
 };
@@ -30,6 +31,10 @@ const STORED_INDEX: u8 = 1;
 /// Their product bounds the encoded bytes that one scan holds.
 const FETCH_BYTES: u64 = 4 << 20;
 const PARALLEL_FETCHES: usize = 48;
+
+/// A scan of few series caches the packed blocks that it opens, at about four times their size,
+/// unless it reads more than this.
+const MAX_OPENED_BYTES: u64 = 16 << 20;
 
 enum Origin {
     File(Files, Box<FileMeta>),
@@ -144,7 +149,7 @@ struct Fetch<'a> {
     segment: &'a Segment,
     window: Millis,
     extents: Vec<Extent>,
-    wanted: Vec<Wanted<'a>>,
+    wanted: Vec<(&'a Block, Wanted<'a>)>,
     bytes: u64,
 }
 
@@ -163,15 +168,19 @@ impl<'a> Scan<'a> {
                 }
                 let fetch = self.0.last_mut().expect("one was pushed for the first block");
                 fetch.extents.push(block.extent);
-                fetch.wanted.push(wanted);
+                fetch.wanted.push((block, wanted));
                 fetch.bytes += u64::from(block.extent.length);
             }
         }
     }
 
+    fn bytes(&self) -> u64 {
+        self.0.iter().map(|fetch| fetch.bytes).sum()
+    }
+
     /// Brings the blocks into the cache, unless they are more than `max_bytes`.
     pub async fn prefetch(self, max_bytes: u64) -> Result<()> {
-        if self.0.iter().map(|fetch| fetch.bytes).sum::<u64>() <= max_bytes {
+        if self.bytes() <= max_bytes {
             try_join_all(self.0.iter().map(|fetch| fetch.segment.fetch(&fetch.extents))).await?;
         }
         Ok(())
@@ -185,11 +194,25 @@ impl<'a> Scan<'a> {
     ) -> Result<()> {
         let requests: Vec<_> = self.0.iter().map(|f| f.segment.fetch(&f.extents).boxed()).collect();
         let mut replies = stream::iter(requests).buffered(PARALLEL_FETCHES);
+        let keeps_opened = self.bytes() <= MAX_OPENED_BYTES;
         for fetch in &self.0 {
             let blocks = replies.try_next().await?.expect("each request has a reply");
             out.window = fetch.window;
-            for (block, &wanted) in blocks.iter().zip(&fetch.wanted) {
-                V::decode(block, wanted, out).map_err(|error| fetch.segment.blame(error))?;
+            for (bytes, &(block, wanted)) in blocks.iter().zip(&fetch.wanted) {
+                let is_sparse =
+                    matches!(wanted, Wanted::Listed(ids) if 2 * ids.len() < block.series as usize);
+                let decoded = if is_sparse
+                    && keeps_opened
+                    && Opened::suits(bytes)
+                    && let Origin::File(files, file) = &fetch.segment.origin
+                    && let Some(out) = (out as &mut (dyn Any + Send)).downcast_mut::<Gather<f64>>()
+                {
+                    let opened = files.decoded(file, block.extent, |bytes| Opened::new(&bytes));
+                    opened.await?.read(wanted, out)
+                } else {
+                    V::decode(bytes, wanted, out)
+                };
+                decoded.map_err(|error| fetch.segment.blame(error))?;
                 after_block(out).map_err(|error| fetch.segment.blame(error))?;
                 tokio::task::consume_budget().await;
             }

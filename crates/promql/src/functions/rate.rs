@@ -28,7 +28,14 @@ impl Change {
     }
 
     /// The whole column of a series of floats. Its resets are found once, not once a window.
-    pub fn column(self, samples: Samples<'_>, ends: Grid, width: i64, out: &mut [f64]) {
+    pub fn column(
+        self,
+        samples: Samples<'_>,
+        ends: Grid,
+        width: i64,
+        frames: &mut Frames,
+        out: &mut [f64],
+    ) {
         let Samples { times, floats, .. } = samples;
         let falls = |&[before, now]: &[f64; 2]| now < before;
         let mut resets = Vec::new();
@@ -36,27 +43,65 @@ impl Change {
             resets.extend(floats.array_windows().enumerate().filter(|x| falls(x.1)).map(|x| x.0));
         }
         let mut resets = resets.as_slice();
-        let mut reach = Reach::default();
-        for ((window, end), out) in ends.windows(times, width).zip(ends.times()).zip(out) {
-            if window.len() < 2 {
+        for (Frame { first, last, reach }, out) in
+            frames.of(self, times, ends, width).iter().zip(out)
+        {
+            let (first, last) = (*first, *last);
+            if first == last {
                 *out = ABSENT;
                 continue;
             }
-            let (first, last) = (window.start, window.end - 1);
-            while let [reset, later @ ..] = resets
-                && *reset < first
-            {
-                resets = later;
-            }
-            let lost = resets.iter().take_while(|&&reset| reset < last);
-            let change = lost.fold(floats[last] - floats[first], |sum, &reset| sum + floats[reset]);
-            let shape = Shape::of(&times[window], end - width, end);
-            // With a steady scrape, one window is like the next, and the divisions can be kept.
-            if shape != reach.shape {
-                reach = Reach::new(self, shape);
+            let mut change = floats[last] - floats[first];
+            if !resets.is_empty() {
+                resets = &resets[resets.iter().take_while(|&&reset| reset < first).count()..];
+                let lost = resets.iter().take_while(|&&reset| reset < last);
+                change = lost.fold(change, |sum, &reset| sum + floats[reset]);
             }
             *out = change * reach.factor(self, floats[first], change);
         }
+    }
+}
+
+/// What follows from a window's times alone. It has two samples unless `first` is `last`.
+#[derive(Clone, Copy, Default)]
+struct Frame {
+    first: usize,
+    last: usize,
+    reach: Reach,
+}
+
+/// The last series' frames. Its neighbours were often scraped with it, and can use them again.
+#[derive(Default)]
+pub struct Frames {
+    windows: Option<(Change, [i64; 3], usize)>,
+    times: Vec<i64>,
+    frames: Vec<Frame>,
+}
+
+impl Frames {
+    pub const STEP_BYTES: usize = size_of::<Frame>();
+
+    fn of(&mut self, kind: Change, times: &[i64], ends: Grid, width: i64) -> &[Frame] {
+        let windows = Some((kind, [ends.start, ends.step, width], ends.len));
+        if self.windows != windows || self.times != times {
+            self.windows = windows;
+            times.clone_into(&mut self.times);
+            self.frames.clear();
+            let mut reach = Reach::default();
+            for (window, end) in ends.windows(times, width).zip(ends.times()) {
+                if window.len() < 2 {
+                    self.frames.push(Frame::default());
+                    continue;
+                }
+                let shape = Shape::of(&times[window.clone()], end - width, end);
+                // With a steady scrape, one window is like the next, and the divisions can be kept.
+                if shape != reach.shape {
+                    reach = Reach::new(kind, shape);
+                }
+                self.frames.push(Frame { first: window.start, last: window.end - 1, reach });
+            }
+        }
+        &self.frames
     }
 }
 
@@ -79,7 +124,7 @@ impl Shape {
 
 /// How far a change is extrapolated, in seconds: to each edge of the window if the series seems
 /// to go on there, and otherwise by half a gap.
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 struct Reach {
     shape: Shape,
     before: f64,
@@ -127,7 +172,8 @@ impl Window<'_> {
         let Samples { histogram_times: times, histograms, .. } = self.samples;
         if histograms.is_empty() {
             let mut out = [ABSENT];
-            kind.column(self.samples, Grid::instant(self.end), self.end - self.start, &mut out);
+            let (end, frames) = (Grid::instant(self.end), &mut Frames::default());
+            kind.column(self.samples, end, self.end - self.start, frames, &mut out);
             return Some(out[0].into());
         }
         let [first, second, ..] = histograms else { return None };

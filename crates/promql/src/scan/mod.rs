@@ -27,7 +27,7 @@ use treering_core::{
 use treering_metrics::{self as metrics, Part};
 pub use windows::{Extent, Windows};
 
-use crate::{Points, notes::Notes, values::Values};
+use crate::{Points, functions::rate::Frames, notes::Notes, values::Values};
 
 /// Enough parts to keep the cores busy while others wait for the store.
 const PARTS_IN_FLIGHT: usize = 16;
@@ -55,13 +55,19 @@ pub struct Scan {
 }
 
 impl Scan {
-    /// What a task holds for the columns of subqueries, and for their times and values as samples.
+    /// What a task holds for the columns of subqueries, and for their times and values as samples,
+    /// and for the frames of a rate.
     fn scratch_bytes(&self) -> usize {
         let steps = self.stages.iter().map(|stage| match stage.1 {
             Step::Subquery(grid, _) => grid.len,
             _ => 0,
         });
-        steps.max().unwrap_or_default() * 3 * size_of::<f64>()
+        let framed = match &self.source.read {
+            Read::Windows(windows) => windows.extent.ends.len,
+            _ => 0,
+        };
+        let steps = steps.max().unwrap_or_default();
+        steps * 3 * size_of::<f64>() + steps.max(framed) * Frames::STEP_BYTES
     }
 }
 

@@ -61,7 +61,7 @@ impl Source {
                     samples,
                     out,
                     &mut context.notes,
-                    &context.budget,
+                    (&context.budget, &mut context.frames),
                 );
             }
         };

@@ -6,7 +6,7 @@ use treering_eval::{ABSENT, Column, Grid, is_absent};
 
 use super::{Budget, Windows, source::Buffer};
 use crate::{
-    functions::{Evaluation, Function, arguments_at, date_field, seconds},
+    functions::{Evaluation, Function, arguments_at, date_field, rate::Frames, seconds},
     notes::Notes,
     operator::Operation,
     syntax::{Operator, Position},
@@ -17,12 +17,18 @@ use crate::{
 pub struct Context {
     pub notes: Notes,
     pub buffer: Buffer,
+    pub frames: Frames,
     pub budget: Budget,
 }
 
 impl Context {
     pub fn new(budget: Budget) -> Self {
-        Self { notes: Notes::default(), buffer: Buffer::default(), budget }
+        Self {
+            notes: Notes::default(),
+            buffer: Buffer::default(),
+            frames: Frames::default(),
+            budget,
+        }
     }
 }
 
@@ -63,7 +69,13 @@ impl Stage {
             }
             Step::Subquery(grid, windows) => {
                 let samples = context.buffer.of_column(*grid, values);
-                windows.fill(labels, samples, values, notes, &context.budget)?;
+                windows.fill(
+                    labels,
+                    samples,
+                    values,
+                    notes,
+                    (&context.budget, &mut context.frames),
+                )?;
             }
         }
         Ok(())

@@ -6,7 +6,10 @@ use treering_eval::{Column, Grid, is_absent};
 
 use super::Budget;
 use crate::{
-    functions::{Evaluation, Function, Samples, Window, arguments_at, rate::Change},
+    functions::{
+        Evaluation, Function, Samples, Window, arguments_at,
+        rate::{Change, Frames},
+    },
     notes::{Note, Notes},
     syntax::{Edges, Position},
     values::{Value, Values, metric_name},
@@ -78,7 +81,7 @@ impl Windows {
         all: Samples<'_>,
         out: &mut Values,
         notes: &mut Notes,
-        budget: &Budget,
+        (budget, frames): (&Budget, &mut Frames),
     ) -> Result<()> {
         let Extent { ends, width, edges, .. } = self.extent;
         let (metric, notes) = (metric_name(labels), notes.at(self.position));
@@ -90,7 +93,7 @@ impl Windows {
             && edges == Edges::Plain
             && all.histograms.is_empty()
         {
-            kind.column(all, ends, width, &mut out.floats);
+            kind.column(all, ends, width, frames, &mut out.floats);
         } else {
             // Under `@`, every step has the same window, and usually the same result.
             let repeats = ends.step == 0 && self.arguments.is_empty();
