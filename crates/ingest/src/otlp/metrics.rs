@@ -3,6 +3,7 @@
 //! Delta points are stored as they are, for `sum_over_time`. Adding them up on the way in would
 //! count a retry twice.
 
+use foldhash::HashMap;
 use treering_core::{
     METRIC_NAME, Result,
     annex::Metadata,
@@ -22,17 +23,26 @@ use crate::{
 };
 
 const DELTA: u64 = 1;
+/// Histograms make several series of one point, and each repeats the resource's labels.
+const TYPICAL_BODY_BYTES_PER_SERIES: usize = 80;
+const TYPICAL_LABEL_BYTES: usize = 256;
+const MAX_RESERVED_SERIES: usize = 16 << 10;
+
+/// Translated names, by name, unit, help and type. Most resources of a request repeat the others'.
+type Names<'a> = HashMap<([&'a [u8]; 3], &'static str), String>;
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let mut points = Points::new(Samples::new(context));
-    let mut target = LabelSet::default();
+    let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
+    points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
+    let (mut target, mut names) = (LabelSet::default(), Names::default());
     for resource_metrics in Fields(body).repeated(1) {
         let resource_metrics = Fields(resource_metrics?);
         (points.job, points.instance) = read_resource(resource_metrics.bytes(1)?, &mut target)?;
         points.times.clear();
         for scope_metrics in resource_metrics.repeated(2) {
             for metric in Fields(scope_metrics?).repeated(2) {
-                push_metric(&mut points, metric?, context.otlp_suffixes)?;
+                push_metric(&mut points, &mut names, metric?, context.otlp_suffixes)?;
             }
         }
         if target.len() > 0 && !(points.job.is_empty() && points.instance.is_empty()) {
@@ -60,7 +70,12 @@ fn read_resource(resource: &[u8], others: &mut LabelSet) -> Result<(String, Stri
     Ok((service, instance))
 }
 
-fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result<()> {
+fn push_metric<'a>(
+    points: &mut Points<'_>,
+    names: &mut Names<'a>,
+    metric: &'a [u8],
+    suffixes: bool,
+) -> Result<()> {
     let [mut name, mut help, mut unit] = [&[][..]; 3];
     let mut data = None;
     for field in Fields(metric) {
@@ -84,17 +99,20 @@ fn push_metric(points: &mut Points<'_>, metric: &[u8], suffixes: bool) -> Result
     };
     let delta = data.number(2)? == DELTA;
     let kind = if delta { "unknown" } else { kind };
-    let unit = text(unit);
-    let name = names::metric(&text(name), &unit, kind, suffixes);
-    if !name.is_empty() {
-        points.samples.describe(Metadata {
-            metric: &name,
-            kind,
-            help: &text(help),
-            unit: &names::unit(&unit),
-        });
-    }
-    data.repeated(1).try_for_each(|point| points.push(&name, shape, delta, Fields(point?)))
+    let name = names.entry(([name, unit, help], kind)).or_insert_with(|| {
+        let unit = text(unit);
+        let name = names::metric(&text(name), &unit, kind, suffixes);
+        if !name.is_empty() {
+            points.samples.describe(Metadata {
+                metric: &name,
+                kind,
+                help: &text(help),
+                unit: &names::unit(&unit),
+            });
+        }
+        name
+    });
+    data.repeated(1).try_for_each(|point| points.push(name, shape, delta, Fields(point?)))
 }
 
 /// Writes `target_info` at each time that the resource has a point, so that it does not depend

@@ -1,9 +1,10 @@
 //! One OTLP data point as the samples of one or more series.
 
-use std::fmt::Write;
+use std::ops::Range;
 
+use foldhash::HashMap;
 use treering_core::{
-    METRIC_NAME, Reason, Result,
+    Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value, zigzag},
 };
 use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, Span};
@@ -46,7 +47,16 @@ pub(super) struct Points<'a> {
     /// The milliseconds of the current resource's points.
     pub times: Vec<i64>,
     attributes: LabelSet,
-    labels: LabelSet,
+    /// The packed labels that all of the point's series have, and at most how many they are.
+    common: String,
+    common_count: usize,
+    /// Those with the name of the last series, its suffix, and where its extra label goes.
+    named: String,
+    suffix: Option<&'static str>,
+    extra_place: Option<Range<usize>>,
+    series: String,
+    /// The text of each bound or rank met so far, by its bits.
+    numbers: HashMap<u64, String>,
     millis: i64,
     stale: bool,
     exemplars: Vec<(i64, f64, LabelSet)>,
@@ -60,7 +70,13 @@ impl<'a> Points<'a> {
             instance: String::new(),
             times: Vec::new(),
             attributes: LabelSet::default(),
-            labels: LabelSet::default(),
+            common: String::new(),
+            common_count: 0,
+            named: String::new(),
+            suffix: None,
+            extra_place: None,
+            series: String::new(),
+            numbers: HashMap::default(),
             millis: 0,
             stale: false,
             exemplars: Vec::new(),
@@ -121,11 +137,13 @@ impl<'a> Points<'a> {
         if self.times.last() != Some(&self.millis) {
             self.times.push(self.millis);
         }
-        self.labels.clear();
-        self.attributes.pack(Clash::Join).for_each(|(name, value)| self.labels.push(name, value));
-        for (name, value) in [("job", &self.job), ("instance", &self.instance)] {
+        (self.common_count, self.suffix) = (self.attributes.len(), None);
+        self.attributes.pack(Clash::Join).packed().clone_into(&mut self.common);
+        for (name, value) in [("instance", &self.instance), ("job", &self.job)] {
             if !value.is_empty() {
-                self.labels.push(name, value);
+                set_label(&self.common, place_of(&self.common, name), name, value, &mut self.named);
+                std::mem::swap(&mut self.common, &mut self.named);
+                self.common_count += 1;
             }
         }
         Ok(())
@@ -156,7 +174,7 @@ impl<'a> Points<'a> {
     fn float(
         &mut self,
         name: &str,
-        suffix: &str,
+        suffix: &'static str,
         extra: Option<(&str, f64)>,
         value: f64,
         exemplars_up_to: f64,
@@ -170,25 +188,35 @@ impl<'a> Points<'a> {
     fn start_series(
         &mut self,
         name: &str,
-        suffix: &str,
+        suffix: &'static str,
         extra: Option<(&str, f64)>,
         exemplars_up_to: f64,
     ) -> Result<()> {
-        let common = self.labels.len();
-        if !name.is_empty() {
-            self.labels
-                .push_with(|out| out.push_str(METRIC_NAME), |out| out.extend([name, suffix]));
-        }
-        match extra {
-            Some((label, f64::INFINITY)) => self.labels.push(label, "+Inf"),
-            Some((label, number)) => {
-                self.labels.push_with(|out| out.push_str(label), |out| _ = write!(out, "{number}"))
+        if self.suffix.replace(suffix) != Some(suffix) {
+            self.extra_place = None;
+            self.series.clear();
+            self.series.extend([name, suffix]);
+            if name.is_empty() {
+                self.named.clone_from(&self.common);
+            } else {
+                let place = place_of(&self.common, METRIC_NAME);
+                set_label(&self.common, place, METRIC_NAME, &self.series, &mut self.named);
             }
-            None => {}
         }
-        let count = self.labels.len();
-        let series = self.labels.pack(Clash::LastWins);
-        self.samples.series(&series, count)?;
+        let mut series = LabelsRef::from_packed(&self.named);
+        if let Some((label, number)) = extra {
+            let text = self.numbers.entry(number.to_bits()).or_insert_with(|| match number {
+                f64::INFINITY => "+Inf".to_owned(),
+                _ => number.to_string(),
+            });
+            let place = self.extra_place.get_or_insert_with(|| place_of(&self.named, label));
+            set_label(&self.named, place.clone(), label, text, &mut self.series);
+            series = LabelsRef::from_packed(&self.series);
+        }
+        self.samples.series(&series, self.common_count + 1 + usize::from(extra.is_some()))?;
+        if self.exemplars.is_empty() {
+            return Ok(());
+        }
         let belongs = |value: f64| value <= exemplars_up_to || exemplars_up_to == f64::INFINITY;
         for (millis, value, mut labels) in
             self.exemplars.extract_if(.., |(_, value, _)| belongs(*value))
@@ -196,9 +224,28 @@ impl<'a> Points<'a> {
             let millis = if millis == 0 { self.millis } else { millis };
             self.samples.exemplar(&series, millis, value, &labels.pack(Clash::LastWins))?;
         }
-        self.labels.truncate(common);
         Ok(())
     }
+}
+
+/// The bytes of packed labels that the label of this name has, or the gap where it belongs.
+fn place_of(packed: &str, name: &str) -> Range<usize> {
+    let mut rest = LabelsRef::from_packed(packed);
+    loop {
+        let start = packed.len() - rest.packed().len();
+        match rest.next() {
+            Some((other, _)) if other.as_bytes().first() < name.as_bytes().first() => {}
+            Some((other, _)) if other < name => {}
+            Some((other, _)) if other == name => return start..packed.len() - rest.packed().len(),
+            _ => return start..start,
+        }
+    }
+}
+
+fn set_label(packed: &str, place: Range<usize>, name: &str, value: &str, out: &mut String) {
+    packed[..place.start].clone_into(out);
+    Labels::pack(out, name, value);
+    out.push_str(&packed[place.end..]);
 }
 
 /// The value that a message holds in one of two fields, as a double or as an integer.

@@ -6,8 +6,8 @@
 
 use std::{iter, mem, ops::Range};
 
-use foldhash::HashMap;
-use treering_core::{Labels, Matcher, Result, Shard, TimeRange};
+use foldhash::{HashMap, HashSet};
+use treering_core::{KeySet, Labels, Matcher, Result, Shard, TimeRange};
 
 use super::{
     part::ids_by_source,
@@ -15,18 +15,23 @@ use super::{
 };
 use crate::{
     REPLICA_LABEL,
-    codec::Value,
+    codec::{Value, dictionary::Dictionary},
     histogram::Flat,
+    identity::whole_families,
     samples::{Gather, Millis, Wanted},
     segment::{Scan, Segment},
+    table::Detail,
 };
 
 /// What a set spends on an entry beside its text.
 const ENTRY_BYTES: usize = 48;
+/// The unflushed samples and the newest file.
+const WITNESS_DEPTH: usize = 2;
+const GLANCED_ROUNDS: usize = 3;
 
 /// The matching series that have a sample in the range, sorted.
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
-    let plan = Plan::new(shard, matchers, time, true).await?;
+    let plan = Plan::new(shard, matchers, time, Detail::OneEach).await?;
     let (mut found, mut packed) = (Vec::new(), String::new());
     for ids in plan.slices() {
         let Slice { pages, mut hits, charge: _held } = plan.find(&ids).await?;
@@ -50,7 +55,7 @@ pub async fn label_names(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    texts(&Plan::new(shard, matchers, time, true).await?, None).await
+    texts(shard, None, matchers, time).await
 }
 
 /// The values that those series have for one label, sorted.
@@ -60,79 +65,127 @@ pub async fn label_values(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    let mut plan = Plan::new(shard, matchers, time, true).await?;
-    plan.merges_replicas &= name != REPLICA_LABEL;
-    texts(&plan, Some(name)).await
+    texts(shard, Some(name), matchers, time).await
+}
+
+/// The values of `label`, or else the label names, of the series that are present.
+async fn texts(
+    shard: &Shard,
+    label: Option<&str>,
+    matchers: &[Matcher],
+    time: TimeRange,
+) -> Result<Vec<String>> {
+    let (mut texts, mut shard) = (Texts { label, ..Texts::default() }, shard.clone());
+    let plan = |shard: Shard, detail| async move {
+        let mut plan = Plan::new(&shard, matchers, time, detail).await?;
+        plan.merges_replicas &= label != Some(REPLICA_LABEL);
+        Result::<_>::Ok(plan)
+    };
+    if matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""])) {
+        // One series settles a text. So look for one in the files, before asking the writer for a
+        // sample of every series that it has.
+        let unsettled = texts.glance(&plan(shard.clone(), Detail::None).await?).await?;
+        shard = shard.within(&unsettled);
+    }
+    let plan = plan(shard, Detail::OneEach).await?;
+    for ids in plan.slices() {
+        let mut blocks = plan.dictionaries(&ids).await?;
+        blocks.retain(|(_, block)| texts.has_unconfirmed(block, &plan));
+        texts.confirm(&plan, plan.find_in(&ids, blocks)?, usize::MAX).await?;
+    }
+    let confirmed = texts.numbers.into_iter().filter(|(_, number)| texts.confirmed[*number]);
+    let mut found: Vec<_> = confirmed.map(|(text, _)| text).collect();
+    found.sort_unstable();
+    Ok(found)
 }
 
 /// The names or values that a look-up has met, and which of them a present series has.
 #[derive(Default)]
-struct Texts {
+struct Texts<'a> {
+    label: Option<&'a str>,
     numbers: HashMap<String, usize>,
     confirmed: Vec<bool>,
 }
 
-impl Texts {
+impl Texts<'_> {
+    /// Each text that a block can add, with the pairs that have it.
+    fn of<'a>(&self, block: &'a Dictionary, plan: &Plan) -> Vec<(&'a str, Range<u32>)> {
+        let Some(label) = self.label else {
+            let is_shown = |name| name != REPLICA_LABEL || !plan.merges_replicas;
+            return block.columns().filter(|column| is_shown(column.0)).collect();
+        };
+        block.column(label).map(|pair| (block.label(pair).1, pair..pair + 1)).collect()
+    }
+
+    fn is_confirmed(&self, text: &str) -> bool {
+        self.numbers.get(text).is_some_and(|&number| self.confirmed[number])
+    }
+
+    fn has_unconfirmed(&self, block: &Dictionary, plan: &Plan) -> bool {
+        self.of(block, plan).iter().any(|(text, _)| !self.is_confirmed(text))
+    }
+
+    /// Confirms what the newest series of each text can. Returns the keys that may add more.
+    async fn glance(&mut self, plan: &Plan) -> Result<KeySet> {
+        let mut unsettled = Vec::new();
+        for ids in plan.slices() {
+            let blocks = plan.dictionaries(&ids).await?;
+            let (mut claimed, mut chosen) = (HashSet::default(), Vec::new());
+            for block in blocks.iter().rev() {
+                let before = claimed.len();
+                let texts = self.of(&block.1, plan).into_iter().map(|(text, _)| text);
+                claimed.extend(texts.filter(|text| !self.is_confirmed(text)));
+                chosen.extend((claimed.len() > before).then(|| block.clone()));
+            }
+            self.confirm(plan, plan.find_in(&ids, chosen)?, GLANCED_ROUNDS).await?;
+            for (_, block) in blocks.iter().filter(|(_, block)| self.has_unconfirmed(block, plan)) {
+                let ends = block.ids.first().zip(block.ids.last());
+                unsettled.extend(ends.map(|(&first, &last)| whole_families(first, last)));
+            }
+        }
+        Ok(unsettled.into_iter().collect())
+    }
+
     /// The number of the text that each pair of a page would add, if any.
-    fn number(
-        &mut self,
-        page: &Page,
-        label: Option<&str>,
-        plan: &Plan,
-    ) -> Result<Vec<Option<usize>>> {
-        let dictionary = &page.dictionary;
-        let mut numbers = vec![None; dictionary.pair_count()];
-        let mut number = |text: &str| match self.numbers.get(text) {
-            Some(&number) => Ok(number),
-            None => plan.query.charge(text.len() + ENTRY_BYTES).map(|()| {
+    fn number(&mut self, page: &Page, plan: &Plan) -> Result<Vec<Option<usize>>> {
+        let mut numbers = vec![None; page.dictionary.pair_count()];
+        for (text, pairs) in self.of(&page.dictionary, plan) {
+            if !self.numbers.contains_key(text) {
+                plan.query.charge(text.len() + ENTRY_BYTES)?;
                 self.numbers.insert(text.to_owned(), self.confirmed.len());
                 self.confirmed.push(false);
-                self.confirmed.len() - 1
-            }),
-        };
-        for (name, pairs) in dictionary.columns() {
-            if label.is_none() {
-                numbers[pairs.start as usize..pairs.end as usize].fill(Some(number(name)?));
-            } else if label == Some(name) {
-                for pair in pairs {
-                    numbers[pair as usize] = Some(number(dictionary.label(pair).1)?);
-                }
             }
+            numbers[pairs.start as usize..pairs.end as usize].fill(Some(self.numbers[text]));
         }
         Ok(numbers)
     }
-}
 
-/// The values of `label`, or else the label names, of the series that are present.
-async fn texts(plan: &Plan, label: Option<&str>) -> Result<Vec<String>> {
-    let mut texts = Texts::default();
-    for ids in plan.slices() {
-        let Slice { pages, mut hits, charge: _held } = plan.find(&ids).await?;
-        let numbers = pages.iter().map(|page| texts.number(page, label, plan));
+    /// Confirms the texts of a slice's present series, as far as so many rounds can.
+    async fn confirm(&mut self, plan: &Plan, slice: Slice, most_rounds: usize) -> Result<()> {
+        let Slice { pages, mut hits, charge: _held } = slice;
+        let numbers = pages.iter().map(|page| self.number(page, plan));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         let texts_of = |hit: Hit| {
             let numbers = &numbers[hit.page as usize];
             pages[hit.page as usize].pairs(hit.row).filter_map(|pair| numbers[pair as usize])
         };
         // The newest series of each text is probably present, which settles all the others.
-        let (mut claimed, mut witnesses) = (texts.confirmed.clone(), Vec::new());
+        let (mut claimed, mut witnesses) = (self.confirmed.clone(), Vec::new());
         for &hit in hits.iter().rev() {
             if texts_of(hit).filter(|&text| !mem::replace(&mut claimed[text], true)).count() > 0 {
                 witnesses.push(hit);
             }
         }
-        for (round, depths) in iter::once(0..1).chain(rounds(plan)).enumerate() {
+        let rounds = iter::once(0..WITNESS_DEPTH).chain(rounds(plan));
+        for (round, depths) in rounds.enumerate().take(most_rounds) {
             let tried = if round == 0 { &mut witnesses } else { &mut hits };
             for hit in take_present(plan, tried, depths).await? {
-                texts_of(hit).for_each(|text| texts.confirmed[text] = true);
+                texts_of(hit).for_each(|text| self.confirmed[text] = true);
             }
-            hits.retain(|&hit| texts_of(hit).any(|text| !texts.confirmed[text]));
+            hits.retain(|&hit| texts_of(hit).any(|text| !self.confirmed[text]));
         }
+        Ok(())
     }
-    let confirmed = texts.numbers.into_iter().filter(|(_, number)| texts.confirmed[*number]);
-    let mut found: Vec<_> = confirmed.map(|(text, _)| text).collect();
-    found.sort_unstable();
-    Ok(found)
 }
 
 /// Which segments of each source to try in turn, counted from the newest.

@@ -20,6 +20,8 @@ pub use labels::{label_names, label_values, series};
 pub use part::{Part, Series, SeriesBatch};
 use plan::Plan;
 
+use crate::table::Detail;
+
 const PARALLEL_SLICES: usize = 8;
 
 /// The keys that a selector can match.
@@ -36,7 +38,7 @@ pub async fn select(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<BoxStream<'static, Result<Part>>> {
-    let plan = Arc::new(Plan::new(shard, matchers, time, false).await?);
+    let plan = Arc::new(Plan::new(shard, matchers, time, Detail::All).await?);
     let slices = stream::iter(plan.slices()).map(move |ids| plan_slice(plan.clone(), ids));
     let parts = slices.buffered(PARALLEL_SLICES).map_ok(|parts| stream::iter(parts).map(Ok));
     Ok(parts.try_flatten().boxed())

@@ -13,6 +13,7 @@ use crate::{
     codec::dictionary::Dictionary,
     identity::{Hasher, ids_of, stored_hash, whole_families},
     samples::Millis,
+    table::Detail,
 };
 
 /// A slice is cut after about this many series for each database, but never inside a family:
@@ -66,11 +67,11 @@ impl Plan {
         shard: &Shard,
         matchers: &[Matcher],
         time: TimeRange,
-        presence_only: bool,
+        detail: Detail,
     ) -> Result<Self> {
         let shard = shard.within(&selector_keys(shard.query.tenant(), matchers));
         Ok(Self {
-            sources: Source::open_all(&shard, matchers, time, presence_only).await?,
+            sources: Source::open_all(&shard, matchers, time, detail).await?,
             merges_replicas: matchers.iter().all(|matcher| matcher.name() != REPLICA_LABEL),
             matchers: matchers.to_vec(),
             query: shard.query.clone(),
@@ -85,7 +86,7 @@ impl Plan {
         let widen = || async {
             let (time, margin) = (self.shown.range(), MARGIN_MS * 1_000_000);
             let time = TimeRange::new(time.start.plus_nanos(-margin), time.end.plus_nanos(margin));
-            let plan = Self::new(&self.shard, &self.matchers, time, false).await?;
+            let plan = Self::new(&self.shard, &self.matchers, time, Detail::All).await?;
             Ok(Arc::new(Self { shown: self.shown, ..plan }))
         };
         self.with_margin.get_or_try_init(widen).await.cloned()
@@ -115,6 +116,11 @@ impl Plan {
     }
 
     pub async fn find(&self, ids: &KeySet) -> Result<Slice> {
+        self.find_in(ids, self.dictionaries(ids).await?)
+    }
+
+    /// The blocks of labels that may have these ids, oldest first, each with its source.
+    pub async fn dictionaries(&self, ids: &KeySet) -> Result<Vec<(u32, Arc<Dictionary>)>> {
         let mut loads = Vec::new();
         for (source, Source { labels, window, .. }) in (0..).zip(&self.sources) {
             for segment in labels {
@@ -127,25 +133,29 @@ impl Plan {
                 }
             }
         }
+        let loaded = try_join_all(loads).await?.into_iter();
+        Ok(loaded
+            .flat_map(|(source, blocks)| blocks.into_iter().map(move |b| (source, b)))
+            .collect())
+    }
+
+    pub fn find_in(&self, ids: &KeySet, blocks: Vec<(u32, Arc<Dictionary>)>) -> Result<Slice> {
         let mut slice =
             Slice { pages: Vec::new(), hits: Vec::new(), charge: Charge::new(&self.query) };
-        for (source, dictionaries) in try_join_all(loads).await? {
-            for dictionary in dictionaries {
-                let window = self.sources[source as usize].window;
-                let rows = dictionary.matching(self.query.tenant(), &self.matchers, ids, window);
-                if rows.is_empty() {
-                    continue;
-                }
-                slice.charge.add(dictionary.weight_bytes() + rows.len() * BYTES_PER_HIT)?;
-                let is_dense = rows.len() > dictionary.ids.len() / 8;
-                let page = slice.pages.len() as u32;
-                let hit =
-                    |row| Hit { id: dictionary.ids[row as usize], source, page, row, series: 0 };
-                slice.hits.extend(rows.into_iter().map(hit));
-                let replicas =
-                    if self.merges_replicas { dictionary.column(REPLICA_LABEL) } else { 0..0 };
-                slice.pages.push(Page { dictionary, replicas, is_dense });
+        for (source, dictionary) in blocks {
+            let window = self.sources[source as usize].window;
+            let rows = dictionary.matching(self.query.tenant(), &self.matchers, ids, window);
+            if rows.is_empty() {
+                continue;
             }
+            slice.charge.add(dictionary.weight_bytes() + rows.len() * BYTES_PER_HIT)?;
+            let is_dense = rows.len() > dictionary.ids.len() / 8;
+            let page = slice.pages.len() as u32;
+            let hit = |row| Hit { id: dictionary.ids[row as usize], source, page, row, series: 0 };
+            slice.hits.extend(rows.into_iter().map(hit));
+            let replicas =
+                if self.merges_replicas { dictionary.column(REPLICA_LABEL) } else { 0..0 };
+            slice.pages.push(Page { dictionary, replicas, is_dense });
         }
         // A flush can put a series in both a file and the unflushed data.
         slice.hits.sort_by_key(|hit| (hit.source, hit.id));

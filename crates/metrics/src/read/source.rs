@@ -13,7 +13,7 @@ use crate::{
     life::Mark,
     samples::Millis,
     segment::Segment,
-    table::Filter,
+    table::{Detail, Filter},
 };
 
 pub struct Source {
@@ -30,13 +30,13 @@ impl Source {
         shard: &Shard,
         matchers: &[Matcher],
         time: TimeRange,
-        presence_only: bool,
+        detail: Detail,
     ) -> Result<Vec<Self>> {
         if shard.keys.is_empty() || time.is_empty() {
             return Ok(Vec::new());
         }
         let signatures = SignatureFilter::new(shard.query.tenant(), matchers);
-        let filter = wire::encode(&Filter { signatures, presence_only });
+        let filter = wire::encode(&Filter { signatures, detail });
         let snapshots = shard.snapshots(Signal::Metrics, time, filter).await?;
         let opens = snapshots.into_iter().map(|s| Self::open(s, &shard.query, &shard.keys, time));
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())

@@ -46,8 +46,15 @@ const ENCODE_ROWS: usize = 32 << 10;
 #[derive(Serialize, Deserialize)]
 pub struct Filter {
     pub signatures: SignatureFilter,
-    /// One sample of each series is enough.
-    pub presence_only: bool,
+    pub detail: Detail,
+}
+
+/// Which samples of the matching series a reader wants.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Detail {
+    None,
+    OneEach,
+    All,
 }
 
 struct State {
@@ -179,7 +186,8 @@ impl SampleTable {
             for (&ordinal, &signature) in members.ordinals.iter().zip(&members.signatures) {
                 passes[ordinal as usize & mask] |= filter.signatures.may_match(signature);
             }
-            let mut seen = vec![u32::MAX; if filter.presence_only { mask + 1 } else { 0 }];
+            let mut seen =
+                vec![u32::MAX; if filter.detail == Detail::OneEach { mask + 1 } else { 0 }];
             rows.clear();
             for row in head(&state).rows(family, durable).into_iter().flatten() {
                 let flag = row.ordinal as usize & mask;
@@ -294,6 +302,9 @@ impl Table for SampleTable {
         let (wanted, window) = ((&ids, &filter, self.durable()), Millis::within(selection.time));
         let mut out = Vec::new();
         self.unflushed_kind(|state| &state.labels, wanted, Millis::ALL, &mut out);
+        let no_ids = KeySet::default();
+        let wanted =
+            if filter.detail == Detail::None { (&no_ids, wanted.1, wanted.2) } else { wanted };
         self.unflushed_kind(|state| &state.floats, wanted, window, &mut out);
         self.unflushed_kind(|state| &state.histograms, wanted, window, &mut out);
         Ok(out.into())
