@@ -271,12 +271,11 @@ impl State {
         let (id, time) = (doubts[0].id, time_of(doubts));
         let mut held = std::mem::take(&mut self.held);
         let doubted = |ms: i64| doubts.binary_search_by_key(&ms, |doubt| doubt.time_ms).is_ok();
-        self.floats.visit_series(id, time, |row| {
-            held.extend(doubted(row.time_ms).then_some((row.time_ms, Sample::Float(row.value))));
+        self.floats.visit_series(id, time, |time_ms, &value| {
+            held.extend(doubted(time_ms).then_some((time_ms, Sample::Float(value))));
         });
-        self.histograms.visit_series(id, time, |row| {
-            let histogram = || (row.time_ms, Sample::Histogram(row.value.clone()));
-            held.extend(doubted(row.time_ms).then(histogram));
+        self.histograms.visit_series(id, time, |time_ms, flat| {
+            held.extend(doubted(time_ms).then(|| (time_ms, Sample::Histogram(flat.clone()))));
         });
         held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
         out.met_unflushed |= !held.is_empty();

@@ -34,10 +34,13 @@ impl RecordNumber {
 #[derive(Clone)]
 pub struct Row<V> {
     pub ordinal: u32,
-    pub record: RecordNumber,
-    pub time_ms: i64,
+    /// A position in a list of times, which the rows of one scrape share.
+    pub stamp: u32,
     pub value: V,
 }
+
+/// Rows, and the times that their stamps stand for.
+pub type Rows<'a, V> = (&'a [Row<V>], &'a [i64]);
 
 /// Links each series' rows, newest first. It is built only when a look-up needs it.
 #[derive(Default)]
@@ -50,41 +53,49 @@ struct Chain {
 impl Chain {
     fn visit<V>(
         &mut self,
-        rows: &[Row<V>],
+        (rows, times): Rows<'_, V>,
         id: u64,
         time: Millis,
-        visit: &mut impl FnMut(&Row<V>),
+        visit: &mut impl FnMut(i64, &V),
     ) {
         for (index, row) in rows.iter().enumerate().skip(self.previous.len()) {
             let (last, span) = self.series.entry(row.ordinal).or_insert((NO_ROW, Millis::EMPTY));
             self.previous.push(mem::replace(last, index as u32));
-            *span = span.include(row.time_ms);
+            *span = span.include(times[row.stamp as usize]);
         }
         let found = self.series.get(&(id as u32)).filter(|(_, span)| span.overlaps(time));
         let mut index = found.map_or(NO_ROW, |(last, _)| *last);
         while index != NO_ROW {
-            visit(&rows[index as usize]);
+            let row = &rows[index as usize];
+            visit(times[row.stamp as usize], &row.value);
             index = self.previous[index as usize];
         }
     }
 }
 
+type SharedRows<V> = Arc<Vec<Row<V>>>;
+
 struct Family<V> {
     active: Vec<Row<V>>,
-    frozen: Option<Arc<Vec<Row<V>>>>,
+    frozen: Option<SharedRows<V>>,
     /// Of the frozen rows and of the active ones.
     chains: Option<Box<[Chain; 2]>>,
 }
 
 pub struct Head<V> {
     families: HashMap<u32, Family<V>>,
+    /// The time and record of each stamp of the active rows, and the times of the frozen ones.
+    times: Vec<i64>,
+    records: Vec<RecordNumber>,
+    frozen_times: Arc<Vec<i64>>,
     active_bytes: usize,
     frozen_bytes: usize,
 }
 
 impl<V> Default for Head<V> {
     fn default() -> Self {
-        Self { families: HashMap::default(), active_bytes: 0, frozen_bytes: 0 }
+        let (families, times, records, frozen_times) = Default::default();
+        Self { families, times, records, frozen_times, active_bytes: 0, frozen_bytes: 0 }
     }
 }
 
@@ -93,19 +104,24 @@ impl<V: Value> Head<V> {
     pub fn push(&mut self, id: u64, record: RecordNumber, time_ms: i64, value: V) {
         self.active_bytes +=
             size_of::<Row<V>>() + 8 * (V::weight(std::slice::from_ref(&value)) - 1);
+        if self.times.last() != Some(&time_ms) || self.records.last() != Some(&record) {
+            self.times.push(time_ms);
+            self.records.push(record);
+            self.active_bytes += size_of::<i64>() + size_of::<RecordNumber>();
+        }
         let empty = || Family { active: Vec::new(), frozen: None, chains: None };
         let rows = &mut self.families.entry(family_of(id)).or_insert_with(empty).active;
-        rows.push(Row { ordinal: id as u32, record, time_ms, value });
+        rows.push(Row { ordinal: id as u32, stamp: self.times.len() as u32 - 1, value });
     }
 
     /// Visits every row of one series, durable or not, unless none can lie in `time`.
-    pub fn visit_series(&mut self, id: u64, time: Millis, mut visit: impl FnMut(&Row<V>)) {
+    pub fn visit_series(&mut self, id: u64, time: Millis, mut visit: impl FnMut(i64, &V)) {
         let Some(family) = self.families.get_mut(&family_of(id)) else { return };
         let [frozen_chain, active_chain] = &mut **family.chains.get_or_insert_default();
         if let Some(frozen) = &family.frozen {
-            frozen_chain.visit(frozen, id, time, &mut visit);
+            frozen_chain.visit((frozen, &self.frozen_times), id, time, &mut visit);
         }
-        active_chain.visit(&family.active, id, time, &mut visit);
+        active_chain.visit((&family.active, &self.times), id, time, &mut visit);
     }
 
     /// The families among `ids`, in order.
@@ -121,21 +137,35 @@ impl<V: Value> Head<V> {
     }
 
     /// A family's frozen rows, and its active rows up to a record.
-    pub fn rows(&self, family: u32, durable: RecordNumber) -> [&[Row<V>]; 2] {
+    pub fn rows(&self, family: u32, durable: RecordNumber) -> [Rows<'_, V>; 2] {
         let Some(Family { active, frozen, .. }) = self.families.get(&family) else {
-            return [&[], &[]];
+            return Default::default();
         };
-        let end = active.partition_point(|row| !row.record.is_after(durable));
-        [frozen.as_ref().map_or(&[], |rows| rows), &active[..end]]
+        let stamps = self.stamps_up_to(durable);
+        let end = active.partition_point(|row| row.stamp < stamps);
+        [
+            (frozen.as_ref().map_or(&[], |rows| rows), &self.frozen_times),
+            (&active[..end], &self.times),
+        ]
+    }
+
+    fn stamps_up_to(&self, record: RecordNumber) -> u32 {
+        self.records.partition_point(|own| !own.is_after(record)) as u32
     }
 
     /// Freezes the rows up to a record.
     pub fn freeze(&mut self, durable: RecordNumber) {
+        let stamps = self.stamps_up_to(durable);
+        self.records.drain(..stamps as usize);
+        let later = self.times.split_off(stamps as usize);
+        self.frozen_times = mem::replace(&mut self.times, later).into();
         self.families.retain(|_, family| {
-            let end = family.active.partition_point(|row| !row.record.is_after(durable));
+            let end = family.active.partition_point(|row| row.stamp < stamps);
             // The next flush will be about as large, and growing would copy the rows.
             let mut later = Vec::with_capacity(end * 9 / 8);
-            later.extend(family.active.drain(end..));
+            later.extend(
+                family.active.drain(end..).map(|row| Row { stamp: row.stamp - stamps, ..row }),
+            );
             let frozen = mem::replace(&mut family.active, later);
             family.frozen = (end > 0).then(|| Arc::new(frozen));
             family.chains = None;
@@ -144,13 +174,13 @@ impl<V: Value> Head<V> {
         self.frozen_bytes = mem::take(&mut self.active_bytes);
     }
 
-    /// Each family's frozen rows, in order of family.
-    pub fn frozen(&self) -> Vec<(u32, Arc<Vec<Row<V>>>)> {
+    /// Each family's frozen rows, in order of family, and their times.
+    pub fn frozen(&self) -> (Vec<(u32, SharedRows<V>)>, Arc<Vec<i64>>) {
         let families = self.families.iter();
         let mut frozen: Vec<_> =
             families.filter_map(|(&n, family)| Some((n, family.frozen.clone()?))).collect();
         frozen.sort_unstable_by_key(|(family, _)| *family);
-        frozen
+        (frozen, self.frozen_times.clone())
     }
 
     pub fn drop_frozen(&mut self) {
@@ -159,7 +189,7 @@ impl<V: Value> Head<V> {
             // New series come in bursts, but samples keep coming.
             V::KIND != Labels::KIND || !family.active.is_empty()
         });
-        self.frozen_bytes = 0;
+        (self.frozen_bytes, self.frozen_times) = Default::default();
     }
 
     /// Leaves out room that is reserved for rows to come, which no flush could free.
@@ -169,14 +199,13 @@ impl<V: Value> Head<V> {
 }
 
 /// Appends one family's rows to `out` as sorted series.
-pub fn sort_into<V: Value>(family: u32, rows: &[Row<V>], out: &mut Samples<V>) {
+pub fn sort_into<V: Value>(family: u32, (rows, times): Rows<'_, V>, out: &mut Samples<V>) {
     let order = order_by_ordinal(rows);
     let ordinal = |index: &u32| rows[*index as usize].ordinal;
     for series in order.chunk_by(|a, b| ordinal(a) == ordinal(b)) {
-        for &index in series {
-            out.times.push(rows[index as usize].time_ms);
-            out.values.push(rows[index as usize].value.clone());
-        }
+        let series_rows = || series.iter().map(|&index| &rows[index as usize]);
+        out.times.extend(series_rows().map(|row| times[row.stamp as usize]));
+        out.values.extend(series_rows().map(|row| row.value.clone()));
         out.close(series_id(family, ordinal(&series[0])));
     }
 }

@@ -126,12 +126,12 @@ impl SampleTable {
         sequence: u64,
         out: &FileWriter,
     ) -> Result<Vec<FileMeta>> {
-        let frozen = head(&self.state.lock()).frozen();
+        let (frozen, times) = head(&self.state.lock()).frozen();
         let template = FileMeta { kind: V::KIND, sequence, ..FileMeta::default() };
         let mut writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
         let mut samples = Samples::default();
         for (family, rows) in frozen {
-            sort_into(family, &rows, &mut samples);
+            sort_into(family, (&rows, &times), &mut samples);
             if samples.times.len() >= ENCODE_ROWS {
                 writer.push(&samples).await?;
                 samples.clear();
@@ -175,7 +175,7 @@ impl SampleTable {
     ) {
         let families = head(&self.state.lock()).families(ids);
         let (mut writer, mut samples) = (MessageWriter::default(), Samples::default());
-        let (mut rows, mut passes) = (Vec::<Row<V>>::new(), Vec::new());
+        let (mut rows, mut times, mut passes) = (Vec::new(), Vec::new(), Vec::new());
         for family in families {
             let state = self.state.lock();
             let Some(members) = state.registry.family(family) else { continue };
@@ -189,19 +189,25 @@ impl SampleTable {
             let mut seen =
                 vec![u32::MAX; if filter.detail == Detail::OneEach { mask + 1 } else { 0 }];
             rows.clear();
-            for row in head(&state).rows(family, durable).into_iter().flatten() {
-                let flag = row.ordinal as usize & mask;
-                if passes[flag]
-                    && window.contains(row.time_ms)
-                    && seen
-                        .get_mut(flag)
-                        .is_none_or(|s| mem::replace(s, row.ordinal) != row.ordinal)
-                {
-                    rows.push(row.clone());
+            times.clear();
+            for (all, stamps) in head(&state).rows(family, durable) {
+                for Row { ordinal, stamp, value } in all {
+                    let flag = *ordinal as usize & mask;
+                    if passes[flag]
+                        && let time_ms = stamps[*stamp as usize]
+                        && window.contains(time_ms)
+                        && seen.get_mut(flag).is_none_or(|s| mem::replace(s, *ordinal) != *ordinal)
+                    {
+                        if times.last() != Some(&time_ms) {
+                            times.push(time_ms);
+                        }
+                        let stamp = times.len() as u32 - 1;
+                        rows.push(Row { ordinal: *ordinal, stamp, value: value.clone() });
+                    }
                 }
             }
             drop(state);
-            sort_into(family, &rows, &mut samples);
+            sort_into(family, (&rows, &times), &mut samples);
             if samples.times.len() >= ENCODE_ROWS {
                 writer.push(&samples);
                 samples.clear();
