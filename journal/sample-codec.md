@@ -63,4 +63,4 @@ for a whole file would save most of that fifth, but costs another request on eve
 
 A flush has two to five samples of a series, which is too few to pay for a model's header. It writes a byte of lengths
 and two trimmed integers for each sample, and takes 24 to 31 ns a sample with its sort. The same code writes parts and
-log records.
+log records. Flushes later moved to steps of one width, for the sake of queries ([sample-speed.md](sample-speed.md)).

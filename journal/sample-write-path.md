@@ -57,9 +57,7 @@ retry that comes within a few minutes finds memory or quick blocks.
 - Keeping each flush's emptied lists for the next avoids fresh pages, which showed in the profile at about 17 ns a
   sample. That is $1.30 a month at Larkspur's rate, and the 240 MB it holds in each of 12 writers is $9.
 
-## Left open
+## Left open at first
 
-A series that has ended stays in the writer's map until its epoch ends, at about 100 B, and adds 1 to 1.7 µs to a
-takeover. With pods that live 4 hours, a day-long epoch has seven series for each active one. Evicting them would need a
-look-up by labels in the files for every late sample. Starting an epoch when a database's series have multiplied is
-simpler, and also keeps dead series out of queries.
+Ended series stayed in the writer's map until their epoch ended: see [ended-series.md](ended-series.md). Later work on
+speed, which changed the costs of retries and flushes above, is in [sample-speed.md](sample-speed.md).

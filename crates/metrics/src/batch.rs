@@ -114,7 +114,8 @@ impl Batch for SampleBatch {
     }
 
     fn encode(&self, rows: &[u32], mut complete: &[u32]) -> Bytes {
-        let mut part = PartWriter::new(&self.tenant, rows.len());
+        let label_bytes = complete.len() * (self.labels.len() / self.series.len().max(1));
+        let mut part = PartWriter::new(&self.tenant, rows.len(), label_bytes);
         let mut current = None;
         for (position, &index) in rows.iter().enumerate() {
             let row = &self.rows[index as usize];

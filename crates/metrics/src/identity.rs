@@ -124,16 +124,20 @@ pub fn label_bits(name: &str, value: &str) -> u128 {
     (0..3).fold(0, |bits, probe| bits | 1 << (hash >> (7 * probe) & 127))
 }
 
-/// What the signature of a matching series must hold: for each list, all bits of some entry.
+/// What the signature of a matching series must hold: the required bits, and for each list, all
+/// bits of some entry.
 #[derive(serde::Serialize, serde::Deserialize)]
-pub struct SignatureFilter(Vec<Vec<u128>>);
+pub struct SignatureFilter {
+    required: u128,
+    lists: Vec<Vec<u128>>,
+}
 
 impl SignatureFilter {
     /// Longer lists pass most series anyway, and are slow to test.
     const MAX_ALTERNATIVES: usize = 16;
 
     pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {
-        let mut lists = vec![vec![label_bits("", tenant.as_str())]];
+        let (mut required, mut lists) = (label_bits("", tenant.as_str()), Vec::new());
         for matcher in matchers {
             if matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
                 && let Some(values) = matcher.literals()
@@ -142,16 +146,17 @@ impl SignatureFilter {
             {
                 let list: Vec<_> = values.iter().map(|v| label_bits(matcher.name(), v)).collect();
                 match list[..] {
-                    [only] => lists[0][0] |= only,
+                    [only] => required |= only,
                     _ => lists.push(list),
                 }
             }
         }
-        Self(lists)
+        Self { required, lists }
     }
 
     #[inline]
     pub fn may_match(&self, signature: u128) -> bool {
-        self.0.iter().all(|list| list.iter().any(|bits| bits & !signature == 0))
+        let is_held = |bits: &u128| bits & !signature == 0;
+        is_held(&self.required) && self.lists.iter().all(|list| list.iter().any(is_held))
     }
 }

@@ -22,6 +22,8 @@ const LABELS: u8 = 2;
 const FLOAT: u8 = 3;
 const HISTOGRAM: u8 = 4;
 const TYPICAL_ROW_BYTES: usize = 28;
+/// A part that carries labels has far fewer rows than its size suggests.
+const MAX_RESERVED_ROWS: usize = 4 << 10;
 
 pub struct PartWriter {
     out: Vec<u8>,
@@ -29,8 +31,8 @@ pub struct PartWriter {
 }
 
 impl PartWriter {
-    pub fn new(tenant: &Tenant, rows: usize) -> Self {
-        let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 64);
+    pub fn new(tenant: &Tenant, rows: usize, label_bytes: usize) -> Self {
+        let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + label_bytes + 64);
         out.put_bytes(tenant.as_str().as_bytes());
         Self { out, predictor: Predictor::default() }
     }
@@ -97,7 +99,7 @@ impl<'a> ParsedPart<'a> {
     pub fn parse(part: &'a [u8], bounds: Bounds) -> Result<Self> {
         let mut cursor = Cursor(part);
         let tenant = cursor.text()?;
-        let guess = part.len() / (TYPICAL_ROW_BYTES - 8);
+        let guess = (part.len() / (TYPICAL_ROW_BYTES - 8)).min(MAX_RESERVED_ROWS);
         let (mut series, mut rows) = (Vec::with_capacity(guess), Vec::with_capacity(guess));
         let (mut hasher, mut predictor, mut key) = (None, Predictor::default(), bounds.keys.first);
         loop {

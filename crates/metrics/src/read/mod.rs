@@ -1,6 +1,5 @@
 //! Reads series from a shard: whole, across epochs, files and unflushed data, each sample once.
 
-mod charge;
 mod labels;
 mod part;
 mod plan;

@@ -2,10 +2,9 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{LabelsRef, Result};
+use treering_core::{Charge, LabelsRef, Result};
 
 use super::{
-    charge::Charge,
     plan::{Hit, Page, Plan, Slice},
     replicas::{self, Point},
     source::Source,

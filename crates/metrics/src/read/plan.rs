@@ -5,9 +5,11 @@ use std::{ops::Range, sync::Arc};
 use foldhash::{HashMap, HashMapExt};
 use futures::future::try_join_all;
 use tokio::sync::OnceCell;
-use treering_core::{Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRange, Weigh};
+use treering_core::{
+    Charge, Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRange, Weigh,
+};
 
-use super::{charge::Charge, replicas::MARGIN_MS, selector_keys, source::Source};
+use super::{replicas::MARGIN_MS, selector_keys, source::Source};
 use crate::{
     REPLICA_LABEL,
     codec::dictionary::Dictionary,

@@ -207,8 +207,10 @@ impl<'a> Scan<'a> {
                     && let Origin::File(files, file) = &fetch.segment.origin
                     && let Some(out) = (out as &mut (dyn Any + Send)).downcast_mut::<Gather<f64>>()
                 {
-                    let opened = files.decoded(file, block.extent, |bytes| Opened::new(&bytes));
-                    opened.await?.read(wanted, out)
+                    let open = |opened| files.keep_derived(file, block.extent, 0, opened);
+                    (files.derived(file, block.extent, 0))
+                        .map_or_else(|| Opened::new(bytes).map(open), Ok)
+                        .and_then(|opened| opened.read(wanted, out))
                 } else {
                     V::decode(bytes, wanted, out)
                 };

@@ -180,7 +180,8 @@ impl State {
         survey: Survey,
         findings: &Findings,
     ) -> Admission {
-        let record = RecordWriter::new(part.rows.len());
+        let sent = part.series.iter().filter_map(|series| series.labels);
+        let record = RecordWriter::new(part.rows.len(), sent.map(|(_, text)| text.len()).sum());
         let mut out = Admission { record, refusals: Refusals::default(), met_unflushed: false };
         let (mut positions, mut doubts, mut scratch) =
             (survey.positions, Vec::new(), String::new());

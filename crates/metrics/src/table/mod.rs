@@ -184,7 +184,12 @@ impl SampleTable {
             passes.clear();
             passes.resize(mask + 1, false);
             for (&ordinal, &signature) in members.ordinals.iter().zip(&members.signatures) {
-                passes[ordinal as usize & mask] |= filter.signatures.may_match(signature);
+                if filter.signatures.may_match(signature) {
+                    passes[ordinal as usize & mask] = true;
+                }
+            }
+            if !passes.contains(&true) {
+                continue;
             }
             let mut seen =
                 vec![u32::MAX; if filter.detail == Detail::OneEach { mask + 1 } else { 0 }];

@@ -13,7 +13,13 @@ use crate::{
     part::Sample,
 };
 
-const VERSION: u8 = 1;
+const PLAIN: u8 = 1;
+const COMPRESSED: u8 = 2;
+/// A record with more labels than this is compressed. At a cutover every series is new, and their
+/// labels would otherwise be twenty times the usual log.
+const COMPRESS_LABEL_BYTES: usize = 1 << 10;
+/// The most that LZ4 can expand.
+const MAX_EXPANSION: usize = 256;
 const END: u8 = 0;
 const SERIES: u8 = 1;
 const FLOAT: u8 = 2;
@@ -23,13 +29,14 @@ const TYPICAL_ROW_BYTES: usize = 20;
 pub struct RecordWriter {
     out: Vec<u8>,
     predictor: Predictor,
+    label_bytes: usize,
 }
 
 impl RecordWriter {
-    pub fn new(rows: usize) -> Self {
-        let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32);
-        out.push(VERSION);
-        Self { out, predictor: Predictor::default() }
+    pub fn new(rows: usize, label_bytes: usize) -> Self {
+        let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + label_bytes * 9 / 8 + 32);
+        out.push(PLAIN);
+        Self { out, predictor: Predictor::default(), label_bytes: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -40,6 +47,7 @@ impl RecordWriter {
         self.start(SERIES, id);
         self.out.put_signed(first_ms);
         self.out.put_bytes(stored.packed().as_bytes());
+        self.label_bytes += stored.packed().len();
     }
 
     #[inline]
@@ -60,7 +68,13 @@ impl RecordWriter {
     pub fn finish(mut self) -> Bytes {
         self.out.push(END);
         self.out.extend(PADDING);
-        self.out.into()
+        if self.label_bytes <= COMPRESS_LABEL_BYTES {
+            return self.out.into();
+        }
+        let mut compressed = vec![COMPRESSED];
+        compressed.put_varint(self.out.len() as u64 - 1);
+        compressed.extend(lz4_flex::compress(&self.out[1..]));
+        compressed.into()
     }
 
     #[inline]
@@ -79,8 +93,15 @@ pub enum Entry {
 /// Calls `visit` with each entry and its series' id.
 pub fn read(record: &[u8], mut visit: impl FnMut(u64, Entry) -> Result<()>) -> Result<()> {
     let (mut cursor, mut predictor) = (Cursor(record), Predictor::default());
-    if cursor.byte()? != VERSION {
-        return Err(damaged("a log record of an unknown version"));
+    let plain;
+    match cursor.byte()? {
+        PLAIN => {}
+        COMPRESSED => {
+            let length = (cursor.varint()? as usize).min(MAX_EXPANSION * record.len());
+            plain = lz4_flex::decompress(cursor.0, length).map_err(|_| damaged("bad LZ4 data"))?;
+            cursor = Cursor(&plain);
+        }
+        _ => return Err(damaged("a log record of an unknown version")),
     }
     loop {
         let (tag, id) = (cursor.byte()?, u64::from_le_bytes(cursor.array()?));

@@ -196,3 +196,16 @@ async fn a_flushed_series_costs_the_writer_little_memory() {
     database.table.committed(database.list_flush(1).await, true);
     assert!(database.table.memory_bytes() < 120 * SERIES);
 }
+
+#[tokio::test]
+async fn new_series_take_little_of_the_log_and_replay() {
+    let series = (0..1000).map(|n| format!("m{},pod={:x>200}", n % 50, n / 50));
+    let rows: Vec<_> = series.flat_map(|series| row(&series, 1, 1.0)).collect();
+    let (database, successor) = (Stepped::new().await, Stepped::new().await);
+    let _write = database.start(&rows);
+    let record = database.waiting.lock()[0].0.clone();
+    assert!(record.len() < 40 * rows.len());
+    assert!(successor.table.apply(record.slice(..record.len() - 3)).is_err());
+    successor.table.apply(record).unwrap();
+    assert_eq!(successor.count().await, rows.len());
+}
