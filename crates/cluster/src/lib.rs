@@ -24,6 +24,7 @@ mod membership;
 mod message;
 mod node;
 mod owners;
+mod packed;
 mod patient;
 mod reader;
 mod report;

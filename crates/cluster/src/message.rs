@@ -58,6 +58,7 @@ pub(crate) struct PartHead {
     /// The newest record's time. A writer whose horizon is not past it reads the map again.
     pub newest: Timestamp,
     pub length: u64,
+    pub is_compressed: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 //! Records queue until the next tick, and then go out as one slot while earlier slots may still
 //! be in flight. Slots are applied and acknowledged strictly in order.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -21,6 +21,7 @@ use crate::{
     Lane,
     bucket::Swap,
     layout,
+    packed::Packed,
     safeguard::{self, Safeguard},
     view::nanos,
 };
@@ -32,13 +33,21 @@ pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// takes no more of a signal, so that the backlog of an outage does not become one huge object.
 const FULL_SLOT_BYTES: usize = 8 << 20;
 
+/// Writes are refused while a slot has been in flight this long and a full one's worth waits with
+/// it. Otherwise every write would outwait its sender, and the log would carry only retries.
+const BEHIND_AFTER: Duration = Duration::from_millis(1500);
+
 type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
 
 #[derive(Default)]
 pub(super) struct Queue {
     records: Records,
+    packed: Records<Packed>,
     waiters: Waiters,
+    /// Of `packed`.
     bytes: usize,
+    /// When each slot that is not yet stored left, and its size, oldest first.
+    in_flight: VecDeque<(Duration, usize)>,
     /// No record is ever taken again.
     pub closed: bool,
     /// It is closed, and every record that it took is durable and applied.
@@ -46,24 +55,33 @@ pub(super) struct Queue {
 }
 
 impl Queue {
+    pub fn is_behind(&self, now: Duration) -> bool {
+        self.in_flight.front().is_some_and(|&(left_at, _)| now > left_at + BEHIND_AFTER)
+            && self.in_flight.iter().map(|(_, bytes)| bytes).sum::<usize>() + self.bytes
+                > FULL_SLOT_BYTES
+    }
+
     /// Closes the queue, and fails the records that wait in it.
     pub fn abandon(&mut self) {
         *self = Self { closed: true, drained: self.drained, ..Self::default() };
     }
 
     /// Takes the next slot's records from the front.
-    fn take_slot(&mut self) -> (Records, Waiters) {
-        let mut slot = (Records::default(), Waiters::default());
-        for (signal, records) in self.records.iter_mut().enumerate() {
+    fn take_slot(&mut self, now: Duration) -> (Records, Records<Packed>, Waiters) {
+        let (mut slot, waiting_bytes) =
+            (<(Records, Records<Packed>, Waiters)>::default(), self.bytes);
+        for (signal, records) in self.packed.iter_mut().enumerate() {
             let (mut count, mut bytes) = (0, 0);
             while count < records.len() && bytes < FULL_SLOT_BYTES {
-                bytes += weight(&records[count]) as usize;
+                bytes += weight(&records[count].bytes) as usize;
                 count += 1;
             }
             self.bytes -= bytes;
-            slot.0[signal] = records.drain(..count).collect();
-            slot.1[signal] = self.waiters[signal].drain(..count).collect();
+            slot.0[signal] = self.records[signal].drain(..count).collect();
+            slot.1[signal] = records.drain(..count).collect();
+            slot.2[signal] = self.waiters[signal].drain(..count).collect();
         }
+        self.in_flight.push_back((now, waiting_bytes - self.bytes));
         slot
     }
 }
@@ -72,14 +90,23 @@ impl Queue {
 pub(super) struct Appender<'a> {
     pub database: &'a Database,
     pub signal: Signal,
+    /// The part being written, which most tables log as it is, and the form in which it came.
+    pub part: Bytes,
+    pub packed: Packed,
 }
 
 impl Log for Appender<'_> {
     fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+        let packed = match self.packed.is_compressed {
+            true if std::ptr::eq(&*record, &*self.part) => self.packed.clone(),
+            true => Packed::compressed(&record),
+            false => Packed::plain(record.clone()),
+        };
         let (waiter, applied) = oneshot::channel();
         self.database.queue.update(|queue| {
             if !queue.closed {
-                queue.bytes += weight(&record) as usize;
+                queue.bytes += weight(&packed.bytes) as usize;
+                queue.packed[self.signal as usize].push(packed);
                 queue.records[self.signal as usize].push(record);
                 queue.waiters[self.signal as usize].push(waiter);
             }
@@ -114,11 +141,12 @@ impl Database {
             let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
             let _ = timeout(self.until_tick(), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
-            let (records, waiters) = self.queue.update(Queue::take_slot);
+            let (records, packed, waiters) =
+                self.queue.update(|queue| queue.take_slot(self.cx.now()));
             if records.iter().all(Vec::is_empty) {
                 break;
             }
-            let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, records.clone()));
+            let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, packed));
             place.send(Flight { slot, records, waiters, stored: stored.boxed() });
         }
         Ok(())
@@ -131,7 +159,7 @@ impl Database {
         Duration::from_nanos((interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64)
     }
 
-    async fn store_slot(self: Arc<Self>, slot: u64, records: Records) -> Result<()> {
+    async fn store_slot(self: Arc<Self>, slot: u64, records: Records<Packed>) -> Result<()> {
         let path = layout::slot(self.target.database, self.target.token, slot);
         let body = slot::encode(&records);
         self.cx.count(|counters| {
@@ -159,6 +187,7 @@ impl Database {
 
     async fn land(self: Arc<Self>, flight: Flight) -> Result<()> {
         flight.stored.await?;
+        self.queue.update(|queue| queue.in_flight.pop_front());
         let results = self.apply(flight.records, flight.slot + 1)?;
         for (waiter, result) in flight.waiters.into_iter().flatten().zip(results) {
             let _ = waiter.send(Ok(result));

@@ -27,6 +27,7 @@ use crate::{
     context::Context,
     layout,
     message::Target,
+    packed::Packed,
     safeguard::{self, Safeguard},
     timers::HANDOFF_STEP,
     watched::Watched,
@@ -154,7 +155,7 @@ impl Database {
     pub async fn write(
         &self,
         signal: Signal,
-        part: Bytes,
+        packed: Packed,
         bounds: Bounds,
         modesty: f64,
     ) -> Result<Outcome> {
@@ -171,8 +172,17 @@ impl Database {
         if self.queue.read(|queue| queue.closed) {
             return Err(moved(self.target));
         }
+        if self.queue.read(|queue| queue.is_behind(self.cx.now())) {
+            self.cx.count(|counters| counters.overload_refusals += 1);
+            return Err(Error::Unavailable(format!(
+                "the log of database {} is behind: the object store, or the link to it, is slow",
+                self.target.database
+            )));
+        }
+        let part = packed.open()?;
         self.load.lock().add(part.len() as u64, self.cx.now());
-        self.tables[index].write(part, bounds, &log::Appender { database: self, signal }).await
+        let log = log::Appender { database: self, signal, part: part.clone(), packed };
+        self.tables[index].write(part, bounds, &log).await
     }
 
     /// The unflushed records first and the manifest after, so that a flush hides nothing.

@@ -2,7 +2,7 @@
 //!
 //! A fixed header gives each signal's section a length and a checksum, so that a replay can
 //! fetch only the signals that are not yet flushed. A section is a count, that many lengths, and
-//! then the records. A slot with no sections is a seal.
+//! then the records. A length's top bit marks a zstd frame. A slot with no sections is a seal.
 
 use std::ops::Range;
 
@@ -10,21 +10,23 @@ use bytes::{Buf, BufMut, Bytes};
 use object_store::{PutPayload, path::Path};
 use treering_core::{Error, Result};
 
-use crate::{bucket::Bucket, layout};
+use crate::{bucket::Bucket, layout, packed::Packed};
 
 /// Magic, three lengths with their checksums, and the header's own checksum.
 pub(super) const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;
 /// Smaller records are copied together: a chunk of its own costs the HTTP client more than that.
 const OWN_CHUNK_BYTES: usize = 32 << 10;
 
+const COMPRESSED: u32 = 1 << 31;
+
 /// A slot's records, by signal.
-pub(crate) type Records = [Vec<Bytes>; 3];
+pub(crate) type Records<R = Bytes> = [Vec<R>; 3];
 
 pub(crate) fn seal() -> PutPayload {
     encode(&Records::default())
 }
 
-pub(crate) fn encode(records: &Records) -> PutPayload {
+pub(crate) fn encode(records: &Records<Packed>) -> PutPayload {
     let (mut header, mut chunks) = (Vec::new(), vec![Bytes::new()]);
     for records in records {
         let first = chunks.len();
@@ -32,8 +34,10 @@ pub(crate) fn encode(records: &Records) -> PutPayload {
         if !records.is_empty() {
             small.put_u32_le(records.len() as u32);
         }
-        records.iter().for_each(|record| small.put_u32_le(record.len() as u32));
-        for record in records {
+        for Packed { bytes, is_compressed } in records {
+            small.put_u32_le(bytes.len() as u32 | if *is_compressed { COMPRESSED } else { 0 });
+        }
+        for Packed { bytes: record, .. } in records {
             if record.len() < OWN_CHUNK_BYTES {
                 small.put_slice(record);
             } else {
@@ -106,7 +110,7 @@ fn sections(slot: &[u8]) -> Result<Option<[Section; 3]>> {
 
 /// Takes the wanted sections' records out of `bytes`, which begin at `start` in the slot.
 fn cut(sections: &[Section; 3], wanted: [bool; 3], bytes: &Bytes, start: u64) -> Result<Records> {
-    let mut records = Records::default();
+    let mut records: Records = Records::default();
     for (index, Section { range, checksum }) in sections.iter().enumerate() {
         if !wanted[index] || range.is_empty() {
             continue;
@@ -119,9 +123,10 @@ fn cut(sections: &[Section; 3], wanted: [bool; 3], bytes: &Bytes, start: u64) ->
         let count = section.try_get_u32_le().map_err(|_| cut_short())? as usize;
         let (lengths, mut rest) = section.split_at_checked(count * 4).ok_or_else(cut_short)?;
         for length in lengths.as_chunks().0 {
-            let length = u32::from_le_bytes(*length) as usize;
-            let record = rest.split_off(..length).ok_or_else(cut_short)?;
-            records[index].push(bytes.slice_ref(record));
+            let length = u32::from_le_bytes(*length);
+            let record = rest.split_off(..(length & !COMPRESSED) as usize).ok_or_else(cut_short)?;
+            let is_compressed = length & COMPRESSED != 0;
+            records[index].push(Packed { bytes: bytes.slice_ref(record), is_compressed }.open()?);
         }
     }
     Ok(records)
@@ -142,12 +147,17 @@ mod tests {
         let (path, mut random) = (Path::from("slot"), StdRng::seed_from_u64(1));
         assert_eq!(decode(&seal().into(), &path, [true; 3]), Ok(None));
         for _ in 0..300 {
-            let mut records = Records::default();
+            let mut records: Records = Records::default();
             for _ in 0..random.random_range(1..8) {
                 let length = [0, 1, 100, OWN_CHUNK_BYTES][random.random_range(0..4)];
                 records[random.random_range(0..3)].push(vec![random.random(); length].into());
             }
-            let slot = Bytes::from(encode(&records));
+            let mut pack = |record: &Bytes| match random.random() {
+                true => Packed::compressed(record),
+                false => Packed::plain(record.clone()),
+            };
+            let packed = records.each_ref().map(|records| records.iter().map(&mut pack).collect());
+            let slot = Bytes::from(encode(&packed));
             assert_eq!(decode(&slot, &path, [true; 3]), Ok(Some(records)));
 
             let at = random.random_range(0..slot.len());

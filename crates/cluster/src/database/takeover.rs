@@ -22,8 +22,8 @@ use crate::{
 
 /// Slots read at once: two minutes of an idle log replay in about a second.
 const PARALLEL_READS: usize = 64;
-/// Fewer are read at once if they are large, to hold about this much.
-const READ_AHEAD_BYTES: u64 = 128 << 20;
+/// Fewer are read at once if they are large, to hold about this much before decompression.
+const READ_AHEAD_BYTES: u64 = 64 << 20;
 /// Seals tried past the last listed slot. Doubled whenever a live writer fills them all first.
 const FIRST_SEALS: u64 = 4;
 const REOPEN_AFTER: Duration = Duration::from_millis(200);

@@ -26,6 +26,7 @@ use crate::{
     membership::Membership,
     message::{PartHead, Sample},
     owners::Attempts,
+    packed::Packed,
     timers::WRITE_DEADLINE,
     view::nanos,
     writer::Writer,
@@ -127,9 +128,12 @@ impl Gateway {
             .iter()
             .map(time)
             .fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
-        let mut part = batch.encode(&rows, &[]);
+        let encode = |rows: &[u32], complete: &[u32]| {
+            Packed::of_rows(batch.encode(rows, complete), rows.len())
+        };
+        let mut part = encode(&rows, &[]);
         let key = |position: usize| places[rows[position] as usize].0;
-        self.sampler.lock().add(self.cx.now(), part.len() as u64, rows.len(), key);
+        self.sampler.lock().add(self.cx.now(), part.plain_length() as u64, rows.len(), key);
 
         let mut attempts = Attempts::new(&self.cx, database);
         let (mut refusals, mut complete) = (Refusals::default(), Vec::new());
@@ -142,14 +146,15 @@ impl Gateway {
                     return Ok(refusals);
                 }
                 complete.clear();
-                part = batch.encode(&rows, &complete);
+                part = encode(&rows, &complete);
             }
             if let Some(Holding::Dormant(_)) = map.holding(database) {
                 self.membership.ask_to_wake(database);
             }
             let send = |lease, target| {
-                let head = PartHead { target, signal, tenant, newest, length: part.len() as u64 };
-                self.send(&map, lease, head, part.clone())
+                let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
+                let head = PartHead { target, signal, tenant, newest, length, is_compressed };
+                self.send(&map, lease, head, part.bytes.clone())
             };
             let outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
@@ -177,7 +182,7 @@ impl Gateway {
                 let cause = format!("database {database} asked again for what it was just sent");
                 return Err(Error::Unavailable(cause));
             }
-            part = batch.encode(&rows, &complete);
+            part = encode(&rows, &complete);
         }
     }
 

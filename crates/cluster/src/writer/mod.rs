@@ -19,6 +19,7 @@ use crate::{
     context::{Context, stopping, within},
     database::{Compactor, moved},
     message::{LeaseReport, Listed, PartHead, Target},
+    packed::Packed,
     timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
 };
 
@@ -104,14 +105,15 @@ impl Writer {
         head: PartHead,
         part: Bytes,
     ) -> BoxFuture<'static, Result<Outcome>> {
-        let admitted = match self.budget.admit(head.signal, head.tenant, part.len(), self.cx.now())
-        {
-            Ok(admitted) => admitted,
-            Err(error) => {
-                self.cx.count(|counters| counters.overload_refusals += 1);
-                return std::future::ready(Err(error)).boxed();
-            }
-        };
+        let part = Packed { bytes: part, is_compressed: head.is_compressed };
+        let admitted =
+            match self.budget.admit(head.signal, head.tenant, part.plain_length(), self.cx.now()) {
+                Ok(admitted) => admitted,
+                Err(error) => {
+                    self.cx.count(|counters| counters.overload_refusals += 1);
+                    return std::future::ready(Err(error)).boxed();
+                }
+            };
         let (writer, (sender, outcome)) = (self.clone(), oneshot::channel());
         self.cx.spawn(Lane::Ingest, async move {
             let _ = sender.send(writer.store(head, part, admitted.modesty).await);
@@ -120,7 +122,12 @@ impl Writer {
         outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()
     }
 
-    async fn store(self: &Arc<Self>, head: PartHead, part: Bytes, modesty: f64) -> Result<Outcome> {
+    async fn store(
+        self: &Arc<Self>,
+        head: PartHead,
+        part: Packed,
+        modesty: f64,
+    ) -> Result<Outcome> {
         let ready = async {
             let serving = self.tenure(head.target).await?.serving().await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;

@@ -179,8 +179,10 @@ pub fn client(name: &str) -> Option<PathBuf> {
 pub fn skip(missing: &str) {
     assert!(std::env::var_os("TREERING_REQUIRE_CLIENTS").is_none(), "{missing} is not installed");
     // Past the test runner's capture, which hides a passing test's output.
-    writeln!(std::io::stderr(), "skipped: {missing} is not installed (.ci/install-clients has it)")
-        .unwrap();
+    _ = writeln!(
+        std::io::stderr(),
+        "skipped: {missing} is not installed (.ci/install-clients has it)"
+    );
 }
 
 pub fn write_file(dir: &Path, name: &str, text: &str) -> String {
