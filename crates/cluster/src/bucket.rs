@@ -21,6 +21,8 @@ use treering_core::{Error, Result, Timestamp};
 /// Past the slowest usual reply, so that a healthy store sees few hedges.
 const HEDGE_AFTER: Duration = Duration::from_millis(300);
 const HEDGE_BYTES_PER_MS: u64 = 40_000;
+/// So that one pause does not put off the hedges that follow it.
+const LONGEST_USUAL_SWAP: Duration = Duration::from_secs(1);
 /// Listings take several pages, and a download's size is not known beforehand.
 const HEDGE_LONG_AFTER: Duration = Duration::from_millis(1000);
 const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
@@ -47,6 +49,16 @@ pub(crate) enum Swap {
 pub(crate) struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
+    /// A moving average of the time that conditional writes take.
+    usual_swap_millis: AtomicU64,
+}
+
+impl Effort {
+    fn note_swap(&self, took: Duration) {
+        let usual = self.usual_swap_millis.load(Ordering::Relaxed);
+        let took = took.min(LONGEST_USUAL_SWAP).as_millis() as u64;
+        self.usual_swap_millis.store((usual * 7 + took) / 8, Ordering::Relaxed);
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -157,9 +169,13 @@ impl Bucket {
         body: PutPayload,
     ) -> Result<Swap> {
         let attempt = || async {
+            let started = Instant::now();
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
             let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
-                Ok(stored) => return Ok(Swap::Done(stored.into())),
+                Ok(stored) => {
+                    self.effort.note_swap(started.elapsed());
+                    return Ok(Swap::Done(stored.into()));
+                }
                 Err(error @ StoreError::AlreadyExists { .. }) => error,
                 Err(error @ StoreError::Precondition { .. }) => error,
                 Err(error) => return Err(unavailable(error)),
@@ -173,7 +189,9 @@ impl Bucket {
             }
         };
         let transfer = Duration::from_millis(body.content_length() as u64 / HEDGE_BYTES_PER_MS);
-        self.persist(HEDGE_AFTER + transfer, attempt).await
+        // A hedge helps a straggler. When every write is slow the link is full, and it would only add to that.
+        let usual = Duration::from_millis(self.effort.usual_swap_millis.load(Ordering::Relaxed));
+        self.persist((HEDGE_AFTER + transfer).max(usual * 2), attempt).await
     }
 
     /// The objects under `folder` whose paths sort after `after`.

@@ -67,8 +67,10 @@ impl Clock for SystemClock {
 pub enum Lane {
     /// Map polls, heartbeats and the coordinator: little work, but a delay of seconds costs leases.
     Control,
-    /// Writes, the log and replay.
+    /// The log, replay, and messages to writers.
     Ingest,
+    /// Checking parts. New series and retries take enough CPU to hold up the log and its sockets.
+    Tables,
     /// Flushes, compactions and deletions.
     Background,
     /// Encoding unflushed records for readers.
@@ -84,6 +86,7 @@ pub trait Spawner: Send + Sync + 'static {
 pub struct Runtimes {
     pub control: Handle,
     pub ingest: Handle,
+    pub tables: Handle,
     pub background: Handle,
     pub queries: Handle,
 }
@@ -93,6 +96,7 @@ impl Spawner for Runtimes {
         let runtime = match lane {
             Lane::Control => &self.control,
             Lane::Ingest => &self.ingest,
+            Lane::Tables => &self.tables,
             Lane::Background => &self.background,
             Lane::Queries => &self.queries,
         };

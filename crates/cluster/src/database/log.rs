@@ -33,9 +33,10 @@ pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// takes no more of a signal, so that the backlog of an outage does not become one huge object.
 const FULL_SLOT_BYTES: usize = 8 << 20;
 
-/// Writes are refused while a slot has been in flight this long and a full one's worth waits with
+/// Writes are refused while a slot has been in flight this long and this many bytes wait with
 /// it. Otherwise every write would outwait its sender, and the log would carry only retries.
 const BEHIND_AFTER: Duration = Duration::from_millis(1500);
+const BEHIND_BYTES: usize = 32 << 20;
 
 type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
 
@@ -58,7 +59,7 @@ impl Queue {
     pub fn is_behind(&self, now: Duration) -> bool {
         self.in_flight.front().is_some_and(|&(left_at, _)| now > left_at + BEHIND_AFTER)
             && self.in_flight.iter().map(|(_, bytes)| bytes).sum::<usize>() + self.bytes
-                > FULL_SLOT_BYTES
+                > BEHIND_BYTES
     }
 
     /// Closes the queue, and fails the records that wait in it.

@@ -4,7 +4,7 @@ mod budget;
 mod inbox;
 mod tenure;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub(crate) use budget::{Budget, Rate};
 use bytes::Bytes;
@@ -12,7 +12,7 @@ use futures::{FutureExt, future::BoxFuture, future::join_all};
 use parking_lot::Mutex;
 use tenure::Tenure;
 use tokio::sync::{Notify, Semaphore, oneshot};
-use treering_core::{Bounds, Outcome, Result, Selection};
+use treering_core::{Bounds, Error, Outcome, Result, Selection};
 
 use crate::{
     Lane, Map, Usage,
@@ -25,6 +25,9 @@ use crate::{
 
 /// Caps the requests and memory of a wave of takeovers or wake-ups.
 const CONCURRENT_OPENINGS: usize = 16;
+/// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
+/// a longer queue, senders would time out and add their retries to it.
+const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 struct Tenures {
@@ -115,8 +118,15 @@ impl Writer {
                 }
             };
         let (writer, (sender, outcome)) = (self.clone(), oneshot::channel());
-        self.cx.spawn(Lane::Ingest, async move {
-            let _ = sender.send(writer.store(head, part, admitted.modesty).await);
+        let queued_at = self.cx.now();
+        self.cx.spawn(Lane::Tables, async move {
+            let outcome = if writer.cx.now() < queued_at + MAX_QUEUE_TIME {
+                writer.store(head, part, admitted.modesty).await
+            } else {
+                writer.cx.count(|counters| counters.overload_refusals += 1);
+                Err(Error::Unavailable("overloaded: a writer's cores are busy".into()))
+            };
+            let _ = sender.send(outcome);
             drop(admitted);
         });
         outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()

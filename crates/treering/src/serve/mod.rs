@@ -129,6 +129,7 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
         spawner: Arc::new(Runtimes {
             control: threads.control.handle().clone(),
             ingest: threads.sockets.handle().clone(),
+            tables: threads.tables.handle().clone(),
             background: threads.background.handle().clone(),
             queries: threads.queries.handle().clone(),
         }),

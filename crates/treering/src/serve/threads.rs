@@ -10,6 +10,8 @@ pub struct Threads {
     pub control: Runtime,
     /// Every socket, and the writers' logs.
     pub sockets: Runtime,
+    /// Checking the parts that gateways send. Ahead of the gateway, so that begun work ends first.
+    pub tables: Runtime,
     /// Decompressing, decoding and routing write requests.
     pub gateway: Runtime,
     /// Flushes and compactions. Level with the gateway, since writes stop if these fall behind.
@@ -21,7 +23,8 @@ impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
         Ok(Self {
             control: runtime("control", 1, 0)?,
-            sockets: runtime("sockets", cores.clamp(2, 8), 0)?,
+            sockets: runtime("sockets", cores.div_ceil(2).clamp(2, 8), 0)?,
+            tables: runtime("tables", cores, 1)?,
             gateway: runtime("gateway", cores, 2)?,
             background: runtime("background", cores.max(2), 2)?,
             queries: runtime("queries", cores.max(2), 5)?,
@@ -30,8 +33,8 @@ impl Threads {
 
     /// Stops without waiting for work that nobody needs any more.
     pub fn abandon(self) {
-        let Self { control, sockets, gateway, background, queries } = self;
-        [control, sockets, gateway, background, queries]
+        let Self { control, sockets, tables, gateway, background, queries } = self;
+        [control, sockets, tables, gateway, background, queries]
             .into_iter()
             .for_each(Runtime::shutdown_background);
     }
