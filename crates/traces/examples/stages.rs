@@ -37,7 +37,7 @@ async fn main() -> Result<()> {
     let (flushes, flush_seconds) = (argument(2, 12), argument(3, 15));
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
     let [mut decode, mut write, mut flush, mut compact] = [Duration::ZERO; 4];
-    let (mut spans, mut sent_bytes, mut part_bytes) = (0, 0, 0);
+    let (mut spans, mut sent_bytes, mut part_bytes, mut flushed_bytes) = (0, 0, 0, 0);
     for second in 0..flushes * flush_seconds {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
         let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 512 };
@@ -54,6 +54,9 @@ async fn main() -> Result<()> {
                 read(&local).await?;
             }
             timed(&mut flush, local.flush()).await?;
+            flushed_bytes +=
+                local.list().iter().max_by_key(|file| file.sequence).map_or(0, |f| f.size);
+            timed(&mut compact, local.compact(Phase::Live)).await?;
         }
     }
     let each = |total: f64| total / spans as f64;
@@ -63,7 +66,7 @@ async fn main() -> Result<()> {
         each(sent_bytes as f64),
         each(part_bytes as f64)
     );
-    println!("flushed: {:.2} bytes each", stored());
+    println!("flushed: {:.2} bytes each; live: {:.2}", each(flushed_bytes as f64), stored());
     read(&local).await?;
     timed(&mut compact, local.compact(Phase::Closed)).await?;
     println!("compacted: {:.2} bytes each, in {} files", stored(), local.list().len());

@@ -28,8 +28,8 @@ struct Decoder<'a> {
     rows: Rows,
     places: Vec<(Key, Timestamp)>,
     buffer: Vec<u8>,
-    /// For each layout, whether its keys are UTF-8.
-    sound_layouts: Vec<bool>,
+    /// For each layout, whether its keys are UTF-8, once that is known.
+    sound_layouts: Vec<Option<bool>>,
 }
 
 impl SpanBatch {
@@ -72,11 +72,7 @@ impl SpanBatch {
 impl<'a> Decoder<'a> {
     fn origin(&mut self, subject: &'static str, shredded: Result<(), Fault>) -> Origin {
         shredded.map_err(|fault| (subject, fault))?;
-        let start = self.buffer.len();
-        self.shredder.out.record().put_as_origin(&mut self.buffer);
-        let id = self.rows.catalog.add_origin(&self.buffer[start..]);
-        self.buffer.truncate(start);
-        Ok(id)
+        Ok(self.rows.catalog.add_origin(self.shredder.out.record()))
     }
 
     fn span(
@@ -89,10 +85,9 @@ impl<'a> Decoder<'a> {
         let header = self.shredder.span(message).map_err(|fault| ("it", fault))?;
         let record = self.shredder.out.record();
         let layout = self.rows.catalog.add_layout(record.layout);
-        if layout as usize == self.sound_layouts.len() {
-            self.sound_layouts.push(slots(record.layout).all(|slot| check_text(slot.key).is_ok()));
-        }
-        if !self.sound_layouts[layout as usize] {
+        self.sound_layouts.resize(self.rows.catalog.layouts.values.len(), None);
+        let is_sound = || slots(record.layout).all(|slot| check_text(slot.key).is_ok());
+        if !*self.sound_layouts[layout as usize].get_or_insert_with(is_sound) {
             return Err(("it", Fault::Utf8));
         }
         let (key, offset) = (Key::trace(self.seed, &header.trace_id), self.buffer.len());

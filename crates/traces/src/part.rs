@@ -7,9 +7,8 @@ use treering_columns::cursor::{
 use treering_core::{Key, Result, Tenant, Timestamp};
 
 use crate::{
-    rows::{HEADER_BYTES, Header, Row, Rows, Shared},
-    value::Type,
-    values::{Interner, Values},
+    rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared},
+    values::Values,
 };
 
 const VERSION: u8 = 1;
@@ -20,28 +19,23 @@ const UNSEEN: u32 = u32::MAX;
 struct Used<'a> {
     list: &'a Values,
     numbers: Vec<u32>,
-    entries: Vec<&'a [u8]>,
+    ids: Vec<u32>,
     bytes: usize,
 }
 
 impl<'a> Used<'a> {
     fn of(list: &'a Values) -> Self {
-        Self { list, numbers: vec![UNSEEN; list.len()], entries: Vec::new(), bytes: 0 }
+        Self { list, numbers: vec![UNSEEN; list.len()], ids: Vec::new(), bytes: 0 }
     }
 
     #[inline]
     fn number(&mut self, id: u32) -> u64 {
         if self.numbers[id as usize] == UNSEEN {
-            self.numbers[id as usize] = self.entries.len() as u32;
-            self.entries.push(self.list.bytes(id));
+            self.numbers[id as usize] = self.ids.len() as u32;
+            self.ids.push(id);
             self.bytes += self.list.bytes(id).len() + 4;
         }
         self.numbers[id as usize].into()
-    }
-
-    fn put(&self, out: &mut Vec<u8>) {
-        put_varint(out, self.entries.len() as u64);
-        self.entries.iter().for_each(|entry| put_bytes(out, entry));
     }
 }
 
@@ -60,6 +54,10 @@ pub(crate) fn encode<'a>(
         size += PLACE_BYTES + 8 + row.length as usize;
     }
 
+    for &origin in &origins.ids {
+        layouts.number(from.catalog.origin_values(origin).0);
+    }
+
     let mut out = Vec::with_capacity(size + layouts.bytes + origins.bytes);
     out.push(VERSION);
     put_bytes(&mut out, tenant.as_str().as_bytes());
@@ -68,8 +66,14 @@ pub(crate) fn encode<'a>(
         out.extend_from_slice(&row.key.0.to_le_bytes());
         out.extend_from_slice(&Header::read(from.bytes(row)).start.0.to_le_bytes());
     }
-    layouts.put(&mut out);
-    origins.put(&mut out);
+    put_varint(&mut out, layouts.ids.len() as u64);
+    layouts.ids.iter().for_each(|&id| put_bytes(&mut out, from.catalog.layout(id)));
+    put_varint(&mut out, origins.ids.len() as u64);
+    for &id in &origins.ids {
+        let (layout, values) = from.catalog.origin_values(id);
+        put_varint(&mut out, layouts.number(layout));
+        put_bytes(&mut out, values);
+    }
     for row in rows {
         put_varint(&mut out, origins.number(row.shared.resource));
         put_varint(&mut out, origins.number(row.shared.scope));
@@ -109,9 +113,9 @@ impl<'a> Part<'a> {
     /// Checks that [`Self::read_into`] cannot fail.
     pub fn check(&self) -> Result<()> {
         let mut rest = self.rest;
-        let (layouts, origins) = (Entries::take(&mut rest)?, Entries::take(&mut rest)?);
+        let lists = Lists::take(&mut rest)?;
         for (_, time) in self.places() {
-            if Header::read(take_row(&mut rest, &layouts, &origins)?.1).start != time {
+            if Header::read(lists.take_row(&mut rest)?.1).start != time {
                 return Err(damaged("a span's start"));
             }
         }
@@ -125,14 +129,14 @@ impl<'a> Part<'a> {
         mut keep: impl FnMut(Key, Timestamp) -> bool,
     ) -> Result<()> {
         let mut rest = self.rest;
-        let (mut layouts, mut origins) = (Entries::take(&mut rest)?, Entries::take(&mut rest)?);
+        let mut lists = Lists::take(&mut rest)?;
         for (key, time) in self.places() {
-            let ([resource, scope, layout], span) = take_row(&mut rest, &layouts, &origins)?;
+            let ([resource, scope, layout], span) = lists.take_row(&mut rest)?;
             if keep(key, time) {
                 let shared = Shared {
-                    resource: origins.id(resource, &mut out.catalog.origins),
-                    scope: origins.id(scope, &mut out.catalog.origins),
-                    layout: layouts.id(layout, &mut out.catalog.layouts),
+                    resource: lists.origin(resource, &mut out.catalog),
+                    scope: lists.origin(scope, &mut out.catalog),
+                    layout: lists.layout(layout, &mut out.catalog),
                 };
                 let end = self.whole.len() - rest.len();
                 out.push(key, shared, &self.whole[..end], end - span.len());
@@ -143,42 +147,62 @@ impl<'a> Part<'a> {
     }
 }
 
+/// A part's layouts and origins, each with its id in the reader's catalog once it has one.
+struct Lists<'a> {
+    layouts: Vec<(&'a [u8], u32)>,
+    /// Each begins with its layout's number.
+    origins: Vec<(usize, &'a [u8], u32)>,
+}
+
 #[inline(always)]
-fn take_row<'a>(
-    input: &mut &'a [u8],
-    layouts: &Entries,
-    origins: &Entries,
-) -> Result<([usize; 3], &'a [u8])> {
-    let mut number = |of: &Entries| match take_count(input, usize::MAX)? {
-        number if number < of.0.len() => Ok(number),
+fn take_number(input: &mut &[u8], bound: usize) -> Result<usize> {
+    match take_count(input, usize::MAX)? {
+        number if number < bound => Ok(number),
         _ => Err(damaged("a span's layout, resource or scope")),
-    };
-    let numbers = [number(origins)?, number(origins)?, number(layouts)?];
-    match take_bytes(input)? {
-        span if span.len() >= HEADER_BYTES => Ok((numbers, span)),
-        _ => Err(damaged("a span's header")),
     }
 }
 
-/// A part's layouts or origins, and the ids of those that are in the reader's catalog.
-struct Entries<'a>(Vec<(&'a [u8], u32)>);
-
-impl<'a> Entries<'a> {
+impl<'a> Lists<'a> {
     fn take(input: &mut &'a [u8]) -> Result<Self> {
         let count = take_count(input, input.len())?;
-        let mut entries = Vec::with_capacity(count);
+        let mut layouts = Vec::with_capacity(count);
         for _ in 0..count {
-            entries.push((take_bytes(input)?, UNSEEN));
+            layouts.push((take_bytes(input)?, UNSEEN));
         }
-        Ok(Self(entries))
+        let count = take_count(input, input.len())?;
+        let mut origins = Vec::with_capacity(count);
+        for _ in 0..count {
+            origins.push((take_number(input, layouts.len())?, take_bytes(input)?, UNSEEN));
+        }
+        Ok(Self { layouts, origins })
+    }
+
+    #[inline(always)]
+    fn take_row(&self, input: &mut &'a [u8]) -> Result<([usize; 3], &'a [u8])> {
+        let resource = take_number(input, self.origins.len())?;
+        let scope = take_number(input, self.origins.len())?;
+        let layout = take_number(input, self.layouts.len())?;
+        match take_bytes(input)? {
+            span if span.len() >= HEADER_BYTES => Ok(([resource, scope, layout], span)),
+            _ => Err(damaged("a span's header")),
+        }
     }
 
     #[inline]
-    fn id(&mut self, number: usize, interner: &mut Interner) -> u32 {
-        let (bytes, id) = &mut self.0[number];
+    fn layout(&mut self, number: usize, catalog: &mut Catalog) -> u32 {
+        let (bytes, id) = &mut self.layouts[number];
         if *id == UNSEEN {
-            *id = interner.intern(Type::Bytes, bytes);
+            *id = catalog.add_layout(bytes);
         }
         *id
+    }
+
+    #[inline]
+    fn origin(&mut self, number: usize, catalog: &mut Catalog) -> u32 {
+        if let (layout, values, UNSEEN) = self.origins[number] {
+            let layout = self.layout(layout, catalog);
+            self.origins[number].2 = catalog.add_origin_values(layout, values);
+        }
+        self.origins[number].2
     }
 }

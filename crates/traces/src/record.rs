@@ -49,23 +49,13 @@ impl Items {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Record<'a> {
     pub layout: &'a [u8],
     pub values: &'a [u8],
 }
 
 impl<'a> Record<'a> {
-    /// Reads an origin (a resource or scope), which is stored with its layout in front.
-    pub fn of_origin(mut bytes: &'a [u8]) -> Self {
-        Self { layout: take_sized(&mut bytes).unwrap_or_default(), values: bytes }
-    }
-
-    pub fn put_as_origin(self, out: &mut Vec<u8>) {
-        put_bytes(out, self.layout);
-        out.extend_from_slice(self.values);
-    }
-
     pub fn cells(mut self) -> impl Iterator<Item = (Slot<'a>, &'a [u8])> {
         slots(self.layout).map(move |slot| (slot, take_sized(&mut self.values).unwrap_or_default()))
     }

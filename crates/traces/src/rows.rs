@@ -20,8 +20,9 @@ const CACHE_LINE_BYTES: usize = 64;
 #[derive(Default)]
 pub(crate) struct Catalog {
     pub layouts: Interner,
-    /// Resources and scopes.
+    /// Resources and scopes, each as its layout's id in four bytes and then its values.
     pub origins: Interner,
+    scratch: Vec<u8>,
 }
 
 impl Catalog {
@@ -29,8 +30,23 @@ impl Catalog {
         self.layouts.intern(Type::Bytes, layout)
     }
 
-    pub fn add_origin(&mut self, origin: &[u8]) -> u32 {
-        self.origins.intern(Type::Bytes, origin)
+    pub fn add_origin(&mut self, origin: Record) -> u32 {
+        let layout = self.add_layout(origin.layout);
+        self.add_origin_values(layout, origin.values)
+    }
+
+    pub fn add_origin_values(&mut self, layout: u32, values: &[u8]) -> u32 {
+        self.scratch.clear();
+        self.scratch.extend_from_slice(&layout.to_le_bytes());
+        self.scratch.extend_from_slice(values);
+        self.origins.intern(Type::Bytes, &self.scratch)
+    }
+
+    /// An origin's layout and values.
+    #[inline]
+    pub fn origin_values(&self, id: u32) -> (u32, &[u8]) {
+        let (layout, values) = self.origins.values.bytes(id).split_first_chunk().expect("an id");
+        (u32::from_le_bytes(*layout), values)
     }
 
     pub fn layout(&self, id: u32) -> &[u8] {
@@ -38,7 +54,8 @@ impl Catalog {
     }
 
     pub fn origin(&self, id: u32) -> Record<'_> {
-        Record::of_origin(self.origins.values.bytes(id))
+        let (layout, values) = self.origin_values(id);
+        Record { layout: self.layout(layout), values }
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -151,9 +168,8 @@ impl Rows {
     #[inline]
     pub fn compare_spans(&self, a: &Span, b: &Span) -> Ordering {
         let content = |span: &Span| {
-            let origin = |id| self.catalog.origins.values.bytes(id);
             let Shared { resource, scope, layout } = span.shared;
-            [self.catalog.layout(layout), origin(resource), origin(scope)]
+            (self.catalog.layout(layout), self.catalog.origin(resource), self.catalog.origin(scope))
         };
         let rest = || a.values.cmp(b.values).then_with(|| content(a).cmp(&content(b)));
         a.header.cmp(&b.header).then_with(rest)

@@ -195,13 +195,13 @@ impl Source for RowSource {
         let catalog = &self.all.catalog;
         let shared =
             || rows.iter().map(|&row| self.all.rows[self.range.start + row as usize].shared);
-        let of_spans = distinct(catalog.layouts.values.len(), shared().map(|ids| ids.layout));
-        let origins = shared().flat_map(|ids| [ids.resource, ids.scope]);
-        let of_origins = distinct(catalog.origins.values.len(), origins);
-        let layouts = (of_spans.map(|id| catalog.layout(id)))
-            .chain(of_origins.map(|id| catalog.origin(id).layout));
-        let layouts: foldhash::HashSet<_> = layouts.collect();
-        layouts.into_iter().flat_map(slots).for_each(|slot| visit(slot.place, slot.key));
+        let of_origin = |id| catalog.origin_values(id).0;
+        let layouts =
+            shared().flat_map(|ids| [ids.layout, of_origin(ids.resource), of_origin(ids.scope)]);
+        let layouts = distinct(catalog.layouts.values.len(), layouts);
+        layouts
+            .flat_map(|id| slots(catalog.layout(id)))
+            .for_each(|slot| visit(slot.place, slot.key));
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
@@ -247,7 +247,7 @@ impl Source for RowSource {
     fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         let (catalog, mut buffer) = (&self.all.catalog, Vec::new());
         for row in rows.iter().map(|&row| &self.all.rows[self.range.start + row as usize]) {
-            let mut origin = |id| out.catalog.add_origin(catalog.origins.values.bytes(id));
+            let mut origin = |id| out.catalog.add_origin(catalog.origin(id));
             let shared = Shared {
                 resource: origin(row.shared.resource),
                 scope: origin(row.shared.scope),

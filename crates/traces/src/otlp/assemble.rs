@@ -20,7 +20,7 @@ use crate::{
 
 /// Groups spans by resource and scope, in an order that depends on their content alone.
 pub(crate) fn assemble(from: &Rows, rows: &[Row]) -> Vec<ResourceSpans> {
-    let origin = |id| from.catalog.origins.values.bytes(id);
+    let origin = |id| from.catalog.origin(id);
     let mut spans: Vec<_> = rows.iter().map(|row| from.span(row)).collect();
     spans.sort_by_key(|span| (origin(span.shared.resource), origin(span.shared.scope)));
     let by_resource = spans.chunk_by(|a, b| a.shared.resource == b.shared.resource);

@@ -14,7 +14,6 @@ use super::{
 use crate::{
     Place,
     column::{Column, NO_VALUE},
-    record::RecordBuilder,
     rows::{Catalog, Rows, Shared},
     source::{Frame, distinct},
     values::{Stream, Values, position},
@@ -134,7 +133,6 @@ impl<'a> Cursor<'a> {
 pub(crate) struct Translation {
     layouts: Vec<u32>,
     origins: Vec<u32>,
-    record: RecordBuilder,
     bytes: Vec<u8>,
 }
 
@@ -143,7 +141,6 @@ impl Translation {
         Self {
             layouts: vec![UNKNOWN; dictionary.layouts.len()],
             origins: vec![UNKNOWN; dictionary.origins.len()],
-            record: RecordBuilder::default(),
             bytes: Vec::new(),
         }
     }
@@ -161,11 +158,11 @@ impl Translation {
     #[inline]
     fn origin(&mut self, dictionary: &Dictionary, origin: u32, catalog: &mut Catalog) -> u32 {
         if self.origins[origin as usize] == UNKNOWN {
-            self.record.clear();
+            let layout =
+                self.layout(dictionary, dictionary.origins[origin as usize].layout, catalog);
             self.bytes.clear();
-            dictionary.build_origin(origin, &mut self.record);
-            self.record.record().put_as_origin(&mut self.bytes);
-            self.origins[origin as usize] = catalog.add_origin(&self.bytes);
+            dictionary.put_origin_values(origin, &mut self.bytes);
+            self.origins[origin as usize] = catalog.add_origin_values(layout, &self.bytes);
         }
         self.origins[origin as usize]
     }

@@ -5,7 +5,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use treering_columns::cursor::damaged;
+use treering_columns::cursor::{damaged, put_bytes};
 use treering_core::{Result, Weigh};
 
 use super::{
@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Field,
-    record::{Items, RecordBuilder, Slot},
+    record::{Items, Slot},
     value::Type,
     values::{Stream, Values, position},
 };
@@ -270,17 +270,11 @@ impl Dictionary {
         }
     }
 
-    pub fn build_origin(&self, origin: u32, out: &mut RecordBuilder) {
+    pub fn put_origin_values(&self, origin: u32, out: &mut Vec<u8>) {
         let Origin { layout, first_value } = self.origins[origin as usize];
         let values = &self.origin_values[first_value as usize..];
-        for (&(column, kind), &value) in self.layouts[layout as usize].iter().zip(values) {
-            let Field { place, key } = &self.fields[column as usize];
-            out.push(
-                *place,
-                kind,
-                key.as_bytes(),
-                self.columns[column as usize].values.bytes(value),
-            );
+        for (&(column, _), &value) in self.layouts[layout as usize].iter().zip(values) {
+            put_bytes(out, self.columns[column as usize].values.bytes(value));
         }
     }
 }

@@ -75,15 +75,14 @@ pub(super) struct Model {
     pub shapes: Vec<Shape>,
     /// Of all shapes and origins.
     pub slot_count: usize,
-    /// What the origins take as rows, which is how a compaction holds them.
-    origin_bytes: usize,
+    /// What the layouts and origins take as rows, which is how a compaction holds them.
+    catalog_bytes: usize,
     /// Each slot's column and type.
     layouts: Vec<Vec<(u32, Type)>>,
     groups: Vec<Vec<Origin>>,
     contexts: Contexts,
 
     column_ids: Interner,
-    layout_ids: Interner,
     services: Interner,
     shape_ids: HashMap<(u32, u32, u32, u32), u32>,
     /// By catalog id.
@@ -195,14 +194,7 @@ impl Model {
     }
 
     fn add_shape(&mut self, catalog: &Catalog, span: &Span, group: u32) {
-        let known = span.shared.layout as usize;
-        if self.known_layouts.len() <= known {
-            self.known_layouts.resize(known + 1, NONE);
-        }
-        if self.known_layouts[known] == NONE {
-            self.known_layouts[known] = self.layout(catalog.layout(span.shared.layout));
-        }
-        let layout = self.known_layouts[known];
+        let layout = self.layout(catalog, span.shared.layout);
         self.slot_count += self.layouts[layout as usize].len();
         let scope = self.origin(catalog, span.shared.scope, true).rank;
         let first_context = self.contexts.all.len() as u32;
@@ -224,14 +216,18 @@ impl Model {
         }
     }
 
-    fn layout(&mut self, layout: &[u8]) -> u32 {
-        let id = self.layout_ids.intern(Type::Bytes, layout);
-        if id as usize == self.layouts.len() {
+    /// The number of the layout that has `id` in the catalog.
+    fn layout(&mut self, catalog: &Catalog, id: u32) -> u32 {
+        self.known_layouts.resize(self.known_layouts.len().max(id as usize + 1), NONE);
+        if self.known_layouts[id as usize] == NONE {
+            let layout = catalog.layout(id);
             let columns = slots(layout).map(|slot| (self.column(slot.place, slot.key), slot.kind));
             let columns = columns.collect();
+            self.known_layouts[id as usize] = self.layouts.len() as u32;
             self.layouts.push(columns);
+            self.catalog_bytes += layout.len();
         }
-        id
+        self.known_layouts[id as usize]
     }
 
     fn column(&mut self, place: Place, key: &[u8]) -> u32 {
@@ -253,14 +249,15 @@ impl Model {
 
     #[inline(never)]
     fn add_origin(&mut self, catalog: &Catalog, id: u32, is_scope: bool) -> Placed {
-        let record = catalog.origin(id);
-        let layout = self.layout(record.layout);
+        let (layout, mut stored) = catalog.origin_values(id);
+        let layout = self.layout(catalog, layout);
         self.slot_count += self.layouts[layout as usize].len();
-        self.origin_bytes += record.layout.len() + record.values.len();
+        self.catalog_bytes += stored.len();
         let (mut service, mut values) = (Vec::new(), Vec::new());
-        for ((slot, bytes), &(column, kind)) in record.cells().zip(&self.layouts[layout as usize]) {
+        for &(column, kind) in &self.layouts[layout as usize] {
+            let bytes = take_sized(&mut stored).unwrap_or_default();
             values.push(self.columns[column as usize].listed.intern(kind, bytes));
-            if slot.key == SERVICE_KEY.as_bytes() {
+            if self.fields[column as usize].key == SERVICE_KEY {
                 service.push(kind as u8);
                 put_bytes(&mut service, bytes);
             }
@@ -302,7 +299,7 @@ impl Model {
         let values = self.columns.iter().map(|column| column.listed.values.memory_bytes());
 
         let contexts = size_of_val(&self.contexts.all[..]);
-        values.sum::<usize>() + self.origin_bytes + contexts + self.layout_ids.values.memory_bytes()
+        values.sum::<usize>() + self.catalog_bytes + contexts
     }
 
     pub fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {
