@@ -14,16 +14,18 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{Key, KeySet, Result, Selection, TimeRange, Timestamp, Weigh, wire};
+use treering_columns::cursor::put_bytes;
+use treering_core::{Key, KeySet, Query, Result, Selection, TimeRange, Timestamp, Weigh, wire};
 
 use crate::{
-    Column, Field, Filter, Place,
+    Column, Field, Filter, Place, Spans,
     column::keep,
     part::{self, Part},
+    read::{Hits, Newest},
     rows::{Row, Rows},
     source::{Frame, RowSource, Source, narrow},
     values::Interner,
-    wanted::{HeadListing, HeadSpans, Subject, Wanted},
+    wanted::{HeadListing, HeadMatches, Subject, Wanted},
 };
 
 const CHUNK_SPANS: usize = 16 << 10;
@@ -167,8 +169,11 @@ pub(crate) fn answer(chunks: &[Arc<Chunk>], selection: &Selection) -> Result<Byt
     let reading = Reading { chunks, selection, keys: KeyTest::new(&selection.keys) };
     let is_few = reading.keys.suspects.is_some() && selection.keys.ranges().len() <= FEW_KEYS;
     Ok(match wire::decode(&selection.filter)? {
-        Wanted::Spans { .. } if is_few => reading.spans_of_few_keys()?.encode(),
-        Wanted::Spans { filter, newest_only } => reading.spans(&filter, newest_only)?.encode(),
+        Wanted::Rows if is_few => reading.rows_of_few_keys()?,
+        Wanted::Rows => reading.rows()?,
+        Wanted::Matches { filter, fields, newest_only } => {
+            wire::encode(&reading.columns(&filter, &fields, newest_only)?)
+        }
         Wanted::Listing { subject, filter, limit } => {
             wire::encode(&reading.listing(&subject, &filter, limit)?)
         }
@@ -182,7 +187,7 @@ struct Reading<'a> {
 }
 
 impl Reading<'_> {
-    fn spans_of_few_keys(&self) -> Result<HeadSpans> {
+    fn rows_of_few_keys(&self) -> Result<Bytes> {
         let (Selection { tenant, time, .. }, mut found) = (self.selection, Rows::default());
         for chunk in &self.chunks {
             for (record, keys) in &chunk.records {
@@ -196,9 +201,24 @@ impl Reading<'_> {
                 }
             }
         }
-        let part =
-            (!found.rows.is_empty()).then(|| part::encode(tenant, &found, found.rows.iter()));
-        Ok(HeadSpans { complete_from: Timestamp::MIN, parts: part.into_iter().collect() })
+        let mut out = Vec::new();
+        if !found.rows.is_empty() {
+            put_bytes(&mut out, &part::encode(tenant, &found, found.rows.iter()));
+        }
+        Ok(out.into())
+    }
+
+    fn rows(&self) -> Result<Bytes> {
+        let mut out = Vec::new();
+        for chunk in &self.chunks {
+            let (parsed, rows) = self.matches(chunk, &Filter::All)?;
+            let all = &parsed.source.all;
+            let chosen = rows.iter().map(|&row| &all.rows[row as usize]);
+            if !rows.is_empty() {
+                put_bytes(&mut out, &part::encode(&self.selection.tenant, all, chosen));
+            }
+        }
+        Ok(out.into())
     }
 
     fn matches(&self, chunk: &Chunk, filter: &Filter) -> Result<(Arc<Parsed>, Vec<u32>)> {
@@ -215,31 +235,22 @@ impl Reading<'_> {
         Ok((parsed, rows))
     }
 
-    fn spans(&self, filter: &Filter, newest_only: bool) -> Result<HeadSpans> {
-        let (mut found, mut newest, mut complete_from) = (Vec::new(), Vec::new(), Timestamp::MIN);
+    fn columns(&self, filter: &Filter, fields: &[Field], newest_only: bool) -> Result<HeadMatches> {
+        let (mut found, mut newest) = (Vec::new(), Newest::new(NEWEST_SPANS, Timestamp::MIN));
         for chunk in self.chunks.iter().rev() {
-            if chunk.time.is_some_and(|time| time.end <= complete_from) {
-                continue;
-            }
-            let (parsed, rows) = self.matches(chunk, filter)?;
-            if newest_only {
-                let starts = rows.iter().map(|&row| parsed.frame().starts[row as usize]);
-                newest.extend(starts.filter(|&start| start >= complete_from.0));
-                if newest.len() > NEWEST_SPANS {
-                    complete_from.0 =
-                        *newest.select_nth_unstable_by(NEWEST_SPANS, |a, b| b.cmp(a)).1;
-                    newest.truncate(NEWEST_SPANS);
+            if chunk.time.is_some_and(|time| time.end > newest.cut) {
+                let (source, rows) = self.matches(chunk, filter)?;
+                let hits = Hits { source, rows };
+                if newest_only {
+                    newest.see(&hits);
                 }
+                found.push(hits);
             }
-            found.push((parsed, rows));
         }
-        let parts = found.into_iter().filter_map(|(parsed, mut rows)| {
-            parsed.frame().narrow_to(TimeRange::new(complete_from, Timestamp::MAX), &mut rows);
-            let all = &parsed.source.all;
-            let chosen = rows.iter().map(|&row| &all.rows[row as usize]);
-            (!rows.is_empty()).then(|| part::encode(&self.selection.tenant, all, chosen))
-        });
-        Ok(HeadSpans { complete_from, parts: parts.collect() })
+        newest.keep(&mut found);
+        // The default limits bound what one reply may take.
+        let spans = Spans::collect(&Query::default(), &found, fields)?;
+        Ok(HeadMatches { complete_from: newest.cut, spans })
     }
 
     fn listing(&self, subject: &Subject, filter: &Filter, limit: usize) -> Result<HeadListing> {

@@ -1,5 +1,6 @@
 //! One field of some spans, with each value as a code. Searches test a value once, not once a span.
 
+use serde::{Deserialize, Serialize};
 use treering_core::Weigh;
 
 use crate::{Test, Value, Values};
@@ -8,7 +9,7 @@ use crate::{Test, Value, Values};
 pub(crate) const NO_VALUE: u32 = u32::MAX;
 
 /// One field of each row: no value, one, or (for events and links) several.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Column {
     /// Where each row's codes end. Empty if each row has one code, or no row has any.
     pub(crate) ends: Vec<u32>,

@@ -2,12 +2,15 @@
 
 mod count;
 mod gather;
+mod hits;
+mod projected;
 mod search;
 mod spans;
 mod stored;
 mod tags;
 
 pub(crate) use count::count_distinct;
+pub(crate) use hits::{Hits, Newest};
 use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
 pub use search::{Search, Unit};
 pub use spans::Spans;

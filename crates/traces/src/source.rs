@@ -23,6 +23,11 @@ const PREFETCH_ROWS: usize = 64;
 pub(crate) trait Source: Send + Sync {
     fn frame(&self) -> &Frame;
 
+    /// Whether it has every field of its spans.
+    fn is_whole(&self) -> bool {
+        true
+    }
+
     /// A value may stand in it more than once.
     fn column(&self, field: &Field) -> Result<Arc<Column>>;
 

@@ -1,12 +1,11 @@
 //! What a reader asks of a head, and the head's reply.
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_columns::cursor::{put_bytes, put_varint, take_bytes, take_varint};
-use treering_core::{Result, Snapshot, TimeRange, Timestamp};
+use treering_columns::cursor::take_bytes;
+use treering_core::{Result, Snapshot, Timestamp};
 
 use crate::{
-    Field, Filter, Place, Values,
+    Field, Filter, Place, Spans, Values,
     part::Part,
     rows::Rows,
     source::{Source, distinct},
@@ -16,9 +15,10 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Wanted {
-    /// The reply is [`HeadSpans`], with at least those that pass. If `newest_only`, it may leave
-    /// out the older of them.
-    Spans { filter: Filter, newest_only: bool },
+    /// Every span, whole. The reply is parts, each behind its length.
+    Rows,
+    /// The reply is [`HeadMatches`]. If `newest_only`, it may leave out the older of them.
+    Matches { filter: Filter, fields: Vec<Field>, newest_only: bool },
     /// The reply is [`HeadListing`], with what the spans that pass have, up to about `limit`.
     Listing { subject: Subject, filter: Filter, limit: usize },
 }
@@ -69,53 +69,21 @@ pub(crate) struct HeadListing {
     pub values: Values,
 }
 
-/// Unflushed spans, as parts.
-pub(crate) struct HeadSpans {
+/// The spans that pass a filter, with only the fields that were asked for.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HeadMatches {
     /// Spans that start earlier may be missing.
     pub complete_from: Timestamp,
-    pub parts: Vec<Bytes>,
+    pub spans: Spans,
 }
 
-impl HeadSpans {
-    pub fn encode(&self) -> Bytes {
-        let mut out = Vec::with_capacity(self.parts.iter().map(|part| part.len() + 16).sum());
-        if !self.parts.is_empty() {
-            put_varint(&mut out, self.complete_from.0 as u64);
-        }
-        self.parts.iter().for_each(|part| put_bytes(&mut out, part));
-        out.into()
+/// The reply to [`Wanted::Rows`], in key order, without what retention hides.
+pub(crate) fn unflushed_rows(snapshot: &Snapshot) -> Result<Rows> {
+    let (mut input, mut all) = (&snapshot.unflushed[..], Rows::default());
+    while !input.is_empty() {
+        let part = snapshot.unflushed.slice_ref(take_bytes(&mut input)?);
+        Part::open(&part)?.read_into(&mut all, |_, time| snapshot.bounds.time.contains(time))?;
     }
-
-    pub fn of(snapshot: &Snapshot) -> Result<Self> {
-        let (mut input, mut parts) = (&snapshot.unflushed[..], Vec::new());
-        let complete_from = if input.is_empty() {
-            Timestamp::MIN
-        } else {
-            Timestamp(take_varint(&mut input)? as i64)
-        };
-        while !input.is_empty() {
-            parts.push(snapshot.unflushed.slice_ref(take_bytes(&mut input)?));
-        }
-        Ok(Self { complete_from, parts })
-    }
-
-    /// Covers the starts.
-    pub fn time(&self) -> Result<TimeRange> {
-        self.parts.iter().try_fold(TimeRange::EMPTY, |all, part| {
-            Ok(Part::open(part)?
-                .places()
-                .fold(all, |all, (_, at)| all.hull(TimeRange::inclusive(at, at))))
-        })
-    }
-
-    /// A snapshot's unflushed spans that retention has not hidden, in key order.
-    pub fn rows(snapshot: &Snapshot) -> Result<Rows> {
-        let mut all = Rows::default();
-        for part in Self::of(snapshot)?.parts {
-            Part::open(&part)?
-                .read_into(&mut all, |_, time| snapshot.bounds.time.contains(time))?;
-        }
-        all.rows.sort_unstable_by_key(|row| row.key);
-        Ok(all)
-    }
+    all.rows.sort_unstable_by_key(|row| row.key);
+    Ok(all)
 }

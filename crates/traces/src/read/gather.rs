@@ -5,17 +5,14 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use treering_core::{Key, KeyRange, KeySet, Query, Result, Snapshot, TimeRange};
 
-use super::{
-    Reader, snapshots,
-    stored::{Hits, load_blocks},
-};
+use super::{Hits, Reader, snapshots, stored::load_blocks};
 use crate::{
     Filter, TraceId,
     index::{keys_within, look_up},
     segment::directory::BlockEntry,
     source::{RowSource, Trace},
     summary::{SEGMENT, Summary},
-    wanted::{HeadSpans, Wanted},
+    wanted::{Wanted, unflushed_rows},
 };
 
 impl Reader {
@@ -40,8 +37,7 @@ impl Reader {
         }
         let points: KeySet = keys.iter().map(|&key| KeyRange::new(key, key)).collect();
         let shard = treering_core::Shard { keys: points, ..self.shard.clone() };
-        let wanted = Wanted::Spans { filter: Filter::All, newest_only: false };
-        let snapshots = snapshots(&shard, time, &wanted).await?;
+        let snapshots = snapshots(&shard, time, &Wanted::Rows).await?;
         let each = snapshots.iter().map(|snapshot| async {
             let keys = keys_within(&keys, snapshot.bounds.keys);
             let time = time.intersect(snapshot.bounds.time);
@@ -103,7 +99,7 @@ async fn sources(
     });
     let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
-    let rows = HeadSpans::rows(snapshot)?;
+    let rows = unflushed_rows(snapshot)?;
     let range = 0..rows.rows.len();
     all.push(Hits::new(RowSource::new(Arc::new(rows), range)));
     Ok(all)

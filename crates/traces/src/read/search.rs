@@ -7,20 +7,24 @@ use std::{cmp::Reverse, sync::Arc};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Key, KeyRange, KeySet, Result, Snapshot, TimeRange, Timestamp};
+use treering_core::{
+    Charge, Key, KeyRange, KeySet, Result, Snapshot, TimeRange, Timestamp, Weigh, wire,
+};
 
 use super::{
-    Reader, Spans, snapshots,
-    stored::{Hits, load_blocks},
+    Hits, Newest, Reader, Spans,
+    hits::{Keys, keep_traces, require},
+    projected::Projected,
+    snapshots,
+    spans::Order,
+    stored::load_blocks,
 };
 use crate::{
     Field, Filter,
-    column::keep,
-    rows::Rows,
     segment::directory::BlockEntry,
-    source::{RowSource, narrow},
+    source::Source,
     summary::{SEGMENT, Summary, key_hull},
-    wanted::{HeadSpans, Wanted},
+    wanted::{HeadMatches, Wanted},
 };
 
 /// A unit reads about this many spans of each file, so that few of its blocks are shared.
@@ -63,13 +67,13 @@ struct Plan {
     reader: Reader,
     search: Search,
     /// The whole traces that a unit has taken, where several units could find them.
-    claimed: Option<Mutex<(foldhash::HashSet<Key>, Charge)>>,
+    claimed: Option<Mutex<(Keys, Charge)>>,
 }
 
 struct Database {
     snapshot: Snapshot,
-    /// The matching unflushed spans, in key order.
-    head: Arc<Rows>,
+    /// The matching unflushed spans.
+    head: Arc<Projected>,
     _charge: Charge,
 }
 
@@ -119,18 +123,38 @@ impl Reader {
             let unit = Unit { plan: Arc::new(plan), time, share: Share::Keys(keys) };
             return Ok((time.start, vec![unit]));
         }
-        let wanted = Wanted::Spans { filter: search.filter.clone(), newest_only };
-        let snapshots = snapshots(&self.shard, search.time, &wanted).await?;
-        for snapshot in &snapshots {
-            search.time.start = search.time.start.max(HeadSpans::of(snapshot)?.complete_from);
+        // Whole traces are gathered afterwards, for which their keys are enough.
+        let fields = if search.whole_traces { Vec::new() } else { search.fields.clone() };
+        let wanted = Wanted::Matches { filter: search.filter.clone(), fields, newest_only };
+        let mut databases = Vec::new();
+        for mut snapshot in snapshots(&self.shard, search.time, &wanted).await? {
+            let (reply, mut head) = (std::mem::take(&mut snapshot.unflushed), Spans::default());
+            if !reply.is_empty() {
+                let HeadMatches { complete_from, spans } = wire::decode(&reply)?;
+                (search.time.start, head) = (search.time.start.max(complete_from), spans);
+            }
+            databases.push((snapshot, head));
         }
-        Ok((search.time.start, self.units(snapshots, search)?))
+        Ok((search.time.start, self.units(databases, search)?))
     }
 
-    pub(super) fn units(&self, snapshots: Vec<Snapshot>, search: Search) -> Result<Vec<Unit>> {
+    /// Each snapshot comes with its matching unflushed spans.
+    pub(super) fn units(
+        &self,
+        databases: Vec<(Snapshot, Spans)>,
+        search: Search,
+    ) -> Result<Vec<Unit>> {
         let mut shares = Vec::new();
-        for snapshot in snapshots {
-            self.split(snapshot, search.time, &mut shares)?;
+        for (snapshot, head) in databases {
+            let mut charge = Charge::new(self.query());
+            charge.add(head.columns.iter().map(Weigh::weight_bytes).sum())?;
+            let head = Arc::new(Projected::new(head, &search.fields, self.query().tenant().seed()));
+            charge.add(head.frame().memory_bytes())?;
+            self.split(
+                Arc::new(Database { snapshot, head, _charge: charge }),
+                search.time,
+                &mut shares,
+            )?;
         }
         shares.sort_by_key(|(time, _)| Reverse(time.end));
         let is_sliced =
@@ -146,20 +170,15 @@ impl Reader {
 
     fn split(
         &self,
-        snapshot: Snapshot,
+        database: Arc<Database>,
         time: TimeRange,
         out: &mut Vec<(TimeRange, Share)>,
     ) -> Result<()> {
+        let (snapshot, head) = (&database.snapshot, database.head.frame());
         let (time, keys) =
             (time.intersect(snapshot.bounds.time), self.shard.keys.clip(snapshot.bounds.keys));
         let Some(hull) = keys.ranges().iter().copied().reduce(key_hull) else { return Ok(()) };
-        let (mut charge, head) = (Charge::new(self.query()), HeadSpans::rows(&snapshot)?);
-        charge.add(
-            snapshot.unflushed.len() + size_of_val(&head.rows[..]) + head.catalog.memory_bytes(),
-        )?;
-        let head_time = HeadSpans::of(&snapshot)?.time()?;
-
-        let records = head.rows.len() as u64;
+        let (head_time, records) = (head.time, head.len() as u64);
         let mut inputs =
             vec![Input { file: None, time: head_time, main_start: head_time.start, records }];
         let mut pruned = 0;
@@ -185,7 +204,6 @@ impl Reader {
         });
         inputs.retain(|input| input.time.overlaps(time));
 
-        let database = Arc::new(Database { snapshot, head: Arc::new(head), _charge: charge });
         for slice in slices(&mut inputs, time) {
             let within = || inputs.iter().filter(|input| input.time.overlaps(slice));
             let sizes = || within().filter(|i| i.main_start < slice.end).map(|input| input.records);
@@ -257,31 +275,29 @@ impl Unit {
     }
 
     /// Reads about the newest `count` matching spans, and returns the rest of the unit.
-    pub async fn read_newest(self, count: usize) -> Result<(Spans, Option<Self>)> {
-        let (mut matches, mut newest, mut cut) =
-            (self.matches().await?, Vec::new(), self.time.start);
-        for hits in &matches {
-            let starts = &hits.source.frame().starts;
-            for start in hits.rows.iter().map(|&row| starts[row as usize]) {
-                newest.extend((start > cut.0).then_some(start));
-                if newest.len() > 2 * count {
-                    cut.0 = *newest.select_nth_unstable_by_key(count, |&start| Reverse(start)).1;
-                    newest.truncate(count);
-                }
-            }
-        }
-        for Hits { source, rows } in &mut matches {
-            source.frame().narrow_to(TimeRange::new(cut, Timestamp::MAX), rows);
-        }
-        Ok((self.collect(matches).await?, self.within(TimeRange::new(Timestamp::MIN, cut))))
+    pub async fn read_newest(mut self, count: usize) -> Result<(Spans, Option<Self>)> {
+        let (mut matches, mut newest) =
+            (self.matches().await?, Newest::new(count, self.time.start));
+        matches.iter().for_each(|hits| newest.see(hits));
+        newest.keep(&mut matches);
+        let rest = self.clone().within(TimeRange::new(Timestamp::MIN, newest.cut));
+        self.time.start = newest.cut;
+        Ok((self.collect(matches).await?, rest))
     }
 
     /// The rows that pass the filter, with repeats.
     pub(super) async fn matches(&self) -> Result<Vec<Hits>> {
+        self.narrow(self.candidates().await?).await
+    }
+
+    async fn narrow(&self, candidates: Vec<Hits>) -> Result<Vec<Hits>> {
         let (Plan { reader, search, .. }, mut matches) = (&*self.plan, Vec::new());
-        for mut hits in self.candidates().await? {
+        for mut hits in candidates {
             reader.query().record(|stats| stats.records_scanned += hits.rows.len() as u64);
-            narrow(&*hits.source, &search.filter, &mut hits.rows)?;
+            // A head has applied the filter already.
+            if hits.source.is_whole() {
+                hits.narrow(&search.filter)?;
+            }
             hits.source.frame().narrow_to(self.time, &mut hits.rows);
             matches.extend(Some(hits).filter(|hits| !hits.rows.is_empty()));
             tokio::task::yield_now().await;
@@ -292,10 +308,7 @@ impl Unit {
     async fn collect(&self, mut matches: Vec<Hits>) -> Result<Spans> {
         let Plan { reader, search, claimed } = &*self.plan;
         if search.whole_traces {
-            let traces =
-                matches.iter().flat_map(|hits| hits.source.frame().with_traces(&hits.rows));
-            let mut keys: Vec<_> =
-                itertools::Itertools::dedup(traces.map(|(trace, _)| trace.key)).collect();
+            let mut keys: Vec<_> = matches.iter().flat_map(Hits::keys).collect();
             if let Some(claimed) = claimed {
                 let (claimed, charge) = &mut *claimed.lock();
                 keys.retain(|&key| claimed.insert(key));
@@ -308,7 +321,17 @@ impl Unit {
                 tokio::task::yield_now().await;
             }
         }
-        Spans::collect(reader.query(), &matches, &search.fields)
+        let mut order = Order::of(reader.query(), &matches)?;
+        if !order.unsettled.is_empty() {
+            // An unflushed span may be a repeat. Its trace is read again, with all content.
+            let keys = std::mem::take(&mut order.unsettled);
+            drop(order);
+            keep_traces(&mut matches, |key| !keys.contains(&key));
+            let again = reader.gather(keys.into_iter().collect(), self.time, &|_| true).await?;
+            matches.extend(self.narrow(again).await?);
+            order = Order::of(reader.query(), &matches)?;
+        }
+        Spans::arrange(reader.query(), &matches, order, &search.fields)
     }
 
     /// The rows within the unit's keys, of the blocks that may match.
@@ -324,11 +347,7 @@ impl Unit {
             files.map(|file| load_blocks(reader.query(), snapshot, file, &search.filter, &wants));
         let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
 
-        for range in keys.ranges() {
-            let first = head.rows.partition_point(|row| row.key < range.first);
-            let end = head.rows.partition_point(|row| row.key <= range.last);
-            all.extend((first < end).then(|| Hits::new(RowSource::new(head.clone(), first..end))));
-        }
+        all.push(Hits { source: head.clone(), rows: Vec::new() });
         for hits in &mut all {
             let frame = hits.source.frame();
             for range in keys.ranges() {
@@ -342,24 +361,4 @@ impl Unit {
         }
         Ok(all)
     }
-}
-
-/// Keeps the traces in which some span passes.
-fn require(all: &mut Vec<Hits>, filter: &Filter) -> Result<()> {
-    let mut keys = foldhash::HashSet::default();
-    for Hits { source, rows } in &*all {
-        let mut rows = rows.clone();
-        narrow(&**source, filter, &mut rows)?;
-        let passed = source.frame().with_traces(&rows).map(|(trace, _)| trace.key);
-        keys.extend(itertools::Itertools::dedup(passed));
-    }
-    all.retain_mut(|Hits { source, rows }| {
-        let (frame, mut is_kept) = (source.frame(), vec![false; source.frame().len()]);
-        for trace in frame.traces.iter().filter(|trace| keys.contains(&trace.key)) {
-            is_kept[trace.rows.start as usize..trace.rows.end as usize].fill(true);
-        }
-        keep(rows, |row| is_kept[row]);
-        !rows.is_empty()
-    });
-    Ok(())
 }

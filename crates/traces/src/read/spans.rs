@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
 use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh};
 
-use super::stored::Hits;
+use super::{Hits, hits::Keys};
 use crate::{
     Column, Field, TraceId, column::NO_VALUE, rows::Rows, source::duration_nanos, values::Interner,
 };
@@ -14,7 +15,7 @@ const ROW_BYTES: usize = 64;
 
 /// Spans without repeats, as columns, grouped by trace. Within one they are ordered by start,
 /// span id and content. They count against their query's memory while they live.
-#[derive(Debug, Default)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Spans {
     /// Each trace and its rows.
     pub traces: Vec<(TraceId, Range<usize>)>,
@@ -27,6 +28,7 @@ pub struct Spans {
     pub durations_nanos: Vec<u64>,
     /// One for each field that was asked for. Each value stands once in it.
     pub columns: Vec<Column>,
+    #[serde(skip)]
     charge: Charge,
 }
 
@@ -47,10 +49,18 @@ impl Pick {
 type Traces = Vec<(TraceId, Range<usize>)>;
 
 impl Spans {
-    pub(super) fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
-        let mut charge = Charge::new(query);
-        charge.add(ROW_BYTES * all.iter().map(|hits| hits.rows.len()).sum::<usize>())?;
-        let (mut traces, mut picks, has_ties) = order(all);
+    /// The spans of sources that are whole.
+    pub(crate) fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
+        Self::arrange(query, all, Order::of(query, all)?, fields)
+    }
+
+    pub(super) fn arrange(
+        query: &Query,
+        all: &[Hits],
+        order: Order,
+        fields: &[Field],
+    ) -> Result<Self> {
+        let Order { mut traces, mut picks, has_ties, charge, .. } = order;
         if has_ties {
             picks = settle_ties(query, all, &mut traces, picks)?;
         }
@@ -82,38 +92,58 @@ impl Spans {
     }
 }
 
-/// Groups the rows by trace, orders them by start and span id, and tells whether any two tie.
-fn order(all: &[Hits]) -> (Traces, Vec<Pick>, bool) {
-    // Each trace's stretch of each source's rows.
-    let mut pieces: Vec<(Key, &TraceId, u32, &[u32])> = Vec::new();
-    for (source, hits) in (0..).zip(all) {
-        let (mut traces, mut rest) = (hits.source.frame().traces.iter(), &hits.rows[..]);
-        while let Some(trace) = rest.first().and_then(|&row| traces.find(|t| row < t.rows.end)) {
-            let rows;
-            (rows, rest) =
-                rest.split_at(rest.iter().take_while(|&&row| row < trace.rows.end).count());
-            pieces.push((trace.key, &trace.id, source, rows));
+/// Rows grouped by trace, and ordered by start and span id.
+pub(super) struct Order {
+    traces: Traces,
+    picks: Vec<Pick>,
+    has_ties: bool,
+    /// The traces with a tie that only a source that is not whole could settle.
+    pub unsettled: Keys,
+    charge: Charge,
+}
+
+impl Order {
+    pub fn of(query: &Query, all: &[Hits]) -> Result<Self> {
+        let mut charge = Charge::new(query);
+        charge.add(ROW_BYTES * all.iter().map(|hits| hits.rows.len()).sum::<usize>())?;
+        // Each trace's stretch of each source's rows.
+        let mut pieces: Vec<(Key, &TraceId, u32, &[u32])> = Vec::new();
+        for (source, hits) in (0..).zip(all) {
+            let (mut traces, mut rest) = (hits.source.frame().traces.iter(), &hits.rows[..]);
+            while let Some(trace) = rest.first().and_then(|&row| traces.find(|t| row < t.rows.end))
+            {
+                let rows;
+                (rows, rest) =
+                    rest.split_at(rest.iter().take_while(|&&row| row < trace.rows.end).count());
+                pieces.push((trace.key, &trace.id, source, rows));
+            }
         }
-    }
-    pieces.sort_by_key(|&(key, id, ..)| (key, id));
-    let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
-    let (mut traces, mut has_ties) = (Vec::new(), false);
-    for pieces in pieces.chunk_by(|a, b| a.1 == b.1) {
-        let first = picks.len();
-        for &(_, _, source, rows) in pieces {
-            let frame = all[source as usize].source.frame();
-            picks.extend(rows.iter().map(|&row| Pick {
-                start: frame.starts[row as usize],
-                span_id: frame.id(row),
-                source,
-                row,
-            }));
+        pieces.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
+        let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
+        let (mut traces, mut has_ties, mut unsettled) = (Vec::new(), false, Keys::default());
+        let frames: Vec<_> = all.iter().map(|hits| hits.source.frame()).collect();
+        for pieces in pieces.chunk_by(|a, b| a.1 == b.1) {
+            let first = picks.len();
+            for &(_, _, source, rows) in pieces {
+                let frame = frames[source as usize];
+                picks.extend(rows.iter().map(|&row| Pick {
+                    start: frame.starts[row as usize],
+                    span_id: frame.id(row),
+                    source,
+                    row,
+                }));
+            }
+            picks[first..].sort_unstable_by_key(|pick| (pick.start, pick.span_id));
+            for pair in picks[first..].windows(2).filter(|pair| pair[0].ties_with(&pair[1])) {
+                has_ties = true;
+                if pair.iter().any(|pick| !all[pick.source as usize].source.is_whole()) {
+                    unsettled.insert(pieces[0].0);
+                }
+            }
+            traces.push((*pieces[0].1, first..picks.len()));
         }
-        picks[first..].sort_unstable_by_key(|pick| (pick.start, pick.span_id));
-        has_ties |= picks[first..].windows(2).any(|pair| pair[0].ties_with(&pair[1]));
-        traces.push((*pieces[0].1, first..picks.len()));
+        Ok(Self { traces, picks, has_ties, unsettled, charge })
     }
-    (traces, picks, has_ties)
 }
 
 /// Orders tied rows by their whole content, and keeps one of those that are equal.

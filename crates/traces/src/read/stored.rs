@@ -6,6 +6,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use treering_core::{Charge, Extent, FileMeta, Files, Query, Result, Snapshot, Weigh};
 
+use super::Hits;
 use crate::{
     Column, Field, Filter, Place, Test, Values,
     rows::Rows,
@@ -16,26 +17,6 @@ use crate::{
     },
     source::{Frame, Source},
 };
-
-/// Some rows of a source.
-pub(super) struct Hits {
-    pub source: Box<dyn Source>,
-    /// They rise.
-    pub rows: Vec<u32>,
-}
-
-impl Hits {
-    /// With no rows chosen yet.
-    pub fn new(source: impl Source + 'static) -> Self {
-        Self { source: Box::new(source), rows: Vec::new() }
-    }
-
-    pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
-        let held = out.catalog.memory_bytes();
-        self.source.expand(rows, out)?;
-        charge.add(out.catalog.memory_bytes() - held + out.buffers.last().map_or(0, Bytes::len))
-    }
-}
 
 struct StoredBlock {
     source: BlockSource,

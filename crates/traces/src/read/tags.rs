@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_core::{Charge, FileMeta, Result, Snapshot, TimeRange, wire};
 
-use super::{Reader, Search, snapshots};
+use super::{Reader, Search, Spans, snapshots};
 use crate::{
     Field, Filter, Place, Test, Values,
     names::Names,
@@ -108,7 +108,10 @@ impl Listing<'_> {
             filters.push(Filter::Field(field.clone(), Test::Present));
         }
         let search = Search { time: self.time, filter: Filter::And(filters), ..Search::default() };
-        let units = self.reader.units(snapshots, search)?;
+        let units = self.reader.units(
+            snapshots.into_iter().map(|snapshot| (snapshot, Spans::default())).collect(),
+            search,
+        )?;
         let reads: Vec<_> = units.iter().map(|unit| unit.matches().boxed()).collect();
         let mut reads = stream::iter(reads).buffered(PARALLEL_UNITS);
         while let Some(matches) = reads.try_next().await? {

@@ -1,0 +1,97 @@
+//! The rows that a reader has chosen of each source, and ways to choose fewer.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use treering_core::{Charge, Key, Result, TimeRange, Timestamp};
+
+use crate::{
+    Filter,
+    column::keep,
+    rows::Rows,
+    source::{Source, narrow},
+};
+
+pub(super) type Keys = foldhash::HashSet<Key>;
+
+/// Some rows of a source.
+#[derive(Clone)]
+pub(crate) struct Hits {
+    pub source: Arc<dyn Source>,
+    /// They rise.
+    pub rows: Vec<u32>,
+}
+
+impl Hits {
+    /// With no rows chosen yet.
+    pub fn new(source: impl Source + 'static) -> Self {
+        Self { source: Arc::new(source), rows: Vec::new() }
+    }
+
+    pub fn narrow(&mut self, filter: &Filter) -> Result<()> {
+        narrow(&*self.source, filter, &mut self.rows)
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = Key> {
+        self.source.frame().with_traces(&self.rows).map(|(trace, _)| trace.key).dedup()
+    }
+
+    pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
+        let held = out.catalog.memory_bytes();
+        self.source.expand(rows, out)?;
+        charge.add(out.catalog.memory_bytes() - held + out.buffers.last().map_or(0, Bytes::len))
+    }
+}
+
+pub(super) fn keep_traces(all: &mut Vec<Hits>, wants: impl Fn(Key) -> bool) {
+    all.retain_mut(|Hits { source, rows }| {
+        let (frame, mut is_kept) = (source.frame(), vec![false; source.frame().len()]);
+        for trace in frame.traces.iter().filter(|trace| wants(trace.key)) {
+            is_kept[trace.rows.start as usize..trace.rows.end as usize].fill(true);
+        }
+        keep(rows, |row| is_kept[row]);
+        !rows.is_empty()
+    });
+}
+
+/// Keeps the traces in which some span passes.
+pub(super) fn require(all: &mut Vec<Hits>, filter: &Filter) -> Result<()> {
+    let mut keys = Keys::default();
+    for mut hits in all.iter().cloned() {
+        hits.narrow(filter)?;
+        keys.extend(hits.keys());
+    }
+    keep_traces(all, |key| keys.contains(&key));
+    Ok(())
+}
+
+/// Finds a time from which on there are one or two times `count` of the spans that it sees.
+pub(crate) struct Newest {
+    count: usize,
+    starts: Vec<i64>,
+    pub cut: Timestamp,
+}
+
+impl Newest {
+    pub fn new(count: usize, earliest: Timestamp) -> Self {
+        Self { count, starts: Vec::new(), cut: earliest }
+    }
+
+    pub fn see(&mut self, hits: &Hits) {
+        let (Self { count, starts, cut }, all) = (self, &hits.source.frame().starts);
+        for start in hits.rows.iter().map(|&row| all[row as usize]) {
+            starts.extend((start > cut.0).then_some(start));
+            if starts.len() > 2 * *count {
+                cut.0 = *starts.select_nth_unstable_by_key(*count, |&start| Reverse(start)).1;
+                starts.truncate(*count);
+            }
+        }
+    }
+
+    pub fn keep(&self, all: &mut [Hits]) {
+        for Hits { source, rows } in all {
+            source.frame().narrow_to(TimeRange::new(self.cut, Timestamp::MAX), rows);
+        }
+    }
+}
