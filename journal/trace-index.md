@@ -33,5 +33,4 @@ that is hours late would make its file overlap every slice, so such spans go to 
 to give a trace to the slice of its newest match. That loses the trace if a newer match arrives between two units. Units now
 claim traces in a shared set.
 
-**Still slow.** Unflushed spans are rows, parsed again by each search: about 150 ms of CPU for 500,000 spans with a filter, and
-500 ms without.
+Unflushed spans were at first parsed again by each search. [span-search-speed.md](span-search-speed.md) has what replaced that.

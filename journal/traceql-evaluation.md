@@ -60,7 +60,8 @@ and goes on only if that was not enough. CPU-ms on 10M spans, both builds run at
 | An absent value | 492 | 560 |
 | A structural query with few matches | 471 | 652 |
 
-A miss pays for the sliver twice. That was accepted, because Explore and Drilldown open with queries that match plenty.
+A miss pays for the sliver twice. That was accepted, because Explore and Drilldown open with queries that match plenty. It was later
+replaced: see [span-search-speed.md](span-search-speed.md).
 
 ## `compare` cannot be both exact and unbounded
 
