@@ -35,6 +35,11 @@ impl LabelSet {
         self.pairs.len()
     }
 
+    /// Never zero for a label, and with the empty and repeated ones that packing leaves out.
+    pub fn given_bytes(&self) -> usize {
+        self.text.len() + self.pairs.len()
+    }
+
     /// Drops the labels added since there were `len`.
     pub fn truncate(&mut self, len: usize) {
         if let Some(first_dropped) = self.pairs.get(len) {

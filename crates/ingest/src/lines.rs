@@ -97,8 +97,8 @@ impl<'a> Lines<'a> {
         } else {
             self.batch.push(time, line, packed);
         }
+        self.expanded_bytes += bytes.max(metadata.given_bytes());
         metadata.truncate(given);
-        self.expanded_bytes += bytes;
         self.context.check_expansion(self.expanded_bytes)
     }
 

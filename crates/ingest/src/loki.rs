@@ -1,6 +1,6 @@
 //! Loki push, in protobuf and JSON.
 
-use std::{borrow::Cow, collections::BTreeMap, fmt};
+use std::{borrow::Cow, fmt};
 
 use serde::{Deserialize, Deserializer, de};
 use treering_core::{
@@ -34,7 +34,7 @@ pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Deco
                 match field? {
                     (1, Value::Bytes(stamp)) => time = timestamp(stamp)?,
                     (2, Value::Bytes(bytes)) => line = bytes,
-                    (3, Value::Bytes(pair)) => {
+                    (3, Value::Bytes(pair @ [_, ..])) => {
                         let pair = Fields(pair);
                         push_metadata(&mut metadata, &text(pair.bytes(1)?), &text(pair.bytes(2)?));
                     }
@@ -140,60 +140,105 @@ struct Push<'a> {
 #[derive(Deserialize)]
 struct Stream<'a> {
     #[serde(borrow, default)]
-    stream: BTreeMap<Text<'a>, Text<'a>>,
+    stream: Pairs<'a>,
     #[serde(borrow)]
-    values: Vec<Entry<'a>>,
+    values: Box<[Entry<'a>]>,
 }
 
 #[derive(Deserialize)]
 #[serde(expecting = "an entry of the form [\"<nanoseconds>\", \"line\", {metadata}?]")]
 struct Entry<'a>(
-    #[serde(borrow)] Text<'a>,
-    #[serde(borrow)] Text<'a>,
-    #[serde(borrow, default)] Option<BTreeMap<Text<'a>, Text<'a>>>,
+    #[serde(deserialize_with = "nanos")] Nanos,
+    #[serde(borrow, deserialize_with = "line")] Cow<'a, str>,
+    #[serde(borrow, default)] Option<Pairs<'a>>,
 );
 
-/// A string, or a number or boolean that a hand-written sender left unquoted.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-struct Text<'a>(Cow<'a, str>);
+/// A time, or the text that is none. Boxed twice, so that the many entries that have one are small.
+type Nanos = Result<i64, Box<Box<str>>>;
 
-impl<'de: 'a, 'a> Deserialize<'de> for Text<'a> {
+fn nanos<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Nanos, D::Error> {
+    let Text(time) = Text::deserialize(deserializer)?;
+    Ok(time.parse().map_err(|_| Box::new(excerpt(&time).into())))
+}
+
+/// Read as bytes, because JavaScript senders cut long lines between the halves of a surrogate.
+fn line<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Cow<'de, str>, D::Error> {
+    deserializer.deserialize_bytes(TextVisitor)
+}
+
+/// An object's entries. A map would take 500 bytes for the smallest.
+#[derive(Default)]
+struct Pairs<'a>(Box<[(Text<'a>, Text<'a>)]>);
+
+impl<'de: 'a, 'a> Deserialize<'de> for Pairs<'a> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         struct Visitor;
 
         impl<'de> de::Visitor<'de> for Visitor {
-            type Value = Cow<'de, str>;
+            type Value = Pairs<'de>;
 
             fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-                f.write_str("a string")
+                f.write_str("an object of labels")
             }
 
-            fn visit_borrowed_str<E>(self, value: &'de str) -> Result<Self::Value, E> {
-                Ok(value.into())
-            }
-
-            fn visit_str<E>(self, value: &str) -> Result<Self::Value, E> {
-                Ok(value.to_owned().into())
-            }
-
-            fn visit_bool<E>(self, value: bool) -> Result<Self::Value, E> {
-                Ok(value.to_string().into())
-            }
-
-            fn visit_i64<E>(self, value: i64) -> Result<Self::Value, E> {
-                Ok(value.to_string().into())
-            }
-
-            fn visit_u64<E>(self, value: u64) -> Result<Self::Value, E> {
-                Ok(value.to_string().into())
-            }
-
-            fn visit_f64<E>(self, value: f64) -> Result<Self::Value, E> {
-                Ok(value.to_string().into())
+            fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<Self::Value, A::Error> {
+                let entries = std::iter::from_fn(|| map.next_entry().transpose());
+                entries.collect::<Result<_, _>>().map(Pairs)
             }
         }
 
-        deserializer.deserialize_any(Visitor).map(Text)
+        deserializer.deserialize_map(Visitor)
+    }
+}
+
+/// A string, or a number or boolean that a hand-written sender left unquoted.
+struct Text<'a>(Cow<'a, str>);
+
+impl<'de: 'a, 'a> Deserialize<'de> for Text<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_any(TextVisitor).map(Text)
+    }
+}
+
+struct TextVisitor;
+
+impl<'de> de::Visitor<'de> for TextVisitor {
+    type Value = Cow<'de, str>;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("a string")
+    }
+
+    fn visit_borrowed_str<E>(self, value: &'de str) -> Result<Self::Value, E> {
+        Ok(value.into())
+    }
+
+    fn visit_str<E>(self, value: &str) -> Result<Self::Value, E> {
+        Ok(value.to_owned().into())
+    }
+
+    fn visit_borrowed_bytes<E>(self, value: &'de [u8]) -> Result<Self::Value, E> {
+        Ok(text(value))
+    }
+
+    fn visit_bytes<E>(self, value: &[u8]) -> Result<Self::Value, E> {
+        Ok(text(value).into_owned().into())
+    }
+
+    fn visit_bool<E>(self, value: bool) -> Result<Self::Value, E> {
+        Ok(value.to_string().into())
+    }
+
+    fn visit_i64<E>(self, value: i64) -> Result<Self::Value, E> {
+        Ok(value.to_string().into())
+    }
+
+    fn visit_u64<E>(self, value: u64) -> Result<Self::Value, E> {
+        Ok(value.to_string().into())
+    }
+
+    fn visit_f64<E>(self, value: f64) -> Result<Self::Value, E> {
+        Ok(value.to_string().into())
     }
 }
 
@@ -204,20 +249,20 @@ pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded>
     let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
     for Stream { stream, values } in push.streams {
         labels.clear();
-        stream.iter().for_each(|(name, value)| push_metadata(&mut labels, &name.0, &value.0));
+        stream.0.iter().for_each(|(name, value)| push_metadata(&mut labels, &name.0, &value.0));
         start_stream(&mut lines, &mut labels);
-        for Entry(Text(time), Text(line), metadata) in values {
-            let Ok(nanos) = time.parse() else {
-                lines.malformed_line(|| {
-                    format!(
-                        "the timestamp {:?} is not whole nanoseconds since 1970",
-                        excerpt(&time)
-                    )
-                });
-                continue;
+        for Entry(time, line, metadata) in values {
+            let nanos = match time {
+                Ok(nanos) => nanos,
+                Err(time) => {
+                    lines.malformed_line(|| {
+                        format!("the timestamp {time:?} is not whole nanoseconds since 1970")
+                    });
+                    continue;
+                }
             };
             labels.clear();
-            for (name, value) in metadata.iter().flatten() {
+            for (name, value) in metadata.unwrap_or_default().0 {
                 push_metadata(&mut labels, &name.0, &value.0);
             }
             lines.push(Timestamp(nanos), &line, &mut labels)?;

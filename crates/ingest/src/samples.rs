@@ -20,6 +20,9 @@ const MAX_LABELS: usize = 128;
 /// All names and values of one series or stream.
 const MAX_LABELS_BYTES: usize = 32 << 10;
 
+/// What a description takes beside its text: its row, and its hash in two places.
+const METADATA_ENTRY_BYTES: usize = 100;
+
 pub(crate) type Refused = (Reason, String);
 
 pub(crate) struct Samples<'a> {
@@ -73,7 +76,14 @@ impl<'a> Samples<'a> {
             }
             Err(refused) => self.refused = Some(refused),
         }
-        self.expanded_bytes += labels.packed().len();
+        self.expand(labels.packed().len())
+    }
+
+    /// Counts bytes that were copied, kept or not. A few bytes of a request can name a long text
+    /// again and again, so this bounds its time as well as its memory.
+    #[inline]
+    pub fn expand(&mut self, bytes: usize) -> Result<()> {
+        self.expanded_bytes += bytes;
         self.context.check_expansion(self.expanded_bytes)
     }
 
@@ -94,9 +104,9 @@ impl<'a> Samples<'a> {
         }
     }
 
-    pub fn histogram(&mut self, millis: i64, histogram: &Histogram) {
+    pub fn histogram(&mut self, millis: i64, histogram: &Histogram) -> Result<()> {
         if !self.accepts(millis) {
-            return;
+            return Ok(());
         }
         match native::validate(histogram) {
             Ok(()) => {
@@ -105,6 +115,7 @@ impl<'a> Samples<'a> {
             }
             Err(cause) => self.refuse((Reason::Malformed, format!("a native histogram {cause}"))),
         }
+        self.expand(size_of::<Histogram>())
     }
 
     pub fn exemplar(
@@ -133,21 +144,22 @@ impl<'a> Samples<'a> {
     }
 
     /// Stores a metric's metadata, unless this gateway did so lately.
-    pub fn describe(&mut self, metadata: Metadata<'_>) {
+    pub fn describe(&mut self, metadata: Metadata<'_>) -> Result<()> {
         let Context { tenant, now, seen_metadata, .. } = self.context;
         let help = &metadata.help[..metadata.help.floor_char_boundary(MAX_LABELS_BYTES)];
         if metadata.metric.len() + metadata.unit.len() > MAX_LABELS_BYTES {
-            return;
+            return Ok(());
         }
         let metadata = Metadata { help, ..metadata };
         let period = now.millis() / annex::METADATA_PERIOD.as_millis() as i64;
         let hash = FixedState::default().hash_one((tenant, period, metadata));
         if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {
             let line = metadata.line();
-            self.expanded_bytes += line.packed().len();
             self.metadata.push(*now, line.packed(), LabelsRef::default());
             self.new_metadata.push(hash);
+            self.expand(line.packed().len() + METADATA_ENTRY_BYTES)?;
         }
+        Ok(())
     }
 
     #[inline]

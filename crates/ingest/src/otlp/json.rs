@@ -1,19 +1,31 @@
-//! Turns OTLP's JSON into its protobuf, so that one decoder serves both.
+//! Turns OTLP's JSON into its protobuf as it is read, so that one decoder serves both.
 //!
 //! It goes by the message descriptors. The `serde` forms in `opentelemetry-proto` would drop a
-//! whole metric without a word when one of its points does not parse.
+//! whole metric without a word when one of its points does not parse, and a tree of
+//! `prost-reflect`'s messages takes forty times the memory of its text.
 
-use std::sync::LazyLock;
+use std::{fmt, sync::LazyLock};
 
-use base64::{Engine, prelude::BASE64_STANDARD};
+use base64::{
+    Engine, alphabet,
+    engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
+};
 use bytes::Bytes;
-use prost::Message;
-use prost_reflect::{DescriptorPool, DeserializeOptions, DynamicMessage, Value};
+use prost::encoding::{self as wire, WireType};
+use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor};
+use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, Unexpected, Visitor};
 use treering_core::{Error, Result, Signal};
+
+use crate::{decoded::excerpt, lines::text};
 
 static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     DescriptorPool::decode(opentelemetry_proto::DESCRIPTORS).expect("the descriptors are valid")
 });
+
+const BASE64: GeneralPurpose = GeneralPurpose::new(
+    &alphabet::STANDARD,
+    GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
+);
 
 pub(crate) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Bytes> {
     let name = match signal {
@@ -24,31 +36,191 @@ pub(crate) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Bytes> {
     if json.is_empty() {
         return Ok(Bytes::new());
     }
-    let descriptor = DESCRIPTORS.get_message_by_name(name).expect("OTLP has this message");
-    let options = DeserializeOptions::new().deny_unknown_fields(false);
-    let mut reader = serde_json::Deserializer::from_slice(json);
-    let mut message = DynamicMessage::deserialize_with_options(descriptor, &mut reader, &options)
-        .and_then(|message| reader.end().map(|()| message))
+    let descriptor = &DESCRIPTORS.get_message_by_name(name).expect("OTLP has this message");
+    let (mut reader, mut out) = (serde_json::Deserializer::from_slice(json), Vec::new());
+    (reader.deserialize_map(Message { descriptor, out: &mut out }).and_then(|()| reader.end()))
         .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))?;
-    read_ids_as_hex(&mut message);
-    Ok(message.encode_to_vec().into())
+    Ok(out.into())
 }
 
-/// OTLP writes ids in hex where protobuf's JSON has base64. Hex is valid base64, so an id was
-/// read as half as many bytes again, and encoding those gives back its text.
-fn read_ids_as_hex(message: &mut DynamicMessage) {
-    for (field, value) in message.fields_mut() {
-        match value {
-            Value::Bytes(id) if field.name().ends_with("_id") && matches!(id.len(), 12 | 24) => {
-                if let Ok(bytes) = hex::decode(BASE64_STANDARD.encode(&id)) {
-                    *id = bytes.into();
-                }
+/// Writes the fields of one JSON object.
+struct Message<'a> {
+    descriptor: &'a MessageDescriptor,
+    out: &'a mut Vec<u8>,
+}
+
+impl<'de> Visitor<'de> for Message<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("an object")
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
+        let Self { descriptor, out } = self;
+        while let Some(name) = entries.next_key::<String>()? {
+            let by_json_name = descriptor.get_field_by_json_name(&name);
+            match &by_json_name.or_else(|| descriptor.get_field_by_name(&name)) {
+                Some(field) => entries.next_value_seed(Field { field, is_item: false, out })?,
+                None => drop(entries.next_value::<IgnoredAny>()?),
             }
-            Value::Message(inner) => read_ids_as_hex(inner),
-            Value::List(items) if field.name() != "attributes" => {
-                items.iter_mut().filter_map(Value::as_message_mut).for_each(read_ids_as_hex);
-            }
-            _ => {}
         }
+        Ok(())
+    }
+}
+
+/// Writes one field's value, or one item of its list.
+struct Field<'a> {
+    field: &'a FieldDescriptor,
+    is_item: bool,
+    out: &'a mut Vec<u8>,
+}
+
+impl Field<'_> {
+    fn put_integer(&mut self, number: i128) -> Option<()> {
+        let (tag, out) = (self.field.number(), &mut *self.out);
+        match self.field.kind() {
+            Kind::Double => wire::double::encode(tag, &(number as f64), out),
+            Kind::Int32 | Kind::Enum(_) => wire::int32::encode(tag, &number.try_into().ok()?, out),
+            Kind::Int64 => wire::int64::encode(tag, &number.try_into().ok()?, out),
+            Kind::Uint32 => wire::uint32::encode(tag, &number.try_into().ok()?, out),
+            Kind::Uint64 => wire::uint64::encode(tag, &number.try_into().ok()?, out),
+            Kind::Sint32 => wire::sint32::encode(tag, &number.try_into().ok()?, out),
+            Kind::Fixed32 => wire::fixed32::encode(tag, &number.try_into().ok()?, out),
+            Kind::Fixed64 => wire::fixed64::encode(tag, &number.try_into().ok()?, out),
+            Kind::Sfixed64 => wire::sfixed64::encode(tag, &number.try_into().ok()?, out),
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn put_float(&mut self, number: f64) -> Option<()> {
+        if self.field.kind() == Kind::Double {
+            wire::double::encode(self.field.number(), &number, self.out);
+            return Some(());
+        }
+        self.put_integer((number.fract() == 0.0).then_some(number as i128)?)
+    }
+
+    fn put_bytes(&mut self, bytes: &[u8]) {
+        wire::encode_key(self.field.number(), WireType::LengthDelimited, self.out);
+        wire::encode_varint(bytes.len() as u64, self.out);
+        self.out.extend_from_slice(bytes);
+    }
+
+    fn put_text(&mut self, text: &str) -> Option<()> {
+        match self.field.kind() {
+            Kind::String => self.put_bytes(text.as_bytes()),
+            Kind::Bytes => {
+                // OTLP writes ids in hex, where protobuf's JSON has base64 in either alphabet.
+                let id = self.field.name().ends_with("_id").then(|| hex::decode(text).ok());
+                let base64 = || BASE64.decode(text.replace('-', "+").replace('_', "/")).ok();
+                self.put_bytes(&id.flatten().or_else(base64)?);
+            }
+            // A name from a later version of OTLP is skipped, like an unknown field.
+            Kind::Enum(names) => match names.get_value_by_name(text) {
+                Some(known) => self.put_integer(known.number().into())?,
+                None => text.parse().map_or(Some(()), |number| self.put_integer(number))?,
+            },
+            _ => match text.parse() {
+                Ok(number) => self.put_integer(number)?,
+                Err(_) => self.put_float(text.parse().ok()?)?,
+            },
+        }
+        Some(())
+    }
+
+    fn refuse<E: de::Error>(&self, found: Unexpected<'_>) -> E {
+        E::invalid_value(found, self)
+    }
+}
+
+impl<'de> DeserializeSeed<'de> for Field<'_> {
+    type Value = ();
+
+    fn deserialize<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
+        reader.deserialize_option(self)
+    }
+}
+
+impl<'de> Visitor<'de> for Field<'_> {
+    type Value = ();
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let what = match self.field.kind() {
+            _ if self.field.is_list() && !self.is_item => "a list",
+            Kind::Message(_) => "an object",
+            Kind::String => "a string",
+            Kind::Bytes if self.field.name().ends_with("_id") => "hex",
+            Kind::Bytes => "base64",
+            Kind::Bool => "true or false",
+            Kind::Double => "a number",
+            _ => "a whole number in range",
+        };
+        write!(f, "{what} for {}", self.field.json_name())
+    }
+
+    fn visit_none<E>(self) -> Result<(), E> {
+        Ok(())
+    }
+
+    fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
+        match self.field.kind() {
+            _ if self.field.is_list() && !self.is_item => reader.deserialize_seq(self),
+            // As bytes, because JavaScript senders cut strings between the halves of a surrogate.
+            Kind::String => reader.deserialize_bytes(self),
+            _ => reader.deserialize_any(self),
+        }
+    }
+
+    fn visit_seq<A: de::SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
+        if !self.field.is_list() || self.is_item {
+            return Err(self.refuse(Unexpected::Seq));
+        }
+        let Self { field, out, .. } = self;
+        while items.next_element_seed(Field { field, is_item: true, out })?.is_some() {}
+        Ok(())
+    }
+
+    fn visit_map<A: de::MapAccess<'de>>(self, entries: A) -> Result<(), A::Error> {
+        let Kind::Message(descriptor) = &self.field.kind() else {
+            return Err(self.refuse(Unexpected::Map));
+        };
+        wire::encode_key(self.field.number(), WireType::LengthDelimited, self.out);
+        let start = self.out.len();
+        Message { descriptor, out: self.out }.visit_map(entries)?;
+        // The length is known only now, so it is appended and then moved to the front.
+        let length = self.out.len() - start;
+        wire::encode_varint(length as u64, self.out);
+        self.out[start..].rotate_left(length);
+        Ok(())
+    }
+
+    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<(), E> {
+        self.visit_str(&text(bytes))
+    }
+
+    fn visit_str<E: de::Error>(mut self, text: &str) -> Result<(), E> {
+        self.put_text(text).ok_or_else(|| self.refuse(Unexpected::Str(excerpt(text))))
+    }
+
+    fn visit_bool<E: de::Error>(self, flag: bool) -> Result<(), E> {
+        if self.field.kind() != Kind::Bool {
+            return Err(self.refuse(Unexpected::Bool(flag)));
+        }
+        wire::bool::encode(self.field.number(), &flag, self.out);
+        Ok(())
+    }
+
+    fn visit_i64<E: de::Error>(mut self, number: i64) -> Result<(), E> {
+        self.put_integer(number.into()).ok_or_else(|| self.refuse(Unexpected::Signed(number)))
+    }
+
+    fn visit_u64<E: de::Error>(mut self, number: u64) -> Result<(), E> {
+        self.put_integer(number.into()).ok_or_else(|| self.refuse(Unexpected::Unsigned(number)))
+    }
+
+    fn visit_f64<E: de::Error>(mut self, number: f64) -> Result<(), E> {
+        self.put_float(number).ok_or_else(|| self.refuse(Unexpected::Float(number)))
     }
 }

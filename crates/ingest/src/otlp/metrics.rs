@@ -3,6 +3,8 @@
 //! Delta points are stored as they are, for `sum_over_time`. Adding them up on the way in would
 //! count a retry twice.
 
+use std::collections::hash_map::Entry;
+
 use foldhash::HashMap;
 use treering_core::{
     METRIC_NAME, Result,
@@ -99,19 +101,22 @@ fn push_metric<'a>(
     };
     let delta = data.number(2)? == DELTA;
     let kind = if delta { "unknown" } else { kind };
-    let name = names.entry(([name, unit, help], kind)).or_insert_with(|| {
-        let unit = text(unit);
-        let name = names::metric(&text(name), &unit, kind, suffixes);
-        if !name.is_empty() {
-            points.samples.describe(Metadata {
-                metric: &name,
-                kind,
-                help: &text(help),
-                unit: &names::unit(&unit),
-            });
+    let name = match names.entry(([name, unit, help], kind)) {
+        Entry::Occupied(known) => known.into_mut(),
+        Entry::Vacant(new) => {
+            let unit = text(unit);
+            let name = names::metric(&text(name), &unit, kind, suffixes);
+            if !name.is_empty() {
+                points.samples.describe(Metadata {
+                    metric: &name,
+                    kind,
+                    help: &text(help),
+                    unit: &names::unit(&unit),
+                })?;
+            }
+            new.insert(name)
         }
-        name
-    });
+    };
     data.repeated(1).try_for_each(|point| points.push(name, shape, delta, Fields(point?)))
 }
 

@@ -11,6 +11,7 @@ use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, Span};
 
 use super::value::{push_attribute, push_id, timestamp};
 use crate::{
+    decoded::excerpt,
     label_set::{Clash, LabelSet},
     native::SCHEMAS,
     samples::{Refused, Samples},
@@ -88,8 +89,8 @@ impl<'a> Points<'a> {
         match shape {
             Shape::Number => match number(point, 4, 6)? {
                 None if !self.stale => {
-                    self.samples
-                        .refuse((Reason::Malformed, format!("a point of {name} has no value")));
+                    let cause = format!("a point of {} has no value", excerpt(name));
+                    self.refuse((Reason::Malformed, cause))?;
                 }
                 value => self.float(name, "", None, value.unwrap_or_default(), f64::INFINITY)?,
             },
@@ -97,12 +98,13 @@ impl<'a> Points<'a> {
             Shape::Exponential => match exponential(&point, delta, self.stale)? {
                 Ok(histogram) => {
                     self.start_series(name, "", None, f64::INFINITY)?;
-                    self.samples.histogram(self.millis, &histogram);
+                    self.samples.histogram(self.millis, &histogram)?;
                 }
-                Err(refused) => self.samples.refuse(refused),
+                Err(refused) => self.refuse(refused)?,
             },
             Shape::Summary => {
-                self.push_totals(name, &point)?;
+                // A summary always has a sum, so protobuf leaves out one of zero.
+                self.push_totals(name, &point, Some(0.0))?;
                 for quantile in point.repeated(6) {
                     let quantile = Fields(quantile?);
                     let [rank, value] =
@@ -112,6 +114,11 @@ impl<'a> Points<'a> {
             }
         }
         Ok(())
+    }
+
+    fn refuse(&mut self, refused: Refused) -> Result<()> {
+        self.samples.refuse(refused);
+        self.samples.expand(self.common.len())
     }
 
     fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<()> {
@@ -129,7 +136,8 @@ impl<'a> Points<'a> {
                     push_attribute(&mut self.attributes, pair)?
                 }
                 (n, Value::Bytes(message)) if n == exemplars => {
-                    self.exemplars.push(exemplar(Fields(message))?)
+                    self.samples.expand(size_of::<LabelSet>())?;
+                    self.exemplars.push(exemplar(Fields(message))?);
                 }
                 _ => {}
             }
@@ -149,16 +157,21 @@ impl<'a> Points<'a> {
         Ok(())
     }
 
-    fn push_totals(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
+    fn push_totals(
+        &mut self,
+        name: &str,
+        point: &Fields<'_>,
+        absent_sum: Option<f64>,
+    ) -> Result<()> {
         self.float(name, "_count", None, point.number(4)? as f64, f64::NAN)?;
-        match number(point.clone(), 5, 0)? {
+        match number(point.clone(), 5, 0)?.or(absent_sum) {
             Some(sum) => self.float(name, "_sum", None, sum, f64::NAN),
             None => Ok(()),
         }
     }
 
     fn push_buckets(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
-        self.push_totals(name, point)?;
+        self.push_totals(name, point, None)?;
         let mut below = 0.0;
         for (count, bound) in point.fixed64s(6)?.into_iter().zip(point.fixed64s(7)?) {
             let bound = f64::from_bits(bound);
@@ -217,6 +230,7 @@ impl<'a> Points<'a> {
         if self.exemplars.is_empty() {
             return Ok(());
         }
+        self.samples.expand(self.exemplars.len())?;
         let belongs = |value: f64| value <= exemplars_up_to || exemplars_up_to == f64::INFINITY;
         for (millis, value, mut labels) in
             self.exemplars.extract_if(.., |(_, value, _)| belongs(*value))

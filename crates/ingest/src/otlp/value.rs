@@ -1,6 +1,6 @@
 //! OTLP attribute values as text.
 
-use std::fmt::Write;
+use std::{collections::BTreeMap, fmt::Write};
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use treering_core::{
@@ -14,6 +14,8 @@ use crate::{
 };
 
 const MAX_NESTING: usize = 64;
+/// Each repeats the keys of the maps around it, so a few bytes can give a long name.
+const MAX_FLATTENED: usize = 1 << 16;
 
 /// Adds a `KeyValue` as one label.
 #[inline]
@@ -41,6 +43,10 @@ pub(super) fn push_flattened(
     let (key, value) = Fields(attribute).pair()?;
     let mut key = text(key);
     if !prefix.is_empty() {
+        if labels.len() >= MAX_FLATTENED {
+            let cause = format!("a log record has more than {MAX_FLATTENED} nested attributes");
+            return Err(Error::Limit(cause));
+        }
         key = format!("{}_{key}", crate::decoded::excerpt(prefix)).into();
     }
     match Fields(value).next().transpose()? {
@@ -62,32 +68,49 @@ pub(super) fn write_text(out: &mut String, value: &[u8]) -> Result<()> {
         Some((3, Value::Varint(number))) => out.push_str(itoa::Buffer::new().format(number as i64)),
         Some((4, Value::Fixed64(bits))) => _ = write!(out, "{}", f64::from_bits(bits)),
         Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode_string(bytes, out),
-        Some((2 | 5 | 6, _)) => _ = write!(out, "{}", to_json(value, 0)?),
+        Some((2 | 5 | 6, _)) => write_json(out, value, 0)?,
         _ => {}
     }
     Ok(())
 }
 
-fn to_json(value: &[u8], depth: usize) -> Result<serde_json::Value> {
+/// Written as it is read, because a tree of values can take a hundred times their bytes.
+fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
     check_depth(depth)?;
-    Ok(match Fields(value).next().transpose()? {
+    let scalar: serde_json::Value = match Fields(value).next().transpose()? {
         Some((1, Value::Bytes(string))) => text(string).into(),
         Some((2, Value::Varint(flag))) => (flag != 0).into(),
         Some((3, Value::Varint(number))) => (number as i64).into(),
         Some((4, Value::Fixed64(bits))) => f64::from_bits(bits).into(),
         Some((5, Value::Bytes(list))) => {
-            Fields(list).repeated(1).map(|item| to_json(item?, depth + 1)).collect::<Result<_>>()?
+            out.push('[');
+            for (index, item) in Fields(list).repeated(1).enumerate() {
+                out.extend((index > 0).then_some(','));
+                write_json(out, item?, depth + 1)?;
+            }
+            out.push(']');
+            return Ok(());
         }
         Some((6, Value::Bytes(map))) => {
-            let entries = Fields(map).repeated(1).map(|entry| {
+            let mut entries = BTreeMap::new();
+            for entry in Fields(map).repeated(1) {
                 let (key, value) = Fields(entry?).pair()?;
-                Ok((text(key), to_json(value, depth + 1)?))
-            });
-            entries.collect::<Result<_>>()?
+                entries.insert(text(key), value);
+            }
+            out.push('{');
+            for (index, (key, value)) in entries.into_iter().enumerate() {
+                out.extend((index > 0).then_some(','));
+                _ = write!(out, "{}:", serde_json::Value::from(key));
+                write_json(out, value, depth + 1)?;
+            }
+            out.push('}');
+            return Ok(());
         }
         Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode(bytes).into(),
         _ => serde_json::Value::Null,
-    })
+    };
+    _ = write!(out, "{scalar}");
+    Ok(())
 }
 
 fn check_depth(depth: usize) -> Result<()> {

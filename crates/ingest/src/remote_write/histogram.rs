@@ -1,11 +1,14 @@
 //! Native histograms, whose message is the same in both versions of remote write.
 
-use treering_core::proto::{Fields, Malformed, Value, zigzag};
+use treering_core::{
+    Result,
+    proto::{Fields, Malformed, Value, zigzag},
+};
 use treering_metrics::{CounterResetHint, Histogram, Span};
 
 use crate::samples::Samples;
 
-pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<(), Malformed> {
+pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
     let message = Fields(message);
     let (mut histogram, mut millis) = (Histogram::default(), 0);
     for field in message.clone() {
@@ -29,8 +32,7 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<(), Malf
     histogram.negative_buckets = buckets(&message, 9, 10)?;
     histogram.positive_buckets = buckets(&message, 12, 13)?;
     histogram.custom_values = message.fixed64s(16)?.into_iter().map(f64::from_bits).collect();
-    samples.histogram(millis, &histogram);
-    Ok(())
+    samples.histogram(millis, &histogram)
 }
 
 fn span(message: &[u8]) -> Result<Span, Malformed> {

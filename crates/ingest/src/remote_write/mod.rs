@@ -55,7 +55,7 @@ pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
                     kind: kind(metadata.number(1)?),
                     help: &text(metadata.bytes(4)?),
                     unit: &text(metadata.bytes(5)?),
-                });
+                })?;
             }
             (4 | 5, Value::Bytes(_)) => {
                 return Err(Error::Invalid(
@@ -115,13 +115,9 @@ fn describe_v2(
         |field| Ok::<_, Error>(symbols.get(metadata.number(field)? as usize).map(|s| text(s)));
     let family = matches!(kind, "histogram" | "summary")
         .then(|| ["_bucket", "_sum", "_count"].iter().find_map(|suffix| name.strip_suffix(suffix)));
-    samples.describe(Metadata {
-        metric: family.flatten().unwrap_or(name),
-        kind,
-        help: &symbol(3)?.unwrap_or_default(),
-        unit: &symbol(4)?.unwrap_or_default(),
-    });
-    Ok(())
+    let (help, unit) = (&symbol(3)?.unwrap_or_default(), &symbol(4)?.unwrap_or_default());
+    samples.expand(name.len() + help.len() + unit.len())?;
+    samples.describe(Metadata { metric: family.flatten().unwrap_or(name), kind, help, unit })
 }
 
 fn kind(number: u64) -> &'static str {
@@ -180,14 +176,14 @@ impl<'a> Packer<'a> {
 
     #[inline(always)]
     fn push(&mut self, name: &'a [u8], value: &[u8]) {
-        // Neighbouring names mostly differ in their first byte, which saves a call to compare.
-        let ordered = self.previous.first() < name.first() || self.previous < name;
-        self.irregular |= !ordered || value.is_empty();
-        self.previous = name;
         self.count += 1;
         if self.packed.len() >= MAX_PACKED_BYTES {
             return;
         }
+        // Neighbouring names mostly differ in their first byte, which saves a call to compare.
+        let ordered = self.previous.first() < name.first() || self.previous < name;
+        self.irregular |= !ordered || value.is_empty();
+        self.previous = name;
         let Some((padded_name, padded_value)) = self.padded(name).zip(self.padded(value)) else {
             return Labels::pack_bytes(&mut self.packed, name, value);
         };
@@ -257,6 +253,12 @@ impl<'a> Packer<'a> {
                 "label references are odd in number, or past the symbol table".into(),
             );
         }
+        if self.packed.len() >= MAX_PACKED_BYTES {
+            return Err((
+                Reason::TooLarge,
+                format!("labels come to over {MAX_PACKED_BYTES} bytes"),
+            ));
+        }
         let Ok(packed) = simdutf8::basic::from_utf8(&self.packed) else {
             return malformed(format!("labels are not UTF-8: {:?}", excerpt(&text(&self.packed))));
         };
@@ -279,10 +281,14 @@ impl<'a> Packer<'a> {
 
     #[inline]
     fn start_series(&mut self, samples: &mut Samples<'_>) -> Result<LabelsRef<'_>> {
-        let count = self.count;
+        let (count, copied) = (self.count, self.packed.len());
         match self.labels() {
-            Ok(labels) => samples.series(&labels, count).map(|()| labels),
+            Ok(labels) => {
+                samples.expand(copied.saturating_sub(labels.packed().len()))?;
+                samples.series(&labels, count).map(|()| labels)
+            }
             Err(refused) => {
+                samples.expand(copied)?;
                 samples.refuse_series(refused);
                 Ok(LabelsRef::default())
             }
@@ -297,6 +303,7 @@ impl<'a> Packer<'a> {
     ) -> Result<()> {
         let fields = Fields(exemplar);
         let (value, millis) = (f64::from_bits(fields.number(2)?), fields.number(3)? as i64);
+        samples.expand(self.packed.len())?;
         match self.labels() {
             Ok(labels) => samples.exemplar(series, millis, value, &labels)?,
             Err(refused) => samples.refuse(refused),
