@@ -12,7 +12,8 @@ silently".
 | --- | --- |
 | The crate's `serde` forms | Silent loss, as above |
 | A JSON decoder for each signal | A second copy of every translation rule |
-| `prost-reflect` over the crate's descriptors, then the protobuf decoder | Chosen. It allocates per field, so it is the slowest way in, but an error has a line and column, and a span sent once as JSON and once as protobuf is one span |
+| `prost-reflect` over the crate's descriptors, then the protobuf decoder | Chosen at first: an error has a line and column, and a span sent once as JSON and once as protobuf is one span. But it builds a tree, with a map for every object |
+| The same descriptors, writing protobuf as the JSON is read | Chosen. It keeps both gains, and peaks at under 3 times the size of its text |
 
 Hex ids need no special parser: 16 or 32 hex digits are valid base64, so they are read as 12 or 24 bytes, and encoding those
 again gives back the digits.

@@ -1,0 +1,51 @@
+# When the assumptions fail
+
+The models and the simulation assume that only Treering touches the bucket, that all nodes have the same flags, and that a
+request which does not fail ends soon. Each assumption was dropped in turn. Every row was a failing test before its fix
+(`sim/damage.rs` and `sim/mistakes.rs` in the cluster crate).
+
+| Cause | What happened | Now |
+| --- | --- | --- |
+| A manifest is deleted | The next owner took the database for new, and answered with 0 of 20 records. To its sweep, every file was garbage. | A folder without a manifest is damage |
+| A dormant manifest is rolled back | Queries failed rightly, until a late record woke it and the map forgot the version | The map keeps the version |
+| A slot is deleted | The successor sealed the gap, and answered with 10 of 60 records | At most 8 slots are in flight, so a longer gap is damage |
+| A slot is emptied | A ranged read past the end looks transient, and was retried for ever | Ranges stay within the listed size |
+| The map is lost | No cure: nothing else knew the epochs' boundaries | A spare |
+| An older map is restored | Nodes started, and would have reused an epoch's number | Refused |
+| The bucket is emptied under a living node | It went on acknowledging, into the next cluster's folders | A map with another secret stops it |
+| One node has `--max-future 365d` | Once it coordinated, its value held, and the horizon never falls | Most nodes must agree |
+| An outage builds a backlog | One slot took it all: 29 MB in the test, and up to the memory budget | 8 MiB of each signal |
+| A slot takes over 10 s to download | Every attempt was cut off, so the database never opened | One attempt at a time gets twice as long as the last |
+
+**The spare.** An old copy of the map is not safe to restore: its tokens are below the manifests', and it may call a database
+dormant that has unflushed records. Boundaries in each manifest would need a repair command. The spare is a map with no leases
+and a generation 2³² ahead, so a plain copy restores it, even under running nodes.
+
+**Longer timeouts.** Doubling every attempt's limit is simpler, but after a minute of lost packets all three attempts would be
+waiting on dead connections. So only one grows.
+
+**Left open.** A missing slot among the last 8 of an open log looks like one that never landed.
+
+## The stores
+
+Read in `object_store` 0.14.3, and not run against the real services:
+
+| Behaviour | Why it is harmless |
+| --- | --- |
+| It resends a conditional PUT after a 5xx, so a 412 may follow our own success | Every refusal is read back and compared |
+| A 409 that outlasts its retries is reported as "already exists" | The read back finds the object unchanged, and the PUT is tried again |
+| S3 answers `If-Match` on a missing object with 404 | It is reported as a failed condition, and the read back finds the object gone |
+| S3's ETag is a hash of the content | Maps and manifests hold a rising number, so no content returns |
+| GCS matches on generations and Azure on ETags | Both are kept from every GET and PUT |
+| Some listings are unordered, and none is atomic | Slots are sorted after listing, and a slot that was not listed is settled by the seal's PUT |
+| A bulk deletion fails in part | Garbage is found again by listing. Failures were silent, and are now logged |
+
+## Write requests
+
+Bodies of 2 MiB were built to cost the most (`crates/ingest/tests/fuzz`). Remote write 2.0 names a symbol in one byte, so one
+body of references to a long symbol took 44 s of CPU, and time grew with the square of the size. The limit on expansion had
+counted only what was kept; it now counts what was copied, and that body is refused in 2 ms. Empty histograms took 59 times
+their size in memory. The test now holds every body to 24 times.
+
+Sending the same random OTLP as JSON and as protobuf found that a summary's `_sum` was dropped when it was zero, because
+protobuf leaves out a zero.
