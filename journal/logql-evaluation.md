@@ -53,10 +53,8 @@ each other; the benchmark's audit found both stores complete.
 | Count of a word in any case | 2,563 | 3,047 | 1.2 |
 | Count by `detected_level`, by the minute | 539 | 259 | 0.5 |
 
-The last row flatters VictoriaLogs, which has no such label and so makes one group. Five rows miss the goal of twice its
-speed. The one-window count is nearly all planning in storage, for 9,000 streams. The three that read every line pay about
-2.5 seconds to rebuild the lines from their templates, before any parsing. The way past that is to answer fields and
-case-blind words from the templates, as storage does for phrases and metadata.
+The last row flatters VictoriaLogs, which has no such label and so makes one group. These are the figures of the first version.
+[log-speed.md](log-speed.md) has what was done about the five rows that missed the goal of twice its speed.
 
 ## Wrong guesses, and what was not used
 

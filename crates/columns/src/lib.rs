@@ -21,6 +21,7 @@ pub use integers::decode_integers;
 pub use needle::{Needle, Verdict};
 pub use sieve::{LANES, Probe, Sieve};
 pub use strings::{Dictionary, Strings, decode_dictionary, decode_strings};
+pub use template::FieldNames;
 pub use text::Text;
 
 /// No column holds more rows or more bytes than this, which bounds what damage can allocate.

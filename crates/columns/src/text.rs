@@ -3,7 +3,7 @@
 use treering_core::Result;
 
 use crate::{
-    Dictionary, Encoder, Needle, Sieve, Strings, Verdict,
+    Dictionary, Encoder, FieldNames, Needle, Sieve, Strings, Verdict,
     cursor::{damaged, take_byte},
     strings::decode_plain,
     template::{Split, Templates, is_always_one_piece},
@@ -106,6 +106,22 @@ impl Text {
         match &self.0 {
             Form::Templates { templates, .. } => Some(templates.of_rows()),
             Form::Decoded(_) => None,
+        }
+    }
+
+    /// Sorts `rows`, which rise strictly, into classes whose named fields any JSON or lenient logfmt
+    /// parser reads alike. Classes are numbered as they first appear. `None` if few rows are alike.
+    pub fn classes(
+        &self,
+        names: &FieldNames,
+        rows: &[u32],
+        times: &[i64],
+    ) -> Result<Option<Vec<u32>>> {
+        match &self.0 {
+            Form::Templates { templates, variables } => {
+                templates.classes(variables, names, rows, times)
+            }
+            Form::Decoded(_) => Ok(None),
         }
     }
 

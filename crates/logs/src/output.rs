@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use treering_columns::{Dictionary, Strings, Text, cursor::damaged};
+use treering_columns::{Dictionary, FieldNames, Strings, Text, cursor::damaged};
 use treering_core::{Labels, LabelsRef, Result, Timestamp};
 
 use crate::{
@@ -18,11 +18,13 @@ pub(crate) struct Projection {
     lines: bool,
     /// The wanted metadata in name order, or `None` for all.
     names: Option<Vec<String>>,
+    /// All that the reader takes from lines and metadata.
+    pub fields: Option<FieldNames>,
 }
 
 impl Projection {
     pub fn of(select: &Select) -> Self {
-        let mut projection = Self { lines: select.lines, names: None };
+        let mut projection = Self { lines: select.lines, names: None, fields: None };
         projection.narrow(true, select.metadata.as_deref());
         projection
     }
@@ -69,6 +71,8 @@ pub(crate) struct Kept<'a> {
     pub fields: Option<Fields<'a>>,
     pub texts: Strings,
     pub form: Form,
+    /// Whether one text stands for all the entries whose wanted fields are alike.
+    pub is_abridged: bool,
 }
 
 impl Kept<'_> {
@@ -82,11 +86,12 @@ pub struct Block {
     runs: Vec<Run>,
     times: Vec<Timestamp>,
     text: Vec<u8>,
-    /// Each row's line in `text`, checked to be UTF-8.
+    /// Each row's line, or if `is_abridged` each kind's, in `text`, checked to be UTF-8.
     lines: Vec<Range<u32>>,
     /// Packed, by kind.
     metadata: Texts,
     kinds: Vec<u32>,
+    is_abridged: bool,
 }
 
 #[derive(Default)]
@@ -139,7 +144,8 @@ impl Block {
     pub(crate) fn new(mut kept: Kept<'_>, projection: &Projection) -> Result<Self> {
         let (runs, times) = (std::mem::take(&mut kept.runs), std::mem::take(&mut kept.times));
         let (text, lines, metadata, kinds) = Default::default();
-        let mut block = Self { runs, times, text, lines, metadata, kinds };
+        let mut block =
+            Self { runs, times, text, lines, metadata, kinds, is_abridged: kept.is_abridged };
         match &kept.fields {
             Some(fields) => block.add_fields(fields, &kept.places, projection)?,
             None => block.add_texts(&kept, projection)?,
@@ -187,24 +193,29 @@ impl Block {
         self.kinds.reserve(kept.places.len());
         let wants_metadata = projection.names.as_ref().is_none_or(|names| !names.is_empty());
         let (mut known, mut previous, mut kind) = (HashMap::new(), None, 0);
-        for row in 0..kept.places.len() {
-            let (line, rest) = kept.form.split(kept.text(row));
+        let count = if kept.is_abridged { kept.texts.len() } else { kept.places.len() };
+        for row in 0..count {
+            let place = if kept.is_abridged { row } else { kept.places[row] as usize };
+            let (line, rest) = kept.form.split(kept.texts.get(place));
             if projection.lines {
-                let start = kept.texts.span(kept.places[row] as usize).start as u32;
+                let start = kept.texts.span(place).start as u32;
                 self.lines.push(start..start + utf8(line)?.len() as u32);
             }
             let rest = if wants_metadata { rest } else { &[END][..] };
-            if previous.replace(rest) != Some(rest) {
+            if previous.replace(rest) != Some(rest) || kept.is_abridged {
                 for (name, value) in labels_of(rest).filter(|label| projection.has(label.0)) {
                     Labels::pack(&mut self.metadata.text, utf8(name)?, utf8(value)?);
                 }
                 // Whole metadata tends to have ids, and so to differ in each row.
                 kind = match projection.names {
-                    Some(_) => self.metadata.end_once(&mut known),
-                    None => self.metadata.end(),
+                    Some(_) if !kept.is_abridged => self.metadata.end_once(&mut known),
+                    _ => self.metadata.end(),
                 };
             }
             self.kinds.push(kind);
+        }
+        if kept.is_abridged {
+            self.kinds.clone_from(&kept.places);
         }
         Ok(())
     }
@@ -220,7 +231,11 @@ impl Block {
     /// Empty unless lines were selected.
     #[inline]
     pub fn line(&self, row: usize) -> &str {
-        let Some(line) = self.lines.get(row) else { return "" };
+        let Some(line) =
+            self.lines.get(if self.is_abridged { self.kinds[row] as usize } else { row })
+        else {
+            return "";
+        };
         // SAFETY: these bytes were checked when the range was noted.
         unsafe { str::from_utf8_unchecked(&self.text[line.start as usize..line.end as usize]) }
     }
@@ -234,6 +249,11 @@ impl Block {
     /// A number for each row, below [`Self::kind_count`]. Rows that share one have equal metadata.
     pub fn kinds(&self) -> &[u32] {
         &self.kinds
+    }
+
+    /// Whether rows of one kind also share a line. See [`crate::Unit::abridge`].
+    pub fn is_abridged(&self) -> bool {
+        self.is_abridged
     }
 
     pub fn kind_count(&self) -> usize {

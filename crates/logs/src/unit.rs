@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use treering_columns::Verdict;
+use treering_columns::{FieldNames, Verdict};
 use treering_core::{Result, TimeRange, Timestamp};
 
 use crate::{
@@ -53,6 +53,12 @@ impl Unit {
     /// cannot add what the scan did not select. A level or the like then costs no decoding.
     pub fn project(&mut self, lines: bool, names: Option<&[String]>) {
         self.projection.narrow(lines, names);
+    }
+
+    /// Says that the reader only takes these names from metadata, JSON and lenient logfmt. A block
+    /// may then give one entry's line and metadata for all those in which they are alike.
+    pub fn abridge(&mut self, names: &[String]) {
+        self.projection.fields = FieldNames::new(names);
     }
 
     /// Offers each group of entries whose totals the index knows exactly. Those that `take`
@@ -139,11 +145,20 @@ impl Blocks {
                 times.extend(rows.times[span.clone()].iter().map(|&time| Timestamp(time)));
                 places.extend(span.start as u32..span.end as u32);
             }
-            let texts = rows.texts(if wants_text { &places } else { &[] })?;
-            if wants_text {
-                places = (0..times.len() as u32).collect();
+            let names = self.projection.fields.as_ref().filter(|_| wants_text);
+            let classes = names.map(|names| rows.text.classes(names, &places, &rows.times));
+            let classes = classes.transpose()?.flatten();
+            let (is_abridged, mut needed) = (classes.is_some(), Vec::new());
+            if let Some(classes) = classes {
+                for (&class, &row) in classes.iter().zip(&places) {
+                    needed.extend((class as usize == needed.len()).then_some(row));
+                }
+                places = classes;
+            } else if wants_text {
+                needed = std::mem::replace(&mut places, (0..times.len() as u32).collect());
             }
-            return Ok(Kept { runs, times, places, fields, texts, form: piece.source.form });
+            let (texts, form) = (rows.texts(&needed)?, piece.source.form);
+            return Ok(Kept { runs, times, places, fields, texts, form, is_abridged });
         }
 
         // First what the templates say, then the text of the rows that they leave open.
@@ -183,6 +198,7 @@ impl Blocks {
             fields,
             texts: rows.texts(&needed)?,
             form: piece.source.form,
+            is_abridged: false,
         };
         for (stream, span, test) in runs {
             let start = kept.times.len();

@@ -8,12 +8,14 @@
 mod decode;
 mod encode;
 mod ids;
+mod reach;
 mod render;
 mod scan;
 mod variable;
 
 pub(crate) use decode::Templates;
 pub(crate) use encode::Split;
+pub use reach::FieldNames;
 pub(crate) use scan::is_always_one_piece;
 
 /// The column of a row's last piece, which has no variable. A row also starts after it.

@@ -1,11 +1,13 @@
 //! Decodes the variables, and puts chosen rows back together.
 
+use hashbrown::HashMap;
 use memchr::memmem::Finder;
 use treering_core::Result;
 
 use super::{
     Templates,
     ids::Ids,
+    reach::{FieldNames, after_text, after_variable},
     variable::{Kind, MAX_CLOCK_SCALE, put_short},
 };
 use crate::{
@@ -52,12 +54,12 @@ impl Templates {
         columns.map(move |(&kind, &count)| Ok((kind, count, take_bytes(&mut variables)?)))
     }
 
-    fn cursor(&self, variables: &[u8], with_numbers: bool) -> Result<Cursor<'_>> {
+    fn cursor(&self, variables: &[u8], with_numbers: impl Fn(usize) -> bool) -> Result<Cursor<'_>> {
         let (mut columns, mut words_used) = (vec![Values::None], 0);
         for column in self.columns(variables) {
             let (kind, count, mut input) = column?;
             let input = &mut input;
-            if kind == Kind::Cut || !kind.is_pooled() && !with_numbers {
+            if kind == Kind::Cut || !kind.is_pooled() && !with_numbers(columns.len()) {
                 columns.push(Values::None);
                 continue;
             } else if !kind.is_pooled() {
@@ -92,7 +94,7 @@ impl Templates {
         variables: &[u8],
         run: &Finder<'_>,
     ) -> Result<Option<Vec<Verdict>>> {
-        let mut cursor = self.cursor(variables, false)?;
+        let mut cursor = self.cursor(variables, |_| false)?;
         let holders = cursor.columns.iter().map(|column| match column {
             Values::Pooled { fresh: Fresh::Ids(ids), .. } => ids.containing(run),
             &Values::Pooled { fresh: Fresh::Words { first, count }, .. } => {
@@ -115,6 +117,83 @@ impl Templates {
         verdicts.collect::<Option<_>>().map(Some).ok_or_else(|| damaged("a row's variables"))
     }
 
+    /// For each template, a bit for each piece whose variable matters. Past 64 pieces, all do.
+    fn relevant_pieces(&self, names: &FieldNames) -> Vec<u64> {
+        let opened: Vec<_> = self.piece_texts.iter().map(|text| names.opened_by(text)).collect();
+        let masks = (0..self.of_rows().1).map(|template| {
+            let (mut states, mut mask) = (0, 0);
+            let first = self.piece_texts.get(self.pieces_of(template)[0] as usize);
+            let is_json = first.trim_ascii_start().starts_with(b"{");
+            for (at, &piece) in self.pieces_of(template).iter().take(64).enumerate() {
+                let text = self.piece_texts.get(piece as usize);
+                let kind = self.kinds[self.piece_columns[piece as usize] as usize];
+                let matters;
+                (matters, states) = after_variable(
+                    after_text(states, text) | opened[piece as usize],
+                    text,
+                    kind,
+                    is_json,
+                );
+                mask |= u64::from(matters) << at;
+            }
+            mask
+        });
+        masks.collect()
+    }
+
+    /// See [`crate::Text::classes`].
+    pub fn classes(
+        &self,
+        variables: &[u8],
+        names: &FieldNames,
+        rows: &[u32],
+        times: &[i64],
+    ) -> Result<Option<Vec<u32>>> {
+        if 2 * self.of_rows().1 > rows.len() {
+            return Ok(None);
+        }
+        let masks = self.relevant_pieces(names);
+        let matters = |mask: u64, at: usize| at >= 64 || mask >> at & 1 == 1;
+        let mut is_read = vec![false; self.kinds.len()];
+        for (template, &mask) in masks.iter().enumerate() {
+            for (at, &piece) in self.pieces_of(template).iter().enumerate() {
+                is_read[self.piece_columns[piece as usize] as usize] |= matters(mask, at);
+            }
+        }
+        // With no variable to read, a row's template is its class.
+        let reads_any = is_read.contains(&true);
+        let mut cursor = reads_any.then(|| self.cursor(variables, |at| is_read[at])).transpose()?;
+
+        // A class is a template, narrowed by one value after another.
+        let (mut narrowed, mut numbers) = (HashMap::new(), vec![u32::MAX; masks.len()]);
+        let (mut classes, mut count, mut next) = (Vec::with_capacity(rows.len()), 0, 0);
+        for row in rows.iter().map(|&row| row as usize) {
+            let mut class = self.rows[row] as usize;
+            if let Some(cursor) = &mut cursor {
+                let (mask, time) = (masks[class], times.get(row).copied().unwrap_or(0));
+                let narrow = |value| {
+                    class = *narrowed.entry((class, value)).or_insert_with(|| {
+                        numbers.push(u32::MAX);
+                        numbers.len() - 1
+                    });
+                };
+                (next..row)
+                    .try_for_each(|skipped| cursor.skip(skipped, |_| ()))
+                    .and_then(|()| cursor.values(row, time, |at| matters(mask, at), narrow))
+                    .ok_or_else(|| damaged("a row's variables"))?;
+                next = row + 1;
+            }
+            if numbers[class] == u32::MAX {
+                (numbers[class], count) = (count, count + 1);
+            }
+            classes.push(numbers[class]);
+            if numbers.len() > masks.len() + rows.len() / 2 {
+                return Ok(None);
+            }
+        }
+        Ok(Some(classes))
+    }
+
     /// The text of `rows`, which rise. `times` is what the encoder was given.
     pub fn render(
         &self,
@@ -125,7 +204,7 @@ impl Templates {
         if rows.len() == 0 {
             return Ok(Strings::default());
         }
-        let mut cursor = self.cursor(variables, true)?;
+        let mut cursor = self.cursor(variables, |_| true)?;
         let expected_bytes = (self.text_bytes / self.rows.len() + 1) * rows.len() + 64;
         let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
         for row in rows {
@@ -179,6 +258,38 @@ impl Cursor<'_> {
                 Values::Numbers { used, .. } => *used += 1,
                 Values::Pooled { references, used, .. } => {
                     visit(next_pooled(references, column, used, &mut self.pool)?);
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Passes over a row, and gives a number for the value at each place that `matters`.
+    #[inline]
+    fn values(
+        &mut self,
+        row: usize,
+        time: i64,
+        matters: impl Fn(usize) -> bool,
+        mut give: impl FnMut(u64),
+    ) -> Option<()> {
+        let templates = self.templates;
+        for (at, &piece) in templates.pieces_of(templates.rows[row] as usize).iter().enumerate() {
+            let column = templates.piece_columns[piece as usize];
+            match &mut self.columns[column as usize] {
+                Values::None => {}
+                Values::Numbers { kind, time_digits, numbers, used } => {
+                    if matters(at) {
+                        let base = time_digits.map_or(0, |dropped| kind.predict(time, dropped));
+                        give(numbers.get(*used)?.wrapping_add(base) as u64);
+                    }
+                    *used += 1;
+                }
+                Values::Pooled { references, used, .. } => {
+                    let (home, index) = next_pooled(references, column, used, &mut self.pool)?;
+                    if matters(at) {
+                        give(u64::from(home) << 32 | u64::from(index));
+                    }
                 }
             }
         }

@@ -94,6 +94,18 @@ impl Pipeline {
         !self.tests_line() && !self.steps.iter().any(drops)
     }
 
+    /// The names that are all it takes from a line, if it reads lines only as JSON or logfmt.
+    pub fn fields_read(&self) -> Option<Vec<String>> {
+        let by_name = |step: &Step| match step {
+            Step::Json => true,
+            Step::Logfmt(parser) => !parser.strict && parser.fields.is_empty(),
+            _ => !step.uses_line(),
+        };
+        self.wanted
+            .metadata(|_| false)
+            .filter(|_| !self.tests_line() && self.steps.iter().all(by_name))
+    }
+
     pub fn tests_line(&self) -> bool {
         !self.line_tests.is_empty()
     }

@@ -2,7 +2,8 @@
 //!
 //! The work depends on what the query reads. If a stream's labels settle the outcome, its lines
 //! are counted from the index, or else from their times. If its metadata is needed too, the
-//! pipeline runs once for each kind of it. Only otherwise does it run for each line.
+//! pipeline runs once for each kind of it. A count by parsed fields runs it once for the lines that
+//! storage knows to be alike in those fields. Only otherwise does it run for each line.
 
 use std::{ops::Range, sync::Arc};
 
@@ -109,6 +110,10 @@ impl Samples {
         let in_all = |name: &str| streams.iter().all(|labels| labels.get(name).is_some());
         let metadata = pipeline.wanted().metadata(in_all);
         units.iter_mut().for_each(|unit| unit.project(lines, metadata.as_deref()));
+        if let Some(names) = pipeline.fields_read().filter(|_| uses_line && measure == Measure::One)
+        {
+            units.iter_mut().for_each(|unit| unit.abridge(&names));
+        }
 
         let (query, op, (settled, groups)) = (shard.query.clone(), range.op, Default::default());
         let by_labels = !uses_line && measure != Measure::Value;
@@ -193,7 +198,7 @@ impl Plan {
             (Scratch::default(), String::with_capacity(1024));
         let wanted = self.pipeline.wanted();
         let can_settle = self.by_labels && wanted.metadata(|_| true).is_some_and(|n| n.is_empty());
-        let read = wanted.metadata(|_| false).filter(|_| self.by_labels);
+        let read = wanted.metadata(|_| false);
         let (mut stream, mut first_alike) = (Vec::new(), foldhash::HashMap::default());
         let settled = self.streams.iter().enumerate().map(|(number, labels)| {
             let Some(read) = &read else { return Settled::Open(number) };
@@ -228,7 +233,7 @@ impl Plan {
             scratch.kinds.clear();
             scratch.kinds.resize(block.kind_count(), (usize::MAX, None));
             for run in block.runs() {
-                if self.by_labels {
+                if self.by_labels || block.is_abridged() {
                     self.count_run(&block, run, &mut counter, &mut scratch).await?;
                 } else {
                     self.read_run(&block, run, &mut counter, &mut scratch).await?;
@@ -263,7 +268,7 @@ impl Plan {
         }
     }
 
-    /// Sums a run whose labels decide its groups. The pipeline runs once for each kind of metadata.
+    /// Sums a run in which rows of one kind fare alike, so the pipeline runs once for each kind.
     async fn count_run(
         &self,
         block: &Block,

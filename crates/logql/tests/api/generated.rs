@@ -232,3 +232,90 @@ async fn expressions_that_storage_answers_match_as_the_regex_library_does() {
         }
     }
 }
+
+/// Lines of few shapes, with other numbers and ids each time, are parsed once for each class.
+#[tokio::test(flavor = "multi_thread")]
+async fn counts_by_field_are_the_same_when_alike_lines_are_parsed_once() {
+    const KEYS: &[&str] = &[
+        "code",
+        "code",
+        "code ",
+        "a.code",
+        "a_code",
+        "a",
+        "",
+        "x",
+        "x",
+        "#code",
+        r"\u006#ode",
+        r"code\n",
+        "__error__",
+        "code\u{a0}",
+        "pod",
+    ];
+    const VALUES: &[&str] = &[
+        "#",
+        "#",
+        "#.#",
+        "@",
+        "\"@\"",
+        "\"# #\"",
+        r##""a\"# @""##,
+        r#""\@""#,
+        r#""\u00#1""#,
+        " #",
+        "x#,#",
+        "\"code=# \"",
+        r#"{"code":#}"#,
+        r#"{"":#,"x":"@"}"#,
+        "[#]",
+        "1#:00:0#,#",
+        "\"#",
+        "null",
+    ];
+    let seeds = std::env::var("SEEDS").map_or(8, |count| count.parse().unwrap());
+    for seed in 0..seeds {
+        let (mut generator, mut lines) = (Generator::new(seed), Vec::new());
+        for _ in 0..12 {
+            let is_json = generator.0.random_bool(0.6);
+            let fields = (0..generator.0.random_range(1..5)).map(|_| {
+                let (key, value) = (generator.pick(KEYS), generator.pick(VALUES));
+                if is_json { format!("\"{key}\":{value}") } else { format!("{key}={value}") }
+            });
+            let fields: Vec<_> = fields.collect();
+            let mut shape =
+                if is_json { format!("{{{}}}", fields.join(",")) } else { fields.join(" ") };
+            if generator.0.random_bool(0.2) {
+                mutate(&mut generator, &mut shape);
+            }
+            let metadata = generator.pick(&["", "", r##"code="#""##, r#"x="@""#]);
+            for _ in 0..400 {
+                let [text, metadata] = [&*shape, metadata].map(|shape| {
+                    let each = shape.chars().map(|c| match c {
+                        '#' => generator.pick(&["3", "4"]).to_owned(),
+                        '@' => generator.pick(&["n1n1", "1x1x"]).to_owned(),
+                        other => other.to_string(),
+                    });
+                    each.collect::<String>()
+                });
+                let stream = generator.pick(&[r#"app="a""#, r#"app="a",pod="p""#]);
+                lines.push(Line::new(stream, START + 1 + lines.len() as i64 / 9, &text, &metadata));
+            }
+        }
+        let store = Store::new(Layout::Compacted, &lines).await;
+        for by in ["code", "a_code", "code_extracted,pod_extracted", "a", "__error__,pod"] {
+            for parser in ["json", "logfmt", "json | logfmt"] {
+                let end = if by.starts_with('_') { "" } else { "| drop __error__" };
+                let [planned, plain] = ["", "| line_format `{{__line__}}`"].map(|first| {
+                    format!(
+                        "sum by ({by}) (count_over_time({{app=`a`}} {first} | {parser} {end} [1h]))"
+                    )
+                });
+                let step = [("step", "30m")];
+                let found = store.range(&planned, &step).await;
+                assert!(found.as_ref().is_ok_and(|found| !items(found).is_empty()), "{found:?}");
+                assert!(agree(&found, &store.range(&plain, &step).await), "seed {seed}: {planned}");
+            }
+        }
+    }
+}
