@@ -80,6 +80,8 @@ built: 5,000 values (Grafana's limit) of ten attributes are 1.5 MB in a flush of
 A profile of one node at 6,000 services (4.8 us a span, without link-time optimisation) had no peak left to remove: gzip 14%,
 shredding about 20%, the flush 44%, and the sockets 8%. Storage is ten times the CPU bill, so no bytes were traded for speed.
 
+- The release build takes 279k spans per CPU-second over HTTP and 277k over gRPC, both gzipped, at 6,000 services and before
+  compaction, which adds about 2.3 us a span. With ten spans a request and 512 in flight it takes 57k and 79k, retries included.
 - Repeated compaction was feared and does not happen. At one database's share of Larkspur, 16 flushes make a segment of 112 MB,
   which is final: each span is encoded twice, for 38.6 and then 24.4 bytes.
 - Resources were thought to be most of a log record. Naming their keys once a record saves only 35 of 300 bytes a span (315
