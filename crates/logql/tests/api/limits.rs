@@ -4,7 +4,7 @@ use treering_core::QueryLimits;
 
 use crate::{
     generate::well_formed_lines,
-    support::{Layout, Line, START, Store},
+    support::{Layout, Line, SECOND, START, Store, items},
 };
 
 #[tokio::test]
@@ -123,5 +123,30 @@ async fn a_line_too_deep_or_wide_to_parse_is_marked() {
         let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
         let result = store.range("{app=`a`} | json", &[]).await.unwrap();
         assert_eq!(result[0]["stream"]["__error__"], "JSONParserErr");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_limit_over_many_days_takes_the_nearest_lines_across_every_window() {
+    // On the hour, so that some lie on the edges of windows.
+    let hours: Vec<_> = (0..=720).filter(|hour| hour % 24 < 2 || hour % 24 == 23).collect();
+    let line =
+        |&hour: &i64| Line::new(r#"app="a""#, START + hour * 3600 * SECOND, &hour.to_string(), "");
+    let store = Store::new(Layout::Compacted, &hours.iter().map(line).collect::<Vec<_>>()).await;
+    let [start, end] = [START, START + 721 * 3600 * SECOND].map(|nanos| nanos.to_string());
+    for limit in [1, 2, 5, 40, 1000] {
+        for direction in ["forward", "backward"] {
+            let most = limit.to_string();
+            let params =
+                [("start", &*start), ("end", &end), ("limit", &most), ("direction", direction)];
+            let found = store.range("{app=`a`}", &params).await.unwrap();
+            let found = items(&found[0]["values"]).iter().map(|entry| entry[1].as_str().unwrap());
+            let mut expected: Vec<_> = hours.iter().map(i64::to_string).collect();
+            if direction == "backward" {
+                expected.reverse();
+            }
+            expected.truncate(limit);
+            assert_eq!(found.collect::<Vec<_>>(), expected, "{limit} {direction}");
+        }
     }
 }
