@@ -69,7 +69,7 @@ pub enum Lane {
     Control,
     /// The log, replay, and messages to writers.
     Ingest,
-    /// Checking parts. New series and retries take enough CPU to hold up the log and its sockets.
+    /// Checking parts, and opening databases. Both take enough CPU to hold up logs and heartbeats.
     Tables,
     /// Flushes, compactions and deletions.
     Background,

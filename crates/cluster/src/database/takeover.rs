@@ -186,6 +186,8 @@ impl Database {
                     }
                 };
                 next += 1;
+                // Slots that were read ahead need no wait, and other tables share these threads.
+                tokio::task::yield_now().await;
             }
             seals = (seals * 2).min(PARALLEL_READS as u64);
         }

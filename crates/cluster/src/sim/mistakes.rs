@@ -116,3 +116,22 @@ fn nodes_with_one_role_each_make_a_cluster() {
         assert!(cluster.node(2).counters().compactions > 0);
     });
 }
+
+#[test]
+fn an_epoch_with_one_hot_range_is_cut_anew_once() {
+    simulate(async {
+        let config = Config { writer_bytes_per_second: 100, ..Config::new("") };
+        let cluster = Cluster::start(35, 3, config).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        while world.elapsed() < seconds(2400) {
+            let mut records = clients.records(50, 1 << 20, world.now());
+            records.iter_mut().for_each(|record| record.key.0 >>= 10);
+            clients.send(Signal::Logs, records).await;
+            sleep(seconds(1)).await;
+        }
+        let map = world.store.map().unwrap();
+        assert_eq!(map.epochs.len(), 2);
+        assert!(map.epochs[1].firsts.iter().all(|first| first.0 < u64::MAX >> 10));
+        cluster.audit(0).await;
+    });
+}

@@ -82,7 +82,7 @@ impl Writer {
                 let tenure = old.remove(&target).unwrap_or_else(|| {
                     let tenure = Arc::new(Tenure::new(target, self.cx.stop.child_token()));
                     let run = tenure.clone().run(self.clone());
-                    self.cx.spawn_until(&tenure.stop, Lane::Ingest, run);
+                    self.cx.spawn_until(&tenure.stop, Lane::Tables, run);
                     tenure
                 });
                 tenures.by_target.insert(target, tenure);
