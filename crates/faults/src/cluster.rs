@@ -232,6 +232,9 @@ impl Cluster {
         }
         if *is_hurried {
             command.args(["--flush-interval=3s", "--quiet-after=3s", "--query-timeout=8s"]);
+            command.args(["--cache-dir=cache", "--cache-disk-size=256MiB"]);
+            // With little memory for files, some nodes must read from their disk and from the store.
+            command.args(node.is_multiple_of(2).then_some("--cache-size=64KiB"));
         }
         let started = process.insert(spawn(&mut command, &dir.join(format!("node-{node}.log")))?);
         self.network.set_process_id(node, started.child.id());
