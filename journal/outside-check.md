@@ -1,0 +1,59 @@
+# Checking the promises from outside
+
+**Problem.** The simulation runs the cluster code with a toy engine, and the models are abstractions. Neither has the real
+engines, query languages, caches, HTTP stack or S3 client, and both were written knowing the code. `crates/faults` was
+written from the documents and the public APIs alone, and depends on no product crate.
+
+## The oracle
+
+| Option | Verdict |
+| --- | --- |
+| Audit once, at the end | Misses stale and partial answers, which heal by themselves. |
+| A general linearizability search | Not built. Its cost grows exponentially with the writes in doubt, and a partition leaves hundreds. |
+| Bound the instant at which each record became visible | Chosen. The store is a set that only grows, so no search is needed. |
+
+A record becomes visible after it was first sent and after the start of any listing that lacks it. It is visible before
+its first acknowledgment and before the end of any listing that has it. Listings set those bounds and must agree with
+them. A count or sum must then lie between the records surely visible at its start and those possibly visible at its
+end. A count that includes a write which a later listing lacks is therefore caught too.
+
+A reply says how many records it refused, and not which. The checker works out which could have been: those near a time
+limit, or with a rival value. Too high a count is an undue refusal, and too low a count a silent drop. Between the two,
+later listings must hold as many as the reply left unrefused.
+
+Counts are weaker than listings while writes are in flight, since a doubled record can hide behind one in doubt. So counts
+are by stream, sums use unique ids, and the final audit has no writes in flight.
+
+## Partitions
+
+Network namespaces drop real packets, but need root, and this check belongs in `cargo test`. It uses TCP relays instead.
+A cut holds bytes and delivers them on healing, which also makes late writes and late replies. The relay in front of the
+store sees each request line, so a fault can strike in a flush, wake-up or deletion with no hook in the product. Of 433
+strikes, 318 met such a moment, a cutover or a handoff. Wake-ups were met least (31), as they need a wholly dormant epoch.
+
+A node advertises one address to all others, so a partial partition has to find the caller from its socket. The first
+version read `/proc/net/tcp` once for each connection, on a blocking thread. Hundreds of lookups piled up during a
+partition: one run had 509 runnable threads, and the machine's load average reached 1,300. That spoiled the first
+recovery figures, and was at first blamed on compilers. One survey, at most every 250 ms, now serves all waiting
+connections, and a run has 6 threads and takes under 0.2 of a core. Recovery is timed without relays.
+
+## Can it fail?
+
+Fifteen tests doctor a history, and require exactly the expected kinds of violation. Two real set-ups were also broken on
+purpose, under `observe`:
+
+| Set-up | Reported |
+| --- | --- |
+| Two separate clusters given as one, for 20 s | 189 `Lost`, 125 `Stale`, 164 `WrongTotal`, and five other kinds |
+| The bucket put back to a copy from 10 s of writes earlier | 221 `Lost`, 75 `WrongTotal`, 36 `MapWentBack`, and four other kinds |
+
+The product's safeguards were not removed under this checker. The simulation and the models do that.
+
+## What it found
+
+The first 34 runs acknowledged 1.15M records and checked 144,000 answers. They covered 114 of the 120 pairs of fault and
+moment, and every fault hit the coordinator. No answer was lost, doubled, stale or partial, and `fsck` was always clean.
+Reroutes peaked at 5 a request, against a limit of 200.
+
+One fault showed in 6 of those runs. A node that started while the store was throttling or down exited, after as little
+as one 503, with a message that blamed its credentials. Start-up now waits for the store.
