@@ -103,9 +103,11 @@ async fn report(local: &Local, title: &str, world: &World) -> Result<()> {
     let service = Matcher::equal("service", &world.services[world.services.len() / 2].name);
     report_read(local, "one name", std::slice::from_ref(&name)).await?;
     report_read(local, "one name of one service", &[name, service]).await?;
-    let (start, shard) = (ProcessTime::now(), local.shard(&Query::default()));
-    let names = label_values(&shard, "__name__", &[], TimeRange::ALL).await?;
-    println!("  {} metric names: {:.1?}", names.len(), start.elapsed());
+    for cache in ["cold", "warm"] {
+        let (start, shard) = (ProcessTime::now(), local.shard(&Query::default()));
+        let names = label_values(&shard, "__name__", &[], TimeRange::ALL).await?;
+        println!("  {} metric names, {cache}: {:.1?}", names.len(), start.elapsed());
+    }
     Ok(())
 }
 

@@ -78,7 +78,8 @@ fn push_metric<'a>(
     metric: &'a [u8],
     suffixes: bool,
 ) -> Result<()> {
-    let [mut name, mut help, mut unit] = [&[][..]; 3];
+    // Comparing an empty slice that points nowhere is slow in the C library.
+    let [mut name, mut help, mut unit] = [&metric[..0]; 3];
     let mut data = None;
     for field in Fields(metric) {
         match field? {

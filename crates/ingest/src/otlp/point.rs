@@ -205,7 +205,8 @@ impl<'a> Points<'a> {
         extra: Option<(&str, f64)>,
         exemplars_up_to: f64,
     ) -> Result<()> {
-        if self.suffix.replace(suffix) != Some(suffix) {
+        // The same text at another address only costs the work again.
+        if self.suffix.replace(suffix).is_none_or(|last| !std::ptr::eq(last, suffix)) {
             self.extra_place = None;
             self.series.clear();
             self.series.extend([name, suffix]);

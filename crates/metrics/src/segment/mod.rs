@@ -33,8 +33,8 @@ const FETCH_BYTES: u64 = 4 << 20;
 const PARALLEL_FETCHES: usize = 48;
 
 /// A scan of few series caches the packed blocks that it opens, at about four times their size,
-/// unless it reads more than this.
-const MAX_OPENED_BYTES: u64 = 16 << 20;
+/// unless it reads more than this. One retried request can touch a block of every family.
+const MAX_OPENED_BYTES: u64 = 64 << 20;
 
 enum Origin {
     File(Files, Box<FileMeta>),

@@ -45,8 +45,10 @@ pub type Rows<'a, V> = (&'a [Row<V>], &'a [i64]);
 /// Links each series' rows, newest first. It is built only when a look-up needs it.
 #[derive(Default)]
 struct Chain {
-    /// By ordinal: the last row, and the time of all of them.
-    series: HashMap<u32, (u32, Millis)>,
+    /// By the low bits of the ordinal: the last row, and the time of all of them.
+    buckets: Vec<(u32, Millis)>,
+    /// The buckets are sized again at this many rows.
+    resize_at: usize,
     previous: Vec<u32>,
 }
 
@@ -58,21 +60,31 @@ impl Chain {
         time: Millis,
         visit: &mut impl FnMut(i64, &V),
     ) {
+        if rows.len() >= self.resize_at {
+            let (low, high) = ordinal_range(rows);
+            let count = rows.len().min(high.saturating_sub(low) as usize + 1).next_power_of_two();
+            let buckets = vec![(NO_ROW, Millis::EMPTY); count];
+            *self = Self { buckets, resize_at: 2 * rows.len() + 1, previous: Vec::new() };
+        }
+        let mask = self.buckets.len() - 1;
         for (index, row) in rows.iter().enumerate().skip(self.previous.len()) {
-            let (last, span) = self.series.entry(row.ordinal).or_insert((NO_ROW, Millis::EMPTY));
+            let (last, span) = &mut self.buckets[row.ordinal as usize & mask];
             self.previous.push(mem::replace(last, index as u32));
             *span = span.include(times[row.stamp as usize]);
         }
-        let found = self.series.get(&(id as u32)).filter(|(_, span)| span.overlaps(time));
-        let mut index = found.map_or(NO_ROW, |(last, _)| *last);
+        let (last, span) = self.buckets[id as u32 as usize & mask];
+        let mut index = if span.overlaps(time) { last } else { NO_ROW };
         while index != NO_ROW {
             let row = &rows[index as usize];
-            visit(times[row.stamp as usize], &row.value);
+            if row.ordinal == id as u32 {
+                visit(times[row.stamp as usize], &row.value);
+            }
             index = self.previous[index as usize];
         }
     }
 }
 
+type SharedTimes = Arc<Vec<i64>>;
 type SharedRows<V> = Arc<Vec<Row<V>>>;
 
 struct Family<V> {
@@ -87,7 +99,7 @@ pub struct Head<V> {
     /// The time and record of each stamp of the active rows, and the times of the frozen ones.
     times: Vec<i64>,
     records: Vec<RecordNumber>,
-    frozen_times: Arc<Vec<i64>>,
+    frozen_times: SharedTimes,
     active_bytes: usize,
     frozen_bytes: usize,
 }
@@ -175,7 +187,7 @@ impl<V: Value> Head<V> {
     }
 
     /// Each family's frozen rows, in order of family, and their times.
-    pub fn frozen(&self) -> (Vec<(u32, SharedRows<V>)>, Arc<Vec<i64>>) {
+    pub fn frozen(&self) -> (Vec<(u32, SharedRows<V>)>, SharedTimes) {
         let families = self.families.iter();
         let mut frozen: Vec<_> =
             families.filter_map(|(&n, family)| Some((n, family.frozen.clone()?))).collect();
@@ -210,11 +222,16 @@ pub fn sort_into<V: Value>(family: u32, (rows, times): Rows<'_, V>, out: &mut Sa
     }
 }
 
+fn ordinal_range<V>(rows: &[Row<V>]) -> (u32, u32) {
+    rows.iter()
+        .fold((u32::MAX, 0), |(low, high), row| (low.min(row.ordinal), high.max(row.ordinal)))
+}
+
 /// A stable radix sort. It takes one pass while the ordinals are dense, and more once series have
 /// ended and left gaps.
 fn order_by_ordinal<V>(rows: &[Row<V>]) -> Vec<u32> {
     let ordinals = || rows.iter().map(|row| row.ordinal);
-    let (low, high) = ordinals().fold((u32::MAX, 0), |(low, high), n| (low.min(n), high.max(n)));
+    let (low, high) = ordinal_range(rows);
     let bits = (high.saturating_sub(low) | 1).ilog2() + 1;
     let passes = bits.div_ceil((4 * rows.len() + 16).ilog2().min(20));
     let width = bits.div_ceil(passes);
