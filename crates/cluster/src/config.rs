@@ -57,7 +57,7 @@ impl Config {
             roles: Roles::ALL,
             retention: None,
             max_future: None,
-            log_interval: Duration::from_millis(250),
+            log_interval: Duration::from_millis(200),
             flush_bytes: 128 << 20,
             flush_interval: Duration::from_secs(120),
             memory_bytes: 2 << 30,

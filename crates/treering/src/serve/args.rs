@@ -75,7 +75,7 @@ pub struct Args {
     #[arg(long, env = "TREERING_MAX_FUTURE", value_parser = parse_duration, help_heading = "Storage")]
     pub max_future: Option<Duration>,
     /// The time between a database's log PUTs. Shorter acknowledges sooner and costs more.
-    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "250ms", help_heading = "Storage")]
+    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
     pub log_interval: Duration,
     /// The longest that a record waits in the log before it is flushed to a file.
     #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
