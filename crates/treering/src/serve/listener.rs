@@ -13,6 +13,8 @@ use tokio::net::TcpSocket;
 
 /// Every sender reconnects at once when another node stops.
 const BACKLOG: u32 = 4096;
+/// A write holds its stream until the bucket has it, and gRPC senders use one connection.
+const MAX_STREAMS: u32 = 4096;
 /// An idle connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
 const BUFFER_BYTES: usize = 72 << 10;
 /// Longer than a write is held, so none is cut off.
@@ -54,6 +56,7 @@ impl Listener {
         let handle = Handle::new();
         let mut server = axum_server::from_tcp(self.socket)?.handle(handle.clone());
         server.http_builder().http1().max_buf_size(BUFFER_BYTES);
+        server.http_builder().http2().max_concurrent_streams(MAX_STREAMS);
         let service = routes.into_make_service();
         let serving = async {
             match self.tls {
