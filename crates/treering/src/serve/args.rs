@@ -18,6 +18,8 @@ const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
 const BYTES_PER_COMPACTION: u64 = 2 << 30;
 /// Query results get one part in this many of `--cache-size`.
 const RESULTS_SHARE: u64 = 16;
+/// A series takes about 80 bytes, and the rest is left for samples.
+const TABLE_BYTES_PER_SERIES: u64 = 128;
 /// A deleted file must outlive every query that may still name it.
 const DELETION_MARGIN: Duration = Duration::from_secs(30);
 
@@ -114,14 +116,10 @@ pub struct Args {
         help_heading = "Limits"
     )]
     pub tenant_rate: u64,
-    /// The active series that one tenant may have in one database.
-    #[arg(
-        long,
-        env = "TREERING_TENANT_SERIES",
-        default_value_t = 20_000_000,
-        help_heading = "Limits"
-    )]
-    pub tenant_series: usize,
+    /// The active series that one tenant may have in one database [default: 2 million for each
+    /// GiB of --memory].
+    #[arg(long, env = "TREERING_TENANT_SERIES", help_heading = "Limits")]
+    pub tenant_series: Option<usize>,
     /// The longest that a query may run.
     #[arg(long, env = "TREERING_QUERY_TIMEOUT", value_parser = parse_duration, default_value = "2m", help_heading = "Limits")]
     pub query_timeout: Duration,
@@ -181,6 +179,11 @@ impl Args {
             results: caches / RESULTS_SHARE,
             queries: self.query_memory.map_or(0, |size| size.0).max(total / 5),
         }
+    }
+
+    /// No flush frees a series, so enough of them would shut a writer to all samples.
+    pub fn tenant_series(&self) -> usize {
+        self.tenant_series.unwrap_or((self.budget().tables / TABLE_BYTES_PER_SERIES) as usize)
     }
 
     pub fn query_limits(&self, budget: &Budget) -> QueryLimits {

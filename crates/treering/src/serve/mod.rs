@@ -136,7 +136,7 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
         seed: rand::random(),
         cache,
         engines: signals::engines(treering_metrics::MetricsEngine {
-            max_series_per_tenant: args.tenant_series,
+            max_series_per_tenant: args.tenant_series(),
         }),
     })
 }
