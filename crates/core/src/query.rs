@@ -4,13 +4,14 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{DatabaseId, Error, Headroom, Result, Tenant};
 
@@ -73,6 +74,8 @@ pub struct Query {
 struct Usage {
     held_bytes: AtomicU64,
     pool: Option<Arc<MemoryPool>>,
+    gives_way: AtomicBool,
+    was_crowded: AtomicBool,
     stats: Mutex<Stats>,
 }
 
@@ -90,6 +93,7 @@ pub struct MemoryPool {
     held_bytes: AtomicU64,
     limit_bytes: u64,
     headroom: Headroom,
+    turn: Semaphore,
 }
 
 impl MemoryPool {
@@ -99,14 +103,31 @@ impl MemoryPool {
 
     /// A pool that shrinks with the process's headroom, before writes are refused.
     pub fn within(limit_bytes: u64, headroom: Headroom) -> Arc<Self> {
-        Arc::new(Self { held_bytes: AtomicU64::new(0), limit_bytes, headroom })
+        Arc::new(Self {
+            held_bytes: AtomicU64::new(0),
+            limit_bytes,
+            headroom,
+            turn: Semaphore::new(1),
+        })
+    }
+
+    /// Waits to be the one query that the others give way to. Heavy queries that share the pool
+    /// would all fail.
+    pub async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
+        self.turn.acquire().await.ok()
     }
 
     /// Small queries have a little more, so that heavy ones cannot fail dashboards and alerts.
-    fn limit_for(&self, query_bytes: u64) -> u64 {
-        let limit = self.limit_bytes.min(self.headroom.bytes());
-        let is_small = query_bytes <= self.limit_bytes / 32;
-        if is_small { limit.saturating_add(self.limit_bytes / 4) } else { limit }
+    fn limit_for(&self, query_bytes: u64, gives_way: bool) -> u64 {
+        let kept_for_writes = if gives_way { self.limit_bytes / 2 } else { 0 };
+        let spare = self.headroom.bytes().saturating_sub(kept_for_writes);
+        if query_bytes <= self.limit_bytes / 32 {
+            self.limit_bytes.min(spare).saturating_add((self.limit_bytes / 4).min(spare))
+        } else if gives_way && self.turn.available_permits() == 0 {
+            0
+        } else {
+            self.limit_bytes.min(spare.saturating_add(query_bytes / 2))
+        }
     }
 
     pub fn held_bytes(&self) -> u64 {
@@ -121,9 +142,20 @@ impl Query {
 
     /// A query whose memory also counts against `pool`.
     pub fn pooled(tenant: Tenant, limits: QueryLimits, pool: Arc<MemoryPool>) -> Self {
-        let usage =
-            Usage { held_bytes: AtomicU64::new(0), pool: Some(pool), stats: Mutex::default() };
+        let mut usage = Usage::default();
+        usage.pool = Some(pool);
         Self { tenant, limits, usage: Arc::new(usage) }
+    }
+
+    /// Makes the query fail early when memory is short, to be run again in its turn.
+    pub fn give_way(&self) -> Result<()> {
+        self.usage.gives_way.store(true, Ordering::Relaxed);
+        self.charge(1)
+    }
+
+    /// Whether it was refused memory that it could have had alone.
+    pub fn was_crowded(&self) -> bool {
+        self.usage.was_crowded.load(Ordering::Relaxed)
     }
 
     /// The same query, reading one of its tenant's annexes.
@@ -146,11 +178,12 @@ impl Query {
             held.fetch_add(bytes as u64, Ordering::Relaxed).saturating_add(bytes as u64)
         };
         let own = add(&self.usage.held_bytes);
+        let gives_way = self.usage.gives_way.load(Ordering::Relaxed);
         let crowded = self
             .usage
             .pool
             .as_ref()
-            .is_some_and(|pool| add(&pool.held_bytes) > pool.limit_for(own));
+            .is_some_and(|pool| add(&pool.held_bytes) > pool.limit_for(own, gives_way));
         if own > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
                 "the query needs more than {} MiB on one node (--query-memory): \
@@ -159,6 +192,7 @@ impl Query {
             )));
         }
         if crowded {
+            self.usage.was_crowded.store(true, Ordering::Relaxed);
             return Err(Error::Unavailable(
                 "overloaded: other queries hold this node's memory for queries".into(),
             ));
@@ -203,5 +237,34 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.query.release(self.bytes);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn heavy_queries_give_way_to_the_one_whose_turn_it_is_and_all_give_way_to_writes() {
+        let headroom = Headroom::default();
+        let pool = MemoryPool::within(3200, headroom.clone());
+        let query = || Query::pooled(Tenant::default(), QueryLimits::default(), pool.clone());
+        let polite = |bytes| {
+            let query = query();
+            let charged = query.give_way().and_then(|()| query.charge(bytes));
+            assert_eq!(charged.is_err(), query.was_crowded());
+            charged.is_ok()
+        };
+        assert!(polite(3000));
+
+        let (turn, heavy) = (pool.take_turn().await, query());
+        assert!(!polite(200));
+        heavy.charge(3200).unwrap();
+        assert!(polite(50));
+        drop((turn, heavy));
+
+        headroom.set(1600);
+        assert!(!polite(0));
+        query().charge(1000).unwrap();
     }
 }

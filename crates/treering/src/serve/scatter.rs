@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use serde::{Deserialize, Serialize};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 use treering_cluster::{MemberId, Node};
 use treering_core::{
@@ -27,6 +27,8 @@ use crate::signals;
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
+/// How long a task that was short of memory waits to run again, with the others giving way.
+const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(10);
 /// How often a waiting querier looks whether its worker is still a member.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 
@@ -71,7 +73,7 @@ impl Scatter {
     }
 
     async fn run_here(&self, assignment: &Assignment) -> Reply {
-        let mut stats = Stats::default();
+        let (mut stats, mut turn) = (Stats::default(), None);
         for restarts in 0.. {
             let query =
                 Query::pooled(assignment.tenant.clone(), assignment.limits, self.pool.clone());
@@ -83,12 +85,23 @@ impl Scatter {
             } else {
                 signals::worker(signal)(shard, task)
             };
-            let result = AbortOnDropHandle::new(self.runtime.spawn(work))
-                .await
-                .unwrap_or_else(|error| Err(error.into()));
+            let result = async {
+                if turn.is_none() {
+                    query.give_way()?;
+                }
+                AbortOnDropHandle::new(self.runtime.spawn(work)).await?
+            };
+            let result = result.await;
             stats.merge(query.stats());
+            if result.is_err() && query.was_crowded() && turn.is_none() {
+                drop(query);
+                turn = timeout(MAX_WAIT_FOR_MEMORY, self.pool.take_turn()).await.ok().flatten();
+                if turn.is_some() {
+                    continue;
+                }
+            }
             let stale = matches!(result, Err(Error::Stale(_)));
-            if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
+            if !stale || restarts >= MAX_RESTARTS || self.node.refresh_map().await.is_err() {
                 return (result, stats);
             }
         }
