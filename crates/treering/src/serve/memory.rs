@@ -3,13 +3,15 @@
 use std::{fs, io, path::Path, thread, time::Duration};
 
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::runtime::Handle;
 use treering_core::Cache;
 
-use super::args::Budget;
+use super::{args::Budget, threads::Threads};
 
 const MEASURE_EVERY: Duration = Duration::from_millis(50);
 /// Pages that are given back must be faulted in again, so it is done only on every this many rounds.
-const COLLECT_EVERY: u64 = 4;
+const COLLECT_EVERY: u64 = 10;
+const SMALLEST_PURGE_KIB: std::ffi::c_long = 64;
 /// The headroom is what is left below this much of the limit. The rest is for work that has
 /// already begun, and for the kernel's socket buffers, which a cgroup counts too.
 const USABLE_PERCENT: u64 = 85;
@@ -46,9 +48,10 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 }
 
 /// Keeps the budget's headroom true, on a thread of its own so that no queue can delay it.
-pub fn watch(budget: &Budget, cache: Cache) -> io::Result<()> {
+pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()> {
     let (total, cache_bytes, headroom) = (budget.total, budget.cache, budget.headroom.clone());
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
+    let runtimes = threads.handles();
     let pid = sysinfo::get_current_pid().map_err(io::Error::other)?;
     let mut system = System::new();
     let mut resident_bytes = move || {
@@ -58,10 +61,9 @@ pub fn watch(budget: &Budget, cache: Cache) -> io::Result<()> {
     };
     let watch = move || {
         for round in 0.. {
-            let mut resident = resident_bytes();
+            let resident = resident_bytes();
             if resident > comfortable && round % COLLECT_EVERY == 0 {
-                mimalloc::collect(true);
-                resident = resident_bytes();
+                give_back_free_pages(&runtimes);
             }
             headroom.set(usable.saturating_sub(resident));
             let affordable = (cache.used_bytes() + comfortable).saturating_sub(resident);
@@ -71,6 +73,22 @@ pub fn watch(budget: &Budget, cache: Cache) -> io::Result<()> {
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// Only a page's own thread learns that others have freed its blocks, so an idle thread would keep
+/// a storm's pages for ever.
+fn give_back_free_pages(runtimes: &[Handle]) {
+    // The default keeps any huge page that is partly in use.
+    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALLEST_PURGE_KIB);
+    for runtime in runtimes {
+        for _ in 0..runtime.metrics().num_workers() {
+            runtime.spawn(async {
+                mimalloc::collect(true);
+                // Holds this thread, so that the next task wakes another.
+                thread::sleep(Duration::from_millis(1));
+            });
+        }
+    }
 }
 
 #[cfg(test)]

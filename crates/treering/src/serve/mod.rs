@@ -66,7 +66,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let peers = Arc::new(Peers::new(args.tls_ca.as_deref())?);
     let caches = Caches::new(&budget);
     let env = environment(args, threads, caches.files.clone(), peers.clone())?;
-    memory::watch(&budget, env.cache.clone())?;
+    memory::watch(&budget, env.cache.clone(), threads)?;
     let disk = args.disk.open(threads.queries.handle()).await?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.

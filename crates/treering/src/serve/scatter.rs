@@ -29,6 +29,7 @@ use crate::signals;
 const MAX_RESTARTS: usize = 3;
 /// How long a task that was short of memory waits to run again, with the others giving way.
 const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(10);
+const MEMORY_CHECK: Duration = Duration::from_millis(50);
 /// How often a waiting querier looks whether its worker is still a member.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 
@@ -89,7 +90,10 @@ impl Scatter {
                 if turn.is_none() {
                     query.give_way()?;
                 }
-                AbortOnDropHandle::new(self.runtime.spawn(work)).await?
+                tokio::select! {
+                    result = AbortOnDropHandle::new(self.runtime.spawn(work)) => result?,
+                    error = until_short_of_memory(&query) => Err(error),
+                }
             };
             let result = result.await;
             stats.merge(query.stats());
@@ -142,6 +146,16 @@ impl Scatter {
             metrics::counter!("treering_query_task_retries_total").increment(1);
         }
         reply
+    }
+}
+
+/// A task holds more than it counts, and may go long without counting anything.
+async fn until_short_of_memory(query: &Query) -> Error {
+    loop {
+        tokio::time::sleep(MEMORY_CHECK).await;
+        if let Err(error) = query.charge(0) {
+            return error;
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::io;
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
 
 pub struct Threads {
     /// The map and the leases.
@@ -29,6 +29,13 @@ impl Threads {
             background: runtime("background", cores.max(2), 2)?,
             queries: runtime("queries", cores.max(2), 5)?,
         })
+    }
+
+    /// Of the runtimes that move data.
+    pub fn handles(&self) -> Vec<Handle> {
+        [&self.sockets, &self.tables, &self.gateway, &self.background, &self.queries]
+            .map(|runtime| runtime.handle().clone())
+            .into()
     }
 
     /// Stops without waiting for work that nobody needs any more.
