@@ -23,8 +23,24 @@ interval under 200 ms. The default is 250 ms, which leaves about 50 ms at p99 fo
 Ticks follow each node's time of day, not cluster time. Cluster time comes from timestamps in whole seconds, too coarse
 for a 250 ms phase. A node with a wrong clock only moves the median toward the "apart" column.
 
-Spare ranges (four for each writer, so that leases can move before a cutover) were not built. Each range has a log, so
-they would multiply the second column by four, to $2,500, all month.
+[spare-ranges.md](spare-ranges.md) has the other trade of PUTs against time.
+
+## On real processes
+
+Twelve writers on one busy machine, 0.4% of Larkspur for 30 s, one run each (`experiments/overload/log_interval.py`).
+PUTs include the map's one a second. Latency is for samples.
+
+| Interval | PUTs a second | A month | p50 / p99 ms | CPU-seconds | The generator's own p99 delay, ms |
+| --- | --- | --- | --- | --- | --- |
+| 100 ms | 112 | $1,450 | 301 / 847 | 19.4 | 144 |
+| 200 ms | 57 | $740 | 327 / 507 | 16.6 | 46 |
+| 250 ms | 47 | $610 | 343 / 494 | 17.0 | 31 |
+| 275 ms | 43 | $560 | 349 / 487 | 17.9 | 11 |
+| 300 ms | 39 | $510 | 360 / 523 | 18.5 | 35 |
+
+The PUTs agree with the simulation. The medians are 20 to 60 ms higher, and the p99s follow the machine's load more than
+the interval. Even on loopback, 250 ms leaves almost nothing under 500 ms, so real network hops need 200 ms, for $130
+more.
 
 ## Two things that would have spent the margin
 
