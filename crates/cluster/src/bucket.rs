@@ -15,7 +15,10 @@ use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep_until, timeout},
+};
 use treering_core::{Error, Result, Timestamp};
 
 /// Past the slowest usual reply, so that a healthy store sees few hedges.
@@ -26,6 +29,8 @@ const LONGEST_USUAL_SWAP: Duration = Duration::from_secs(1);
 /// Listings take several pages, and a download's size is not known beforehand.
 const HEDGE_LONG_AFTER: Duration = Duration::from_millis(1000);
 const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
+/// More slow requests than this mean a slow store, which hedges would only make slower.
+const MAX_HEDGED_REQUESTS: usize = 16;
 /// Lone failures are retried at once. A run of them means throttling or an outage.
 const IMMEDIATE_RETRIES: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
@@ -65,6 +70,7 @@ impl Effort {
 pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub effort: Arc<Effort>,
+    hedging: Arc<Semaphore>,
     attempt_timeout: Duration,
     /// How long to keep retrying.
     patience: Duration,
@@ -74,7 +80,8 @@ impl Bucket {
     /// For the map and other small objects. It never gives up.
     pub fn control(store: Arc<dyn ObjectStore>) -> Self {
         let (attempt_timeout, patience) = (Duration::from_secs(3), Duration::MAX);
-        Self { store, effort: Arc::default(), attempt_timeout, patience }
+        let hedging = Arc::new(Semaphore::new(MAX_HEDGED_REQUESTS));
+        Self { store, effort: Arc::default(), hedging, attempt_timeout, patience }
     }
 
     /// For logs and manifests. It never gives up.
@@ -98,7 +105,7 @@ impl Bucket {
     {
         let started = Instant::now();
         let mut running = FuturesUnordered::new();
-        let mut failures = 0;
+        let (mut failures, mut turn_to_hedge) = (0, None);
         let usual_limit = self.attempt_timeout.max(hedge_after * 4);
         let mut idle_long_limit = Some(usual_limit);
         loop {
@@ -108,10 +115,17 @@ impl Bucket {
             let mut next_at = Instant::now() + hedge_after * running.len() as u32;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
+                let needs_turn = !running.is_empty() && turn_to_hedge.is_none();
+                let due = async {
+                    sleep_until(next_at).await;
+                    if needs_turn {
+                        turn_to_hedge = self.hedging.acquire().await.ok();
+                    }
+                };
                 let (finished, long_limit) = tokio::select! {
                     biased;
                     Some(finished) = running.next() => finished,
-                    () = sleep_until(next_at), if has_room => break,
+                    () = due, if has_room => break,
                 };
                 let growth = if finished.is_err() { 2 } else { 1 };
                 idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
@@ -254,4 +268,25 @@ fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
 
 pub(crate) fn unavailable(error: StoreError) -> Error {
     Error::Unavailable(format!("object store: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_store_that_is_slow_for_all_gets_few_hedges() {
+        let (bucket, attempts) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
+        let attempt = || async {
+            attempts.fetch_add(1, Ordering::Relaxed);
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            Ok(())
+        };
+        let outcomes = join_all((0..400).map(|_| bucket.persist(HEDGE_AFTER, attempt))).await;
+        assert!(outcomes.iter().all(Result::is_ok));
+        assert!((401..450).contains(&attempts.load(Ordering::Relaxed)), "{attempts:?}");
+    }
 }
