@@ -1,0 +1,91 @@
+//! Damaged and hostile bodies, sent through the router to a sink that only keeps count.
+
+mod bodies;
+mod harness;
+mod hostile;
+
+use axum::http::StatusCode;
+use bodies::{bytes, fixed64, message};
+use harness::{Endpoint, Gateway};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use treering_core::Signal;
+
+const SEEDS: u64 = 1500;
+
+fn damage(random: &mut StdRng, body: &mut Vec<u8>) {
+    for _ in 0..random.random_range(1..4) {
+        let at = random.random_range(0..=body.len());
+        let end = (at + random.random_range(1..12)).min(body.len());
+        match random.random_range(0..8) {
+            0 => body.truncate(at),
+            1 => drop(body.drain(at..end)),
+            2 => drop(body.splice(at..at, body[at..end].to_vec())),
+            3 => body[at..end].fill([0, 0x7f, 0xff, b'9'][random.random_range(0..4)]),
+            _ => body[at..end].iter_mut().take(1).for_each(|byte| {
+                *byte ^= 1 << random.random_range(0..8);
+            }),
+        }
+    }
+}
+
+#[test]
+fn damaged_bodies_are_stored_or_refused_for_good() {
+    let gateway = Gateway::new();
+    for endpoint in Endpoint::ALL {
+        let (mut rows, mut refused) = (0, 0);
+        for seed in 0..SEEDS {
+            let mut random = StdRng::seed_from_u64(seed);
+            let mut body = bodies::random(endpoint, &mut random);
+            if seed % 4 != 0 {
+                damage(&mut random, &mut body);
+            }
+            let encoding = endpoint.encodings()[seed as usize % endpoint.encodings().len()];
+            let mut body = harness::compress(encoding, &body);
+            if seed % 7 == 0 {
+                damage(&mut random, &mut body);
+            }
+            let reply = gateway.post(endpoint, encoding, body);
+            // A panic in a decoder would show as a 503.
+            assert!(!reply.status.is_server_error(), "{endpoint:?}, seed {seed}: {reply:?}");
+            rows += reply.places.len();
+            refused += usize::from(reply.status == StatusCode::BAD_REQUEST);
+        }
+        assert!(rows > 200 && refused > 200, "{endpoint:?}: {rows} rows, {refused} refusals");
+    }
+}
+
+#[test]
+fn otlp_gives_the_same_records_in_json_and_protobuf() {
+    let gateway = Gateway::new();
+    for signal in Signal::ALL {
+        for seed in 0..SEEDS {
+            let [json, protobuf] = [Endpoint::OtlpJson(signal), Endpoint::Otlp(signal)].map(|to| {
+                gateway.post(to, "", bodies::random(to, &mut StdRng::seed_from_u64(seed)))
+            });
+            assert_eq!(json.status, StatusCode::OK, "{signal:?}, seed {seed}: {json:?}");
+            assert_eq!(json.places, protobuf.places, "{signal:?}, seed {seed}");
+            assert_eq!(json.parts, protobuf.parts, "{signal:?}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_summary_whose_sum_is_zero_still_has_its_sum() {
+    let point = message(1, &[fixed64(3, 1 << 40), fixed64(4, 3)]);
+    let metric = message(2, &[bytes(1, "wait"), bytes(11, point)]);
+    let body = bytes(1, bytes(2, metric));
+    assert_eq!(Gateway::new().post(Endpoint::Otlp(Signal::Metrics), "", body).places.len(), 2);
+}
+
+#[test]
+fn a_line_cut_inside_a_surrogate_pair_is_stored() {
+    let gateway = Gateway::new();
+    let loki = r#"{"streams":[{"stream":{"a":"b"},"values":[["1","cut \ud83c"]]}]}"#;
+    let otlp = r#"{"resourceLogs":[{"scopeLogs":[{"logRecords":[
+        {"timeUnixNano":"1","body":{"stringValue":"cut \ud83c"}}]}]}]}"#;
+    for (endpoint, body) in [(Endpoint::LokiJson, loki), (Endpoint::OtlpJson(Signal::Logs), otlp)] {
+        let reply = gateway.post(endpoint, "", body.into());
+        assert_eq!(reply.places.len(), 1, "{reply:?}");
+        assert!(String::from_utf8_lossy(&reply.parts[0]).contains("cut \u{fffd}"), "{reply:?}");
+    }
+}
