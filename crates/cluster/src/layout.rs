@@ -104,9 +104,13 @@ pub(crate) fn unframe<'a>(magic: &Magic, framed: &'a [u8]) -> Result<&'a [u8]> {
     if crc32fast::hash(checked).to_le_bytes() != *sum {
         return Err(damaged("it fails its checksum"));
     }
-    checked.strip_prefix(magic).ok_or_else(|| {
-        damaged("its format is not one that this version reads: was it written by a newer one?")
-    })
+    match checked.split_first_chunk::<8>() {
+        Some((found, body)) if found == magic => Ok(body),
+        Some((&[ref name @ .., low, high], _)) if *name == magic[..6] => {
+            Err(Error::Newer(format!("format version {}", u16::from_le_bytes([low, high]))))
+        }
+        _ => Err(damaged("it is another kind of object")),
+    }
 }
 
 pub(crate) fn encode<T: Serialize>(magic: &Magic, value: &T) -> Bytes {

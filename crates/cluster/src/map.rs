@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt, time::Duration};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, DatabaseId, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, wire,
+    Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, wire,
 };
 
 use crate::{
@@ -237,7 +237,11 @@ impl Map {
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
         let decoded = layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode);
-        let map: Self = decoded.map_err(layout::damaged_map)?;
+        let map: Self = decoded.map_err(|error| match error {
+            // Copying a spare over a sound map is no cure.
+            Error::Newer(_) => error.in_object(layout::map()),
+            _ => layout::damaged_map(error),
+        })?;
         let covers_keys = |epoch: &Epoch| {
             epoch.firsts.first() == Some(&Key(0))
                 && epoch.firsts.is_sorted_by(|a, b| a < b)

@@ -60,3 +60,11 @@ pub fn take_bytes<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
     let length = take_count(input, usize::MAX)?;
     take(input, length)
 }
+
+/// Takes the byte that opens a part or a log record, which must be `known`.
+pub fn take_version(input: &mut &[u8], known: u8) -> Result<()> {
+    match take_byte(input)? {
+        version if version == known => Ok(()),
+        version => Err(Error::Newer(format!("a log record of version {version}"))),
+    }
+}

@@ -24,6 +24,9 @@ pub enum Error {
     /// Stored bytes are damaged. The message names the object.
     #[error("{0}")]
     Corrupt(String),
+    /// Stored bytes are sound, but in a format that came after this version.
+    #[error("{0} was written by a newer version of Treering: upgrade this node")]
+    Newer(String),
 }
 
 impl Error {
@@ -32,11 +35,12 @@ impl Error {
         matches!(self, Self::Unavailable(_) | Self::Stale(_))
     }
 
-    /// Names the object that damaged bytes came from.
+    /// Names the object that unreadable bytes came from.
     #[must_use]
     pub fn in_object(self, object: impl std::fmt::Display) -> Self {
         match self {
             Self::Corrupt(cause) => Self::Corrupt(format!("object {object} is damaged: {cause}")),
+            Self::Newer(part) => Self::Newer(format!("object {object} ({part})")),
             other => other,
         }
     }

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Error, KeyRange, Result, TimeRange};
 
 const HEADER: &[u8; 8] = b"TRFILE\x01\x00";
-const CHECKSUM_BYTES: usize = 4;
+pub(crate) const CHECKSUM_BYTES: usize = 4;
 
 /// One signal's files in one database, as a manifest lists them.
 pub type FileList = Arc<[FileMeta]>;

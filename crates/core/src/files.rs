@@ -20,7 +20,8 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
-    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, file::open_block,
+    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh,
+    file::{CHECKSUM_BYTES, open_block},
 };
 
 /// Blocks this close are read in one request: a GET costs more than the bytes between them.
@@ -170,6 +171,14 @@ impl Files {
         Err(self.blame(file, Error::Corrupt("it differs from its manifest entry".into())))
     }
 
+    /// Fails on a file of none of the `known` kinds, since to skip it would hide its records.
+    pub fn check_kinds(&self, list: &[FileMeta], known: &[u8]) -> Result<()> {
+        match list.iter().find(|file| !known.contains(&file.kind)) {
+            Some(file) => Err(self.blame(file, Error::Newer(format!("kind {}", file.kind)))),
+            None => Ok(()),
+        }
+    }
+
     /// Names `file` in an error about damaged bytes.
     pub fn blame(&self, file: &FileMeta, error: Error) -> Error {
         error.in_object(self.path(file))
@@ -185,10 +194,12 @@ impl Files {
     async fn read(&self, file: &FileMeta, extents: &[Extent], keeps: bool) -> Result<Vec<Bytes>> {
         let identity = self.identity(file);
         // The store would refuse such a range with an error that looks transient.
-        if extents.iter().any(|extent| extent.length == 0 || extent.range().end > file.size) {
-            return Err(
-                self.blame(file, Error::Corrupt("a block is empty or lies past its end".into()))
-            );
+        let is_possible = |extent: &Extent| {
+            extent.length as usize >= CHECKSUM_BYTES && extent.range().end <= file.size
+        };
+        if !extents.iter().all(is_possible) {
+            let cause = "a block is shorter than its checksum or lies past the end";
+            return Err(self.blame(file, Error::Corrupt(cause.into())));
         }
         self.count(|stats| stats.blocks_read += extents.len() as u64);
         if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {

@@ -165,6 +165,14 @@ impl Local {
         self.databases().iter().flat_map(|(database, _)| database.list.read().to_vec()).collect()
     }
 
+    /// Gives every file a kind that no engine knows, as a later version might.
+    pub fn make_files_newer(&self) {
+        for (database, _) in self.databases() {
+            let mut list = database.list.write();
+            *list = list.iter().map(|file| FileMeta { kind: u8::MAX, ..file.clone() }).collect();
+        }
+    }
+
     /// A shard of the whole key space.
     pub fn shard(&self, query: &Query) -> Shard {
         Shard { query: query.clone(), keys: KeySet::all(), databases: Arc::new(self.clone()) }

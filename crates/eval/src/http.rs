@@ -86,6 +86,6 @@ pub fn status(error: &Error) -> StatusCode {
         Error::Invalid(_) => StatusCode::BAD_REQUEST,
         Error::Execution(_) | Error::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Unavailable(_) | Error::Stale(_) => StatusCode::SERVICE_UNAVAILABLE,
-        Error::Corrupt(_) => StatusCode::INTERNAL_SERVER_ERROR,
+        Error::Corrupt(_) | Error::Newer(_) => StatusCode::INTERNAL_SERVER_ERROR,
     }
 }

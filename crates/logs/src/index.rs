@@ -37,10 +37,7 @@ pub(crate) struct Summary {
 impl Summary {
     pub fn of(file: &FileMeta) -> Result<Self> {
         if file.kind != KIND {
-            return Err(Error::Corrupt(format!(
-                "this version cannot read log layout {}",
-                file.kind
-            )));
+            return Err(Error::Newer(format!("kind {}", file.kind)));
         }
         wire::decode(&file.summary)
     }

@@ -4,6 +4,7 @@
 
 use treering_columns::cursor::{
     damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count, take_signed,
+    take_version,
 };
 use treering_core::{Key, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
 
@@ -119,7 +120,8 @@ impl Section<'_> {
 
 impl<'a> Part<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        let mut rest = bytes.strip_prefix(&[VERSION]).ok_or_else(|| damaged("a part's version"))?;
+        let mut rest = &bytes[..];
+        take_version(&mut rest, VERSION)?;
         Ok(Self { tenant: take_text(&mut rest)?, rest })
     }
 

@@ -182,3 +182,15 @@ async fn overlapping_runs_are_compared_once_unless_they_hold_a_repeat() {
     local.flush().await.unwrap();
     assert_eq!([count().await, count().await], [(7, 3), (7, 3)]);
 }
+
+#[tokio::test]
+async fn a_file_of_a_newer_version_is_named_and_never_skipped() {
+    let local = stored([requests(0..10)]).await;
+    local.make_files_newer();
+    for error in [
+        lines_with(&local, &Query::default(), &trace_id(9)).await.unwrap_err(),
+        local.verify().await.unwrap_err(),
+    ] {
+        assert!(matches!(&error, Error::Newer(what) if what.contains("0-0/")), "{error}");
+    }
+}

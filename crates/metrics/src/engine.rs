@@ -5,8 +5,8 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use foldhash::{HashMap, HashMapExt};
 use treering_core::{
-    Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result,
-    Signal, Table, Timestamp, tiers::Tiers, wire,
+    Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result, Signal,
+    Table, Timestamp, tiers::Tiers, wire,
 };
 
 use crate::{
@@ -21,6 +21,8 @@ use crate::{
     segment::Segment,
     table::SampleTable,
 };
+
+pub(crate) const KINDS: &[u8] = &[Labels::KIND, f64::KIND, Flat::KIND, Mark::KIND];
 
 /// Wide, because every level costs CPU for each sample.
 const SAMPLE_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 4 << 30 };
@@ -51,7 +53,7 @@ impl Engine for MetricsEngine {
     }
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
-        check_kinds(&files, &list)?;
+        files.check_kinds(&list, KINDS)?;
         Ok(Arc::new(SampleTable::open(files, list, self.max_series_per_tenant).await?))
     }
 
@@ -72,7 +74,7 @@ impl Engine for MetricsEngine {
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        check_kinds(files, &job.inputs)?;
+        files.check_kinds(&job.inputs, KINDS)?;
         let inline_bytes = match wire::decode(&job.detail)? {
             Phase::Live => LIVE_INLINE_INDEX_BYTES,
             Phase::Closed => CLOSED_INLINE_INDEX_BYTES,
@@ -90,7 +92,7 @@ impl Engine for MetricsEngine {
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
-        check_kinds(files, list)?;
+        files.check_kinds(list, KINDS)?;
         let marks = Marks::read(files, list).await?;
         let mut lives = HashMap::<u64, Millis>::new();
         verify_kind(files, list, |run: &Run<'_, Labels>| {
@@ -124,15 +126,6 @@ impl Engine for MetricsEngine {
                 && run.values.iter().all(|v| Histogram::from_flat(v).is_some())
         });
         Ok(floats + histograms.await?)
-    }
-}
-
-/// Skipping a file of a newer layout would lose its records silently.
-pub(crate) fn check_kinds(files: &Files, list: &[FileMeta]) -> Result<()> {
-    let kinds = [Labels::KIND, f64::KIND, Flat::KIND, Mark::KIND];
-    match list.iter().find(|file| !kinds.contains(&file.kind)) {
-        Some(file) => Err(files.blame(file, Error::Corrupt("its layout is unknown".into()))),
-        None => Ok(()),
     }
 }
 

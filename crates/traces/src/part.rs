@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use treering_columns::cursor::{
-    damaged, put_bytes, put_varint, take, take_byte, take_bytes, take_count,
+    damaged, put_bytes, put_varint, take, take_bytes, take_count, take_version,
 };
 use treering_core::{Key, Result, Tenant, Timestamp};
 
@@ -94,8 +94,9 @@ pub(crate) struct Part<'a> {
 impl<'a> Part<'a> {
     pub fn open(whole: &'a Bytes) -> Result<Self> {
         let mut rest = &whole[..];
-        if take_byte(&mut rest)? != VERSION || u32::try_from(whole.len()).is_err() {
-            return Err(damaged("spans in an unknown format"));
+        take_version(&mut rest, VERSION)?;
+        if u32::try_from(whole.len()).is_err() {
+            return Err(damaged("a part of 4 GiB or more"));
         }
         let tenant = str::from_utf8(take_bytes(&mut rest)?).map_err(|_| damaged("a tenant"))?;
         let count = take_count(&mut rest, whole.len())?;

@@ -16,7 +16,13 @@ pub use search::{Search, Unit};
 pub use spans::Spans;
 use treering_core::{Charge, Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
 
-use crate::{Field, TraceId, otlp::assemble::assemble, rows::Rows, wanted::Wanted};
+use crate::{
+    Field, TraceId,
+    otlp::assemble::assemble,
+    rows::Rows,
+    summary::{INDEX, SEGMENT},
+    wanted::Wanted,
+};
 
 /// About how much larger a span is as OTLP structures than as a row.
 const OTLP_GROWTH: usize = 8;
@@ -67,5 +73,9 @@ impl Reader {
 }
 
 async fn snapshots(shard: &Shard, time: TimeRange, wanted: &Wanted) -> Result<Vec<Snapshot>> {
-    shard.snapshots(Signal::Traces, time, wire::encode(wanted)).await
+    let snapshots = shard.snapshots(Signal::Traces, time, wire::encode(wanted)).await?;
+    for Snapshot { files, list, .. } in &snapshots {
+        files.check_kinds(list, &[SEGMENT, INDEX])?;
+    }
+    Ok(snapshots)
 }

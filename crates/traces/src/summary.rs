@@ -1,7 +1,7 @@
 //! What a manifest says of a file, beyond what every signal's files have.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Extent, FileMeta, Files, KeyRange, Result, Timestamp, wire};
+use treering_core::{Error, Extent, FileMeta, Files, KeyRange, Result, Timestamp, wire};
 
 use crate::index::Pages;
 
@@ -32,7 +32,7 @@ impl Summary {
     pub fn decode(file: &FileMeta) -> Result<Self> {
         match file.kind {
             SEGMENT | INDEX => wire::decode(&file.summary),
-            _ => Err(treering_columns::cursor::damaged("a newer version's kind of span file")),
+            kind => Err(Error::Newer(format!("kind {kind}"))),
         }
     }
 

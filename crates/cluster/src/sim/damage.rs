@@ -155,3 +155,30 @@ fn no_node_starts_on_a_map_that_lacks_an_epoch_of_the_bucket() {
         assert!(world.violations()[0].contains("older than the databases"));
     });
 }
+
+#[test]
+fn an_object_of_a_newer_version_is_not_called_damaged() {
+    simulate(async {
+        let cluster = Cluster::start(27, 1, Config::new("")).await;
+        let world = &cluster.world;
+        cluster.send_now(Signal::Logs, 1).await;
+        world.hosts()[0].kill();
+        sleep(seconds(1)).await;
+        for (path, sound) in world.store.find("manifest").into_iter().chain(world.store.find("map"))
+        {
+            if path.prefix_matches(&layout::spares()) {
+                continue;
+            }
+            let mut magic: layout::Magic = *sound.first_chunk().unwrap();
+            magic[6] += 1;
+            world.store.tamper(&path, Some(layout::frame(&magic, b"a later layout")));
+            let report = fsck(Client::new(world, None, false), &toy::engines()).await;
+            let said =
+                report.map_or_else(|error| error.to_string(), |found| found.problems.concat());
+            let expected =
+                format!("object {path} (format version 2) was written by a newer version");
+            assert!(said.contains(&expected) && !said.contains("damaged"), "{said}");
+            world.store.tamper(&path, Some(sound));
+        }
+    });
+}

@@ -136,7 +136,7 @@ async fn a_file_that_was_swapped_for_one_with_blocks_as_long_fails_its_check() {
 #[tokio::test(start_paused = true)]
 async fn an_impossible_extent_is_damage_and_costs_no_request() {
     let Stored { files, query, file, .. } = store("a", None).await;
-    for (offset, length) in [(8, 0), (file.size as u32, 4), (8, u32::MAX)] {
+    for (offset, length) in [(8, 0), (8, 3), (file.size as u32, 4), (8, u32::MAX)] {
         let read = files.block(&file, Extent { offset, length }).await;
         assert!(matches!(read, Err(Error::Corrupt(cause)) if cause.contains("db/1-0-0")));
     }

@@ -7,7 +7,7 @@ use treering_core::{
 
 use crate::{
     codec::{Value, cursor::Cursor},
-    engine::check_kinds,
+    engine::KINDS,
     histogram::Flat,
     identity::SignatureFilter,
     life::Mark,
@@ -49,7 +49,7 @@ impl Source {
         time: TimeRange,
     ) -> Result<Option<Self>> {
         let Snapshot { bounds, files, list, unflushed, .. } = snapshot;
-        check_kinds(&files, &list)?;
+        files.check_kinds(&list, KINDS)?;
         let time = time.intersect(bounds.time);
         let needed = |file: &&FileMeta| {
             file.kind != Mark::KIND && keys.overlaps(file.keys) && time.overlaps(file.time)

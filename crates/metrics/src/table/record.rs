@@ -2,7 +2,7 @@
 //! replay needs no look-up.
 
 use bytes::Bytes;
-use treering_core::{Labels, Result};
+use treering_core::{Error, Labels, Result};
 
 use crate::{
     codec::{
@@ -101,7 +101,9 @@ pub fn read(record: &[u8], mut visit: impl FnMut(u64, Entry) -> Result<()>) -> R
             plain = lz4_flex::decompress(cursor.0, length).map_err(|_| damaged("bad LZ4 data"))?;
             cursor = Cursor(&plain);
         }
-        _ => return Err(damaged("a log record of an unknown version")),
+        version => {
+            return Err(Error::Newer(format!("a log record of version {version}")));
+        }
     }
     loop {
         let (tag, id) = (cursor.byte()?, u64::from_le_bytes(cursor.array()?));

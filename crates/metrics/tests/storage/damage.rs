@@ -80,3 +80,17 @@ async fn damaged_parts_and_log_records_never_panic() {
     }
     assert!(refused.iter().all(|&count| count > 500), "{refused:?}");
 }
+
+#[tokio::test]
+async fn a_file_of_a_newer_version_is_named_and_never_skipped() {
+    let local = local().await;
+    write(&local, &rows()).await;
+    local.flush().await.unwrap();
+    local.make_files_newer();
+    for error in [
+        read(&shard(&local, &Tenant::default()), &[], TimeRange::ALL).await.unwrap_err(),
+        local.verify().await.unwrap_err(),
+    ] {
+        assert!(matches!(&error, Error::Newer(what) if what.contains("0-0/")), "{error}");
+    }
+}

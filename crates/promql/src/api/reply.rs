@@ -85,7 +85,7 @@ impl IntoResponse for Failure {
                     Error::Invalid(_) => "bad_data",
                     Error::Execution(_) | Error::Limit(_) => "execution",
                     Error::Unavailable(_) | Error::Stale(_) => "unavailable",
-                    Error::Corrupt(_) => "internal",
+                    Error::Corrupt(_) | Error::Newer(_) => "internal",
                 };
                 (status(&error), kind, error.to_string())
             }

@@ -138,3 +138,14 @@ async fn damage_that_passes_the_checksum_never_panics() {
         assert!(damage_files(seed, true).await > 100);
     }
 }
+
+#[tokio::test]
+async fn a_file_of_a_newer_version_is_named_and_never_skipped() {
+    let local = store().await;
+    send(&local, &Tenant::default(), sample(&mut Random::new(0))).await;
+    local.flush().await.unwrap();
+    local.make_files_newer();
+    for error in [read_everything(&local).await.unwrap_err(), local.verify().await.unwrap_err()] {
+        assert!(matches!(&error, Error::Newer(what) if what.contains("0-0/")), "{error}");
+    }
+}
