@@ -82,7 +82,8 @@ pub trait Engine: Send + Sync + 'static {
 pub enum Phase {
     /// More flushes will come: keep write amplification low.
     Live,
-    /// The epoch has ended and gone quiet: leave the fewest, smallest files.
+    /// Writes have stopped: leave the fewest, smallest files. A trickle may yet follow, and must
+    /// not have large files rewritten.
     Closed,
 }
 

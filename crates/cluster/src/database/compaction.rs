@@ -120,7 +120,8 @@ impl Compactor {
 impl Database {
     pub(super) async fn keep_compacting(self: Arc<Self>, signal: Signal) -> Result<()> {
         let index = signal as usize;
-        let situation = |state: &State| (state.manifest.tables[index].version, state.phase);
+        let situation =
+            |state: &State| (state.manifest.tables[index].version, state.tables[index].phase());
         let mut running = FuturesUnordered::new();
         let mut taken = BTreeSet::new();
         loop {

@@ -209,9 +209,9 @@ impl Database {
         *applied_below = next_slot;
         let now = self.cx.now();
         self.state.update(|state| {
-            state.last_write = now;
             for (table, bytes) in state.tables.iter_mut().zip(weights).filter(|pair| pair.1 > 0) {
                 table.applied_bytes += bytes;
+                (table.last_write, table.is_quiet) = (now, false);
                 table.flush_at.get_or_insert(now + self.cx.config.flush_interval);
             }
         });

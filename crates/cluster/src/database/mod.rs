@@ -60,8 +60,8 @@ struct State {
     /// The last committed manifest, as readers see it.
     manifest: Arc<Manifest>,
     tables: [TableState; 3],
-    phase: Phase,
-    last_write: Duration,
+    /// Its epoch has ended, and every table has gone quiet.
+    is_closed: bool,
     next_stem: u64,
     next_sequence: u64,
     /// The stems of files that are being written, which a sweep must not take for garbage.
@@ -78,6 +78,9 @@ struct TableState {
     applied_bytes: u64,
     frozen_bytes: u64,
     flushed_bytes: u64,
+    last_write: Duration,
+    /// It has had no write for `quiet_after`.
+    is_quiet: bool,
     /// Set while there are records that are not frozen.
     flush_at: Option<Duration>,
     backlog_bytes: u64,
@@ -90,6 +93,11 @@ struct TableState {
 impl TableState {
     fn unflushed_bytes(&self) -> u64 {
         self.applied_bytes - self.flushed_bytes
+    }
+
+    /// Once writes stop, the last flushes must not wait for more to join them.
+    fn phase(&self) -> Phase {
+        if self.is_quiet && self.unflushed_bytes() == 0 { Phase::Closed } else { Phase::Live }
     }
 
     fn flush_now(&mut self) {
@@ -114,9 +122,8 @@ impl Database {
     ) -> Result<Arc<Self>> {
         let state = State {
             manifest: stored.manifest.clone(),
-            tables: Default::default(),
-            phase: Phase::Live,
-            last_write: cx.now(),
+            tables: Signal::ALL.map(|_| TableState { last_write: cx.now(), ..Default::default() }),
+            is_closed: false,
             next_stem: 0,
             next_sequence: stored.manifest.next_sequence,
             stems_in_use: BTreeSet::new(),

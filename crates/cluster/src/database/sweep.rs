@@ -9,7 +9,7 @@ use std::{
 };
 
 use object_store::path::Path;
-use treering_core::{Phase, Result, Timestamp};
+use treering_core::{Result, Timestamp};
 
 use super::{Database, Manifest, State, manifest::Position};
 use crate::{layout, message::Target};
@@ -33,9 +33,11 @@ impl Database {
             let has_ended = placement.bounds.time.end <= map.time;
             let (now, quiet_after) = (self.cx.now(), self.cx.config.quiet_after);
             let is_done = self.state.update(|state| {
-                let is_closed = has_ended && now >= state.last_write + quiet_after;
-                state.phase = if is_closed { Phase::Closed } else { Phase::Live };
-                if is_closed {
+                for table in &mut state.tables {
+                    table.is_quiet = now >= table.last_write + quiet_after;
+                }
+                state.is_closed = has_ended && state.tables.iter().all(|table| table.is_quiet);
+                if state.is_closed {
                     state.tables.iter_mut().for_each(super::TableState::flush_now);
                 }
                 state.is_done()
@@ -123,7 +125,7 @@ impl Database {
 impl State {
     /// Whether the database is closed, flushed and fully compacted.
     fn is_done(&self) -> bool {
-        self.phase == Phase::Closed
+        self.is_closed
             && self.tables.iter().zip(&self.manifest.tables).all(|(table, entry)| {
                 table.unflushed_bytes() == 0 && table.settled_version == Some(entry.version)
             })

@@ -91,6 +91,35 @@ fn a_new_epoch_spreads_skewed_keys_evenly() {
 }
 
 #[test]
+fn a_table_whose_writes_stop_is_compacted_while_its_database_stays_live() {
+    simulate(async {
+        let config = Config { quiet_after: seconds(30), ..hurried(DAY) };
+        let cluster = Cluster::start(15, 1, config).await;
+        let database =
+            async || cluster.node(0).status().await.unwrap().epochs[0].databases[0].clone();
+        let log_files = async || database().await.usage.unwrap().files[Signal::Logs as usize];
+        // Too few flushes for a live table to merge.
+        for _ in 0..2 {
+            cluster.send_now(Signal::Logs, 1).await;
+            sleep(seconds(10)).await;
+        }
+        assert_eq!(log_files().await, 2);
+        for _ in 0..6 {
+            cluster.send_now(Signal::Metrics, 1).await;
+            sleep(seconds(5)).await;
+        }
+        assert_eq!(log_files().await, 1);
+
+        sleep(seconds(60)).await;
+        let compactions = cluster.total(|counters| counters.compactions);
+        sleep(seconds(600)).await;
+        assert_eq!(cluster.total(|counters| counters.compactions), compactions);
+        assert_eq!(database().await.state, DatabaseState::Serving);
+        assert_eq!(cluster.audit(0).await, 40);
+    });
+}
+
+#[test]
 fn an_ended_database_sleeps_without_requests_wakes_for_a_late_record_and_expires() {
     simulate(async {
         let cluster = Cluster::start(4, 3, hurried(seconds(400))).await;
