@@ -21,6 +21,8 @@ pub mod re2;
 mod shard;
 mod table;
 mod tenant;
+#[cfg(feature = "local")]
+pub mod testing;
 pub mod tiers;
 mod time;
 pub mod wire;

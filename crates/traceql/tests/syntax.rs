@@ -1,7 +1,7 @@
 //! What the parser accepts and refuses, and that no text can crash it.
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::QueryLimits;
+use treering_core::{QueryLimits, testing::corpus};
 use treering_traceql::syntax::{self, ParseError, Refusal, Root, Stage};
 use yaml_rust2::YamlLoader;
 
@@ -18,11 +18,8 @@ fn shown(text: &str) -> String {
 
 #[test]
 fn tempos_examples_are_accepted_and_refused_alike() {
-    let corpus = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/corpus");
-    let Ok(text) = std::fs::read_to_string(format!("{corpus}/traceql-examples/test_examples.yaml"))
-    else {
-        return println!("skipped: the TraceQL examples are absent");
-    };
+    let Some(folder) = corpus("traceql-examples") else { return };
+    let text = std::fs::read_to_string(folder.join("test_examples.yaml")).unwrap();
     let examples = &YamlLoader::load_from_str(&text).unwrap()[0];
     for (list, expected) in [
         ("valid", None),

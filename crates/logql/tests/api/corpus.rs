@@ -4,7 +4,7 @@ use std::{fs, path::PathBuf};
 
 use regex::Regex;
 use serde_json::Value;
-use treering_core::Labels;
+use treering_core::{Labels, testing::corpus};
 use treering_eval::text::parse_duration;
 
 use crate::{
@@ -13,13 +13,8 @@ use crate::{
 };
 
 fn files(folder: &str, extension: &str) -> Vec<PathBuf> {
-    let folder =
-        PathBuf::from(env!("CARGO_MANIFEST_DIR")).join("../../../shared/corpus").join(folder);
-    let Ok(entries) = fs::read_dir(&folder) else {
-        println!("skipped: {} is absent", folder.display());
-        return Vec::new();
-    };
-    let paths = entries.map(|entry| entry.unwrap().path());
+    let Some(folder) = corpus(folder) else { return Vec::new() };
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     paths.filter(|path| path.extension().is_some_and(|own| own == extension)).collect()
 }
 

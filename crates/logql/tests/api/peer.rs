@@ -73,9 +73,7 @@ fn canonical(result: &Value) -> Value {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_equal_lokis() {
-    let Ok(url) = std::env::var("LOKI_URL") else {
-        return println!("skipped: LOKI_URL is not set");
-    };
+    let Some(url) = treering_core::testing::peer_url("LOKI_URL") else { return };
     let present = treering_eval::http::now().0;
     let start = present - present % (300 * SECOND) - 3600 * SECOND;
     let peer = Peer { url, tenant: format!("t{present}"), client: reqwest::Client::new() };

@@ -209,9 +209,7 @@ async fn many_groups_are_exact_and_held_only_once() {
 /// A server that takes writes at another path, as Mimir does, also needs `PROMETHEUS_WRITE_URL`.
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_equal_those_of_a_real_prometheus() {
-    let Ok(url) = std::env::var("PROMETHEUS_URL") else {
-        return eprintln!("skipped: PROMETHEUS_URL is not set");
-    };
+    let Some(url) = treering_core::testing::peer_url("PROMETHEUS_URL") else { return };
     let start = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64 - SPAN_MILLIS;
     let (mut random, client) = (StdRng::seed_from_u64(13), reqwest::Client::new());
     let data = data(&mut random, start, false);

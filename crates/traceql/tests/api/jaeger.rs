@@ -5,16 +5,13 @@ use std::{collections::BTreeMap, fs};
 use opentelemetry_proto::tonic::trace::v1::TracesData;
 use prost::Message;
 use serde_json::{Value as Json, json};
-use treering_core::Phase;
+use treering_core::{Phase, testing::corpus};
 use treering_eval::text::parse_rfc3339;
 
 use crate::{
     language::shop,
     server::{Server, items},
 };
-
-const FIXTURES: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../../shared/corpus/jaeger-fixtures");
 
 /// Each span with its resource and scope, whatever their grouping and order.
 fn flattened(traces: &[&Json]) -> Vec<Json> {
@@ -49,9 +46,8 @@ fn flattened(traces: &[&Json]) -> Vec<Json> {
 
 #[tokio::test]
 async fn jaegers_fixtures_are_found_by_its_queries_and_come_back_unchanged() {
-    let Ok(files) = fs::read_dir(format!("{FIXTURES}/traces")) else {
-        return println!("skipped: Jaeger's fixtures are absent");
-    };
+    let Some(folder) = corpus("jaeger-fixtures") else { return };
+    let files = fs::read_dir(folder.join("traces")).unwrap();
     let (server, mut fixtures) = (Server::new().await, BTreeMap::<String, Json>::new());
     for path in files.map(|file| file.unwrap().path()) {
         let text = fs::read_to_string(&path).unwrap();
@@ -62,7 +58,7 @@ async fn jaegers_fixtures_are_found_by_its_queries_and_come_back_unchanged() {
         fixtures.insert(name.into(), serde_json::from_str(&text).unwrap());
     }
     let queries: Vec<Json> =
-        serde_json::from_slice(&fs::read(format!("{FIXTURES}/queries.json")).unwrap()).unwrap();
+        serde_json::from_slice(&fs::read(folder.join("queries.json")).unwrap()).unwrap();
     for _ in ["unflushed", "compacted"] {
         for case in &queries {
             let names = items(&case["ExpectedFixtures"]).iter().map(|name| name.as_str().unwrap());

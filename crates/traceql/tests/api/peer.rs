@@ -34,10 +34,8 @@ fn points(reply: &Json) -> BTreeMap<String, String> {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generated_queries_are_compared_with_tempo() {
-    let (Ok(url), Ok(otlp_url)) = (std::env::var("TEMPO_URL"), std::env::var("TEMPO_OTLP_URL"))
-    else {
-        return println!("skipped: TEMPO_URL and TEMPO_OTLP_URL are not set");
-    };
+    let Some(url) = treering_core::testing::peer_url("TEMPO_URL") else { return };
+    let otlp_url = std::env::var("TEMPO_OTLP_URL").expect("TEMPO_OTLP_URL is set too");
     let rng = &mut StdRng::seed_from_u64(11);
     // Tempo takes only recent spans, and leaves the last 30 s out of its answers.
     let first = treering_eval::http::now().millis() as u64 / 1_000 - DURATION_SECONDS;
