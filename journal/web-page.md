@@ -11,8 +11,9 @@ These choices were made by reasoning and one browser test. No alternative was bu
 | The map's time axis | Width by the logarithm of an epoch's length | A linear axis, on which a 10-minute incident among 30 days is under a pixel |
 
 **What the browser test found.** With credentials on, the page first showed nothing but time-outs. A 401 with
-`WWW-Authenticate: Basic` makes Chromium hold the `fetch` behind its password dialog. The page now omits the browser's
-own credentials and has fields of its own. The cost is that it sends no cookies, so it does not work behind a login proxy.
+`WWW-Authenticate: Basic` makes Chromium hold the `fetch` behind its password dialog. Omitting the browser's
+credentials cured that, but took the cookies with it, which a login proxy needs. Now the node leaves out the challenge when
+the request is a script's. `Sec-Fetch-Mode: cors` says so only over TLS or on loopback, so the page adds `X-Requested-With`.
 
 **What the bill showed at once.** The demo, four nodes taking 1,800 records a second, came to $123 a month, of which $116
 was PUTs and $2 was CPU and memory. Requests follow the number of busy databases and not their load, so the page and the

@@ -16,6 +16,8 @@ use sha2::{Digest, Sha256};
 use treering_core::Tenant;
 
 pub const TENANT_HEADER: &str = "x-scope-orgid";
+/// Set by the page, since browsers send `Sec-Fetch-Mode` only over TLS and to loopback.
+const PAGE_HEADER: &str = "x-requested-with";
 const ANY_TENANT: &str = "*";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
@@ -113,7 +115,7 @@ impl Access {
                         request.extensions_mut().insert(tenant);
                         next.run(request).await
                     }
-                    Err((status, message)) => deny(status, &message),
+                    Err((status, message)) => deny(status, &message, request.headers()),
                 }
             }
         }))
@@ -167,10 +169,13 @@ fn presented(headers: &HeaderMap) -> Option<Fingerprint> {
     }
 }
 
-fn deny(status: StatusCode, message: &str) -> Response {
+fn deny(status: StatusCode, message: &str, headers: &HeaderMap) -> Response {
     metrics::counter!("treering_denied_requests_total", "status" => status.as_str().to_owned())
         .increment(1);
-    let challenge = (status == StatusCode::UNAUTHORIZED)
+    // A challenge would make a browser hold the page's request behind a password dialog.
+    let is_from_page = headers.get("sec-fetch-mode").is_some_and(|mode| mode == "cors")
+        || headers.contains_key(PAGE_HEADER);
+    let challenge = (status == StatusCode::UNAUTHORIZED && !is_from_page)
         .then_some([(header::WWW_AUTHENTICATE, "Basic realm=\"treering\"")]);
     (status, challenge, format!("{message}\n")).into_response()
 }

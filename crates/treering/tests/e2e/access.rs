@@ -81,6 +81,12 @@ fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
     ] {
         assert_eq!(deliver(request).0, status);
     }
+    let challenges = |request: RequestBuilder| {
+        request.send().unwrap().headers().contains_key("www-authenticate")
+    };
+    assert!(challenges(get("/admin/status")));
+    assert!(!challenges(get("/admin/status").header("Sec-Fetch-Mode", "cors")));
+    assert!(!challenges(get("/admin/status").header("X-Requested-With", "fetch")));
     let told =
         deliver(get("/admin/status").bearer_auth("admin-token")).1 + &deliver(get("/metrics")).1;
     let logged = std::fs::read_to_string(cluster.dir.path().join("node-0.log")).unwrap();

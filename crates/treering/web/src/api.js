@@ -17,6 +17,7 @@ export async function get(path, parameters = {}, signal = undefined) {
   const headers = new Headers({
     [STATS_HEADER]: "1",
     "x-loki-response-encoding-flags": "categorize-labels",
+    "x-requested-with": "fetch",
     "x-scope-orgid": sessionStorage.getItem("tenant") ?? "",
   });
   const [user, token] = [sessionStorage.getItem("user"), sessionStorage.getItem("token")];
@@ -25,8 +26,7 @@ export async function get(path, parameters = {}, signal = undefined) {
   const search = new URLSearchParams(
     Object.entries(parameters).map(([name, value]) => [name, `${value}`]),
   );
-  // With its own credentials allowed, the browser would hold each 401 behind a password dialog.
-  const response = await fetch(`${path}?${search}`, { headers, signal, credentials: "omit" });
+  const response = await fetch(`${path}?${search}`, { headers, signal });
   if (!response.ok) {
     const Failure = [401, 403].includes(response.status) ? Denied : Error;
     throw new Failure(await cause(response));

@@ -41,9 +41,12 @@ async function run(language, query) {
 }
 
 try {
+  await page.context().addCookies([{ name: "login", value: "ann", url }]);
   await page.goto(url);
   await shows("#trouble", "need the admin right");
+  const answered = page.waitForResponse((reply) => reply.url().includes("/admin/") && reply.ok());
   await signIn("red", "", "page-token");
+  assert.equal(await (await answered).request().headerValue("cookie"), "login=ann");
 
   // Both nodes' figures come through the one that serves the page.
   await shows("#bill", "Measured on 2 of 2 nodes");
