@@ -12,6 +12,7 @@ mod files;
 mod headroom;
 mod key;
 mod labels;
+pub mod literal;
 #[cfg(feature = "local")]
 pub mod local;
 mod matcher;

@@ -4,7 +4,7 @@ use std::{borrow::Cow, fmt};
 
 use serde::{Deserialize, Deserializer, de};
 use treering_core::{
-    Error, Result, Timestamp,
+    Error, Result, Timestamp, literal,
     proto::{Fields, Value},
 };
 
@@ -98,37 +98,15 @@ fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<()> {
 
 /// Takes a string in Go's double-quoted syntax from the front of `rest`.
 fn unquote<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
-    *rest = rest.strip_prefix('"')?;
-    let mut unescaped = Vec::new();
-    loop {
-        let (plain, after) = rest.split_at(memchr::memchr2(b'"', b'\\', rest.as_bytes())?);
-        *rest = &after[1..];
-        if after.starts_with('"') && unescaped.is_empty() {
-            return Some(plain.into());
-        }
-        unescaped.extend(plain.bytes());
-        if after.starts_with('"') {
-            return Some(text(&unescaped).into_owned().into());
-        }
-        let (skip, digits, radix) = match rest.bytes().next()? {
-            b'x' => (1, 2, 16),
-            b'u' => (1, 4, 16),
-            b'U' => (1, 8, 16),
-            b'0'..=b'7' => (0, 3, 8),
-            letter => {
-                let known = b"abfnrtv\\\"'".iter().position(|&known| known == letter)?;
-                unescaped.push(b"\x07\x08\x0c\n\r\t\x0b\\\"'"[known]);
-                *rest = &rest[1..];
-                continue;
-            }
-        };
-        let code = u32::from_str_radix(rest.get(skip..skip + digits)?, radix).ok()?;
-        match digits {
-            2 | 3 => unescaped.push(code.try_into().ok()?),
-            _ => unescaped.extend(char::from_u32(code)?.encode_utf8(&mut [0; 4]).bytes()),
-        }
-        *rest = &rest[skip + digits..];
+    let inside = rest.strip_prefix('"')?;
+    let (plain, after) = inside.split_at(memchr::memchr2(b'"', b'\\', inside.as_bytes())?);
+    if let Some(after) = after.strip_prefix('"') {
+        *rest = after;
+        return Some(plain.into());
     }
+    let (unescaped, length) = literal::quoted(rest).ok()?;
+    *rest = &rest[length..];
+    Some(text(&unescaped).into_owned().into())
 }
 
 #[derive(Deserialize)]

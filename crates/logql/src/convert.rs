@@ -4,8 +4,9 @@
 
 use regex::Regex;
 use serde::{Deserialize, Serialize};
+use treering_core::literal::quoted;
 use treering_core::re2;
-use treering_eval::text::{parse_duration, quoted};
+use treering_eval::text::parse_duration;
 
 pub const SECOND: i64 = 1_000_000_000;
 

@@ -1,6 +1,7 @@
 //! Splits a query into tokens.
 
-use treering_eval::text::{parse_duration, quoted};
+use treering_core::literal::quoted;
+use treering_eval::text::parse_duration;
 
 use super::{Fault, Parsed, Position, fault};
 

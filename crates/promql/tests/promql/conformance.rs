@@ -3,8 +3,8 @@
 use std::{fs, path::Path};
 
 use regex::Regex;
+use treering_core::literal::quoted;
 use treering_core::{Labels, Query, local::Local};
-use treering_eval::text::quoted;
 use treering_promql::{Answer, Data, Histogram, Timing, Value, evaluate};
 
 use crate::{

@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::LazyLock};
 
 use regex::Regex;
+use treering_core::literal::quoted;
 use treering_core::{Labels, METRIC_NAME};
-use treering_eval::text::{parse_step, quoted};
+use treering_eval::text::parse_step;
 use treering_metrics::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, STALE_NAN, Span};
 
 use crate::store::{Data, Sample};

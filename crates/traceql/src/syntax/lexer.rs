@@ -34,7 +34,7 @@ pub fn is_attribute_char(c: char) -> bool {
 
 /// The value of the string literal at the start of `text`, and the literal's length.
 pub fn quoted(text: &str) -> Result<(String, usize), String> {
-    let (bytes, length) = treering_eval::text::quoted(text)?;
+    let (bytes, length) = treering_core::literal::quoted(text)?;
     Ok((String::from_utf8(bytes).map_err(|_| "a string must be valid UTF-8")?, length))
 }
 
