@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use reqwest::header::{HeaderName, HeaderValue};
+use reqwest::header::{AUTHORIZATION, HeaderName, HeaderValue};
 
 use crate::data::{MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, Spec, Surge, now_ns};
 use crate::send::{Pace, Part, Protocol};
@@ -62,7 +62,7 @@ pub struct Args {
     /// Addresses for OTLP writes, where they have a port of their own, as in Tempo
     #[arg(long, value_delimiter = ',', value_parser = parse_url, help_heading = "Target")]
     pub otlp_url: Vec<String>,
-    /// A header for every request, such as 'X-Scope-OrgID: team-a'
+    /// A header for every request, such as 'X-Scope-OrgID: team-a'. Without that or credentials, Treering's tenant is `bench`
     #[arg(long, value_parser = parse_header, help_heading = "Target")]
     pub header: Vec<(HeaderName, HeaderValue)>,
 
@@ -163,6 +163,8 @@ pub struct Args {
     pub json: Option<PathBuf>,
 }
 
+const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
+
 fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("expected 'Name: value'")?;
     Ok((name.trim().parse()?, value.trim().parse()?))
@@ -237,6 +239,11 @@ impl Args {
                 || matches!(self.caches, Caches::AsFound | Caches::Warm),
             "a peer's caches can only be as-found or warm"
         );
+        // The audit counts all that a tenant holds, and the demo and agents use the default one.
+        let chooses_tenant = |name: &HeaderName| name == TENANT_HEADER || name == AUTHORIZATION;
+        if self.product == Product::Treering && !self.header.iter().any(|h| chooses_tenant(&h.0)) {
+            self.header.push((TENANT_HEADER, HeaderValue::from_static("bench")));
+        }
         self.flat_out |= !self.backfill.is_empty();
         self.signals =
             Signal::ALL.into_iter().filter(|signal| self.signals.contains(signal)).collect();

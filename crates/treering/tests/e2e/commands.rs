@@ -77,3 +77,10 @@ fn query_and_explain_answer_in_each_language() {
     let cut = command("probe_1").stdout(writer).output().unwrap();
     assert!(cut.status.success() && cut.stderr.is_empty(), "{cut:?}");
 }
+
+#[test]
+fn the_benchmark_gets_right_answers_beside_the_demo() {
+    let cluster = Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--demo"], &[]);
+    let flags = "bench --scale 0.0002 --duration 8s --settle 0s --steps send,audit --url";
+    treering(&flags.split(' ').chain([cluster.url(0)]).collect::<Vec<_>>());
+}

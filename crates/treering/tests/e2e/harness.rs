@@ -85,8 +85,20 @@ impl Cluster {
     }
 
     pub fn start_in(dir: TempDir, nodes: u16, variables: &[(&str, &str)]) -> Self {
+        Self::start_with(dir, nodes, &[], variables)
+    }
+
+    pub fn start_with(
+        dir: TempDir,
+        nodes: u16,
+        flags: &[&str],
+        variables: &[(&str, &str)],
+    ) -> Self {
         let mut command = Command::new(TREERING);
-        command.args(["dev", "--store-latency", "20ms..200ms", "--dir"]).arg(dir.path());
+        command
+            .args(["dev", "--store-latency", "20ms..200ms", "--dir"])
+            .arg(dir.path())
+            .args(flags);
         command.args(["--nodes", &nodes.to_string(), "--port", &free_ports(nodes).to_string()]);
         let mut dev =
             Running::start(command.env("TREERING_CORES", "2").envs(variables.iter().copied()));
