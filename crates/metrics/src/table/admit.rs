@@ -8,7 +8,7 @@
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
 
-use super::{State, past::Question, record::RecordWriter};
+use super::{State, past::Question, record::RecordWriter, series_map::UNKNOWN_BITS};
 use crate::{
     codec::Value,
     histogram::Flat,
@@ -28,6 +28,8 @@ pub struct Survey {
     /// Rows of unknown series that came without labels.
     pub incomplete: Vec<u32>,
     pub doubts: Vec<Doubt>,
+    /// Rows that repeat their series' newest sample, in order.
+    repeats: Vec<u32>,
     /// What must be asked of the files before the doubts are complete, and for which time.
     pub questions: Vec<Question>,
     pub questioned: Millis,
@@ -128,7 +130,7 @@ fn same(a: &Sample, b: &Sample) -> bool {
 pub struct Admission {
     pub record: RecordWriter,
     pub refusals: Refusals,
-    /// Some row was judged against a sample in memory, which may not be durable yet.
+    /// Some row was judged against a sample that may not be durable yet.
     pub met_unflushed: bool,
 }
 
@@ -142,13 +144,18 @@ impl State {
             registry.map.warm(chunk.iter().map(|series| series.hash));
             positions.extend(chunk.iter().map(|series| registry.map.touch(series.hash)));
         }
-        let (mut incomplete, mut doubts) = (Vec::new(), Vec::new());
+        let (mut incomplete, mut doubts, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
         let (mut questions, mut questioned) = (Vec::new(), Millis::EMPTY);
-        for (row, &Row { series, time_ms, .. }) in (0..).zip(&part.rows) {
+        for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             let (named, position) = (&part.series[series as usize], positions[series as usize]);
             match position {
                 Some(position) if time_ms <= registry.newest_ms(position) => {
-                    doubts.push(Doubt { id: registry.map.at(position).id, time_ms, row });
+                    let entry = registry.map.at(position);
+                    if matches!(sample, Sample::Float(value) if entry.is_newest(time_ms, *value)) {
+                        repeats.push(row);
+                        continue;
+                    }
+                    doubts.push(Doubt { id: entry.id, time_ms, row });
                 }
                 None if named.labels.is_none() && named.first_row == row => incomplete.push(row),
                 _ => {}
@@ -169,7 +176,15 @@ impl State {
             let old = part.rows.iter().filter(|row| row.time_ms <= registry.forgotten_ms);
             questioned = old.fold(questioned, |all, row| all.include(row.time_ms));
         }
-        Survey { positions, incomplete, doubts, questions, questioned, sweeps: self.ending.sweeps }
+        Survey {
+            positions,
+            incomplete,
+            doubts,
+            repeats,
+            questions,
+            questioned,
+            sweeps: self.ending.sweeps,
+        }
     }
 
     /// Adds a part's new rows under the next record number. The lock must have been held since
@@ -182,11 +197,16 @@ impl State {
     ) -> Admission {
         let sent = part.series.iter().filter_map(|series| series.labels);
         let record = RecordWriter::new(part.rows.len(), sent.map(|(_, text)| text.len()).sum());
-        let mut out = Admission { record, refusals: Refusals::default(), met_unflushed: false };
+        let met_unflushed = !survey.repeats.is_empty();
+        let mut out = Admission { record, refusals: Refusals::default(), met_unflushed };
+        let mut repeats = survey.repeats.into_iter().peekable();
         let (mut positions, mut doubts, mut scratch) =
             (survey.positions, Vec::new(), String::new());
         let mut floats = Vec::with_capacity(part.rows.len());
         for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
+            if repeats.next_if_eq(&row).is_some() {
+                continue;
+            }
             let (position, time_ms) = (&mut positions[*series as usize], *time_ms);
             if !findings.stored.is_empty()
                 && let Some(&is_same) = findings.stored.get(&row)
@@ -204,6 +224,10 @@ impl State {
             let id = entry.id;
             if time_ms > entry.newest_ms {
                 entry.newest_ms = time_ms;
+                entry.newest_bits = match sample {
+                    Sample::Float(value) => value.to_bits(),
+                    Sample::Histogram(_) => UNKNOWN_BITS,
+                };
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
                 out.record.sample(id, time_ms, sample);
                 match sample {

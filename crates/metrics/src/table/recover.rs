@@ -7,6 +7,7 @@ use super::{
     State,
     record::{self, Entry},
     registry::{RECOVERED, Registry},
+    series_map::UNKNOWN_BITS,
 };
 use crate::{
     codec::{Value, damaged, dictionary::Dictionary},
@@ -136,6 +137,7 @@ impl State {
                         ended.push((registry.map.at(position).id, registry.newest_ms(position)));
                         let entry = registry.map.at(position);
                         (entry.id, entry.newest_ms) = (id, RECOVERED);
+                        entry.newest_bits = UNKNOWN_BITS;
                     } else {
                         registry.map.reserve(1);
                         registry.map.insert_untouched(hash, id, RECOVERED);

@@ -13,13 +13,28 @@ const TOUCHED: u128 = 2;
 const FLAGS: u128 = IN_USE | TOUCHED;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
+#[repr(C, packed(8))]
 pub struct Entry {
     /// The hash, with flags in place of its lowest bits.
     tag: u128,
     pub id: u64,
     /// The series has no later sample.
     pub newest_ms: i64,
+    /// The float at `newest_ms`, or `UNKNOWN_BITS`.
+    pub newest_bits: u64,
+}
+
+/// A NaN. A sample that happens to have these bits is looked up like any older one.
+pub const UNKNOWN_BITS: u64 = u64::MAX;
+
+impl Entry {
+    /// Whether this is the series' newest sample again. Senders keep one request in flight for a
+    /// series, so nearly every retry is, and needs no look-up.
+    #[inline]
+    pub fn is_newest(&self, time_ms: i64, value: f64) -> bool {
+        let bits = value.to_bits();
+        time_ms == self.newest_ms && bits == self.newest_bits && bits != UNKNOWN_BITS
+    }
 }
 
 /// Open addressing with linear probing, at most three quarters full.
@@ -84,11 +99,11 @@ impl SeriesMap {
 
     /// Adds a hash that is absent and has been reserved for, and returns its position.
     pub fn insert(&mut self, hash: u128, id: u64, newest_ms: i64) -> usize {
-        self.place(Entry { tag: hash | FLAGS, id, newest_ms })
+        self.place(Entry { tag: hash | FLAGS, id, newest_ms, newest_bits: UNKNOWN_BITS })
     }
 
     pub fn insert_untouched(&mut self, hash: u128, id: u64, newest_ms: i64) {
-        self.place(Entry { tag: hash & !FLAGS | IN_USE, id, newest_ms });
+        self.place(Entry { tag: hash & !FLAGS | IN_USE, id, newest_ms, newest_bits: UNKNOWN_BITS });
     }
 
     #[inline]
@@ -142,7 +157,7 @@ impl SeriesMap {
     fn probe(&self, hash: u128) -> Result<usize, usize> {
         let (slots, mut position) = (self.slots(), self.home(hash));
         loop {
-            match slots[position].tag {
+            match { slots[position].tag } {
                 0 => return Err(position),
                 tag if tag | FLAGS == hash | FLAGS => return Ok(position),
                 _ => position = (position + 1) & (slots.len() - 1),

@@ -194,7 +194,7 @@ async fn a_flushed_series_costs_the_writer_little_memory() {
     assert!(database.table.memory_bytes() > 200 * SERIES);
     database.table.freeze();
     database.table.committed(database.list_flush(1).await, true);
-    assert!(database.table.memory_bytes() < 120 * SERIES);
+    assert!(database.table.memory_bytes() < 140 * SERIES);
 }
 
 #[tokio::test]
