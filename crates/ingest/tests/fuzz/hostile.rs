@@ -144,6 +144,7 @@ fn otlp() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
             Otlp(Traces),
             message(1, &[bytes(1, long_attribute), fill(HALF, bytes(2, &span))]),
         ),
+        ("events", Otlp(Traces), big_span(fill(WHOLE, bytes(11, "")))),
         ("nesting", Otlp(Traces), big_span(pair(9, "a", deep))),
         ("records", OtlpJson(Logs), json_list(json, r#"{"body":{}}"#, "]}]}]}")),
         (

@@ -168,6 +168,9 @@ impl<'a> Shredder<'a> {
                 (number @ (9 | 11 | 13), Bytes(child)) => {
                     has_children |= number != 9;
                     self.later.push((number, child));
+                    if self.later.len() > MAX_SPAN_VALUES {
+                        return Err(Fault::Values);
+                    }
                 }
                 (number @ (10 | 12 | 14), Varint(n)) => dropped[number as usize / 2 - 5] = n,
                 (15, Bytes(message)) => {
