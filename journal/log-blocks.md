@@ -9,7 +9,7 @@ filters. Small services share *loose* blocks, which compaction regroups until th
 salt moved last, so a database that spans several salts, as in a small cluster, does not quarter its services.
 
 **A cheap first encoding lost.** Loose blocks will be encoded again, so flushes first wrote them with LZ4 and id filters only.
-`crates/logs/examples/stages.rs` with 13 flushes, five of them not yet compacted, both variants at once on a loaded machine:
+`crates/logs/examples/log_stages.rs` with 13 flushes, five of them not yet compacted, both variants at once on a loaded machine:
 
 | Loose blocks in a flush | LZ4 | templates |
 | --- | --- | --- |
@@ -48,6 +48,6 @@ rivals that it was cleared against.
 
 ## Figures
 
-`stages` with 16 flushes: 6.7M lines of 244 bytes in 7,500 streams take 23.6 bytes each, with indexes and filters. In CPU ns a
+`log_stages` with 16 flushes: 6.7M lines of 244 bytes in 7,500 streams take 23.6 bytes each, with indexes and filters. In CPU ns a
 line, with the machine's load at three times its cores: building the batch 170, the write 160, flushes 2,190, compaction 1,210,
 and closing 380.

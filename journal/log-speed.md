@@ -52,7 +52,7 @@ and so makes one group. During a live run of 25,000 lines a second, dashboards t
 ## Writes
 
 Lines a CPU-second, flat out, 2M lines, side by side. VictoriaLogs' figure includes its forced merge. Treering's lacks its last
-flush and all compaction, which cost about 1.6 µs a line more in `stages`.
+flush and all compaction, which cost about 1.6 µs a line more in `log_stages`.
 
 | | Treering | VictoriaLogs |
 | --- | --- | --- |

@@ -32,7 +32,7 @@ Labels take 11 B a series. Finding and reading 120 of a name's 188,000 series ta
 
 ## Measured
 
-`cargo run --release -p treering-metrics --example stages -- 7500 85 5` (1.5M series) and `-- 100 2400 10` (20,000), in
+`cargo run --release -p treering-metrics --example sample_stages -- 7500 85 5` (1.5M series) and `-- 100 2400 10` (20,000), in
 ns of CPU a sample. The machine had twice as many runnable threads as cores, which inflates whatever misses the cache.
 
 | Stage | 1.5M series | 20,000 series |

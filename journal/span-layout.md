@@ -10,7 +10,7 @@ keys, name, kind) has in common once per file. `docs/format/traces.md` has the l
 The dictionary needs no pass to gather statistics. A context lists the first things it sees, and records the span at which it
 first varied. Until then it costs no code, and no work beyond one comparison.
 
-**Figures.** `cargo run --release -p treering-traces --example stages [SCALE]`: 6M generated spans at one database's rate, in 12
+**Figures.** `cargo run --release -p treering-traces --example span_stages [SCALE]`: 6M generated spans at one database's rate, in 12
 flushes and one compaction. CPU time on one thread of a 32-vCPU machine with a load average near 90, where repeated runs
 differed by up to 60%.
 

@@ -36,7 +36,7 @@ difference under 30% is noise. The examples were built without link-time optimis
 
 `{}` lost a little: the first units now look at the start of every span to find their newest.
 
-| `stages`: 500,000 unflushed spans of 6,000 services, warm | Before, ms | Parsed once | Sent as columns |
+| `span_stages`: 500,000 unflushed spans of 6,000 services, warm | Before, ms | Parsed once | Sent as columns |
 | --- | --- | --- | --- |
 | A service's slow spans (not the same service) | 213 | 1 | 1 |
 | Errors | 171 | 7 | 4 |

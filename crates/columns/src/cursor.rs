@@ -1,15 +1,14 @@
 //! Varints and length-prefixed bytes: appended to a buffer, and taken from the front of a slice.
 
-use treering_core::{Error, Result, proto};
+pub use treering_core::varint::{put as put_varint, put_bytes};
+use treering_core::{
+    Error, Result,
+    varint::{self, unzigzag, zigzag},
+};
 
 #[cold]
 pub fn damaged(what: &str) -> Error {
     Error::Corrupt(format!("cannot decode {what}"))
-}
-
-#[inline]
-pub fn put_varint(out: &mut Vec<u8>, value: u64) {
-    prost::encoding::encode_varint(value, out);
 }
 
 #[inline]
@@ -18,24 +17,13 @@ pub fn put_signed(out: &mut Vec<u8>, value: i64) {
 }
 
 #[inline]
-pub(crate) fn zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-#[inline]
-pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    put_varint(out, bytes.len() as u64);
-    out.extend_from_slice(bytes);
-}
-
-#[inline]
 pub fn take_varint(input: &mut &[u8]) -> Result<u64> {
-    proto::varint(input).ok_or_else(|| damaged("a varint"))
+    varint::take(input).ok_or_else(|| damaged("a varint"))
 }
 
 #[inline]
 pub fn take_signed(input: &mut &[u8]) -> Result<i64> {
-    take_varint(input).map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+    take_varint(input).map(unzigzag)
 }
 
 /// Takes a varint that is at most `limit`.

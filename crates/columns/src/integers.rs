@@ -2,13 +2,13 @@
 //! than the coding on columns of a few thousand values, so the transform is chosen here.
 
 use pco::{ChunkConfig, DeltaSpec, ModeSpec};
-use treering_core::Result;
+use treering_core::{Result, varint::zigzag};
 
 use crate::{
     Effort, Encoder, MAX_ROWS,
     cursor::{
         damaged, put_bytes, put_signed, put_varint, take_byte, take_bytes, take_count, take_signed,
-        take_varint, zigzag,
+        take_varint,
     },
     references::{Interner, decode_references},
 };

@@ -26,6 +26,7 @@ mod tenant;
 pub mod testing;
 pub mod tiers;
 mod time;
+pub mod varint;
 pub mod wire;
 mod write;
 

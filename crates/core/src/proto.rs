@@ -1,6 +1,6 @@
 //! Walks protobuf fields by borrowing, for the ingest paths that cannot afford to allocate.
 
-use crate::{Error, Result};
+use crate::{Error, Result, varint};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Value<'a> {
@@ -58,7 +58,7 @@ impl<'a> Fields<'a> {
 
     /// A repeated varint field, packed or not.
     pub fn varints(&self, number: u32) -> Result<Vec<u64>, Malformed> {
-        self.numbers(number, varint)
+        self.numbers(number, varint::take)
     }
 
     /// A repeated 64-bit field, packed or not.
@@ -91,12 +91,12 @@ impl<'a> Fields<'a> {
 
     #[inline(always)]
     fn field(&mut self) -> Option<(u32, Value<'a>)> {
-        let tag = varint(&mut self.0)?;
+        let tag = varint::take(&mut self.0)?;
         let value = match tag & 7 {
-            0 => Value::Varint(varint(&mut self.0)?),
+            0 => Value::Varint(varint::take(&mut self.0)?),
             1 => Value::Fixed64(u64::from_le_bytes(self.array()?)),
             2 => {
-                let length = usize::try_from(varint(&mut self.0)?).ok()?;
+                let length = usize::try_from(varint::take(&mut self.0)?).ok()?;
                 Value::Bytes(self.0.split_off(..length)?)
             }
             5 => Value::Fixed32(u32::from_le_bytes(self.array()?)),
@@ -126,24 +126,6 @@ impl<'a> Iterator for Fields<'a> {
         }
         Some(field.ok_or(Malformed))
     }
-}
-
-/// Takes one varint from the front of `bytes`.
-#[inline(always)]
-pub fn varint(bytes: &mut &[u8]) -> Option<u64> {
-    match bytes.split_first()? {
-        (&byte @ ..0x80, rest) => {
-            *bytes = rest;
-            Some(byte.into())
-        }
-        _ => prost::encoding::decode_varint(bytes).ok(),
-    }
-}
-
-/// The value of an `sint32` or `sint64` field's varint.
-#[inline]
-pub fn zigzag(varint: u64) -> i64 {
-    (varint >> 1) as i64 ^ -((varint & 1) as i64)
 }
 
 /// The bytes are not a protobuf message.

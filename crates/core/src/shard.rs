@@ -8,9 +8,9 @@ use std::{fmt, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Bounds, FileList, Files, KeySet, Query, Result, Signal, Tenant, TimeRange};
+use crate::{Bounds, FileList, Files, KeySet, Query, Result, Signal, Tenant, TimeRange, wire};
 
 /// A database: one range of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,20 @@ pub trait Backend: Send + Sync + 'static {
     /// Splits the scope's keys into disjoint shards, runs the signal's [`Worker`] with `task` on
     /// each, and returns every reply, in key order, or an error. A task may be run again.
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>>;
+}
+
+impl dyn Backend {
+    /// Scatters a typed task, and charges the replies to the query.
+    pub async fn gather<T: DeserializeOwned>(
+        &self,
+        query: &Query,
+        scope: Scope,
+        task: &(impl Serialize + Sync),
+    ) -> Result<Vec<T>> {
+        let replies = self.scatter(query, scope, wire::encode(task)).await?;
+        query.charge(replies.iter().map(Bytes::len).sum())?;
+        replies.into_iter().map(|reply| wire::decode(&reply)).collect()
+    }
 }
 
 /// A query language's half that runs beside the data.

@@ -5,7 +5,7 @@ use std::fmt::Write;
 use treering_core::Timestamp;
 
 /// Appends the shortest decimal that reads back as `value`, never with an exponent.
-pub fn push_decimal(out: &mut String, value: f64) {
+fn push_decimal(out: &mut String, value: f64) {
     let size = value.abs();
     if (1.0..1e15).contains(&size) && value == value as i64 as f64 {
         out.push_str(itoa::Buffer::new().format(value as i64));

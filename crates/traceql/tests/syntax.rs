@@ -3,7 +3,6 @@
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{QueryLimits, testing::corpus};
 use treering_traceql::syntax::{self, ParseError, Refusal, Root, Stage};
-use yaml_rust2::YamlLoader;
 
 fn parse(text: &str) -> Result<Root, ParseError> {
     syntax::parse(text, &QueryLimits::default())
@@ -20,14 +19,14 @@ fn shown(text: &str) -> String {
 fn tempos_examples_are_accepted_and_refused_alike() {
     let Some(folder) = corpus("traceql-examples") else { return };
     let text = std::fs::read_to_string(folder.join("test_examples.yaml")).unwrap();
-    let examples = &YamlLoader::load_from_str(&text).unwrap()[0];
+    let examples: serde_norway::Value = serde_norway::from_str(&text).unwrap();
     for (list, expected) in [
         ("valid", None),
         ("parse_fails", Some(Refusal::Syntax)),
         ("validate_fails", Some(Refusal::Invalid)),
         ("unsupported", Some(Refusal::Unsupported)),
     ] {
-        let queries = examples[list].as_vec().unwrap();
+        let queries = examples[list].as_sequence().unwrap();
         for query in queries.iter().map(|query| query.as_str().unwrap()) {
             let error = parse(query).err();
             assert_eq!(error.as_ref().map(|error| error.refusal), expected, "{query}: {error:?}");

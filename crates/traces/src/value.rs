@@ -5,7 +5,7 @@ use opentelemetry_proto::tonic::common::v1::{
     AnyValue, ArrayValue, KeyValue, KeyValueList, any_value,
 };
 use serde::{Deserialize, Serialize};
-use treering_core::proto::varint;
+use treering_core::varint;
 
 /// How deeply arrays and maps may nest.
 pub const MAX_NESTING: usize = 16;
@@ -127,7 +127,7 @@ fn take_element<'a>(bytes: &mut &'a [u8]) -> Option<(Type, &'a [u8])> {
 /// Takes a length, and that many bytes, from the front of `bytes`.
 #[inline(always)]
 pub(crate) fn take_sized<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = usize::try_from(varint(bytes)?).ok()?;
+    let length = usize::try_from(varint::take(bytes)?).ok()?;
     bytes.split_off(..length)
 }
 

@@ -5,7 +5,8 @@ use std::ops::Range;
 use foldhash::HashMap;
 use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
-    proto::{Fields, Malformed, Value, zigzag},
+    proto::{Fields, Malformed, Value},
+    varint::unzigzag,
 };
 use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, Span};
 
@@ -289,7 +290,7 @@ fn exponential(point: &Fields<'_>, delta: bool, stale: bool) -> Result<Result<Hi
     if stale {
         return Ok(Ok(Histogram { sum: STALE_NAN, ..Histogram::default() }));
     }
-    let scale = zigzag(point.number(6)?) as i32;
+    let scale = unzigzag(point.number(6)?) as i32;
     if scale < *SCHEMAS.start() {
         let cause = format!("an exponential histogram's scale is {scale}, and the least is -4");
         return Ok(Err((Reason::Unsupported, cause)));
@@ -318,7 +319,7 @@ fn exponential(point: &Fields<'_>, delta: bool, stale: bool) -> Result<Result<Hi
 fn buckets(side: Fields<'_>, halvings: u32) -> Result<(Vec<Span>, Vec<f64>)> {
     let (mut spans, mut counts) = (Vec::<Span>::new(), Vec::new());
     let mut next = 0;
-    let first = i64::from(zigzag(side.number(1)?) as i32);
+    let first = i64::from(unzigzag(side.number(1)?) as i32);
     for (position, count) in (first..).zip(side.varints(2)?).filter(|(_, count)| *count > 0) {
         // OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
         let index = (position >> halvings) + 1;

@@ -2,7 +2,8 @@
 
 use treering_core::{
     Result,
-    proto::{Fields, Malformed, Value, zigzag},
+    proto::{Fields, Malformed, Value},
+    varint::unzigzag,
 };
 use treering_metrics::{CounterResetHint, Histogram, Span};
 
@@ -16,7 +17,7 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
             (1, Value::Varint(count)) => histogram.count = count as f64,
             (2, Value::Fixed64(bits)) => histogram.count = f64::from_bits(bits),
             (3, Value::Fixed64(bits)) => histogram.sum = f64::from_bits(bits),
-            (4, Value::Varint(schema)) => histogram.schema = zigzag(schema) as i32,
+            (4, Value::Varint(schema)) => histogram.schema = unzigzag(schema) as i32,
             (5, Value::Fixed64(bits)) => histogram.zero_threshold = f64::from_bits(bits),
             (6, Value::Varint(count)) => histogram.zero_count = count as f64,
             (7, Value::Fixed64(bits)) => histogram.zero_count = f64::from_bits(bits),
@@ -37,13 +38,13 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
 
 fn span(message: &[u8]) -> Result<Span, Malformed> {
     let message = Fields(message);
-    Ok(Span { offset: zigzag(message.number(1)?) as i32, length: message.number(2)? as u32 })
+    Ok(Span { offset: unzigzag(message.number(1)?) as i32, length: message.number(2)? as u32 })
 }
 
 /// Integer histograms give differences between neighbouring buckets, and float ones give counts.
 fn buckets(message: &Fields<'_>, deltas: u32, counts: u32) -> Result<Vec<f64>, Malformed> {
     let summed = message.varints(deltas)?.into_iter().scan(0i64, |count, delta| {
-        *count = count.wrapping_add(zigzag(delta));
+        *count = count.wrapping_add(unzigzag(delta));
         Some(*count as f64)
     });
     Ok(summed.chain(message.fixed64s(counts)?.into_iter().map(f64::from_bits)).collect())

@@ -5,7 +5,8 @@ mod histogram;
 use treering_core::{
     Error, Labels, LabelsRef, METRIC_NAME, Reason, Result,
     annex::Metadata,
-    proto::{Fields, Malformed, Value, varint},
+    proto::{Fields, Malformed, Value},
+    varint,
 };
 
 use crate::{
@@ -234,7 +235,7 @@ impl<'a> Packer<'a> {
             match field? {
                 (1, Value::Bytes(mut references)) => {
                     while !references.is_empty() {
-                        take(self, varint(&mut references).ok_or(Malformed)?);
+                        take(self, varint::take(&mut references).ok_or(Malformed)?);
                     }
                 }
                 (1, Value::Varint(reference)) => take(self, reference),

@@ -41,7 +41,7 @@ impl Random {
     }
 
     /// Close to a standard normal, and never beyond 3.5.
-    pub fn normal(&mut self) -> f64 {
+    fn normal(&mut self) -> f64 {
         let bits = self.bits();
         let sum: u64 = (0..4).map(|part| (bits >> (16 * part)) & 0xffff).sum();
         (sum as f64 / 65536.0 - 2.0) * 3f64.sqrt()

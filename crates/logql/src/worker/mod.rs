@@ -61,10 +61,7 @@ impl Source<'_> {
             return Ok(Vec::new());
         }
         let scope = Scope { signal: Signal::Logs, keys, time };
-        let replies = self.backend.scatter(self.query, scope, wire::encode(&task)).await?;
-        let decode =
-            |reply: Bytes| self.query.charge(reply.len()).and_then(|()| wire::decode(&reply));
-        replies.into_iter().map(decode).collect()
+        self.backend.gather(self.query, scope, &task).await
     }
 }
 

@@ -1,19 +1,10 @@
 //! Reads and writes the integers and strings that the formats are made of.
 
-use treering_core::{Error, Result, proto};
+pub use treering_core::varint::{unzigzag, zigzag};
+use treering_core::{Error, Result, varint};
 
 /// Ends any buffer that holds trimmed integers, so that each can be read with one 8-byte load.
 pub const PADDING: [u8; 8] = [0; 8];
-
-#[inline]
-pub fn zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-#[inline]
-pub fn unzigzag(value: u64) -> i64 {
-    (value >> 1) as i64 ^ -((value & 1) as i64)
-}
 
 /// The bytes that a value has once its high zero bytes are trimmed.
 #[inline]
@@ -39,12 +30,8 @@ pub trait Put {
 
 impl Put for Vec<u8> {
     #[inline]
-    fn put_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
-        }
-        self.push(value as u8);
+    fn put_varint(&mut self, value: u64) {
+        varint::put(self, value);
     }
 
     #[inline]
@@ -54,8 +41,7 @@ impl Put for Vec<u8> {
 
     #[inline]
     fn put_bytes(&mut self, bytes: &[u8]) {
-        self.put_varint(bytes.len() as u64);
-        self.extend_from_slice(bytes);
+        varint::put_bytes(self, bytes);
     }
 
     #[inline]
@@ -84,7 +70,7 @@ impl<'a> Cursor<'a> {
 
     #[inline]
     pub fn varint(&mut self) -> Result<u64> {
-        proto::varint(&mut self.0).ok_or_else(cut_short)
+        varint::take(&mut self.0).ok_or_else(cut_short)
     }
 
     #[inline]

@@ -2,7 +2,7 @@
 
 pub const TOKENS: usize = 3;
 /// Room for two slots of data and a seal.
-pub const SLOTS: usize = 3;
+const SLOTS: usize = 3;
 pub const SIGNALS: usize = 2;
 pub const FILES_PER_TOKEN: usize = 3;
 

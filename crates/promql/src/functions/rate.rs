@@ -23,7 +23,7 @@ pub enum Change {
 }
 
 impl Change {
-    pub fn is_counter(self) -> bool {
+    fn is_counter(self) -> bool {
         self != Self::Delta
     }
 
@@ -274,7 +274,7 @@ impl Window<'_> {
     }
 
     /// The value at `time`: the last sample before it, or one interpolated if edges are smoothed.
-    pub fn value_at(&mut self, time: i64, kind: Change) -> Option<Value> {
+    fn value_at(&mut self, time: i64, kind: Change) -> Option<Value> {
         let before = self.samples.between(i64::MIN, time).last();
         let after = self.samples.between(time, i64::MAX).first();
         let ((from, before), (to, after)) = match (before, after) {

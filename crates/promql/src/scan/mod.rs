@@ -97,9 +97,7 @@ impl Task {
             }
         };
         let scope = Scope { signal: Signal::Metrics, keys, time };
-        let replies = backend.scatter(query, scope, wire::encode(self)).await?;
-        let decode = |reply: Bytes| query.charge(reply.len()).and_then(|()| wire::decode(&reply));
-        replies.into_iter().map(decode).collect()
+        backend.gather(query, scope, self).await
     }
 }
 

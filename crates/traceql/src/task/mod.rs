@@ -65,9 +65,7 @@ impl Querier {
             return Ok(Vec::new());
         }
         let scope = Scope { signal: Signal::Traces, keys, time };
-        let replies = self.backend.scatter(&self.query, scope, wire::encode(&task)).await?;
-        self.query.charge(replies.iter().map(Bytes::len).sum())?;
-        replies.into_iter().map(|reply| wire::decode(&reply)).collect()
+        self.backend.gather(&self.query, scope, &task).await
     }
 
     fn keys_of(&self, ids: &[TraceId]) -> KeySet {

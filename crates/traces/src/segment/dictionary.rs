@@ -45,7 +45,7 @@ pub(crate) const ABSENT: u32 = u32::MAX;
 pub(crate) const NO_SHORTCUT: u32 = u32::MAX - 1;
 
 impl Column {
-    pub fn uses_in(&self, layout: u32) -> &[Use] {
+    fn uses_in(&self, layout: u32) -> &[Use] {
         let rest = &self.uses[self.uses.partition_point(|used| used.layout < layout)..];
         &rest[..rest.iter().take_while(|used| used.layout == layout).count()]
     }

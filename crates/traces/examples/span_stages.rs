@@ -1,6 +1,6 @@
 //! Measures each stage of span storage on the load generator's traces, on one thread.
 //!
-//! `cargo run --release -p treering-traces --example stages [SCALE] [FLUSHES] [FLUSH_SECONDS]`.
+//! `cargo run --release -p treering-traces --example span_stages [SCALE] [FLUSHES] [FLUSH_SECONDS]`.
 //! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1.
 
 use std::{sync::Arc, time::Duration};

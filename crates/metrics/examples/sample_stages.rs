@@ -1,6 +1,6 @@
 //! Times each stage of sample storage on Larkspur's data, in CPU time on one thread.
 //!
-//! `cargo run --release -p treering-metrics --example stages -- PODS SCRAPES SCRAPES_PER_FLUSH`
+//! `cargo run --release -p treering-metrics --example sample_stages -- PODS SCRAPES SCRAPES_PER_FLUSH`
 //! A pod has 200 series, and one database takes them all.
 
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};

@@ -1,6 +1,6 @@
 //! CPU time and bytes of each stage of storing and searching Larkspur's logs, in one database.
 //!
-//! `cargo run --release -p treering-logs --example stages -- [FLUSHES] [SHARE OF LARKSPUR]`
+//! `cargo run --release -p treering-logs --example log_stages -- [FLUSHES] [SHARE OF LARKSPUR]`
 
 use std::{sync::Arc, time::Duration};
 
