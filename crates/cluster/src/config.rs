@@ -44,7 +44,8 @@ pub struct Config {
     pub compactions: usize,
     /// How long a file outlives its manifest entry. Longer than any query may run.
     pub delete_after: Duration,
-    /// How long a database of an ended epoch must go without writes to be closed.
+    /// How long a table goes without writes before it is compacted as if closed. A database of
+    /// an ended epoch is closed once all its tables have.
     pub quiet_after: Duration,
     /// The usual load for one writer, in bytes of parts, which sets the wanted number of writers.
     pub writer_bytes_per_second: u64,

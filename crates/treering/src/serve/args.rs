@@ -82,7 +82,8 @@ pub struct Args {
     /// The longest that a record waits in the log before it is flushed to a file.
     #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
     pub flush_interval: Duration,
-    /// How long a database of an ended epoch goes without writes before it is closed.
+    /// How long a signal of a database goes without writes before its last flushes are compacted.
+    /// Once all three have, a database of an ended epoch is closed.
     #[arg(long, env = "TREERING_QUIET_AFTER", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
     pub quiet_after: Duration,
     /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
