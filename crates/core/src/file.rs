@@ -95,12 +95,16 @@ impl FileBuilder {
 }
 
 /// Verifies a stored block and strips its checksum.
-pub(crate) fn open_block(mut stored: Bytes) -> Result<Bytes> {
+pub(crate) fn open_block(stored: Bytes) -> Result<Bytes> {
     match stored.split_last_chunk::<CHECKSUM_BYTES>() {
         Some((block, sum)) if crc32fast::hash(block).to_le_bytes() == *sum => {
-            stored.truncate(stored.len() - CHECKSUM_BYTES);
-            Ok(stored)
+            Ok(strip_checksum(stored))
         }
         _ => Err(Error::Corrupt("a block fails its checksum".into())),
     }
+}
+
+pub(crate) fn strip_checksum(mut stored: Bytes) -> Bytes {
+    stored.truncate(stored.len().saturating_sub(CHECKSUM_BYTES));
+    stored
 }

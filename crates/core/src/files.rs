@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
     Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh,
-    file::{CHECKSUM_BYTES, open_block},
+    file::{CHECKSUM_BYTES, open_block, strip_checksum},
 };
 
 /// Blocks this close are read in one request: a GET costs more than the bytes between them.
@@ -203,7 +203,8 @@ impl Files {
         }
         self.count(|stats| stats.blocks_read += extents.len() as u64);
         if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {
-            let cut = |&extent| cut(&whole.0, 0, extent).and_then(open_block);
+            // These bytes have never left the process.
+            let cut = |&extent| cut(&whole.0, 0, extent).map(strip_checksum);
             let blocks = extents.iter().map(cut).collect::<Result<_>>();
             return blocks.map_err(|error| self.blame(file, error));
         }
