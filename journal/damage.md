@@ -48,8 +48,8 @@ Read in `object_store` 0.14.3, and not run against the real services:
 Bodies of 2 MiB were built to cost the most (`crates/ingest/tests/fuzz`). Remote write 2.0 names a symbol in one byte, so one
 body of references to a long symbol took 44 s of CPU, and time grew with the square of the size. The limit on expansion had
 counted only what was kept; it now counts what was copied, and that body is refused in 2 ms. Empty histograms took 59 times
-their size in memory. The test now holds its bodies to 24 times. One is still past that, and is left out: a span of empty
-events takes 28 times its size before it is refused, which the 8 MiB limit on a span bounds.
+their size in memory. The test now holds its bodies to 24 times. A span of empty events took 28 times, until its
+children were counted as they were listed.
 
 Sending the same random OTLP as JSON and as protobuf found that a summary's `_sum` was dropped when it was zero, because
 protobuf leaves out a zero.
