@@ -13,7 +13,7 @@ use serde_json::json;
 
 use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
 use crate::query::Query;
-use crate::send::{self, exchange};
+use crate::send::{self, Protocol, exchange};
 
 /// Longer than any pause, so that what a woken node answers is heard.
 pub const PATIENCE: Duration = Duration::from_secs(70);
@@ -69,10 +69,10 @@ impl Client {
         node: usize,
         signal: Signal,
         records: &[Record],
-        otlp: bool,
+        protocol: Protocol,
         timeout: Duration,
     ) -> bool {
-        let request = send::request(&self.http, &self.urls[node], signal, records, otlp);
+        let request = send::request(&self.http, &self.urls[node], signal, records, protocol);
         let start_us = self.history.now_us();
         let reply = exchange(request.header(TENANT_HEADER, &self.tenant).timeout(timeout))
             .await
@@ -88,7 +88,7 @@ impl Client {
 
     /// Load that is not recorded. It has another tenant and the same names, so a leak shows as records never sent.
     pub async fn write_ballast(&self, node: usize, signal: Signal, records: &[Record]) {
-        let request = send::request(&self.http, &self.urls[node], signal, records, false);
+        let request = send::request(&self.http, &self.urls[node], signal, records, Protocol::Usual);
         let _ = exchange(
             request.header(TENANT_HEADER, "faults-ballast").timeout(Duration::from_secs(10)),
         )

@@ -9,6 +9,7 @@ mod history;
 mod nemesis;
 mod network;
 mod query;
+mod remote_write;
 mod scenario;
 mod send;
 mod workload;
@@ -26,7 +27,7 @@ use cluster::{Cluster, Layout, MAX_NODES};
 use history::{Event, Recorder, Settings};
 use nemesis::{Fault, Moment, Nemesis};
 use scenario::Scenario;
-use workload::{Load, Workload};
+use workload::{Load, Pattern, Workload};
 
 const HISTORY_FILE: &str = "history.jsonl";
 const RETENTION_SECONDS: u64 = 12 * 3600;
@@ -144,6 +145,7 @@ impl Run {
             .map(|(hours, n)| (now - hours * 3600, n));
         match self.scenario {
             Scenario::Recovery => vec![(now - 3600, ranges)],
+            Scenario::Churn => [&expiring[..], &[(now - 600, ranges)]].concat(),
             _ => [&expiring[..], &kept].concat(),
         }
     }
@@ -162,9 +164,13 @@ impl Run {
             cluster.start_node(node, skew_seconds, false)?;
         }
         let nodes = ready_nodes(client, true).await;
-        let is_steady = self.scenario == Scenario::Recovery;
+        let pattern = match self.scenario {
+            Scenario::Recovery => Pattern::Steady,
+            Scenario::Churn => Pattern::Churning,
+            _ => Pattern::Varied,
+        };
         let workload =
-            Workload::start(client.clone(), settings, self.load, is_steady, random.random());
+            Workload::start(client.clone(), settings, self.load, pattern, random.random());
         if nodes.len() == self.nodes {
             scenario::play(
                 self,
@@ -209,7 +215,8 @@ impl Observe {
             (self.retention.as_millis() as i64, self.max_future.as_millis() as i64);
         let settings = Settings { retention_ms, max_future_ms, memory_bytes: None };
         let mut random = StdRng::seed_from_u64(self.seed);
-        let workload = Workload::start(client.clone(), settings, self.load, false, random.random());
+        let workload =
+            Workload::start(client.clone(), settings, self.load, Pattern::Varied, random.random());
         let scaling = async {
             loop {
                 tokio::time::sleep(self.scale_every.unwrap_or(Duration::MAX)).await;

@@ -3,7 +3,7 @@
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::history::{Answer, Record, Scope, Selection, Signal};
 use crate::send::{line, trace_id, unique_word};
@@ -68,9 +68,9 @@ impl Query {
             (Signal::Metrics, Scope::Service(service)) => format!("m{service}"),
             (Signal::Logs, Scope::All) => r#"{service_name=~".+"}"#.into(),
             (Signal::Logs, Scope::Service(service)) => format!(r#"{{service_name="{service}"}}"#),
-            (Signal::Metrics | Signal::Logs, Scope::Stream(stream)) => {
-                format!(r#"{{stream="{stream}"}}"#)
-            }
+            (Signal::Metrics, Scope::Stream(stream)) => format!(r#"{{stream="{stream}"}}"#),
+            // Unlike `stream`, this is a label that OTLP can set too.
+            (Signal::Logs, Scope::Stream(stream)) => format!(r#"{{container_name="{stream}"}}"#),
             (Signal::Traces, Scope::All) => "{}".into(),
             (Signal::Traces, Scope::Service(service)) => {
                 format!(r#"{{resource.service.name="{service}"}}"#)
@@ -118,7 +118,7 @@ impl Query {
                 look_up("/api/v1/label/stream/values", "match[]")
             }
             (Signal::Logs, Form::Streams, _) => {
-                look_up("/loki/api/v1/label/stream/values", "query")
+                look_up("/loki/api/v1/label/container_name/values", "query")
             }
             (Signal::Traces, Form::Streams, _) => {
                 look_up("/api/v2/search/tag/span.stream/values", "q")
@@ -143,7 +143,7 @@ impl Query {
             }
             (Signal::Logs, Form::Counts, _) => stepped(
                 "/loki/api/v1",
-                format!("sum by (stream) (count_over_time({selector}[{step}s]))"),
+                format!("sum by (container_name) (count_over_time({selector}[{step}s]))"),
             ),
             (Signal::Logs, Form::Sums, _) => stepped(
                 "/loki/api/v1",
@@ -245,6 +245,19 @@ fn whole(value: &Value) -> Result<u64> {
     Ok(number as u64)
 }
 
+/// A float, or the number that every part of a histogram holds.
+fn amount(value: &Value) -> Result<u64> {
+    let Some(sum) = value.get("sum") else { return whole(value) };
+    let is_whole = value["count"] == *sum && value["buckets"] == json!([[0, "1", "2", sum]]);
+    ensure!(is_whole, "no such histogram was sent: {value}");
+    whole(sum)
+}
+
+fn points_of(series: &Value) -> impl Iterator<Item = &Value> {
+    let many = items(&series["values"]).chain(items(&series["histograms"]));
+    many.chain(series.get("value")).chain(series.get("histogram"))
+}
+
 fn seconds_to_ms(value: &Value) -> Result<i64> {
     Ok((parsed::<f64>(value)? * 1000.0).round() as i64)
 }
@@ -259,11 +272,11 @@ fn samples(reply: &Value) -> Result<Vec<Record>> {
     let mut records = Vec::new();
     for series in items(&reply["data"]["result"]) {
         let stream = parsed(&series["metric"]["stream"])?;
-        for point in items(&series["values"]) {
+        for point in points_of(series) {
             records.push(Record {
                 stream,
                 time_ms: seconds_to_ms(&point[0])?,
-                id: whole(&point[1])?,
+                id: amount(&point[1])?,
             });
         }
     }
@@ -273,7 +286,7 @@ fn samples(reply: &Value) -> Result<Vec<Record>> {
 fn lines(reply: &Value) -> Result<Vec<Record>> {
     let mut records = Vec::new();
     for result in items(&reply["data"]["result"]) {
-        let stream = parsed(&result["stream"]["stream"])?;
+        let stream = parsed(&result["stream"]["container_name"])?;
         for entry in items(&result["values"]) {
             let id = entry[1].as_str().and_then(|text| text.split(['=', ' ']).nth(1)?.parse().ok());
             let id = id
@@ -321,11 +334,11 @@ fn prometheus_points(reply: &Value) -> Result<Vec<Point>> {
     for series in items(&reply["data"]["result"]) {
         let label = series["metric"].as_object().and_then(|labels| labels.values().next());
         let group = parsed(label.context("a series with no label")?)?;
-        for point in items(&series["values"]).chain(series.get("value")) {
+        for point in points_of(series) {
             points.push(Point {
                 group,
                 time_ms: seconds_to_ms(&point[0])?,
-                total: whole(&point[1])?,
+                total: amount(&point[1])?,
             });
         }
     }

@@ -17,6 +17,8 @@ use crate::network::{Callee, Cut, Direction};
 pub enum Scenario {
     /// Every fault, at every moment, two at a time
     Mixed,
+    /// The same faults, while 11 hours are replayed into one epoch, and series end and come back
+    Churn,
     /// A writer is paused or cut off for 40 s in mid-flush, and wakes with writes, a manifest and queries in hand
     Zombie,
     /// With clocks 90 s apart, records come hours late and re-batched, through nodes with stale maps, across cutovers
@@ -34,7 +36,7 @@ fn seconds(count: u64) -> Duration {
 pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
     let end = Instant::now() + run.duration;
     match run.scenario {
-        Scenario::Mixed => {
+        Scenario::Mixed | Scenario::Churn => {
             let random = StdRng::from_rng(&mut nemesis.random);
             let second = Nemesis {
                 cluster: nemesis.cluster.clone(),

@@ -1,40 +1,24 @@
 //! Records as write requests, and what the replies mean.
 
 use anyhow::{Context, Result};
-use prost::Message;
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 
 use crate::history::{Failure, Record, SERVICES, Signal};
+use crate::remote_write::{self, ZERO_THRESHOLD, is_histogram};
 
-#[derive(Message)]
-struct WriteRequest {
-    #[prost(message, repeated, tag = "1")]
-    series: Vec<Series>,
+/// Each attempt draws its own, so a retry may change protocol. Spans always go by OTLP.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Protocol {
+    /// Remote write 1.0, or Loki push.
+    Usual,
+    /// Remote write 2.0, or Loki push.
+    Newer,
+    Otlp,
 }
 
-#[derive(Message)]
-struct Series {
-    #[prost(message, repeated, tag = "1")]
-    labels: Vec<Label>,
-    #[prost(message, repeated, tag = "2")]
-    samples: Vec<Sample>,
-}
-
-#[derive(Message)]
-struct Label {
-    #[prost(string, tag = "1")]
-    name: String,
-    #[prost(string, tag = "2")]
-    value: String,
-}
-
-#[derive(Message)]
-struct Sample {
-    #[prost(double, tag = "1")]
-    value: f64,
-    #[prost(int64, tag = "2")]
-    time_ms: i64,
+impl Protocol {
+    pub const ALL: [Protocol; 3] = [Protocol::Usual, Protocol::Newer, Protocol::Otlp];
 }
 
 /// Each stream is one trace, so every trace straddles every epoch.
@@ -58,28 +42,34 @@ fn nanos(record: &Record) -> String {
     format!("{}000000", record.time_ms)
 }
 
-fn remote_write_series(record: &Record) -> Series {
-    let service = record.stream % SERVICES;
-    let labels = [
-        ("__name__", format!("m{service}")),
-        ("service", service.to_string()),
-        ("stream", record.stream.to_string()),
-    ];
-    Series {
-        labels: labels.map(|(name, value)| Label { name: name.into(), value }).into(),
-        samples: vec![Sample { value: record.id as f64, time_ms: record.time_ms }],
-    }
-}
-
 fn otlp_metric(record: &Record) -> Value {
     let service = record.stream % SERVICES;
     let attributes = [attribute("service", service), attribute("stream", record.stream)];
-    let point = json!({"timeUnixNano": nanos(record), "asDouble": record.id as f64, "attributes": attributes});
-    json!({"name": format!("m{service}"), "gauge": {"dataPoints": [point]}})
+    let mut point = json!({"timeUnixNano": nanos(record), "attributes": attributes});
+    let name = format!("m{service}");
+    if !is_histogram(record) {
+        point["asDouble"] = json!(record.id as f64);
+        return json!({"name": name, "gauge": {"dataPoints": [point]}});
+    }
+    point["count"] = json!(record.id.to_string());
+    point["sum"] = json!(record.id as f64);
+    point["zeroThreshold"] = json!(ZERO_THRESHOLD);
+    point["positive"] = json!({"offset": 0, "bucketCounts": [record.id.to_string()]});
+    json!({"name": name, "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [point]}})
+}
+
+fn otlp_lines(record: &Record) -> Value {
+    let attributes = [
+        attribute("service.name", record.stream % SERVICES),
+        attribute("container.name", record.stream),
+    ];
+    let line = json!({"timeUnixNano": nanos(record), "body": {"stringValue": line(record.id)}});
+    let lines = vec![line; Signal::Logs.copies(record.id) as usize];
+    json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": lines}]})
 }
 
 fn loki_stream(record: &Record) -> Value {
-    let labels = json!({"service_name": (record.stream % SERVICES).to_string(), "stream": record.stream.to_string()});
+    let labels = json!({"service_name": (record.stream % SERVICES).to_string(), "container_name": record.stream.to_string()});
     let values =
         vec![json!([nanos(record), line(record.id)]); Signal::Logs.copies(record.id) as usize];
     json!({"stream": labels, "values": values})
@@ -98,30 +88,30 @@ fn otlp_span(record: &Record) -> Value {
     json!({"resource": resource, "scopeSpans": [{"spans": [span]}]})
 }
 
-/// Samples go by OTLP or by remote write, so a retry may also change protocol.
 pub fn request(
     http: &Client,
     url: &str,
     signal: Signal,
     records: &[Record],
-    prefers_otlp: bool,
+    protocol: Protocol,
 ) -> RequestBuilder {
     let each = |encode: fn(&Record) -> Value| records.iter().map(encode).collect::<Vec<_>>();
     match signal {
-        Signal::Metrics if prefers_otlp => http.post(format!("{url}/v1/metrics")).json(
-            &json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": each(otlp_metric)}]}]}),
-        ),
+        Signal::Metrics if protocol == Protocol::Otlp => {
+            http.post(format!("{url}/v1/metrics")).json(
+                &json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": each(otlp_metric)}]}]}),
+            )
+        }
         Signal::Metrics => {
-            let body = WriteRequest { series: records.iter().map(remote_write_series).collect() }
-                .encode_to_vec();
+            let is_v2 = protocol == Protocol::Newer;
+            let message = if is_v2 { ";proto=io.prometheus.write.v2.Request" } else { "" };
             http.post(format!("{url}/api/v1/write"))
-                .header("content-type", "application/x-protobuf")
+                .header("content-type", format!("application/x-protobuf{message}"))
                 .header("content-encoding", "snappy")
-                .body(
-                    snap::raw::Encoder::new()
-                        .compress_vec(&body)
-                        .expect("a request is under 4 GiB"),
-                )
+                .body(remote_write::body(records, is_v2))
+        }
+        Signal::Logs if protocol == Protocol::Otlp => {
+            http.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": each(otlp_lines)}))
         }
         Signal::Logs => http
             .post(format!("{url}/loki/api/v1/push"))
@@ -159,7 +149,8 @@ pub fn refusals((status, body): (u16, String)) -> Result<(u64, String), Failure>
 fn rejected_by_otlp(body: &str) -> Result<u64> {
     let reply: Value = serde_json::from_str(body)?;
     let partial = &reply["partialSuccess"];
-    match partial.get("rejectedSpans").or(partial.get("rejectedDataPoints")) {
+    let names = ["rejectedSpans", "rejectedDataPoints", "rejectedLogRecords"];
+    match names.iter().find_map(|name| partial.get(name)) {
         Some(count) => Ok(count.as_str().context("the count is not a string")?.parse()?),
         None => Ok(0),
     }

@@ -16,12 +16,19 @@ use tokio_util::task::TaskTracker;
 use crate::client::{Client, PATIENCE, until};
 use crate::history::{Event, Record, SERVICES, STREAMS, Scope, Settings, Signal};
 use crate::query::{Form, Query};
+use crate::send::Protocol;
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
 const SKEW_MS: i64 = 90_000;
 /// Senders' queues are finite too.
 const BATCHES_IN_FLIGHT: usize = 400;
+/// An hour of sample time passes in 20 s, which is several flushes.
+const REPLAY_SPEED: i64 = 180;
+/// With eight turns in a round, a stream rests for well over the hour after which a series ends.
+const TURN_MS: i64 = 20 * 60_000;
+/// Time for a flush, and for a woken database to fall dormant again.
+const SETTLING: Duration = Duration::from_secs(5);
 const BALLAST_BATCH: u64 = 1000;
 const BALLAST_STREAMS: u64 = 20_000;
 
@@ -35,11 +42,22 @@ pub struct Load {
     pub ballast: u32,
 }
 
+/// Which records are sent.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pattern {
+    /// Mostly current records, among late and early ones, repeats and conflicts.
+    Varied,
+    /// Only current records, one for every stream, so that each request needs every range.
+    Steady,
+    /// A fast replay of the retained hours, in which streams take turns, so that series end and come back.
+    Churning,
+}
+
 pub struct Workload {
     client: Arc<Client>,
     settings: Settings,
-    /// Only current records, one for every stream, so that each request needs every range.
-    is_steady: bool,
+    pattern: Pattern,
+    started_ms: i64,
     next_id: AtomicU64,
     sent: [Mutex<Vec<Record>>; 3],
     in_flight: Semaphore,
@@ -52,14 +70,15 @@ impl Workload {
         client: Arc<Client>,
         settings: Settings,
         load: Load,
-        is_steady: bool,
+        pattern: Pattern,
         seed: u64,
     ) -> Arc<Self> {
         client.history.note(None, Event::Settings(settings.clone()));
         let this = Arc::new(Self {
+            started_ms: client.history.now_ms(),
             client,
             settings,
-            is_steady,
+            pattern,
             next_id: AtomicU64::new(1),
             sent: Default::default(),
             in_flight: Semaphore::new(BATCHES_IN_FLIGHT),
@@ -107,13 +126,17 @@ impl Workload {
         });
     }
 
+    fn is_steady(&self) -> bool {
+        self.pattern == Pattern::Steady
+    }
+
     fn new_record(&self, stream: u32, time_ms: i64) -> Record {
         Record { stream, time_ms, id: self.next_id.fetch_add(1, Ordering::Relaxed) }
     }
 
     /// New records within `spread_ms` before `time_ms`. Some fall on a whole second, where epochs and steps begin.
     fn new_records(&self, time_ms: i64, spread_ms: i64, random: &mut StdRng) -> Vec<Record> {
-        let count = if self.is_steady {
+        let count = if self.is_steady() {
             STREAMS
         } else {
             *[1, 2, 6, 20, STREAMS].choose(random).unwrap_or(&1)
@@ -121,7 +144,7 @@ impl Workload {
         let streams = (0..STREAMS).choose_multiple(random, count as usize);
         let record = |stream| {
             let time_ms = time_ms - random.random_range(0..spread_ms);
-            let is_round = !self.is_steady && random.random_ratio(1, 20);
+            let is_round = !self.is_steady() && random.random_ratio(1, 20);
             self.new_record(stream, if is_round { time_ms / 1000 * 1000 } else { time_ms })
         };
         streams.into_iter().map(record).collect()
@@ -139,11 +162,52 @@ impl Workload {
         records.into_iter().collect()
     }
 
+    /// The latest record of a stream that can have been stored. A writer may judge its repeats without a look-up.
+    fn newest(&self, signal: Signal, stream: u32) -> Option<Record> {
+        let limit_ms = self.client.history.now_ms() + self.settings.max_future_ms;
+        let sent = self.sent[signal as usize].lock();
+        let timely =
+            sent.iter().filter(|record| record.stream == stream && record.time_ms < limit_ms);
+        timely.max_by_key(|record| record.time_ms).copied()
+    }
+
+    /// The records again, or other content in their places.
+    fn repeats_or_rivals(&self, records: Vec<Record>, random: &mut StdRng) -> Vec<Record> {
+        if random.random() {
+            return records;
+        }
+        records.iter().map(|record| self.new_record(record.stream, record.time_ms)).collect()
+    }
+
+    /// Any write keeps its series from ending, so those out of turn are few and have one record.
+    fn churning_batch(&self, signal: Signal, random: &mut StdRng) -> Vec<Record> {
+        let run_ms = self.client.history.now_ms() - self.started_ms;
+        let replayed_ms = run_ms * REPLAY_SPEED % (self.settings.retention_ms - HOUR_MS);
+        let time_ms = self.started_ms - self.settings.retention_ms + HOUR_MS / 2 + replayed_ms;
+        let earlier = self.sent[signal as usize].lock().choose(random).copied();
+        let again = match (random.random_range(0..100), earlier) {
+            (0..20, Some(record)) => Some(record),
+            (20..30, Some(record)) => self.newest(signal, record.stream),
+            (30..35, Some(record)) => {
+                let time_ms = record.time_ms + random.random_range(-TURN_MS..TURN_MS);
+                return vec![self.new_record(record.stream, time_ms)];
+            }
+            _ => None,
+        };
+        if let Some(record) = again {
+            return self.repeats_or_rivals(vec![record], random);
+        }
+        let first = (replayed_ms / TURN_MS) as u32 * SERVICES % STREAMS;
+        (first..first + SERVICES).map(|stream| self.new_record(stream, time_ms)).collect()
+    }
+
     fn make_batch(&self, signal: Signal, random: &mut StdRng) -> Vec<Record> {
         let now_ms = self.client.history.now_ms();
         let Settings { retention_ms, max_future_ms, .. } = self.settings;
-        if self.is_steady {
-            return self.new_records(now_ms, 1, random);
+        match self.pattern {
+            Pattern::Steady => return self.new_records(now_ms, 1, random),
+            Pattern::Churning => return self.churning_batch(signal, random),
+            Pattern::Varied => {}
         }
         let (time_ms, spread_ms) = match random.random_range(0..100) {
             0..12 => return self.earlier_records(signal, random),
@@ -173,6 +237,11 @@ impl Workload {
             25..28 => (now_ms + SKEW_MS, 200),
             // Here records race the horizon, and with it the start of the next epoch.
             28..36 => (now_ms + max_future_ms + random.random_range(-6000..16_000), 1000),
+            36..44 => {
+                let streams = (0..STREAMS).choose_multiple(random, 4);
+                let newest = streams.into_iter().filter_map(|stream| self.newest(signal, stream));
+                return self.repeats_or_rivals(newest.collect(), random);
+            }
             _ => (now_ms, 200),
         };
         self.new_records(time_ms, spread_ms, random)
@@ -193,8 +262,27 @@ impl Workload {
         }
     }
 
-    /// Retries as agents do, on any node, and reads each part back as soon as it is acknowledged.
     async fn deliver(&self, signal: Signal, records: Vec<Record>, mut random: StdRng) {
+        let Some(&record) = records.choose(&mut random) else { return };
+        let is_late = record.time_ms < self.client.history.now_ms() - SKEW_MS;
+        if self.is_steady() || !random.random_ratio(if is_late { 4 } else { 1 }, 8) {
+            return self.send_until_answered(signal, records, random).await;
+        }
+        // One node gets one query before and after the write, so that a remembered result would show.
+        let step_ms = *[15_000, 60_000, HOUR_MS].choose(&mut random).unwrap_or(&HOUR_MS);
+        let times = (record.time_ms - step_ms, record.time_ms + step_ms);
+        let query = choose_query(signal, record, times, step_ms, &mut random);
+        let node = self.client.pick_node(&mut random);
+        self.client.read(node, query).await;
+        self.send_until_answered(signal, records, random).await;
+        for pause in [Duration::ZERO, SETTLING, SETTLING] {
+            sleep(pause).await;
+            self.client.read(node, query).await;
+        }
+    }
+
+    /// Retries as agents do, on any node, and reads each part back as soon as it is acknowledged.
+    async fn send_until_answered(&self, signal: Signal, records: Vec<Record>, mut random: StdRng) {
         self.sent[signal as usize].lock().extend(&records);
         let mut parts = vec![records];
         let mut stopped_ms = None;
@@ -207,9 +295,10 @@ impl Workload {
                 PATIENCE,
             ];
             let timeout =
-                timeouts[if self.is_steady { 2 } else { random.random_range(0..timeouts.len()) }];
+                timeouts[if self.is_steady() { 2 } else { random.random_range(0..timeouts.len()) }];
             let node = self.client.pick_node(&mut random);
-            if self.client.write(node, signal, &part, random.random_ratio(1, 4), timeout).await {
+            let protocol = Protocol::ALL[random.random_range(0..Protocol::ALL.len())];
+            if self.client.write(node, signal, &part, protocol, timeout).await {
                 let step_ms = *[1000, 5000, 15_000].choose(&mut random).unwrap_or(&1000);
                 self.read(
                     signal,
@@ -230,7 +319,7 @@ impl Workload {
                 );
                 return self.client.history.note(Some(node), Event::Stuck(problem));
             }
-            match if self.is_steady { 9 } else { random.random_range(0..10) } {
+            match if self.is_steady() { 9 } else { random.random_range(0..10) } {
                 // A sender that gives up leaves records that may be stored or not, but must not flicker.
                 0 => continue,
                 1 | 2 => {
@@ -253,21 +342,7 @@ impl Workload {
         random: &mut StdRng,
     ) {
         let node = self.client.pick_node(random);
-        let form = [Form::Listing, Form::Counts, Form::Sums][random.random_range(0..3)];
-        if signal != Signal::Metrics && random.random_ratio(1, 8) {
-            self.client.read(node, Query::seeking(signal, &record, form, step_ms)).await;
-            return;
-        }
-        let form = [form, form, form, form, Form::Listing, Form::Listing, Form::Streams]
-            [random.random_range(0..7)];
-        // Wide listings would fill the history, and a search lists whole traces.
-        let is_large = form == Form::Listing && (signal == Signal::Traces || step_ms > 15_000);
-        let scope = match random.random_range(0..if is_large { 30 } else { 3 }) {
-            0 if !is_large => Scope::All,
-            1 => Scope::Service(record.stream % SERVICES),
-            _ => Scope::Stream(record.stream),
-        };
-        self.client.read(node, Query::covering(signal, scope, form, times, step_ms)).await;
+        self.client.read(node, choose_query(signal, record, times, step_ms, random)).await;
     }
 
     /// Reads as dashboards do: the last seconds, the time around an earlier record, or everything.
@@ -340,4 +415,28 @@ impl Workload {
         };
         futures::stream::iter(reads).for_each_concurrent(6, read).await;
     }
+}
+
+/// Any kind of query that covers the record.
+fn choose_query(
+    signal: Signal,
+    record: Record,
+    times: (i64, i64),
+    step_ms: i64,
+    random: &mut StdRng,
+) -> Query {
+    let form = [Form::Listing, Form::Counts, Form::Sums][random.random_range(0..3)];
+    if signal != Signal::Metrics && random.random_ratio(1, 8) {
+        return Query::seeking(signal, &record, form, step_ms);
+    }
+    let form = [form, form, form, form, Form::Listing, Form::Listing, Form::Streams]
+        [random.random_range(0..7)];
+    // Wide listings would fill the history, and a search lists whole traces.
+    let is_large = form == Form::Listing && (signal == Signal::Traces || step_ms > 15_000);
+    let scope = match random.random_range(0..if is_large { 30 } else { 3 }) {
+        0 if !is_large => Scope::All,
+        1 => Scope::Service(record.stream % SERVICES),
+        _ => Scope::Stream(record.stream),
+    };
+    Query::covering(signal, scope, form, times, step_ms)
 }
