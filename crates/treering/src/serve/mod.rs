@@ -73,7 +73,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
-    peers.admit(&node.secret());
+    peers.admit(&node.secret(), &args.store);
     caches.attach_disk(disk, &node);
 
     let pool = MemoryPool::within(budget.queries, budget.headroom.clone());

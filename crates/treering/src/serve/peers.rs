@@ -24,6 +24,7 @@ use treering_cluster::{Node, Transport};
 use treering_core::{Error, Result};
 
 use super::scatter::Scatter;
+use crate::bucket::Bucket;
 
 const CLUSTER_PATH: &str = "/internal/v1/cluster";
 pub const TASK_PATH: &str = "/internal/v1/task";
@@ -51,15 +52,8 @@ impl Peers {
         Ok(Self { client: builder.build()?, sockets: Handle::current(), proof: OnceLock::new() })
     }
 
-    /// Learns the cluster's secret. The secret itself is never sent.
-    pub fn admit(&self, secret: &[u8; 32]) -> &HeaderValue {
-        self.proof.get_or_init(|| {
-            let digest = Sha256::new_with_prefix(PROOF_HEADER).chain_update(secret).finalize();
-            let mut proof =
-                HeaderValue::try_from(hex::encode(digest)).expect("hex is a valid header");
-            proof.set_sensitive(true);
-            proof
-        })
+    pub fn admit(&self, secret: &[u8; 32], bucket: &Bucket) {
+        self.proof.get_or_init(|| proof(secret, bucket));
     }
 
     pub async fn post(&self, address: &str, path: &str, chunks: Vec<Bytes>) -> Result<Bytes> {
@@ -89,6 +83,19 @@ impl Peers {
     }
 }
 
+/// Stands for the secret, which is never sent. A copy of a bucket has the original's secret and
+/// members, so the bucket's name is part of it, or a node on the copy would join the original.
+fn proof(secret: &[u8; 32], bucket: &Bucket) -> HeaderValue {
+    let name = bucket.to_string();
+    let digest = Sha256::new_with_prefix(PROOF_HEADER)
+        .chain_update(secret)
+        .chain_update(name.trim_end_matches('/'));
+    let mut proof =
+        HeaderValue::try_from(hex::encode(digest.finalize())).expect("hex is a valid header");
+    proof.set_sensitive(true);
+    proof
+}
+
 async fn check_proof(State(peers): State<Arc<Peers>>, request: Request, next: Next) -> Response {
     // Comparing digests takes a time that says nothing about the proof.
     let digest = |proof: &HeaderValue| Sha256::digest(proof);
@@ -103,5 +110,17 @@ async fn check_proof(State(peers): State<Arc<Peers>>, request: Request, next: Ne
 impl Transport for Peers {
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         self.post(address, CLUSTER_PATH, request).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_of_a_bucket_is_another_cluster() {
+        let of = |url: &str| proof(&[7; 32], &url.parse().unwrap());
+        assert_eq!(of("s3://telemetry/live"), of("s3://telemetry/live/"));
+        assert_ne!(of("s3://telemetry/live"), of("s3://telemetry/restored"));
     }
 }
