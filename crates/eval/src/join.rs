@@ -1,10 +1,11 @@
 //! Vector matching. Labels are matched once per series, but duplicates are judged step by step,
 //! so series that take turns under one signature are no error.
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, Query, Result};
 
-use crate::{Column, Grouping, Groups, Series};
+use crate::{Column, Grouping, Groups, Pacer, Series};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cardinality {
@@ -65,11 +66,24 @@ impl Matching {
         if op == SetOp::Or { judges.into_iter().chain(judged).collect() } else { judged }
     }
 
-    /// Pairs the series of two vectors and combines their values, left then right, at each step.
-    /// Results carry the labels of the left (or "many") side, less those that `keeps` refuses.
+    /// [`Self::join_paced`] in one go.
     pub fn join<C: Column>(
         &self,
         query: &Query,
+        sides: [&[Series<C>]; 2],
+        keeps: impl Fn(&str) -> bool,
+        combine: impl FnMut(C::Value, C::Value) -> Option<C::Value>,
+    ) -> Result<Vec<Series<C>>> {
+        let joined = self.join_paced(query, Pacer::never(), sides, keeps, combine);
+        joined.now_or_never().expect("only its pacer makes a join wait")
+    }
+
+    /// Pairs the series of two vectors and combines their values, left then right, at each step.
+    /// Results carry the labels of the left (or "many") side, less those that `keeps` refuses.
+    pub async fn join_paced<C: Column>(
+        &self,
+        query: &Query,
+        mut pacer: Pacer,
         [left, right]: [&[Series<C>]; 2],
         keeps: impl Fn(&str) -> bool,
         mut combine: impl FnMut(C::Value, C::Value) -> Option<C::Value>,
@@ -85,6 +99,7 @@ impl Matching {
             for series in all {
                 groups.group(&self.labels, series.labels.iter(), Default::default)[side]
                     .push(series);
+                pacer.series(0).await;
             }
         }
         let mut busy = None;
@@ -95,6 +110,7 @@ impl Matching {
                 let any = |step| filled || many_side.iter().any(|series| series.values.has(step));
                 let busy = busy.get_or_insert_with(|| (0..steps).map(any).collect::<Vec<_>>());
                 check_unique(&signature, &ones, busy, swapped)?;
+                pacer.series(ones.len() * steps).await;
             }
             // A side's stand-in is a series that is present wherever the whole side is missing.
             let stand_in = |fill: Option<f64>, side: &[&Series<C>]| {
@@ -107,11 +123,18 @@ impl Matching {
             let (extra_many, extra_one) = (stand_in(fill_many, &manys), stand_in(fill_one, &ones));
             let mut outputs = Groups::<(C, Vec<bool>, usize)>::default();
             let mut matched = vec![false; steps];
-            let real = manys.iter().flat_map(|&many| {
-                ones.iter().copied().chain(&extra_one).map(move |one| (many, one))
-            });
-            let filled = extra_many.iter().flat_map(|many| ones.iter().map(move |&o| (many, o)));
-            for (many, one) in real.chain(filled) {
+            let (real_manys, real_ones) = (manys.len(), ones.len());
+            let (mut manys, mut ones) = (manys, ones);
+            manys.extend(&extra_many);
+            ones.extend(&extra_one);
+            for pair in 0..manys.len() * ones.len() {
+                let (many, one) = (pair / ones.len(), pair % ones.len());
+                if (many, one) == (real_manys, real_ones) {
+                    // Two stand-ins make no result.
+                    continue;
+                }
+                pacer.series(steps).await;
+                let (many, one) = (manys[many], ones[one]);
                 let both = |&step: &usize| many.values.has(step) && one.values.has(step);
                 let Some(first) = (0..steps).find(both) else { continue };
                 let labels = self.result_labels(&many.labels, &one.labels, &keeps);

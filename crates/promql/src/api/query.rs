@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use treering_core::Result;
 use treering_eval::{
+    Pacer,
     http::now,
     json::{open_series, push_list, push_point, push_string, push_time},
     text::push_float,
@@ -59,10 +60,13 @@ async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
         call.millis("lookback_delta")?.filter(|&millis| millis > 0).unwrap_or(timing.lookback);
     let limit = call.limit()?;
     let timeout = call.millis("timeout")?.map(|millis| Duration::from_millis(millis.max(0) as u64));
-    let answer = evaluate(&*call.backend, &call.query, call.text(), timing);
-    let answer = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), answer).await;
-    let Answer { mut data, warnings, infos } = answer.map_err(|_| Failure::TimedOut)??;
+    let reply = tokio::time::timeout(timeout.unwrap_or(Duration::MAX), reply(&call, timing, limit));
+    Ok(reply.await.map_err(|_| Failure::TimedOut)??)
+}
 
+async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
+    let Answer { mut data, warnings, infos } =
+        evaluate(&*call.backend, &call.query, call.text(), timing).await?;
     let mut reply = Reply { warnings, infos, ..Reply::new() };
     let kind = match &mut data {
         Data::Scalar(_) => "scalar",
@@ -82,37 +86,58 @@ async fn run(call: Call, mut timing: Timing) -> Result<Reply, Failure> {
         }
     };
     reply.body.extend(["{\"resultType\":\"", kind, "\",\"result\":"]);
-    push_result(&mut reply.body, data, timing.start);
+    push_result(&mut reply.body, data, timing.start).await;
     reply.body.push('}');
     Ok(reply)
 }
 
-fn push_result(out: &mut String, data: Data, time: i64) {
+async fn push_result(out: &mut String, data: Data, time: i64) {
     match data {
         Data::Scalar(value) => push_point(out, time, value),
         Data::String(text) => push_timed(out, time, |out| push_string(out, &text)),
-        Data::Vector(all) => push_list(out, ["[", "]"], all, |out, (labels, value)| {
-            open_series(out, &labels);
-            out.push_str(if matches!(value, Value::Float(_)) {
-                ",\"value\":"
-            } else {
-                ",\"histogram\":"
-            });
-            push_value(out, &(time, value));
-            out.push('}');
-        }),
-        Data::Matrix(all) => push_list(out, ["[", "]"], all, |out, Points { labels, points }| {
-            open_series(out, &labels);
-            for (opening, floats) in [(",\"values\":[", true), (",\"histograms\":[", false)] {
-                let of_kind =
-                    points.iter().filter(|point| matches!(point.1, Value::Float(_)) == floats);
-                if of_kind.clone().next().is_some() {
-                    push_list(out, [opening, "]"], of_kind, push_value);
+        Data::Vector(all) => {
+            push_series(out, all, |out, (labels, value)| {
+                open_series(out, &labels);
+                out.push_str(if matches!(value, Value::Float(_)) {
+                    ",\"value\":"
+                } else {
+                    ",\"histogram\":"
+                });
+                push_value(out, &(time, value));
+                out.push('}');
+                1
+            })
+            .await
+        }
+        Data::Matrix(all) => {
+            push_series(out, all, |out, Points { labels, points }| {
+                open_series(out, &labels);
+                for (opening, floats) in [(",\"values\":[", true), (",\"histograms\":[", false)] {
+                    let of_kind =
+                        points.iter().filter(|point| matches!(point.1, Value::Float(_)) == floats);
+                    if of_kind.clone().next().is_some() {
+                        push_list(out, [opening, "]"], of_kind, push_value);
+                    }
                 }
-            }
-            out.push('}');
-        }),
+                out.push('}');
+                points.len()
+            })
+            .await
+        }
     }
+}
+
+/// Appends a list of series. `push` says how many points it wrote.
+async fn push_series<T>(out: &mut String, all: Vec<T>, push: impl Fn(&mut String, T) -> usize) {
+    let mut pacer = Pacer::default();
+    out.push('[');
+    for (index, series) in all.into_iter().enumerate() {
+        if index > 0 {
+            out.push(',');
+        }
+        pacer.series(push(out, series)).await;
+    }
+    out.push(']');
 }
 
 fn push_timed(out: &mut String, time: i64, push: impl FnOnce(&mut String)) {

@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use treering_core::Result;
-use treering_eval::merge_duplicates;
+use treering_eval::{Pacer, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -32,8 +32,8 @@ impl Engine<'_> {
         let start = async {
             let mut flow = self.flow(first, frame).await?;
             for link in simple {
-                flow =
-                    self.link(flow, link, self.flow(&link.operand, frame).await?, first.position)?;
+                let operand = self.flow(&link.operand, frame).await?;
+                flow = self.link(flow, link, operand, first.position).await?;
             }
             Ok(flow)
         };
@@ -55,19 +55,19 @@ impl Engine<'_> {
         let mut operands = operands.into_iter();
         let mut flow = operands.next().expect("the start is the first operand");
         for (link, operand) in rest.iter().zip(operands) {
-            flow = self.link(flow, link, operand, first.position)?;
+            flow = self.link(flow, link, operand, first.position).await?;
             tokio::task::yield_now().await;
         }
         Ok(flow)
     }
 
-    fn link(&self, left: Flow, link: &Link, right: Flow, position: Position) -> Result<Flow> {
+    async fn link(&self, left: Flow, link: &Link, right: Flow, position: Position) -> Result<Flow> {
         let operation = Operation { operator: link.operator, return_bool: link.return_bool };
         match (left, right) {
             (Flow::Vector(left), Flow::Vector(right)) => {
                 let joined = match link.operator {
                     Operator::Set(op) => link.matching.set(op, left, right),
-                    _ => self.join([left, right], link, operation, position)?,
+                    _ => self.join([left, right], link, operation, position).await?,
                 };
                 merge_duplicates(joined).map(Flow::Vector)
             }
@@ -75,7 +75,7 @@ impl Engine<'_> {
         }
     }
 
-    fn join(
+    async fn join(
         &self,
         mut sides: [Vec<Series>; 2],
         link: &Link,
@@ -95,7 +95,8 @@ impl Engine<'_> {
             }
             Some(value)
         };
-        let joined = link.matching.join(self.query, [&sides[0], &sides[1]], keeps, combine)?;
+        let (sides, pacer) = ([&sides[0][..], &sides[1]], Pacer::default());
+        let joined = link.matching.join_paced(self.query, pacer, sides, keeps, combine).await?;
         self.notes.lock().merge(notes);
         charged.map(|()| joined)
     }

@@ -14,7 +14,7 @@ use futures::{FutureExt, future::BoxFuture, future::try_join_all};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Backend, Error, Labels, Query, Result};
-use treering_eval::{BinaryOp, Column, Grid};
+use treering_eval::{BinaryOp, Column, Grid, Pacer};
 
 use crate::{
     Timing,
@@ -141,14 +141,17 @@ impl Engine<'_> {
 
     async fn matrix(&self, expr: &Expr, frame: Frame) -> Result<Data> {
         let all = settle(self.vector(expr, frame).await?)?;
-        let to_points = |Series { labels, values }| {
+        let (mut matrix, mut pacer) = (Vec::with_capacity(all.len()), Pacer::default());
+        for Series { labels, values } in all {
             let mut points = Vec::with_capacity(frame.grid.len);
             let steps = frame.grid.times().enumerate();
             points.extend(steps.filter_map(|(step, time)| Some((time, values.get(step)?))));
             points.shrink_to_fit();
-            self.query.charge(size_of_val(&*points)).map(|()| Points { labels, points })
-        };
-        Ok(sorted_matrix(all.into_iter().map(to_points).collect::<Result<_>>()?))
+            self.query.charge(size_of_val(&*points))?;
+            matrix.push(Points { labels, points });
+            pacer.series(frame.grid.len).await;
+        }
+        Ok(sorted_matrix(matrix))
     }
 
     /// Evaluates a scalar or an instant vector.

@@ -1,0 +1,58 @@
+//! Makes a long computation yield, which is what lets a time-out or a closed connection stop it.
+
+/// Around a millisecond of work.
+const POINTS_PER_TURN: usize = 16 << 10;
+/// Handling a series' labels costs about as much as this many of its points.
+const POINTS_PER_SERIES: usize = 16;
+
+pub struct Pacer {
+    points: usize,
+    points_per_turn: usize,
+}
+
+impl Default for Pacer {
+    fn default() -> Self {
+        Self { points: 0, points_per_turn: POINTS_PER_TURN }
+    }
+}
+
+impl Pacer {
+    /// For callers that cannot wait.
+    pub(crate) fn never() -> Self {
+        Self { points: 0, points_per_turn: usize::MAX }
+    }
+
+    /// Counts the work on one series, and yields if a turn's worth has been done.
+    pub async fn series(&mut self, points: usize) {
+        self.points += POINTS_PER_SERIES + points;
+        if self.points >= self.points_per_turn {
+            self.points = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use treering_core::{Labels, Query};
+
+    use crate::{Matching, Pacer, Series};
+
+    #[tokio::test]
+    async fn a_large_join_can_be_stopped_and_a_small_one_does_not_wait() {
+        let series = |n: usize| Series {
+            labels: Labels::from_pairs([("n", &*n.to_string())]),
+            values: vec![1.0; 100],
+        };
+        let (all, matching, query) =
+            ((0..2000).map(series).collect::<Vec<_>>(), Matching::default(), Query::default());
+        let join = |side| {
+            matching.join_paced(&query, Pacer::default(), [side; 2], |_| true, |a, b| Some(a + b))
+        };
+        assert!(join(&all[..10]).now_or_never().is_some());
+        assert!(join(&all).now_or_never().is_none());
+        let sums = join(&all).await.unwrap();
+        assert_eq!(sums.iter().filter(|series| series.values == [2.0; 100]).count(), all.len());
+    }
+}
