@@ -26,6 +26,9 @@ use crate::{
 const TENANT_COLUMN: usize = 0;
 const NEW_VALUE: u64 = 0;
 const NO_END: Tick = Tick(i32::MAX);
+/// A test that passes less than this share of a column's values is used to skip runs of rows.
+const MAX_RARE_SHARE: f32 = 0.25;
+const RUN_ROWS: usize = 32;
 
 /// A series' stored form (see [`crate::identity::pack_stored`]), at the time of its first sample.
 /// A series that has ended has it a second time, at its last. Both times are rounded outwards.
@@ -313,18 +316,27 @@ impl Dictionary {
         const FATAL: i64 = i32::MIN as i64;
         let mut scores = vec![0i64; self.pair_count()];
         let mut needed = 0;
+        // The pairs of which a row must have one, from the test that leaves least of its column.
+        let (mut rare, mut rare_share) = (None, MAX_RARE_SHARE);
         let mut apply = |pairs: Range<u32>, test: &dyn Fn(&str) -> bool| {
-            let (absent_passes, mut possible) = (test(""), false);
-            for pair in pairs {
+            let (absent_passes, mut passing) = (test(""), None::<Range<u32>>);
+            for pair in pairs.clone() {
                 let passes = test(self.label(pair).1);
-                possible |= passes;
+                if passes {
+                    passing.get_or_insert(pair..pair).end = pair + 1;
+                }
                 if passes != absent_passes {
                     let score = &mut scores[pair as usize];
                     *score = (*score + if passes { 1 } else { FATAL }).max(FATAL);
                 }
             }
             needed += i64::from(!absent_passes);
-            absent_passes || possible
+            let Some(passing) = passing else { return absent_passes };
+            let share = passing.len() as f32 / pairs.len() as f32;
+            if !absent_passes && share < rare_share {
+                (rare, rare_share) = (Some(passing), share);
+            }
+            true
         };
         let tenants = self.columns.get(TENANT_COLUMN).map_or(0..0, |column| column.1.clone());
         if !apply(tenants, &|value| value == tenant.as_str())
@@ -337,13 +349,36 @@ impl Dictionary {
             let start = self.ids.partition_point(|&id| id < range.first.0);
             let end = self.ids.partition_point(|&id| id <= range.last.0);
             let score = |row| self.row(row).iter().map(|&pair| scores[pair as usize]).sum::<i64>();
-            rows.extend((start..end).filter(|&row| score(row) == needed).map(|row| row as u32));
+            let mut test = |candidates: Range<usize>| {
+                rows.extend(candidates.filter(|&row| score(row) == needed).map(|row| row as u32));
+            };
+            match &rare {
+                Some(rare) => self.rows_near(start..end, rare).for_each(test),
+                None => test(start..end),
+            }
         }
         rows.retain(|&row| {
             let life = self.life(row as usize);
             life.last == i64::MAX || life.overlaps(time)
         });
         rows
+    }
+
+    /// The runs of some rows in which one of `pairs` is used. The search ignores where rows end,
+    /// so the compiler can test several pairs at once.
+    fn rows_near(
+        &self,
+        rows: Range<usize>,
+        pairs: &Range<u32>,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let (first, count, end) = (pairs.start, pairs.len() as u32, rows.end);
+        let runs = rows.step_by(RUN_ROWS).map(move |start| start..end.min(start + RUN_ROWS));
+        runs.filter(move |run| {
+            let used = self.row_starts[run.start] as usize..self.row_starts[run.end] as usize;
+            self.pairs[used]
+                .iter()
+                .fold(false, |any, pair| any | (pair.wrapping_sub(first) < count))
+        })
     }
 
     /// The pairs that have this name.

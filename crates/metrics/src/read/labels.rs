@@ -7,7 +7,7 @@
 use std::{iter, mem, ops::Range};
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{KeySet, Labels, Matcher, Result, Shard, TimeRange};
+use treering_core::{Key, KeyRange, KeySet, Labels, Matcher, Result, Shard, TimeRange};
 
 use super::{
     part::ids_by_source,
@@ -82,10 +82,12 @@ async fn texts(
         Result::<_>::Ok(plan)
     };
     if matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""])) {
-        // One series settles a text. So look for one in the files, before asking the writer for a
-        // sample of every series that it has.
-        let unsettled = texts.glance(&plan(shard.clone(), Detail::None).await?).await?;
-        shard = shard.within(&unsettled);
+        // One series settles a text. So look for one in the files, and then among the writer's
+        // newest series, before asking it for a sample of every series that it has.
+        for detail in [Detail::None, Detail::OneOfNewest] {
+            let unsettled = texts.glance(&plan(shard.clone(), detail).await?).await?;
+            shard = shard.within(&unsettled);
+        }
     }
     let plan = plan(shard, Detail::OneEach).await?;
     for ids in plan.slices() {
@@ -127,8 +129,8 @@ impl Texts<'_> {
 
     /// Confirms what the newest series of each text can. Returns the keys that may add more.
     async fn glance(&mut self, plan: &Plan) -> Result<KeySet> {
-        let mut unsettled = Vec::new();
-        for ids in plan.slices() {
+        let (mut unsettled, mut slices) = (Vec::new(), plan.slices().into_iter().peekable());
+        while let Some(ids) = slices.next() {
             let blocks = plan.dictionaries(&ids).await?;
             let (mut claimed, mut chosen) = (HashSet::default(), Vec::new());
             for block in blocks.iter().rev() {
@@ -138,9 +140,16 @@ impl Texts<'_> {
                 chosen.extend((claimed.len() > before).then(|| block.clone()));
             }
             self.confirm(plan, plan.find_in(&ids, chosen)?, GLANCED_ROUNDS).await?;
-            for (_, block) in blocks.iter().filter(|(_, block)| self.has_unconfirmed(block, plan)) {
-                let ends = block.ids.first().zip(block.ids.last());
-                unsettled.extend(ends.map(|(&first, &last)| whole_families(first, last)));
+            for (_, block) in &blocks {
+                let Some((&first, &last)) = block.ids.first().zip(block.ids.last()) else {
+                    continue;
+                };
+                // A block is judged in its last slice, since no earlier one can confirm all of it.
+                let own = KeyRange::new(Key(first), Key(last));
+                let continues = slices.peek().is_some_and(|next| next.overlaps(own));
+                if !continues && self.has_unconfirmed(block, plan) {
+                    unsettled.push(whole_families(first, last));
+                }
             }
         }
         Ok(unsettled.into_iter().collect())

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Small enough to stay near the processor's cache and to give every core a part.
-const MIN_PART_WEIGHT: f64 = (256 << 10) as f64;
+const MIN_PART_WEIGHT: f64 = (64 << 10) as f64;
 /// A part opens at least one block of every segment. It takes this many times their weight, so
 /// that most of what it opens is its own.
 const BLOCKS_PER_PART: f64 = 3.0;
@@ -47,7 +47,9 @@ pub async fn parts(plan: Arc<Plan>, mut slice: Slice) -> Result<Vec<Part>> {
     // Epochs and replicas number their series differently, so the parts of a joined slice open
     // many of the same blocks. Larger parts do that less often.
     let wished = if joined { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
-    let budget = wished.min(most as f64);
+    // The largest part sets the latency, so they are made equal.
+    let total: f64 = weights.iter().sum();
+    let budget = (total / (total / wished).round().max(1.0)).min(most as f64);
 
     let slice = Arc::new(slice);
     let (mut parts, mut start, mut end, mut weight) = (Vec::new(), 0, 0, 0.0);

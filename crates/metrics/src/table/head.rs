@@ -8,6 +8,7 @@ use std::{mem, sync::Arc};
 use foldhash::HashMap;
 use treering_core::{Key, KeySet, Labels};
 
+use super::picks::{Picks, Streaks};
 use crate::{
     codec::Value,
     identity::{family_of, series_id},
@@ -92,6 +93,7 @@ struct Family<V> {
     frozen: Option<SharedRows<V>>,
     /// Of the frozen rows and of the active ones.
     chains: Option<Box<[Chain; 2]>>,
+    streaks: Option<Box<[Streaks; 2]>>,
 }
 
 pub struct Head<V> {
@@ -121,7 +123,7 @@ impl<V: Value> Head<V> {
             self.records.push(record);
             self.active_bytes += size_of::<i64>() + size_of::<RecordNumber>();
         }
-        let empty = || Family { active: Vec::new(), frozen: None, chains: None };
+        let empty = || Family { active: Vec::new(), frozen: None, chains: None, streaks: None };
         let rows = &mut self.families.entry(family_of(id)).or_insert_with(empty).active;
         rows.push(Row { ordinal: id as u32, stamp: self.times.len() as u32 - 1, value });
     }
@@ -148,17 +150,26 @@ impl<V: Value> Head<V> {
         families
     }
 
-    /// A family's frozen rows, and its active rows up to a record.
-    pub fn rows(&self, family: u32, durable: RecordNumber) -> [Rows<'_, V>; 2] {
-        let Some(Family { active, frozen, .. }) = self.families.get(&family) else {
-            return Default::default();
-        };
+    /// Visits the picked ones of a family's frozen rows, and of its active rows up to a record.
+    pub fn visit_picked(
+        &mut self,
+        (family, picks): (u32, &Picks),
+        durable: RecordNumber,
+        mut visit: impl FnMut(&Row<V>, i64),
+    ) {
         let stamps = self.stamps_up_to(durable);
-        let end = active.partition_point(|row| row.stamp < stamps);
-        [
+        let Some(Family { active, frozen, streaks, .. }) = self.families.get_mut(&family) else {
+            return;
+        };
+        // Few rows are not yet durable, and a binary search would miss the cache at each step.
+        let end = active.iter().rposition(|row| row.stamp < stamps).map_or(0, |last| last + 1);
+        let lists: [Rows<'_, V>; 2] = [
             (frozen.as_ref().map_or(&[], |rows| rows), &self.frozen_times),
             (&active[..end], &self.times),
-        ]
+        ];
+        for (rows, streaks) in lists.into_iter().zip(&mut **streaks.get_or_insert_default()) {
+            streaks.visit(rows, picks, &mut visit);
+        }
     }
 
     fn stamps_up_to(&self, record: RecordNumber) -> u32 {
@@ -180,7 +191,7 @@ impl<V: Value> Head<V> {
             );
             let frozen = mem::replace(&mut family.active, later);
             family.frozen = (end > 0).then(|| Arc::new(frozen));
-            family.chains = None;
+            (family.chains, family.streaks) = (None, None);
             end > 0 || !family.active.is_empty()
         });
         self.frozen_bytes = mem::take(&mut self.active_bytes);
@@ -198,6 +209,9 @@ impl<V: Value> Head<V> {
     pub fn drop_frozen(&mut self) {
         self.families.retain(|_, family| {
             (family.frozen, family.chains) = (None, None);
+            if let Some(streaks) = &mut family.streaks {
+                streaks[0] = Streaks::default();
+            }
             // New series come in bursts, but samples keep coming.
             V::KIND != Labels::KIND || !family.active.is_empty()
         });

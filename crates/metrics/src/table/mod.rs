@@ -4,6 +4,7 @@ mod admit;
 mod ending;
 mod head;
 mod past;
+mod picks;
 mod record;
 mod recover;
 mod registry;
@@ -16,6 +17,7 @@ use std::{
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{
@@ -37,6 +39,7 @@ use admit::{Findings, Survey};
 use ending::Ending;
 use head::{Head, RecordNumber, Row, sort_into};
 use past::Pasts;
+use picks::Picks;
 use registry::Registry;
 
 /// Families are sorted and encoded this many rows at a time, to stay in the processor's cache.
@@ -55,6 +58,8 @@ pub enum Detail {
     None,
     OneEach,
     All,
+    /// One sample of the newest series of each family.
+    OneOfNewest,
 }
 
 struct State {
@@ -168,49 +173,40 @@ impl SampleTable {
     /// Appends a segment of the rows that may match, holding the lock for one family at a time.
     fn unflushed_kind<V: Value>(
         &self,
-        head: fn(&State) -> &Head<V>,
-        (ids, filter, durable): (&KeySet, &Filter, RecordNumber),
+        head: fn(&mut State) -> &mut Head<V>,
+        (ids, filter, durable, most_series): (&KeySet, &Filter, RecordNumber, usize),
+        picked: &mut HashMap<u32, Option<Picks>>,
         window: Millis,
         out: &mut Vec<u8>,
     ) {
-        let families = head(&self.state.lock()).families(ids);
+        let families = head(&mut self.state.lock()).families(ids);
         let (mut writer, mut samples) = (MessageWriter::default(), Samples::default());
-        let (mut rows, mut times, mut passes) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut rows, mut times, mut seen) = (Vec::new(), Vec::new(), Vec::new());
         for family in families {
-            let state = self.state.lock();
-            let Some(members) = state.registry.family(family) else { continue };
-            // Ordinals have gaps, so they share flags. The reader discards what passes in error.
-            let mask = (4 * members.ordinals.len()).next_power_of_two() - 1;
-            passes.clear();
-            passes.resize(mask + 1, false);
-            for (&ordinal, &signature) in members.ordinals.iter().zip(&members.signatures) {
-                if filter.signatures.may_match(signature) {
-                    passes[ordinal as usize & mask] = true;
-                }
+            let mut state = self.state.lock();
+            // The series of every row up to `durable` was registered before the first look.
+            let pick =
+                || Picks::among(state.registry.family(family)?, &filter.signatures, most_series);
+            let Some(picks) = picked.entry(family).or_insert_with(pick) else { continue };
+            let mask = picks.width() - 1;
+            if filter.detail != Detail::All {
+                seen.clear();
+                seen.resize(picks.width(), u32::MAX);
             }
-            if !passes.contains(&true) {
-                continue;
-            }
-            let mut seen =
-                vec![u32::MAX; if filter.detail == Detail::OneEach { mask + 1 } else { 0 }];
             rows.clear();
             times.clear();
-            for (all, stamps) in head(&state).rows(family, durable) {
-                for Row { ordinal, stamp, value } in all {
-                    let flag = *ordinal as usize & mask;
-                    if passes[flag]
-                        && let time_ms = stamps[*stamp as usize]
-                        && window.contains(time_ms)
-                        && seen.get_mut(flag).is_none_or(|s| mem::replace(s, *ordinal) != *ordinal)
-                    {
-                        if times.last() != Some(&time_ms) {
-                            times.push(time_ms);
-                        }
-                        let stamp = times.len() as u32 - 1;
-                        rows.push(Row { ordinal: *ordinal, stamp, value: value.clone() });
+            head(&mut state).visit_picked((family, picks), durable, |row, time_ms| {
+                let (ordinal, flag) = (row.ordinal, row.ordinal as usize & mask);
+                if window.contains(time_ms)
+                    && seen.get_mut(flag).is_none_or(|s| mem::replace(s, ordinal) != ordinal)
+                {
+                    if times.last() != Some(&time_ms) {
+                        times.push(time_ms);
                     }
+                    let stamp = times.len() as u32 - 1;
+                    rows.push(Row { ordinal, stamp, value: row.value.clone() });
                 }
-            }
+            });
             drop(state);
             sort_into(family, (&rows, &times), &mut samples);
             if samples.times.len() >= ENCODE_ROWS {
@@ -310,14 +306,21 @@ impl Table for SampleTable {
 
     fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
         let (ids, filter) = (ids_of(&selection.keys), wire::decode(&selection.filter)?);
-        let (wanted, window) = ((&ids, &filter, self.durable()), Millis::within(selection.time));
-        let mut out = Vec::new();
-        self.unflushed_kind(|state| &state.labels, wanted, Millis::ALL, &mut out);
+        let (wanted, window) =
+            ((&ids, &filter, self.durable(), usize::MAX), Millis::within(selection.time));
+        let (mut out, picked) = (Vec::new(), &mut HashMap::default());
+        self.unflushed_kind(|state| &mut state.labels, wanted, picked, Millis::ALL, &mut out);
         let no_ids = KeySet::default();
-        let wanted =
-            if filter.detail == Detail::None { (&no_ids, wanted.1, wanted.2) } else { wanted };
-        self.unflushed_kind(|state| &state.floats, wanted, window, &mut out);
-        self.unflushed_kind(|state| &state.histograms, wanted, window, &mut out);
+        let wanted = match filter.detail {
+            Detail::None => (&no_ids, wanted.1, wanted.2, 0),
+            Detail::OneOfNewest => {
+                picked.clear();
+                (&ids, wanted.1, wanted.2, 1)
+            }
+            Detail::OneEach | Detail::All => wanted,
+        };
+        self.unflushed_kind(|state| &mut state.floats, wanted, picked, window, &mut out);
+        self.unflushed_kind(|state| &mut state.histograms, wanted, picked, window, &mut out);
         Ok(out.into())
     }
 
