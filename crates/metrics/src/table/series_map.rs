@@ -157,7 +157,8 @@ impl SeriesMap {
     fn probe(&self, hash: u128) -> Result<usize, usize> {
         let (slots, mut position) = (self.slots(), self.home(hash));
         loop {
-            match { slots[position].tag } {
+            let tag = slots[position].tag;
+            match tag {
                 0 => return Err(position),
                 tag if tag | FLAGS == hash | FLAGS => return Ok(position),
                 _ => position = (position + 1) & (slots.len() - 1),
