@@ -120,7 +120,7 @@ impl Section<'_> {
 
 impl<'a> Part<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self> {
-        let mut rest = &bytes[..];
+        let mut rest = bytes;
         take_version(&mut rest, VERSION)?;
         Ok(Self { tenant: take_text(&mut rest)?, rest })
     }
