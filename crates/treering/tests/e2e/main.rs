@@ -5,6 +5,7 @@ mod access;
 mod clients;
 mod commands;
 mod deploy;
+mod fixture;
 mod harness;
 mod lifecycle;
 mod otlp_metrics;

@@ -8,7 +8,7 @@ use crate::{
     senders::{Sample, deliver, remote_write, series},
 };
 
-const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
+pub const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
 
 #[test]
 fn labels_are_put_in_order_and_a_bad_series_does_not_sink_its_neighbours() {
@@ -51,65 +51,65 @@ fn labels_are_put_in_order_and_a_bad_series_does_not_sink_its_neighbours() {
 }
 
 #[derive(Message)]
-struct Request {
+pub struct Request {
     #[prost(string, repeated, tag = "4")]
-    symbols: Vec<String>,
+    pub symbols: Vec<String>,
     #[prost(message, repeated, tag = "5")]
-    series: Vec<Series>,
+    pub series: Vec<Series>,
 }
 
 #[derive(Message)]
-struct Series {
+pub struct Series {
     #[prost(uint32, repeated, tag = "1")]
-    labels: Vec<u32>,
+    pub labels: Vec<u32>,
     #[prost(message, repeated, tag = "2")]
-    samples: Vec<Sample>,
+    pub samples: Vec<Sample>,
     #[prost(message, optional, tag = "3")]
-    histogram: Option<Histogram>,
+    pub histogram: Option<Histogram>,
     #[prost(message, optional, tag = "4")]
-    exemplar: Option<Exemplar>,
+    pub exemplar: Option<Exemplar>,
     #[prost(message, optional, tag = "5")]
-    metadata: Option<Metadata>,
+    pub metadata: Option<Metadata>,
 }
 
 #[derive(Message)]
-struct Histogram {
+pub struct Histogram {
     #[prost(uint64, tag = "1")]
-    count: u64,
+    pub count: u64,
     #[prost(double, tag = "3")]
-    sum: f64,
+    pub sum: f64,
     #[prost(message, optional, tag = "11")]
-    span: Option<Span>,
+    pub span: Option<Span>,
     #[prost(sint64, repeated, tag = "12")]
-    deltas: Vec<i64>,
+    pub deltas: Vec<i64>,
     #[prost(int64, tag = "15")]
-    millis: i64,
+    pub millis: i64,
 }
 
 #[derive(Message)]
-struct Span {
+pub struct Span {
     #[prost(sint32, tag = "1")]
-    offset: i32,
+    pub offset: i32,
     #[prost(uint32, tag = "2")]
-    length: u32,
+    pub length: u32,
 }
 
 #[derive(Message)]
-struct Exemplar {
+pub struct Exemplar {
     #[prost(uint32, repeated, tag = "1")]
-    labels: Vec<u32>,
+    pub labels: Vec<u32>,
     #[prost(double, tag = "2")]
-    value: f64,
+    pub value: f64,
     #[prost(int64, tag = "3")]
-    millis: i64,
+    pub millis: i64,
 }
 
 #[derive(Message)]
-struct Metadata {
+pub struct Metadata {
     #[prost(uint32, tag = "1")]
-    kind: u32,
+    pub kind: u32,
     #[prost(uint32, tag = "3")]
-    help: u32,
+    pub help: u32,
 }
 
 #[test]
