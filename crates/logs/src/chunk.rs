@@ -34,7 +34,7 @@ pub(crate) struct Chunk {
     /// Kept side by side, so that a reader passes over other streams without a cache miss each.
     pub sections: Vec<Place>,
     part_bytes: usize,
-    briefs: OnceLock<Briefs>,
+    gists: OnceLock<Gists>,
     searches: AtomicU32,
     sieve: OnceLock<Sieve>,
 }
@@ -50,7 +50,7 @@ pub(crate) struct Place {
 
 /// An entry without its text.
 #[derive(Clone, Copy)]
-pub(crate) struct Brief {
+pub(crate) struct Gist {
     pub time: i64,
     pub ordinal: u32,
     pub summary: [u8; SUMMARY_BYTES],
@@ -58,17 +58,17 @@ pub(crate) struct Brief {
     pub kind: u32,
 }
 
-pub(crate) struct Briefs {
-    all: Vec<Brief>,
+pub(crate) struct Gists {
+    all: Vec<Gist>,
     /// Zero, then where each section's end.
     bounds: Vec<u32>,
     /// For each kind, a part and the place in it of what follows a line.
     kinds: Vec<(u32, Range<u32>)>,
 }
 
-impl Briefs {
+impl Gists {
     fn new(chunk: &Chunk) -> Result<Self> {
-        let mut briefs = Self { all: Vec::new(), bounds: vec![0], kinds: Vec::new() };
+        let mut gists = Self { all: Vec::new(), bounds: vec![0], kinds: Vec::new() };
         let mut known = HashMap::new();
         for place in &chunk.sections {
             for entry in chunk.body(place)? {
@@ -78,15 +78,15 @@ impl Briefs {
                 let kind = *known.entry(rest).or_insert_with(|| {
                     let part = &chunk.parts[place.part as usize];
                     let start = (rest.as_ptr().addr() - part.as_ptr().addr()) as u32;
-                    briefs.kinds.push((place.part, start..start + rest.len() as u32));
-                    briefs.kinds.len() as u32 - 1
+                    gists.kinds.push((place.part, start..start + rest.len() as u32));
+                    gists.kinds.len() as u32 - 1
                 });
-                briefs.all.push(Brief { time, ordinal, summary, kind });
+                gists.all.push(Gist { time, ordinal, summary, kind });
             }
-            briefs.bounds.push(briefs.all.len() as u32);
+            gists.bounds.push(gists.all.len() as u32);
         }
-        briefs.all.shrink_to_fit();
-        Ok(briefs)
+        gists.all.shrink_to_fit();
+        Ok(gists)
     }
 
     pub fn kind_count(&self) -> usize {
@@ -104,7 +104,7 @@ impl Briefs {
     }
 
     #[inline]
-    pub fn of_section(&self, section: usize) -> &[Brief] {
+    pub fn of_section(&self, section: usize) -> &[Gist] {
         &self.all[self.bounds[section] as usize..self.bounds[section + 1] as usize]
     }
 }
@@ -142,9 +142,9 @@ impl Chunk {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        let briefs = self.briefs.get().map_or(0, Briefs::memory_bytes);
+        let gists = self.gists.get().map_or(0, Gists::memory_bytes);
         let sieve = self.sieve.get().map_or(0, |sieve| sieve.lanes.iter().map(Vec::len).sum());
-        self.part_bytes + briefs + sieve
+        self.part_bytes + gists + sieve
     }
 
     #[inline]
@@ -158,13 +158,13 @@ impl Chunk {
         4 * sections >= self.sections.len()
     }
 
-    /// Every entry's brief, if they are there already or if `make`.
-    pub fn briefs(&self, make: bool) -> Result<Option<&Briefs>> {
-        if make && self.briefs.get().is_none() {
-            let briefs = Briefs::new(self)?;
-            self.briefs.get_or_init(|| briefs);
+    /// Every entry's gist, if they are there already or if `make`.
+    pub fn gists(&self, make: bool) -> Result<Option<&Gists>> {
+        if make && self.gists.get().is_none() {
+            let gists = Gists::new(self)?;
+            self.gists.get_or_init(|| gists);
         }
-        Ok(self.briefs.get())
+        Ok(self.gists.get())
     }
 
     pub fn sieve(&self) -> Option<&Sieve> {

@@ -92,22 +92,22 @@ impl<'a> Search<'a> {
         if self.request.form == Form::Digest
             && self.test.leaves.is_empty()
             && limit.is_none()
-            && let Some(briefs) = chunk.briefs(is_much)?
+            && let Some(gists) = chunk.gists(is_much)?
         {
-            let mut kinds = vec![None; briefs.kind_count()];
+            let mut kinds = vec![None; gists.kind_count()];
             let mut projected = Vec::new();
             for (section, stream) in sections {
-                for brief in briefs.of_section(section) {
-                    if !self.time.contains(Timestamp(brief.time)) {
+                for gist in gists.of_section(section) {
+                    if !self.time.contains(Timestamp(gist.time)) {
                         continue;
                     }
-                    let place = kinds[brief.kind as usize].get_or_insert_with(|| {
-                        let (start, rest) = (projected.len(), briefs.after_line(chunk, brief.kind));
+                    let place = kinds[gist.kind as usize].get_or_insert_with(|| {
+                        let (start, rest) = (projected.len(), gists.after_line(chunk, gist.kind));
                         project(rest, metadata.as_deref(), &mut projected);
                         start..projected.len()
                     });
-                    let text = [&projected[place.clone()], &brief.summary];
-                    self.found[stream].entries.push(brief.time, brief.ordinal, text);
+                    let text = [&projected[place.clone()], &gist.summary];
+                    self.found[stream].entries.push(gist.time, gist.ordinal, text);
                 }
             }
             return Ok(());
