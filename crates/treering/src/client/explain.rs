@@ -8,8 +8,8 @@ use serde_json::json;
 use treering_core::Stats;
 
 use super::{print, question::Question, table};
+use crate::serve::STATS_HEADER;
 
-const STATS_HEADER: &str = "x-treering-stats";
 /// S3's list price. Queries only read.
 const DOLLARS_PER_MILLION_GETS: f64 = 0.4;
 

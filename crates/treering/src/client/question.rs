@@ -125,7 +125,7 @@ impl Question {
         parameters.push((if language == Language::Traceql { "q" } else { "query" }, query.into()));
         let request = self.target.request(Method::GET, &path)?.query(&parameters);
         Ok(request
-            .header("x-scope-orgid", self.tenant.as_ref().map_or("", Tenant::as_str))
+            .header(crate::serve::TENANT_HEADER, self.tenant.as_ref().map_or("", Tenant::as_str))
             .header("x-loki-response-encoding-flags", "categorize-labels"))
     }
 }

@@ -24,6 +24,9 @@ use treering_cluster::{Clock, Env, Node, Runtimes, SystemClock};
 use treering_core::{Backend, Cache, MemoryPool, Timestamp};
 use treering_ingest::Ingest;
 
+pub use self::{
+    access::TENANT_HEADER, args::Args, memory::default_memory_bytes, queries::STATS_HEADER,
+};
 use self::{
     access::{Access, Right},
     admin::Admin,
@@ -36,7 +39,6 @@ use self::{
     telemetry::Telemetry,
     threads::Threads,
 };
-pub use self::{args::Args, memory::default_memory_bytes};
 use crate::{bucket::Traffic, signals};
 
 pub fn run(args: Args) -> Result<()> {
