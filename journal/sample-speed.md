@@ -75,3 +75,44 @@ target of 500 B:
 The high peaks came in the first seconds, when every series was new, the node stalled, and requests piled up. Some stalls
 showed the kernel compacting memory to find huge pages. In the first run 1.1 GB of what stayed was huge pages. With
 128 MiB of cache, dashboards missed it and took 250 ms or more, against 21 to 40 ms at the median in the other two runs.
+
+## Reading a few series of many
+
+One node took 1.5M series on schedule for 70 s, with 20 dashboard queries a second. `SampleTable::unflushed` was 39% of query
+CPU: it read every unflushed row of a metric to find one service's, and held the table's lock for a whole family meanwhile.
+Old and new builds, without LTO, ran side by side on a machine with one to two runnable threads a core.
+
+| | Before | After |
+| --- | --- | --- |
+| Dashboard p50, ms, in two pairs of runs | 9.3, 10.1 | 7.8, 7.9 |
+| Dashboard p99, ms | 74, 92 | 75, 131 |
+| CPU of the query threads in those runs, s | 15.0, 17.2 | 12.6, 15.0 |
+| Metric names with no selector, CPU ms | 458 | 159 |
+| Label names with no selector | 499 | 140 |
+| `count` of every series of the largest metric | 769 | 793 |
+
+The old build was already under 20 ms here, so the 21 to 40 ms above was probably the busier machine. On the suite's 360,000
+series, unpinned, with two rounds each:
+
+| | CPU ms before | After | p50 ms before | After |
+| --- | --- | --- | --- | --- |
+| One metric of one service | 1.4, 1.7 | 1.5, 1.5 | 1.7, 1.8 | 1.9, 1.8 |
+| `sum(rate)` of 1,000 series | 14, 13 | 12, 12 | 6.5, 5.9 | 5.1, 5.4 |
+| `histogram_quantile` of 10,000 | 56, 55 | 53, 59 | 20, 20 | 14, 13 |
+| `sum(rate)` of 100,000 | 350, 333 | 296, 289 | 39, 33 | 31, 32 |
+
+VictoriaMetrics was not run again, nor was the small cache.
+
+- **Streaks** of consecutive ordinals let a reader skip unflushed rows. Alone they gained almost nothing: the time moved to
+  two cache misses for each picked row. Loading the picked rows' times in a loop of their own cut that function from 18% of
+  the process to 6%. Where one series in eight or more is picked, a plain scan is used.
+- **Blocks of labels** are searched for the rarest matcher's pairs before any row is scored.
+- **Parts** are of equal size, from 64,000 samples. With 256,000, a shard of the quantile had one large part and a small one.
+- **Look-ups** ask the writer for one sample of each family's newest series before asking for every series'. That first made
+  them slower, because a block that straddled two slices was judged in the first, and so always left in doubt. With that
+  fixed they took 114 CPU ms, and 724 with the new step turned off.
+- **The lock** is offered to writes after every 65,536 signatures or rows, or eight times as many rows where streaks skip
+  most. A reader whose rows were frozen or dropped meanwhile starts the family again. The tables predate this.
+  One run with it had a dashboard p50 of 7.8 ms.
+- **No cache of decoded plain blocks** was built. Decoding them is 13 to 17% of `sum(rate)` of 1,000 series, and a second
+  copy would crowd a small cache.

@@ -2,7 +2,8 @@
 
 use futures::future::try_join_all;
 use treering_core::{
-    FileMeta, KeySet, Labels, Matcher, Query, Result, Shard, Signal, Snapshot, TimeRange, wire,
+    Charge, FileMeta, KeySet, Labels, Matcher, Query, Result, Shard, Signal, Snapshot, TimeRange,
+    wire,
 };
 
 use crate::{
@@ -22,6 +23,7 @@ pub struct Source {
     pub labels: Vec<Segment>,
     pub floats: Vec<Segment>,
     pub histograms: Vec<Segment>,
+    _unflushed: Charge,
 }
 
 impl Source {
@@ -50,6 +52,8 @@ impl Source {
     ) -> Result<Option<Self>> {
         let Snapshot { bounds, files, list, unflushed, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
+        let mut charge = Charge::new(query);
+        charge.add(unflushed.len())?;
         let time = time.intersect(bounds.time);
         let needed = |file: &&FileMeta| {
             file.kind != Mark::KIND && keys.overlaps(file.keys) && time.overlaps(file.time)
@@ -73,6 +77,12 @@ impl Source {
                 segments.push(Segment::from_message(&unflushed, &mut cursor)?);
             }
         }
-        Ok(Some(Self { window: Millis::within(time), labels, floats, histograms }))
+        Ok(Some(Self {
+            window: Millis::within(time),
+            labels,
+            floats,
+            histograms,
+            _unflushed: charge,
+        }))
     }
 }

@@ -8,7 +8,7 @@ use std::{mem, sync::Arc};
 use foldhash::HashMap;
 use treering_core::{Key, KeySet, Labels};
 
-use super::picks::{Picks, Streaks};
+use super::picks::{Picks, Place, Streaks};
 use crate::{
     codec::Value,
     identity::{family_of, series_id},
@@ -104,12 +104,14 @@ pub struct Head<V> {
     frozen_times: SharedTimes,
     active_bytes: usize,
     frozen_bytes: usize,
+    /// Counts the times that rows have moved or gone, which makes readers' places void.
+    pub moves: u64,
 }
 
 impl<V> Default for Head<V> {
     fn default() -> Self {
         let (families, times, records, frozen_times) = Default::default();
-        Self { families, times, records, frozen_times, active_bytes: 0, frozen_bytes: 0 }
+        Self { families, times, records, frozen_times, active_bytes: 0, frozen_bytes: 0, moves: 0 }
     }
 }
 
@@ -151,15 +153,17 @@ impl<V: Value> Head<V> {
     }
 
     /// Visits the picked ones of a family's frozen rows, and of its active rows up to a record.
+    /// Reads up to `most_rows` of each list from `places` on, and returns whether any are left.
     pub fn visit_picked(
         &mut self,
         (family, picks): (u32, &Picks),
         durable: RecordNumber,
+        (places, most_rows): (&mut [Place; 2], usize),
         mut visit: impl FnMut(&Row<V>, i64),
-    ) {
+    ) -> bool {
         let stamps = self.stamps_up_to(durable);
         let Some(Family { active, frozen, streaks, .. }) = self.families.get_mut(&family) else {
-            return;
+            return false;
         };
         // Few rows are not yet durable, and a binary search would miss the cache at each step.
         let end = active.iter().rposition(|row| row.stamp < stamps).map_or(0, |last| last + 1);
@@ -167,9 +171,17 @@ impl<V: Value> Head<V> {
             (frozen.as_ref().map_or(&[], |rows| rows), &self.frozen_times),
             (&active[..end], &self.times),
         ];
-        for (rows, streaks) in lists.into_iter().zip(&mut **streaks.get_or_insert_default()) {
-            streaks.visit(rows, picks, &mut visit);
+        let streaks = &mut **streaks.get_or_insert_default();
+        for (((rows, times), streaks), place) in lists.into_iter().zip(streaks).zip(places) {
+            let end = rows.len().min(place.row.saturating_add(most_rows));
+            if place.row < end {
+                streaks.visit((&rows[..end], times), picks, place, &mut visit);
+            }
+            if end < rows.len() {
+                return true;
+            }
         }
+        false
     }
 
     fn stamps_up_to(&self, record: RecordNumber) -> u32 {
@@ -179,6 +191,7 @@ impl<V: Value> Head<V> {
     /// Freezes the rows up to a record.
     pub fn freeze(&mut self, durable: RecordNumber) {
         let stamps = self.stamps_up_to(durable);
+        self.moves += 1;
         self.records.drain(..stamps as usize);
         let later = self.times.split_off(stamps as usize);
         self.frozen_times = mem::replace(&mut self.times, later).into();
@@ -207,6 +220,7 @@ impl<V: Value> Head<V> {
     }
 
     pub fn drop_frozen(&mut self) {
+        self.moves += 1;
         self.families.retain(|_, family| {
             (family.frozen, family.chains) = (None, None);
             if let Some(streaks) = &mut family.streaks {

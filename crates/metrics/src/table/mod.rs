@@ -18,7 +18,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use foldhash::HashMap;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Result, Selection,
@@ -170,12 +170,12 @@ impl SampleTable {
         Ok(())
     }
 
-    /// Appends a segment of the rows that may match, holding the lock for one family at a time.
+    /// Appends a segment of the rows that may match, holding the lock for a short turn at a time.
     fn unflushed_kind<V: Value>(
         &self,
         head: fn(&mut State) -> &mut Head<V>,
         (ids, filter, durable, most_series): (&KeySet, &Filter, RecordNumber, usize),
-        picked: &mut HashMap<u32, Option<Picks>>,
+        picked: &mut HashMap<u32, Picks>,
         window: Millis,
         out: &mut Vec<u8>,
     ) {
@@ -185,28 +185,54 @@ impl SampleTable {
         for family in families {
             let mut state = self.state.lock();
             // The series of every row up to `durable` was registered before the first look.
-            let pick =
-                || Picks::among(state.registry.family(family)?, &filter.signatures, most_series);
-            let Some(picks) = picked.entry(family).or_insert_with(pick) else { continue };
-            let mask = picks.width() - 1;
-            if filter.detail != Detail::All {
-                seen.clear();
-                seen.resize(picks.width(), u32::MAX);
-            }
-            rows.clear();
-            times.clear();
-            head(&mut state).visit_picked((family, picks), durable, |row, time_ms| {
-                let (ordinal, flag) = (row.ordinal, row.ordinal as usize & mask);
-                if window.contains(time_ms)
-                    && seen.get_mut(flag).is_none_or(|s| mem::replace(s, ordinal) != ordinal)
+            let picks = picked.entry(family).or_insert_with(|| {
+                let mut picks = Picks::default();
+                while let Some(members) = state.registry.family(family)
+                    && picks.add(members, &filter.signatures, most_series)
                 {
-                    if times.last() != Some(&time_ms) {
-                        times.push(time_ms);
-                    }
-                    let stamp = times.len() as u32 - 1;
-                    rows.push(Row { ordinal, stamp, value: row.value.clone() });
+                    MutexGuard::bump(&mut state);
                 }
+                picks
             });
+            if picks.is_empty() {
+                continue;
+            }
+            let (mask, mut turn_rows) = (picks.width() - 1, picks.turn_rows());
+            'restart: loop {
+                if filter.detail != Detail::All {
+                    seen.clear();
+                    seen.resize(picks.width(), u32::MAX);
+                }
+                rows.clear();
+                times.clear();
+                let mut keep = |row: &Row<V>, time_ms| {
+                    let (ordinal, flag) = (row.ordinal, row.ordinal as usize & mask);
+                    if window.contains(time_ms)
+                        && seen.get_mut(flag).is_none_or(|s| mem::replace(s, ordinal) != ordinal)
+                    {
+                        if times.last() != Some(&time_ms) {
+                            times.push(time_ms);
+                        }
+                        let stamp = times.len() as u32 - 1;
+                        rows.push(Row { ordinal, stamp, value: row.value.clone() });
+                    }
+                };
+                let (moves, mut places) = (head(&mut state).moves, Default::default());
+                while head(&mut state).visit_picked(
+                    (family, picks),
+                    durable,
+                    (&mut places, turn_rows),
+                    &mut keep,
+                ) {
+                    MutexGuard::bump(&mut state);
+                    if head(&mut state).moves != moves {
+                        // Longer turns, so that flushes cannot keep a reader from finishing.
+                        turn_rows = turn_rows.saturating_mul(2);
+                        continue 'restart;
+                    }
+                }
+                break;
+            }
             drop(state);
             sort_into(family, (&rows, &times), &mut samples);
             if samples.times.len() >= ENCODE_ROWS {

@@ -15,32 +15,55 @@ const MIN_MEAN_ROWS: usize = 4;
 const FREE_STREAKS: usize = 64;
 const DENSE_ONE_IN: usize = 8;
 const BATCH_ROWS: usize = 512;
+/// Under a millisecond of reading rows or signatures.
+const TURN_ROWS: usize = 64 << 10;
 
 /// The ordinals that a reader may want. Ordinals have gaps, so they share bits, and the reader
 /// discards what passes in error.
+#[derive(Default)]
 pub struct Picks {
     words: Vec<u32>,
+    count: usize,
+    /// Members from this ordinal on have been looked at.
+    lowest: Option<u32>,
     /// So many are picked that reading every row is faster than finding them.
     is_dense: bool,
 }
 
 impl Picks {
-    /// The newest members that may match, up to `most` of them.
-    pub fn among(members: &Family, filter: &SignatureFilter, most: usize) -> Option<Self> {
-        let words = vec![0; (members.ordinals.len() / 8).next_power_of_two()];
-        let mut picks = Self { words, is_dense: false };
-        let mut count = 0;
-        for (index, &signature) in members.signatures.iter().enumerate().rev() {
+    /// Picks the newest members that may match, up to `most`, a turn's worth at a time. Members
+    /// may come and go between turns. Returns whether any are left to look at.
+    pub fn add(&mut self, members: &Family, filter: &SignatureFilter, most: usize) -> bool {
+        let ordinals = &members.ordinals;
+        let end = match self.lowest {
+            Some(lowest) => ordinals.partition_point(|&ordinal| ordinal < lowest),
+            None => {
+                self.words = vec![0; (ordinals.len() / 8).next_power_of_two()];
+                ordinals.len()
+            }
+        };
+        let start = end.saturating_sub(TURN_ROWS);
+        for (index, &signature) in members.signatures[start..end].iter().enumerate().rev() {
             if filter.may_match(signature) {
-                picks.insert(members.ordinals[index]);
-                count += 1;
-                if count == most {
+                self.insert(ordinals[start + index]);
+                self.count += 1;
+                if self.count == most {
                     break;
                 }
             }
         }
-        picks.is_dense = count * DENSE_ONE_IN >= members.ordinals.len();
-        (count > 0).then_some(picks)
+        self.lowest = ordinals.get(start).copied();
+        self.is_dense = self.count * DENSE_ONE_IN >= ordinals.len();
+        start > 0 && self.count < most
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    /// How many rows to read before writes get the lock back.
+    pub fn turn_rows(&self) -> usize {
+        if self.is_dense { TURN_ROWS } else { TURN_ROWS * DENSE_ONE_IN }
     }
 
     fn insert(&mut self, ordinal: u32) {
@@ -87,17 +110,28 @@ pub struct Streaks {
     covered: usize,
 }
 
+/// How far a reader has come in one list of rows.
+#[derive(Default)]
+pub struct Place {
+    pub row: usize,
+    /// A streak that begins at or before `row`, and its first row.
+    streak: usize,
+    streak_row: usize,
+}
+
 impl Streaks {
-    /// Visits the picked rows in order, each with its time. There may be fewer rows than in an
-    /// earlier call.
+    /// Visits the picked rows from `place` on, in order, each with its time. Another reader may
+    /// have been given more rows.
     pub fn visit<V>(
         &mut self,
         (rows, times): Rows<'_, V>,
         picks: &Picks,
+        place: &mut Place,
         mut visit: impl FnMut(&Row<V>, i64),
     ) {
+        let first = std::mem::replace(&mut place.row, rows.len());
         if picks.is_dense {
-            let picked = rows.iter().filter(|row| picks.contains(row.ordinal));
+            let picked = rows[first..].iter().filter(|row| picks.contains(row.ordinal));
             return picked.for_each(|row| visit(row, times[row.stamp as usize]));
         }
         let (mut batch, mut batch_times) = (Vec::new(), Vec::new());
@@ -110,9 +144,14 @@ impl Streaks {
                 .for_each(|(row, time_ms)| visit(row, time_ms));
         };
         self.extend(rows);
-        let mut start = 0;
-        for &streak in &self.list {
-            let mut picked = picks.within(streak);
+        let mut start = place.streak_row;
+        for (index, &streak) in self.list.iter().enumerate().skip(place.streak) {
+            if start >= rows.len() {
+                break;
+            }
+            (place.streak, place.streak_row) = (index, start);
+            let unread = u64::MAX << first.saturating_sub(start).min(WORD_BITS as usize);
+            let mut picked = picks.within(streak) & unread;
             while picked != 0 {
                 batch.extend(rows.get(start + picked.trailing_zeros() as usize));
                 picked &= picked - 1;
@@ -122,7 +161,7 @@ impl Streaks {
                 drain(&mut batch);
             }
         }
-        for rest in rows.get(self.covered..).unwrap_or_default().chunks(BATCH_ROWS) {
+        for rest in rows.get(self.covered.max(first)..).unwrap_or_default().chunks(BATCH_ROWS) {
             drain(&mut batch);
             batch.extend(rest.iter().filter(|row| picks.contains(row.ordinal)));
         }
@@ -168,7 +207,8 @@ mod tests {
                     }
                 }
                 let words = vec![0; 1 << random.random_range(0..6)];
-                let mut picks = Picks { words, is_dense: random.random_ratio(1, 8) };
+                let mut picks =
+                    Picks { words, is_dense: random.random_ratio(1, 8), ..Picks::default() };
                 let (width, mut bits) = (picks.width() as u32, Vec::new());
                 for _ in 0..random.random_range(0..20) {
                     let ordinal = base + random.random_range(0..600);
@@ -177,7 +217,16 @@ mod tests {
                 }
                 let (durable, mut found) =
                     (&rows[..random.random_range(0..=rows.len())], Vec::new());
-                streaks.visit((durable, &[0]), &picks, |row, _| found.push(row.value));
+                let mut place = Place::default();
+                while place.row < durable.len() {
+                    let turn =
+                        &durable[..durable.len().min(place.row + random.random_range(1..200))];
+                    streaks.visit((turn, &[0]), &picks, &mut place, |row, _| found.push(row.value));
+                    if random.random_ratio(1, 8) {
+                        // Another reader's turn.
+                        streaks.extend(&rows[..random.random_range(0..=rows.len())]);
+                    }
+                }
                 let picked = durable.iter().filter(|row| bits.contains(&(row.ordinal % width)));
                 assert_eq!(found, picked.map(|row| row.value).collect::<Vec<_>>(), "seed {seed}");
             }

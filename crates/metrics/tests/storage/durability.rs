@@ -209,3 +209,25 @@ async fn new_series_take_little_of_the_log_and_replay() {
     successor.table.apply(record).unwrap();
     assert_eq!(successor.count().await, rows.len());
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_long_read_of_unflushed_samples_misses_none_while_rows_are_frozen_and_flushed() {
+    // Each quarter of the name has more series than a reader handles in one turn of the lock.
+    const SERIES: usize = 280_000;
+    let database = Stepped::new().await;
+    let series: Vec<_> = (0..SERIES).map(|pod| labels(&format!("up,pod={pod}"))).collect();
+    for scrape in 1..=3 {
+        let rows: Vec<_> = series.iter().map(|own| (own.clone(), scrape, float(1.0))).collect();
+        let _write = database.start(&rows);
+        database.store_next();
+    }
+    let reader = database.clone();
+    let counted = tokio::spawn(async move { reader.count().await });
+    let mut sequence = 0;
+    while !counted.is_finished() {
+        sequence += 1;
+        database.table.freeze();
+        database.table.committed(database.list_flush(sequence).await, true);
+    }
+    assert_eq!(counted.await.unwrap(), 3 * SERIES);
+}
