@@ -1,0 +1,37 @@
+# What the incident broke on separate machines
+
+**Problem.** On one machine the incident passed at 3% of Larkspur with 48 nodes, and every signal met its CPU target. None of
+that said what happens at full load with a network in between. The machines were virtual, with 4 or 8 cores, at least 4 ms
+apart. Each could send about 110 MB/s, through a tunnel that runs on its own cores, and touching fresh memory cost 3.8 s a GB.
+
+## Five runs
+
+| Run | Load | Result | Cause, and how it was found | Change |
+| --- | --- | --- | --- | --- |
+| 1 | Half of Larkspur on 6 writers | Collapse: acknowledgments took up to 130 s, with CPUs half idle | One writer logged 5.6 GB in 200 s. Parts crossed its link twice, uncompressed, at 420 bytes a span. Requests timed out at 4.5 s, their parts were stored anyway, and the retries were stored again. | Parts are compressed once, with zstd level 1, for both the network and the log. A log that is far behind refuses writes. |
+| 2 | Larkspur on 12 | 60 s of collapse from the cold start, then it caught up at three times the rate. Two leases lost, 333 hedges for 231 slots on one node | Per-thread CPU: the socket threads used more than the gateway. They also ran the tables' checks, so a burst of 18M new series delayed log PUTs and heartbeats, and hedges then tripled the bytes. | Tables have threads of their own. A part that has waited 750 ms for one is refused, which brakes its flow. A hedge waits for twice the usual PUT time. |
+| 3 | The same | Absorbed the cold start in 24 s, with 1 or 2 hedges a node and no lease lost. Steady p99 was 530 to 930 ms at a 250 ms log tick | Hops and slot transfer add about 100 ms to what the simulation shows. | The tick is 200 ms, for $156 more a month. |
+| 4 | The whole incident | The 12 old databases carried up to 2.7 times the load, then fell behind and stayed behind, on machines that were half idle. The run ended when the in-memory store ran out of memory | Only the four databases with the hottest names refused parts. A sample table has one lock. Queries held it while they scanned a name's unflushed rows, and a retried sample cost about five times a new one under it. So a writer that fell behind got slower. | The series map keeps each series' newest value, so nearly every retry is one comparison. Queries skip the rows of other series. |
+| 5 | The whole incident | The old databases carried the whole surge. The cutover and the kill did not go unnoticed: see below | | |
+
+Wrong guess: after run 1 the link looked like the whole story, and run 2 showed that compression alone cured nothing. The fault
+common to runs 1, 2 and 4 is that **a retry cost more than a first attempt**, somewhere, so any stall fed itself.
+
+Compression was not compared with lz4 on these machines. By the sizes (a span's 265 bytes become 99 under zstd, for 0.66 µs),
+lz4 would have left the old writers at about three quarters of their link in the surge, against half.
+
+## What run 5 still shows
+
+- **The cutover makes 54M series new within one scrape interval.** Each costs its labels' trip, a registration and fresh memory.
+  The writers did about twice their usual work for half a minute, and senders fell 45 s behind. Three machines ran two writers
+  each, for want of machines, and those and the generators had no idle time left.
+- **A kill on a saturated cluster is slow to heal.** While one range is down, every request stores its other 47 parts, times out
+  and comes again. That took the doubled-up machines' last CPU: their writers lost their leases, replays took 15 to 20 s instead
+  of 2, and almost nothing was acknowledged for 50 s.
+
+Two designs would avoid these rather than tune them. Neither is built.
+
+1. The map announces an epoch two minutes ahead. Gateways could send each series' labels to its next database over that time,
+   so that nothing is new at the cutover.
+2. A gateway could refuse a flow before decoding while one of its ranges has no serving owner, as it does when a writer is full.
+   The risk is to the 7 s recovery target, and to requests that do not touch that range.
