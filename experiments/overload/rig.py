@@ -15,7 +15,8 @@ from typing import Any
 
 
 def fetch(url: str, method: str = "GET", body: bytes | None = None) -> str:
-    request = urllib.request.Request(url, body, method=method)
+    # The tenant that the benchmark writes to.
+    request = urllib.request.Request(url, body, {"X-Scope-OrgID": "bench"}, method=method)
     with urllib.request.urlopen(request, timeout=30) as reply:
         return str(reply.read().decode())
 
