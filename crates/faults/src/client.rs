@@ -13,6 +13,7 @@ use serde_json::json;
 
 use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
 use crate::query::Query;
+use crate::remote_write::FIRST_PADDING_STREAM;
 use crate::send::{self, Protocol, exchange};
 
 /// Longer than any pause, so that what a woken node answers is heard.
@@ -86,13 +87,14 @@ impl Client {
         is_final
     }
 
-    /// Load that is not recorded. It has another tenant and the same names, so a leak shows as records never sent.
+    /// Load that is not recorded. Unless it is padding, it has another tenant and the same names, so a leak shows as
+    /// records never sent.
     pub async fn write_ballast(&self, node: usize, signal: Signal, records: &[Record]) {
         let request = send::request(&self.http, &self.urls[node], signal, records, Protocol::Usual);
-        let _ = exchange(
-            request.header(TENANT_HEADER, "faults-ballast").timeout(Duration::from_secs(10)),
-        )
-        .await;
+        let is_padding = records.iter().all(|record| record.stream >= FIRST_PADDING_STREAM);
+        let tenant = if is_padding { &self.tenant } else { "faults-ballast" };
+        let _ =
+            exchange(request.header(TENANT_HEADER, tenant).timeout(Duration::from_secs(10))).await;
     }
 
     /// Whether the node answered.

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::history::{Answer, Record, Scope, Selection, Signal};
+use crate::remote_write::PADDING;
 use crate::send::{line, trace_id, unique_word};
 
 const LISTING_LIMIT: usize = 100_000;
@@ -65,7 +66,7 @@ impl Query {
     fn streams_selector(&self) -> String {
         match (self.selection.signal, self.selection.scope) {
             (Signal::Metrics, Scope::All) => r#"{__name__=~"m.+"}"#.into(),
-            (Signal::Metrics, Scope::Service(service)) => format!("m{service}"),
+            (Signal::Metrics, Scope::Service(service)) => format!(r#"{{__name__="m{service}"}}"#),
             (Signal::Logs, Scope::All) => r#"{service_name=~".+"}"#.into(),
             (Signal::Logs, Scope::Service(service)) => format!(r#"{{service_name="{service}"}}"#),
             (Signal::Metrics, Scope::Stream(stream)) => format!(r#"{{stream="{stream}"}}"#),
@@ -124,7 +125,8 @@ impl Query {
                 look_up("/api/v2/search/tag/span.stream/values", "q")
             }
             (Signal::Metrics, Form::Listing, _) => {
-                let text = format!("{selector}[{}s]", until - after);
+                let matchers = selector.trim_end_matches('}');
+                let text = format!(r#"{matchers},stream!="{PADDING}"}}[{}s]"#, until - after);
                 ("/api/v1/query".into(), vec![("query", text), ("time", until.to_string())])
             }
             (Signal::Metrics, Form::Counts, _) => stepped(
@@ -186,7 +188,9 @@ impl Query {
                 items(&reply["data"]).chain(items(&reply["tagValues"]).map(|tag| &tag["value"]));
             return Ok(vec![(
                 self.selection,
-                Answer::Streams(values.map(parsed).collect::<Result<_>>()?),
+                Answer::Streams(
+                    values.filter(|value| *value != PADDING).map(parsed).collect::<Result<_>>()?,
+                ),
             )]);
         }
         if self.form == Form::Listing {
@@ -333,7 +337,11 @@ fn prometheus_points(reply: &Value) -> Result<Vec<Point>> {
     let mut points = Vec::new();
     for series in items(&reply["data"]["result"]) {
         let label = series["metric"].as_object().and_then(|labels| labels.values().next());
-        let group = parsed(label.context("a series with no label")?)?;
+        let label = label.context("a series with no label")?;
+        if label == PADDING {
+            continue;
+        }
+        let group = parsed(label)?;
         for point in points_of(series) {
             points.push(Point {
                 group,

@@ -74,6 +74,11 @@ struct BucketSpan {
     length: u32,
 }
 
+/// The service and stream of unrecorded series that lie among the recorded ones. Aggregates must read through them,
+/// and listings must skip them.
+pub const PADDING: &str = "padding";
+pub const FIRST_PADDING_STREAM: u32 = SERVICES << 20;
+
 /// What Prometheus gives a histogram that came by OTLP.
 pub const ZERO_THRESHOLD: f64 = 1e-128;
 
@@ -84,13 +89,24 @@ pub fn is_histogram(record: &Record) -> bool {
 
 fn series(record: &Record) -> Series {
     let (service, time_ms) = (record.stream % SERVICES, record.time_ms);
-    let labels = [
-        ("__name__", format!("m{service}")),
-        ("service", service.to_string()),
-        ("stream", record.stream.to_string()),
-    ];
+    let labels = match record.stream < FIRST_PADDING_STREAM {
+        true => vec![
+            ("__name__", format!("m{service}")),
+            ("service", service.to_string()),
+            ("stream", record.stream.to_string()),
+        ],
+        false => vec![
+            ("__name__", format!("m{service}")),
+            ("pod", record.stream.to_string()),
+            ("service", PADDING.into()),
+            ("stream", PADDING.into()),
+        ],
+    };
     Series {
-        labels: labels.map(|(name, value)| Label { name: name.into(), value }).into(),
+        labels: labels
+            .into_iter()
+            .map(|(name, value)| Label { name: name.into(), value })
+            .collect(),
         sample: (!is_histogram(record)).then_some(Sample { value: record.id as f64, time_ms }),
         histogram: is_histogram(record).then(|| Histogram {
             count: record.id,

@@ -16,6 +16,7 @@ use tokio_util::task::TaskTracker;
 use crate::client::{Client, PATIENCE, until};
 use crate::history::{Event, Record, SERVICES, STREAMS, Scope, Settings, Signal};
 use crate::query::{Form, Query};
+use crate::remote_write::FIRST_PADDING_STREAM;
 use crate::send::Protocol;
 
 const HOUR_MS: i64 = 3_600_000;
@@ -373,8 +374,12 @@ impl Workload {
     async fn send_ballast(self: Arc<Self>, signal: Signal, mut random: StdRng) {
         let (time_ms, first) =
             (self.client.history.now_ms(), random.random_range(0..BALLAST_STREAMS));
+        // Padding makes the first metric a large one.
+        let is_padding = signal == Signal::Metrics && random.random_ratio(1, 4);
+        let (first_stream, stride) =
+            if is_padding { (FIRST_PADDING_STREAM, SERVICES) } else { (0, 1) };
         let record = |n| Record {
-            stream: (n % BALLAST_STREAMS) as u32,
+            stream: first_stream + (n % BALLAST_STREAMS) as u32 * stride,
             time_ms,
             id: random.random_range(1..1 << 40),
         };
