@@ -215,8 +215,9 @@ impl Node {
         within(SCALE_DEADLINE, "the coordinator", scale).await
     }
 
+    /// Shows every change that was made before the call, through any node.
     pub async fn status(&self) -> Result<Status> {
-        let map = self.fresh_map().await?;
+        let map = self.refresh_map().await?;
         Ok(status::gather(&self.0.cx, &self.0.reader, &map).await)
     }
 
