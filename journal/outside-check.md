@@ -57,3 +57,39 @@ Reroutes peaked at 5 a request, against a limit of 200.
 
 One fault showed in 6 of those runs. A node that started while the store was throttling or down exited, after as little
 as one 503, with a message that blamed its credentials. Start-up now waits for the store.
+
+## Reaching the later paths
+
+The write and read paths then gained shortcuts that the workload could not reach, so a clean run said nothing of them.
+
+| Path | Why it was missed | What reaches it |
+| --- | --- | --- |
+| Series that end | All 48 series were written every few seconds, and a series must rest for an hour of sample time. | `churn` replays 11 hours in 220 s, with streams taking turns. One run's bucket held 178 ended ids for the 48 series. |
+| A repeat of the newest sample | Repeats were drawn from all records, and few were their series' newest. | Repeats and conflicts aimed at it |
+| Cached results | Queries seldom came twice. | One query before a write and three times after. A minute into one run, two nodes had 28 hits, so this is a light test. |
+| Reads of a large metric | Ballast had its own tenant, and so lay apart from the recorded series. | A quarter of the sample ballast now lies within one recorded metric. Its own values are not checked. |
+| Histograms, remote write 2.0, OTLP logs | They were not sent. | Each attempt draws a protocol, so a record's identity must be the same in all. |
+
+Refusals for a writer's memory were seen at `--ballast 150000` (seed 5071), among exact answers. Nothing here loads the
+queriers' memory, so these runs say nothing of the PromQL limit in `docs/overload.md`.
+
+## The last runs
+
+The checker found nothing in 34 runs (seeds 5000 to 5103) while the last changes landed, nor in those below. None was
+repeated or left out. Each injected faults for 4 minutes on `bcc6773`, and for 4 to 5 on `bb93c11`.
+
+| Scenario and flags | `bcc6773` | `bb93c11` |
+| --- | --- | --- |
+| `mixed` | 6010 to 6012 | 7010, and 7011 with `--rate 8` |
+| `mixed --split-roles --ballast 3000` | 6020 to 6022 | 7020 |
+| `mixed --nodes 6 --ballast 20000` | 6030 to 6032 | 7030 |
+| `churn --rate 8` | 6040 to 6042 | 7040 |
+| `churn --split-roles --ballast 2000` | 6050 to 6052 | 7050 |
+| `zombie --ballast 2000` | 6060, 6061 | 7060 |
+| `late-records --ballast 2000` | 6070 to 6072 | 7070 |
+| `long-absence` | 6080, 6081 | 7080 |
+| `recovery`, the first with `--ballast 5000` | 6000, 6001 | 7000, 7001 |
+
+The checker asks each node for its status once a second. Since `bb93c11` that makes the node read the map, so maps are a
+little fresher under the checker than without it. The runs on `bcc6773` do not have that help, and their recovery was
+alike: 5.9 s at worst for a writer and for the coordinator.
