@@ -4,7 +4,7 @@
 that said what happens at full load with a network in between. The machines were virtual, with 4 or 8 cores, at least 4 ms
 apart. Each could send about 110 MB/s, through a tunnel that runs on its own cores, and touching fresh memory cost 3.8 s a GB.
 
-## Five runs
+## Six runs
 
 | Run | Load | Result | Cause, and how it was found | Change |
 | --- | --- | --- | --- | --- |
@@ -13,6 +13,7 @@ apart. Each could send about 110 MB/s, through a tunnel that runs on its own cor
 | 3 | The same | Absorbed the cold start in 24 s, with 1 or 2 hedges a node and no lease lost. Steady p99 was 530 to 930 ms at a 250 ms log tick | Hops and slot transfer add about 100 ms to what the simulation shows. | The tick is 200 ms, for $156 more a month. |
 | 4 | The whole incident | The 12 old databases carried up to 2.7 times the load, then fell behind and stayed behind, on machines that were half idle. The run ended when the in-memory store ran out of memory | Only the four databases with the hottest names refused parts. A sample table has one lock. Queries held it while they scanned a name's unflushed rows, and a retried sample cost about five times a new one under it. So a writer that fell behind got slower. | The series map keeps each series' newest value, so nearly every retry is one comparison. Queries skip the rows of other series. |
 | 5 | The whole incident | The old databases carried the whole surge. The cutover and the kill did not go unnoticed: see below | | |
+| 6 | The whole incident at a third, with one writer a machine | No retry at the cutover. The kill stalled writes for 9 s and the pause for 18 s | Opening took 5 and 13 s. Not profiled: the suspects are a replay of up to two minutes of slots, and the retries described below. The same load took 2.6 times the CPU on 48 writers as on 12. | |
 
 Wrong guess: after run 1 the link looked like the whole story, and run 2 showed that compression alone cured nothing. The fault
 common to runs 1, 2 and 4 is that **a retry cost more than a first attempt**, somewhere, so any stall fed itself.
