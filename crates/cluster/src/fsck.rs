@@ -178,7 +178,7 @@ impl Checker<'_> {
         };
         let check = |number: u64| async move {
             let path = layout::slot(id, log.token, number);
-            let found = slot::read(&self.bucket, &path, None, [true; 3]).await;
+            let found = slot::read(&self.bucket, &path).await;
             if matches!(found, Err(Error::Stale(_))) {
                 // A running owner deletes slots as soon as it has flushed them.
                 let manifest = Stored::load(&self.bucket, id).await?.manifest;

@@ -6,6 +6,7 @@ mod compaction;
 mod flush;
 mod log;
 pub(crate) mod manifest;
+mod replay;
 pub(crate) mod slot;
 mod sweep;
 mod takeover;
@@ -16,7 +17,8 @@ use bytes::Bytes;
 pub(crate) use compaction::Compactor;
 use manifest::{Manifest, Stored};
 use parking_lot::Mutex;
-pub(crate) use takeover::{Prepared, explain, list_slots};
+pub(crate) use replay::list_slots;
+pub(crate) use takeover::{Prepared, Recovered, explain};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use treering_core::{Bounds, Error, Outcome, Phase, Result, Selection, Signal, Table};
@@ -111,18 +113,24 @@ pub(crate) fn moved(target: Target) -> Error {
 }
 
 impl Database {
-    /// Recovers a database whose manifest has been claimed, and starts its tasks.
+    /// Commits the ends of a recovered database's earlier logs, and starts its tasks.
     pub async fn open(
         cx: Arc<Context>,
         budget: Arc<Budget>,
         compactor: Arc<Compactor>,
         target: Target,
-        Prepared { stored, tables }: Prepared,
+        Recovered { stored, logs, tables, .. }: Recovered,
         stop: CancellationToken,
     ) -> Result<Arc<Self>> {
+        let table_state = |signal: Signal| {
+            let applied_bytes = tables[signal as usize].bytes;
+            // At once, or a run of crashes would make each replay longer than the last.
+            let flush_at = (applied_bytes > 0).then_some(Duration::ZERO);
+            TableState { applied_bytes, flush_at, last_write: cx.now(), ..Default::default() }
+        };
         let state = State {
             manifest: stored.manifest.clone(),
-            tables: Signal::ALL.map(|_| TableState { last_write: cx.now(), ..Default::default() }),
+            tables: Signal::ALL.map(table_state),
             is_closed: false,
             next_stem: 0,
             next_sequence: stored.manifest.next_sequence,
@@ -136,7 +144,7 @@ impl Database {
             compactor,
             target,
             stop,
-            tables,
+            tables: tables.into_iter().map(|replayed| replayed.table).collect(),
             queue: Watched::default(),
             applied_below: Mutex::new(0),
             stored: stored.into(),
@@ -144,10 +152,11 @@ impl Database {
             memory_bytes: Mutex::default(),
             load: Mutex::default(),
         });
-        database.recover().await?;
         database.measure_memory();
-        // Or a run of crashes would make each replay longer than the last.
-        database.state.update(|state| state.tables.iter_mut().for_each(TableState::flush_now));
+        if logs != database.manifest().logs {
+            // This also proves that no later owner was deleting slots while they were read.
+            database.commit(|next| next.logs = logs, None).await?;
+        }
 
         database.start_log();
         database.spawn(Lane::Background, database.clone().keep_sweeping());

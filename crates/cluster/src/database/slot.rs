@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes};
 use object_store::{PutPayload, path::Path};
+use tokio::sync::Semaphore;
 use treering_core::{Error, Result};
 
 use crate::{bucket::Bucket, layout, packed::Packed};
@@ -16,6 +17,14 @@ use crate::{bucket::Bucket, layout, packed::Packed};
 pub(super) const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;
 /// Smaller records are copied together: a chunk of its own costs the HTTP client more than that.
 const OWN_CHUNK_BYTES: usize = 32 << 10;
+
+/// Reading the header first would save less than its round trip costs.
+const SMALL_SLOT_BYTES: u64 = 64 << 10;
+/// Two minutes of log are 600 slots, and a round trip may take 200 ms.
+const SLOTS_AT_ONCE: usize = 256;
+/// A third of a second of a gigabit link. With much more, every download would look slow and be
+/// hedged.
+const BYTES_AT_ONCE: usize = 40 << 20;
 
 const COMPRESSED: u32 = 1 << 31;
 
@@ -59,41 +68,75 @@ struct Section {
     checksum: u32,
 }
 
-/// Decodes the `wanted` signals of a whole slot. A seal gives `None`.
-pub(crate) fn decode(slot: &Bytes, path: &Path, wanted: [bool; 3]) -> Result<Option<Records>> {
-    let decoded = sections(slot).and_then(|sections| match sections {
-        Some(sections) => cut(&sections, wanted, slot, 0).map(Some),
-        None => Ok(None),
-    });
+/// The `wanted` signals' records in a whole slot, still packed. A seal gives `None`.
+pub(super) fn split(slot: &Bytes, wanted: [bool; 3]) -> Result<Option<Records<Packed>>> {
+    sections(slot)?.map(|sections| cut(&sections, wanted, slot, 0)).transpose()
+}
+
+/// Decodes a whole slot. A seal gives `None`.
+fn decode(slot: &Bytes, path: &Path) -> Result<Option<Records>> {
+    let open = |packed: Records<Packed>| {
+        let [a, b, c] =
+            packed.map(|records| records.iter().map(Packed::open).collect::<Result<_>>());
+        Ok([a?, b?, c?])
+    };
+    let decoded = split(slot, [true; 3]).and_then(|packed| packed.map(open).transpose());
     decoded.map_err(|error| error.in_object(path))
 }
 
-/// Reads the `wanted` signals' records from a slot that must exist. A seal gives `None`.
-///
-/// A store answers a range past an object's end with an error that looks transient, so ranges
-/// are asked for only within the size that a listing gave.
-pub(crate) async fn read(
-    bucket: &Bucket,
-    path: &Path,
-    listed_bytes: Option<u64>,
-    wanted: [bool; 3],
-) -> Result<Option<Records>> {
-    let Some(size) = listed_bytes.filter(|&size| size > HEADER_BYTES && wanted != [true; 3]) else {
-        return decode(&bucket.download(path, None).await?, path, wanted);
-    };
-    let header = bucket.download(path, Some(0..HEADER_BYTES)).await?;
-    let Some(sections) = sections(&header).map_err(|error| error.in_object(path))? else {
-        return Ok(None);
-    };
-    let ranges = sections.iter().zip(wanted).filter(|(s, wanted)| *wanted && !s.range.is_empty());
-    let Some(span) = ranges.map(|(s, _)| s.range.clone()).reduce(|a, b| a.start..b.end) else {
-        return Ok(Some(Records::default()));
-    };
-    if span.end > size {
-        return Err(cut_short().in_object(path));
+/// Reads and decodes a slot that must exist. A seal gives `None`.
+pub(crate) async fn read(bucket: &Bucket, path: &Path) -> Result<Option<Records>> {
+    decode(&bucket.download(path, None).await?, path)
+}
+
+/// Fetches the slots of one replay, as many at once as keep a link busy.
+pub(super) struct Fetcher {
+    bucket: Bucket,
+    requests: Semaphore,
+    bytes: Semaphore,
+}
+
+impl Fetcher {
+    pub fn new(bucket: Bucket) -> Self {
+        let (requests, bytes) = (Semaphore::new(SLOTS_AT_ONCE), Semaphore::new(BYTES_AT_ONCE));
+        Self { bucket, requests, bytes }
     }
-    let bytes = bucket.download(path, Some(span.clone())).await?;
-    cut(&sections, wanted, &bytes, span.start).map(Some).map_err(|error| error.in_object(path))
+
+    /// Reads the `wanted` signals' records from a slot that must exist. A seal gives `None`.
+    ///
+    /// A store answers a range past an object's end with an error that looks transient, so ranges
+    /// are asked for only within the size that a listing gave.
+    pub async fn fetch(
+        &self,
+        path: &Path,
+        listed_bytes: Option<u64>,
+        wanted: [bool; 3],
+    ) -> Result<Option<Records<Packed>>> {
+        let _turn = self.requests.acquire().await;
+        let (size, blame) = (listed_bytes.unwrap_or(0), |error: Error| error.in_object(path));
+        // One range that has the first and last sections has all.
+        if size <= SMALL_SLOT_BYTES || matches!(wanted, [true, _, true]) {
+            return split(&self.download(path, None, size).await?, wanted).map_err(blame);
+        }
+        let header = self.bucket.download(path, Some(0..HEADER_BYTES)).await?;
+        let Some(sections) = sections(&header).map_err(blame)? else { return Ok(None) };
+        let needed =
+            sections.iter().zip(wanted).filter(|(s, wanted)| *wanted && !s.range.is_empty());
+        let Some(span) = needed.map(|(s, _)| s.range.clone()).reduce(|a, b| a.start..b.end) else {
+            return Ok(Some(Records::default()));
+        };
+        if span.end > size {
+            return Err(blame(cut_short()));
+        }
+        let bytes = self.download(path, Some(span.clone()), span.end - span.start).await?;
+        cut(&sections, wanted, &bytes, span.start).map(Some).map_err(blame)
+    }
+
+    async fn download(&self, path: &Path, range: Option<Range<u64>>, bytes: u64) -> Result<Bytes> {
+        // A few at once however large, so that the link is not idle while one is asked for.
+        let _room = self.bytes.acquire_many(bytes.min(BYTES_AT_ONCE as u64 / 8) as u32).await;
+        self.bucket.download(path, range).await
+    }
 }
 
 fn sections(slot: &[u8]) -> Result<Option<[Section; 3]>> {
@@ -109,8 +152,13 @@ fn sections(slot: &[u8]) -> Result<Option<[Section; 3]>> {
 }
 
 /// Takes the wanted sections' records out of `bytes`, which begin at `start` in the slot.
-fn cut(sections: &[Section; 3], wanted: [bool; 3], bytes: &Bytes, start: u64) -> Result<Records> {
-    let mut records: Records = Records::default();
+fn cut(
+    sections: &[Section; 3],
+    wanted: [bool; 3],
+    bytes: &Bytes,
+    start: u64,
+) -> Result<Records<Packed>> {
+    let mut records = Records::default();
     for (index, Section { range, checksum }) in sections.iter().enumerate() {
         if !wanted[index] || range.is_empty() {
             continue;
@@ -126,7 +174,7 @@ fn cut(sections: &[Section; 3], wanted: [bool; 3], bytes: &Bytes, start: u64) ->
             let length = u32::from_le_bytes(*length);
             let record = rest.split_off(..(length & !COMPRESSED) as usize).ok_or_else(cut_short)?;
             let is_compressed = length & COMPRESSED != 0;
-            records[index].push(Packed { bytes: bytes.slice_ref(record), is_compressed }.open()?);
+            records[index].push(Packed { bytes: bytes.slice_ref(record), is_compressed });
         }
     }
     Ok(records)
@@ -145,7 +193,7 @@ mod tests {
     #[test]
     fn a_slot_gives_back_its_records_and_any_damage_is_named() {
         let (path, mut random) = (Path::from("slot"), StdRng::seed_from_u64(1));
-        assert_eq!(decode(&seal().into(), &path, [true; 3]), Ok(None));
+        assert_eq!(decode(&seal().into(), &path), Ok(None));
         for _ in 0..300 {
             let mut records: Records = Records::default();
             for _ in 0..random.random_range(1..8) {
@@ -158,13 +206,13 @@ mod tests {
             };
             let packed = records.each_ref().map(|records| records.iter().map(&mut pack).collect());
             let slot = Bytes::from(encode(&packed));
-            assert_eq!(decode(&slot, &path, [true; 3]), Ok(Some(records)));
+            assert_eq!(decode(&slot, &path), Ok(Some(records)));
 
             let at = random.random_range(0..slot.len());
             let mut flipped = slot.to_vec();
             flipped[at] ^= 1 << random.random_range(0..8);
             for damaged in [flipped.into(), slot.slice(..at)] {
-                let error = decode(&damaged, &path, [true; 3]).unwrap_err();
+                let error = decode(&damaged, &path).unwrap_err();
                 assert!(error.to_string().starts_with("object slot is damaged"), "{error}");
             }
         }

@@ -1,18 +1,24 @@
 //! Opening a database: claim its manifest, seal and replay the earlier logs, record their ends.
+//!
+//! Writes wait for all of this, so nothing waits for more than it must. Tables load their files
+//! from the first sight of the manifest, while it is claimed and the logs are sealed and fetched.
+//! Each table then replays on a thread of its own.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_core::{DatabaseId, Error, FileList, Result, Signal, Table};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use tokio::sync::mpsc;
+use treering_core::{DatabaseId, Error, Result, Signal, Table};
 
 use super::{
-    Database,
-    log::MAX_SLOTS_IN_FLIGHT,
-    manifest::{LogEntry, Manifest, Position, Stored},
-    slot::{self, Records},
+    manifest::{LogEntry, Manifest, Stored},
+    replay::{self, Replayed},
 };
 use crate::{
-    Token,
+    Lane,
     bucket::{Bucket, Swap},
     context::Context,
     layout,
@@ -20,64 +26,118 @@ use crate::{
     safeguard::{self, Safeguard},
 };
 
-/// Slots read at once: two minutes of an idle log replay in about a second.
-const PARALLEL_READS: usize = 64;
-/// Fewer are read at once if they are large, to hold about this much before decompression.
-const READ_AHEAD_BYTES: u64 = 64 << 20;
-/// Seals tried past the last listed slot. Doubled whenever a live writer fills them all first.
-const FIRST_SEALS: u64 = 4;
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
 
-/// Tables opened over a manifest's files, which a successor can do while the owner still serves.
+type Loading = BoxFuture<'static, Result<Arc<dyn Table>>>;
+
+/// Tables over a manifest's files, which a successor can load while the owner still serves.
 pub(crate) struct Prepared {
-    pub(super) stored: Stored,
-    pub(super) tables: Vec<Arc<dyn Table>>,
+    stored: Stored,
+    tables: [Loading; 3],
 }
 
 impl Prepared {
-    pub async fn new(cx: &Context, id: DatabaseId) -> Result<Self> {
+    /// Returns once the tables have begun to load.
+    pub async fn start(cx: &Arc<Context>, id: DatabaseId) -> Result<Self> {
         let stored = Stored::load(&cx.data, id).await?;
-        let files = |signal: Signal| stored.manifest.tables[signal as usize].files.clone();
-        let tables = try_join_all(Signal::ALL.map(|s| open_table(cx, id, s, files(s)))).await?;
+        let tables = Signal::ALL.map(|signal| load_table(cx, id, signal, &stored.manifest));
         Ok(Self { stored, tables })
     }
 
-    /// Claims the manifest, and opens each table unless `earlier` has it over the same files.
-    pub async fn claim(cx: &Context, target: Target, earlier: Option<Self>) -> Result<Self> {
-        let id = target.database;
-        let known = match &earlier {
-            Some(earlier) => earlier.stored.clone(),
-            None => Stored::load(&cx.data, id).await?,
-        };
-        let known = vouch_for(cx, id, known).await?;
-        let stored = claim_manifest(&cx.data, target, known).await?;
-        let (entries, earlier) = (&stored.manifest.tables, earlier.as_ref());
-        let table = |signal: Signal| async move {
-            let (index, entry) = (signal as usize, &entries[signal as usize]);
-            match earlier {
-                Some(earlier) if earlier.stored.manifest.tables[index].version == entry.version => {
-                    Ok(earlier.tables[index].clone())
-                }
-                _ => open_table(cx, id, signal, entry.files.clone()).await,
-            }
-        };
-        let tables = try_join_all(Signal::ALL.map(table)).await?;
-        Ok(Self { stored, tables })
+    pub async fn loaded(mut self) -> Result<Self> {
+        for table in &mut self.tables {
+            *table = std::future::ready(Ok(table.as_mut().await?)).boxed();
+        }
+        Ok(self)
     }
 }
 
-async fn open_table(
-    cx: &Context,
-    id: DatabaseId,
-    signal: Signal,
-    list: FileList,
-) -> Result<Arc<dyn Table>> {
-    loop {
-        match cx.engine(signal).open(cx.files(id), list.clone()).await {
-            Err(Error::Unavailable(_)) => tokio::time::sleep(REOPEN_AFTER).await,
-            opened => return opened,
+/// A claimed database, whose tables hold every record of its earlier logs.
+pub(crate) struct Recovered {
+    pub(super) stored: Stored,
+    /// The manifest's logs, with the ends that were found. These are yet to be committed.
+    pub(super) logs: Vec<LogEntry>,
+    pub(super) tables: Vec<Replayed>,
+    pub phases: Phases,
+}
+
+impl Recovered {
+    pub async fn new(cx: &Arc<Context>, target: Target, earlier: Option<Prepared>) -> Result<Self> {
+        let (id, began) = (target.database, cx.now());
+        let Prepared { stored: known, tables } = match earlier {
+            Some(earlier) => earlier,
+            None => Prepared::start(cx, id).await?,
+        };
+        let loaded = known.manifest.clone();
+        let stored = claim_manifest(&cx.data, target, vouch_for(cx, id, known).await?).await?;
+        let (manifest, claimed_at) = (&stored.manifest, cx.now());
+
+        let (mut feeds, mut replays) = (Vec::new(), Vec::new());
+        for (signal, mut table) in Signal::ALL.into_iter().zip(tables) {
+            let index = signal as usize;
+            if loaded.tables[index].version != manifest.tables[index].version {
+                table = load_table(cx, id, signal, manifest);
+            }
+            // Unbounded, so that the link works while a table loads. What waits here is packed,
+            // and so no larger than it will be in the table.
+            let (feed, sections) = mpsc::unbounded_channel();
+            feeds.push(feed);
+            replays.push(cx.run(Lane::Tables, replay::fill(cx.clone(), table, sections)));
         }
+        let read = replay::read_logs(cx, target, manifest, feeds);
+        let (read, tables) = futures::try_join!(read, try_join_all(replays))?;
+
+        let since = |moment: Duration| moment.saturating_sub(began);
+        let table = |table: &Replayed| (since(table.loaded_at), since(table.done_at), table.bytes);
+        let phases = Phases {
+            claimed: since(claimed_at),
+            fetched: (since(read.done_at), read.slots, read.bytes),
+            tables: tables.iter().map(table).collect(),
+        };
+        Ok(Self { stored, logs: read.logs, tables, phases })
     }
+}
+
+/// When each step of an opening ended, counted from its start.
+#[derive(Clone)]
+pub(crate) struct Phases {
+    claimed: Duration,
+    /// With the slots and their packed bytes.
+    fetched: (Duration, u64, u64),
+    /// By signal: loaded, replayed, and the bytes replayed.
+    tables: Vec<(Duration, Duration, u64)>,
+}
+
+impl fmt::Display for Phases {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (fetched, slots, bytes) = self.fetched;
+        let (claimed, fetched, size) = (self.claimed.as_millis(), fetched.as_millis(), bytes >> 20);
+        write!(f, "claimed {claimed} ms; {slots} slots of {size} MiB fetched {fetched} ms")?;
+        for (signal, (loaded, replayed, bytes)) in Signal::ALL.into_iter().zip(&self.tables) {
+            let (loaded, replayed, size) = (loaded.as_millis(), replayed.as_millis(), bytes >> 20);
+            write!(
+                f,
+                "; {} loaded {loaded} ms, {size} MiB replayed {replayed} ms",
+                signal.as_str()
+            )?;
+        }
+        Ok(())
+    }
+}
+
+/// Starts at once. Dropping the future stops it.
+fn load_table(cx: &Arc<Context>, id: DatabaseId, signal: Signal, manifest: &Manifest) -> Loading {
+    let list = manifest.tables[signal as usize].files.clone();
+    let (engine, files) = (cx.engine(signal).clone(), cx.files(id));
+    let load = async move {
+        loop {
+            match engine.open(files.clone(), list.clone()).await {
+                Err(Error::Unavailable(_)) => tokio::time::sleep(REOPEN_AFTER).await,
+                opened => return opened,
+            }
+        }
+    };
+    cx.run(Lane::Tables, load).boxed()
 }
 
 /// Refuses a manifest that was lost or rolled back, by which a sweep would delete what is left.
@@ -139,106 +199,4 @@ async fn claim_manifest(bucket: &Bucket, target: Target, mut known: Stored) -> R
 
 pub(super) fn superseded(target: Target) -> Error {
     Error::Stale(format!("a successor has claimed database {}", target.database))
-}
-
-impl Database {
-    /// Seals and replays every earlier log, and commits their ends.
-    pub(super) async fn recover(&self) -> Result<()> {
-        let manifest = self.manifest();
-        let mut logs = manifest.logs.clone();
-        for log in logs.iter_mut().filter(|log| log.token != self.target.token) {
-            if let Some(first) = manifest.first_needed(log.token) {
-                log.end = Some(self.replay(&manifest, *log, first).await?);
-            }
-        }
-        if logs != manifest.logs {
-            // This also proves that no later owner was deleting slots while they were read.
-            self.commit(|next| next.logs = logs, None).await?;
-        }
-        Ok(())
-    }
-
-    /// Applies a log from slot `next` on, sealing it if it has no end yet, and returns its end.
-    async fn replay(&self, manifest: &Manifest, log: LogEntry, mut next: u64) -> Result<u64> {
-        let (id, token) = (self.target.database, log.token);
-        let mut seals = FIRST_SEALS;
-        while log.end.is_none_or(|end| next < end) {
-            let listed = list_slots(&self.cx.data, id, token, next).await?;
-            let past_listed = listed.sizes.last_key_value().map_or(next, |(last, _)| last + 1);
-            let stored_below = log.end.unwrap_or(listed.stored_below);
-            let largest_bytes = listed.sizes.values().copied().fold(1, u64::max);
-            let parallel = (READ_AHEAD_BYTES / largest_bytes) as usize;
-            let read = |slot| {
-                let size = listed.sizes.get(&slot).copied();
-                self.read_or_seal(manifest, Position { token, slot }, size, slot < stored_below)
-            };
-            let mut slots = stream::iter(next..log.end.unwrap_or(past_listed + seals))
-                .map(read)
-                .buffered(parallel.clamp(seals as usize, PARALLEL_READS));
-            while let Some(found) = slots.try_next().await? {
-                let path = layout::slot(id, token, next);
-                match found {
-                    Some(records) => self.apply(records, 0).map_err(|e| e.in_object(&path))?,
-                    None if log.end.is_none() => return Ok(next),
-                    None => {
-                        let cause = "it is a seal, but the manifest says that the log goes on";
-                        return Err(Error::Corrupt(cause.into()).in_object(path));
-                    }
-                };
-                next += 1;
-                // Slots that were read ahead need no wait, and other tables share these threads.
-                tokio::task::yield_now().await;
-            }
-            seals = (seals * 2).min(PARALLEL_READS as u64);
-        }
-        Ok(log.end.unwrap_or(next))
-    }
-
-    /// The unflushed records in a slot, or `None` if it holds a seal, ours or another's.
-    async fn read_or_seal(
-        &self,
-        manifest: &Manifest,
-        at: Position,
-        listed_bytes: Option<u64>,
-        was_stored: bool,
-    ) -> Result<Option<Records>> {
-        let path = layout::slot(self.target.database, at.token, at.slot);
-        let wanted = manifest.tables.each_ref().map(|table| at >= table.replay_from);
-        if was_stored || listed_bytes.is_some() {
-            return slot::read(&self.cx.data, &path, listed_bytes, wanted).await;
-        }
-        if !safeguard::holds(Safeguard::Seal) {
-            return Ok(None);
-        }
-        match self.cx.data.swap(&path, None, slot::seal()).await? {
-            Swap::Done(_) => Ok(None),
-            Swap::Lost(found) => slot::decode(&found.bytes, &path, wanted),
-        }
-    }
-}
-
-pub(crate) struct Listed {
-    /// By slot.
-    pub sizes: BTreeMap<u64, u64>,
-    /// Every slot below this was once stored, or its writer could not have sent the last listed.
-    pub stored_below: u64,
-}
-
-/// The slots of a log from `first` on.
-pub(crate) async fn list_slots(
-    bucket: &Bucket,
-    id: DatabaseId,
-    token: Token,
-    first: u64,
-) -> Result<Listed> {
-    let folder = layout::log(id, token);
-    let after = first.checked_sub(1).map_or(folder.clone(), |slot| layout::slot(id, token, slot));
-    let objects = bucket.list_after(&folder, &after).await?.into_iter();
-    let sizes: BTreeMap<_, _> = objects
-        .filter_map(|object| Some((layout::parse_slot(&object.location)?.1, object.size)))
-        .collect();
-    let last_data = sizes.iter().rfind(|&(_, &size)| size > slot::HEADER_BYTES);
-    let lead = MAX_SLOTS_IN_FLIGHT as u64 - 1;
-    let stored_below = last_data.map_or(0, |(slot, _)| slot.saturating_sub(lead));
-    Ok(Listed { sizes, stored_below })
 }

@@ -9,7 +9,7 @@ use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
     context::within,
-    database::{Database, Prepared, explain, moved},
+    database::{Database, Prepared, Recovered, explain, moved},
     message::{Progress, Request, Target},
     safeguard::{self, Safeguard},
     timers::{GRANT_WAIT, HANDOFF_STEP},
@@ -178,11 +178,15 @@ impl Tenure {
         }
 
         let _turn = writer.openings.acquire().await;
-        let claimed = Prepared::claim(cx, target, prepared).await?;
+        let began = cx.now();
+        let recovered = Recovered::new(cx, target, prepared).await?;
+        let phases = recovered.phases.clone();
         let (budget, compactor) = (writer.budget.clone(), writer.compactor.clone());
         let stop = self.stop.child_token();
-        let database = Database::open(cx.clone(), budget, compactor, target, claimed, stop).await?;
-        tracing::info!(database = %target.database, token = target.token.0, is_direct, "opened");
+        let database =
+            Database::open(cx.clone(), budget, compactor, target, recovered, stop).await?;
+        let (token, took_ms) = (target.token.0, (cx.now() - began).as_millis() as u64);
+        tracing::info!(database = %target.database, token, is_direct, took_ms, %phases, "opened");
         cx.count(|counters| {
             *if is_direct { &mut counters.handoffs } else { &mut counters.takeovers } += 1;
         });
@@ -200,7 +204,8 @@ impl Tenure {
             let address = map.address(member).ok_or_else(|| moved(self.target))?;
             let owner = Target { database, token };
             cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
-            *prepared = Some(within(HANDOFF_STEP, "tables", Prepared::new(cx, database)).await??);
+            let loaded = async { Prepared::start(cx, database).await?.loaded().await };
+            *prepared = Some(within(HANDOFF_STEP, "tables", loaded).await??);
             // The owner finishes its own wait first, and gateways wait from then on.
             let limit = GRANT_WAIT + Duration::from_secs(1);
             cx.call::<()>(address, &Request::Handoff(owner), limit).await
