@@ -69,6 +69,25 @@ pub(crate) struct Written {
     pub ticket: Option<u64>,
 }
 
+impl Written {
+    /// The bytes after a reply's head: each outcome's [`Outcome::introduce`], if any has some.
+    pub fn tail(&self) -> Bytes {
+        let outcomes = self.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
+        let rows: Vec<_> = outcomes.map(|outcome| &outcome.introduce).collect();
+        if rows.iter().all(|rows| rows.is_empty()) { Bytes::new() } else { wire::encode(&rows) }
+    }
+
+    pub fn with_tail(mut self, tail: &[u8]) -> Self {
+        if tail.is_empty() {
+            return self;
+        }
+        let outcomes = self.outcomes.iter_mut().filter_map(|(_, outcome)| outcome.as_mut().ok());
+        let rows = wire::decode::<Vec<_>>(tail).unwrap_or_default();
+        outcomes.zip(rows).for_each(|(outcome, rows)| outcome.introduce = rows);
+        self
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub version: u64,

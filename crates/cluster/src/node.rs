@@ -27,7 +27,7 @@ use crate::{
     coordinator::{Coordinator, check_ranges},
     gateway::Gateway,
     membership::Membership,
-    message::{self, NodeReport, Request, ScaleRequest},
+    message::{self, NodeReport, Request, ScaleRequest, Written},
     patient::PatientStore,
     reader::Reader,
     status,
@@ -254,14 +254,15 @@ impl Parts {
             Err(error) => return reply::<()>(Err(error)),
         };
         let writer = &self.writer;
+        let written = |result: Result<Written>| {
+            let tail = result.as_ref().map(Written::tail).unwrap_or_default();
+            reply_with_tail(result.map(|written| (written, tail)))
+        };
         match request {
-            Request::Write(heads) => reply(writer.write_all(heads, tail).await),
-            Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
+            Request::Write(heads) => written(writer.write_all(heads, tail).await),
+            Request::Await { ticket } => written(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
-                match writer.read(target, selection, known_version).await {
-                    Ok((listed, unflushed)) => [reply(Ok(listed)), unflushed].concat().into(),
-                    Err(error) => reply::<()>(Err(error)),
-                }
+                reply_with_tail(writer.read(target, selection, known_version).await)
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
             Request::Handoff(target) => reply(writer.hand_over(target).await),
@@ -304,6 +305,13 @@ impl Parts {
 
 fn reply<T: Serialize>(result: Result<T>) -> Bytes {
     message::head(&result)
+}
+
+fn reply_with_tail<T: Serialize>(result: Result<(T, Bytes)>) -> Bytes {
+    match result {
+        Ok((head, tail)) => [reply(Ok(head)), tail].concat().into(),
+        Err(error) => reply::<()>(Err(error)),
+    }
 }
 
 #[async_trait]

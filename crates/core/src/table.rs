@@ -126,6 +126,10 @@ pub trait Table: Send + Sync + 'static {
 
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
+
+    /// An epoch is coming: writes should ask for introductions until this share of the table's
+    /// series, from 0 to 1, has had one (see [`Outcome::introduce`]).
+    fn pace_introductions(&self, _share: f32) {}
 }
 
 /// A database's log, as one of its tables sees it.
@@ -143,4 +147,9 @@ pub struct Outcome {
     /// Positions, among the part's rows, of those to encode as complete. If any are named,
     /// nothing was stored or waited for, and the gateway sends the whole part again.
     pub incomplete: Vec<u32>,
+    /// Positions, among the part's rows, of those whose series the next epoch should be told of,
+    /// so that they are not all new there at once. Only speed rests on it, so it travels
+    /// apart, where a node that has no use for it can ignore it.
+    #[serde(skip)]
+    pub introduce: Vec<u32>,
 }

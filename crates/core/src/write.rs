@@ -22,6 +22,12 @@ pub trait Batch: Send + Sync + 'static {
     /// The part may leave out what its database probably has, such as a series' labels, except
     /// at the rising positions in `rows` that `complete` names (see [`crate::Outcome`]).
     fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes;
+
+    /// Encodes a part that names these rows' series and holds no record, if the signal has a use
+    /// for one (see [`crate::Outcome::introduce`]).
+    fn introduce(&self, _rows: &[u32]) -> Option<Bytes> {
+        None
+    }
 }
 
 /// Where decoded requests go.

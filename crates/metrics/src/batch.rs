@@ -136,4 +136,11 @@ impl Batch for SampleBatch {
         }
         part.finish()
     }
+
+    fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
+        let labels = || rows.iter().map(|&row| self.labels_of(self.rows[row as usize].series as _));
+        let mut part = PartWriter::new(&self.tenant, 0, labels().map(|text| text.len() + 4).sum());
+        labels().for_each(|packed| part.introduction(packed));
+        Some(part.finish())
+    }
 }

@@ -21,6 +21,8 @@ const HASH: u8 = 1;
 const LABELS: u8 = 2;
 const FLOAT: u8 = 3;
 const HISTOGRAM: u8 = 4;
+/// Stands in place of a sample, after the labels of a series that will soon have one.
+const INTRODUCED: u8 = 5;
 const TYPICAL_ROW_BYTES: usize = 28;
 /// A part that carries labels has far fewer rows than its size suggests.
 const MAX_RESERVED_ROWS: usize = 4 << 10;
@@ -46,6 +48,11 @@ impl PartWriter {
     pub fn labels(&mut self, packed: &str) {
         self.out.push(LABELS);
         self.out.put_bytes(packed.as_bytes());
+    }
+
+    pub fn introduction(&mut self, packed: &str) {
+        self.labels(packed);
+        self.out.push(INTRODUCED);
     }
 
     #[inline]
@@ -91,6 +98,8 @@ pub struct ParsedPart<'a> {
     pub tenant: &'a str,
     pub series: Vec<PartSeries<'a>>,
     pub rows: Vec<Row>,
+    /// Positions in `series` of those that came with labels, and only to be registered.
+    pub introduced: Vec<u32>,
 }
 
 impl<'a> ParsedPart<'a> {
@@ -102,6 +111,7 @@ impl<'a> ParsedPart<'a> {
         let guess = (part.len() / (TYPICAL_ROW_BYTES - 8)).min(MAX_RESERVED_ROWS);
         let (mut series, mut rows) = (Vec::with_capacity(guess), Vec::with_capacity(guess));
         let (mut hasher, mut predictor, mut key) = (None, Predictor::default(), bounds.keys.first);
+        let mut introduced = Vec::new();
         loop {
             let first_row = rows.len() as u32;
             let (time_ms, sample) = match cursor.byte()? {
@@ -127,7 +137,12 @@ impl<'a> ParsedPart<'a> {
                     Histogram::from_flat(&flat).ok_or_else(malformed)?;
                     (time_ms, Sample::Histogram(flat))
                 }
-                END => return Ok(Self { tenant, series, rows }),
+                INTRODUCED if series.last().is_some_and(|last| last.labels.is_some()) => {
+                    Bounds { keys: bounds.keys, ..Bounds::ALL }.check(key, Timestamp(0))?;
+                    introduced.push(series.len() as u32 - 1);
+                    continue;
+                }
+                END => return Ok(Self { tenant, series, rows, introduced }),
                 _ => return Err(malformed()),
             };
             bounds.check(key, Timestamp::from_millis(time_ms))?;

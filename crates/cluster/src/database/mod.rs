@@ -207,6 +207,10 @@ impl Database {
         Ok((unflushed, self.manifest()))
     }
 
+    pub fn pace_introductions(&self, share: f32) {
+        self.tables.iter().for_each(|table| table.pace_introductions(share));
+    }
+
     /// Flushes every table that has at least `bytes` in the log, to free memory.
     pub fn flush_larger_than(&self, bytes: u64) {
         let is_large = |table: &TableState| table.applied_bytes - table.frozen_bytes >= bytes;

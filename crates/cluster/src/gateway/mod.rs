@@ -1,6 +1,7 @@
 //! The gateway role: splits a batch by database, and sees each part through to its owner.
 
 mod brakes;
+mod introduce;
 mod outbox;
 mod route;
 mod sampler;
@@ -171,6 +172,8 @@ impl Gateway {
             };
             if outcome.incomplete.is_empty() {
                 refusals.merge(outcome.refusals);
+                let introduced = outcome.introduce.iter().filter_map(|&at| rows.get(at as usize));
+                self.introduce(batch, database, introduced.copied());
                 return Ok(refusals);
             }
             self.cx.count(|counters| counters.incomplete_parts += 1);

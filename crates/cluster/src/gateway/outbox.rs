@@ -92,8 +92,9 @@ async fn deliver(cx: Arc<Context>, address: String, parcels: Vec<Parcel>) {
         parcels.into_iter().map(|parcel| (parcel.part, Some(parcel.outcome))).unzip();
     let exchanges = async {
         loop {
-            let (written, _) =
+            let (written, tail) =
                 cx.exchange::<Written>(&address, &request, std::mem::take(&mut parts)).await?;
+            let written = written.with_tail(&tail);
             for (position, outcome) in written.outcomes {
                 if let Some(sender) = senders.get_mut(position as usize).and_then(Option::take) {
                     let _ = sender.send(outcome);

@@ -12,7 +12,7 @@ use futures::{FutureExt, future::BoxFuture, future::join_all};
 use parking_lot::Mutex;
 use tenure::Tenure;
 use tokio::sync::{Notify, Semaphore, oneshot};
-use treering_core::{Bounds, Error, Outcome, Result, Selection};
+use treering_core::{Bounds, Error, Outcome, Result, Selection, Timestamp};
 
 use crate::{
     Lane, Map, Usage,
@@ -21,6 +21,7 @@ use crate::{
     message::{LeaseReport, Listed, PartHead, Target},
     packed::Packed,
     timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
+    view::nanos,
 };
 
 /// Caps the requests and memory of a wave of takeovers or wake-ups.
@@ -28,6 +29,19 @@ const CONCURRENT_OPENINGS: usize = 16;
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
+
+/// Introductions end this share of max-future before a cutover, so that a series that is seldom
+/// scraped has one more chance, and the labels' last flush does not meet the first samples.
+const INTRODUCTIONS_LEAD: f32 = 0.2;
+
+/// How many of a database's series should by now be known to the epoch that starts at `end`.
+fn share_to_introduce(map: &Map, end: Timestamp) -> f32 {
+    if end <= map.time {
+        return 0.0;
+    }
+    let left = end.0.saturating_sub(map.time.0) as f32 / nanos(map.max_future).max(1) as f32;
+    ((1.0 - left) / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
+}
 
 #[derive(Default)]
 struct Tenures {
@@ -85,6 +99,9 @@ impl Writer {
                     self.cx.spawn_until(&tenure.stop, Lane::Tables, run);
                     tenure
                 });
+                if let Some(open) = tenure.database() {
+                    open.pace_introductions(share_to_introduce(map, database.bounds.time.end));
+                }
                 tenures.by_target.insert(target, tenure);
             }
         }

@@ -132,6 +132,8 @@ pub struct Admission {
     pub refusals: Refusals,
     /// Some row was judged against a sample that may not be durable yet.
     pub met_unflushed: bool,
+    /// Each series' position in the map, unless it was refused.
+    pub positions: Vec<Option<usize>>,
 }
 
 impl State {
@@ -198,7 +200,8 @@ impl State {
         let sent = part.series.iter().filter_map(|series| series.labels);
         let record = RecordWriter::new(part.rows.len(), sent.map(|(_, text)| text.len()).sum());
         let met_unflushed = !survey.repeats.is_empty();
-        let mut out = Admission { record, refusals: Refusals::default(), met_unflushed };
+        let (refusals, positions) = Default::default();
+        let mut out = Admission { record, refusals, met_unflushed, positions };
         let mut repeats = survey.repeats.into_iter().peekable();
         let (mut positions, mut doubts, mut scratch) =
             (survey.positions, Vec::new(), String::new());
@@ -247,7 +250,24 @@ impl State {
         for series in doubts.chunk_by(|a, b| a.id == b.id) {
             self.settle(series, &part.rows, &mut out);
         }
+        out.positions = positions;
         out
+    }
+
+    /// Registers the series that a part introduces, as if each had its last sample just before
+    /// the database's first time. One that is over a limit is refused when its samples come.
+    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
+        let (before_ms, mut scratch) = (start_ms.saturating_sub(1), String::new());
+        let refusals = std::mem::take(&mut out.refusals);
+        for &series in &part.introduced {
+            if let Some(position) = self.register(part, series, before_ms, &mut scratch, out) {
+                let entry = self.registry.map.at(position);
+                if entry.newest_ms == i64::MIN {
+                    entry.newest_ms = before_ms;
+                }
+            }
+        }
+        out.refusals = refusals;
     }
 
     /// Adds a series, or refuses a row of it.

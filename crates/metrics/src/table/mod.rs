@@ -3,6 +3,7 @@
 mod admit;
 mod ending;
 mod head;
+mod introductions;
 mod past;
 mod picks;
 mod record;
@@ -38,6 +39,7 @@ use crate::{
 use admit::{Findings, Survey};
 use ending::Ending;
 use head::{Head, RecordNumber, Row, sort_into};
+use introductions::Introductions;
 use past::Pasts;
 use picks::Picks;
 use registry::Registry;
@@ -66,6 +68,7 @@ struct State {
     registry: Registry,
     ending: Ending,
     pasts: Pasts,
+    introductions: Introductions,
     series_limit: usize,
     labels: Head<Labels>,
     floats: Head<f64>,
@@ -98,6 +101,8 @@ pub struct SampleTable {
     /// Copies of [`State::staged`], and the last record that is durable.
     staged: AtomicU32,
     durable: AtomicU32,
+    /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
+    share_to_introduce: AtomicU32,
 }
 
 impl SampleTable {
@@ -109,6 +114,7 @@ impl SampleTable {
             registry,
             ending,
             pasts,
+            introductions: Introductions::default(),
             series_limit,
             labels,
             floats,
@@ -117,8 +123,8 @@ impl SampleTable {
             list,
             held,
         };
-        let (appending, staged, durable) = Default::default();
-        Ok(Self { files, appending, state: Mutex::new(state), staged, durable })
+        let (appending, staged, durable, share_to_introduce) = Default::default();
+        Ok(Self { files, appending, state: Mutex::new(state), staged, durable, share_to_introduce })
     }
 
     fn durable(&self) -> RecordNumber {
@@ -250,7 +256,7 @@ impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let part = ParsedPart::parse(&part, bounds)?;
         let mut findings = Findings::default();
-        let (refusals, appended) = loop {
+        let (outcome, appended) = loop {
             let (unread, survey) = {
                 let _appending = self.appending.lock();
                 let mut state = self.state.lock();
@@ -260,16 +266,23 @@ impl Table for SampleTable {
                 }
                 let unread = findings.unread(&state.list, &survey.doubts);
                 if unread.is_empty() && survey.questions.is_empty() {
-                    let admitted = state.admit(&part, survey, &findings);
+                    let mut admitted = state.admit(&part, survey, &findings);
+                    state.welcome(&part, bounds.time.start.millis(), &mut admitted);
+                    let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
+                    let State { introductions, registry, .. } = &mut *state;
+                    let introduce =
+                        introductions.choose(share, &part, &admitted.positions, &mut registry.map);
+                    let refusals = admitted.refusals;
+                    let outcome = Outcome { refusals, introduce, incomplete: Vec::new() };
                     // An empty record is how a repeat waits for its original.
                     let must_wait = admitted.met_unflushed && state.staged != self.durable();
                     if admitted.record.is_empty() && !must_wait {
-                        break (admitted.refusals, None);
+                        break (outcome, None);
                     }
                     state.staged = state.staged.next();
                     self.staged.store(state.staged.0, Ordering::Release);
                     drop(state);
-                    break (admitted.refusals, Some(log.append(admitted.record.finish())));
+                    break (outcome, Some(log.append(admitted.record.finish())));
                 }
                 (unread, survey)
             };
@@ -283,7 +296,7 @@ impl Table for SampleTable {
         if let Some(appended) = appended {
             appended.await?;
         }
-        Ok(Outcome { refusals, incomplete: Vec::new() })
+        Ok(outcome)
     }
 
     fn apply(&self, record: Bytes) -> Result<Bytes> {
@@ -348,6 +361,10 @@ impl Table for SampleTable {
         self.unflushed_kind(|state| &mut state.floats, wanted, picked, window, &mut out);
         self.unflushed_kind(|state| &mut state.histograms, wanted, picked, window, &mut out);
         Ok(out.into())
+    }
+
+    fn pace_introductions(&self, share: f32) {
+        self.share_to_introduce.store(share.to_bits(), Ordering::Relaxed);
     }
 
     fn memory_bytes(&self) -> usize {

@@ -154,8 +154,10 @@ impl Registry {
             return entry.newest_ms;
         }
         let family = &self.families[&family_of(entry.id)];
-        let seen = family.find(entry.id).and_then(|index| family.recovered_ms.get(index));
-        seen.map_or(self.unread_ms, |&seen| seen.max(self.unread_ms))
+        let Some(index) = family.find(entry.id) else { return self.unread_ms };
+        let seen = family.recovered_ms.get(index).copied().unwrap_or(i64::MIN);
+        // A series that was introduced may have no sample, and must not end before it began.
+        seen.max(self.unread_ms).max(family.firsts[index].first_ms())
     }
 
     /// Forgets the series that are idle at `now_ms` and were not touched since the last sweep.

@@ -10,7 +10,9 @@ const FIRST_CAPACITY: usize = 128;
 const IN_USE: u128 = 1;
 /// A write has named the series since the last sweep.
 const TOUCHED: u128 = 2;
-const FLAGS: u128 = IN_USE | TOUCHED;
+/// A gateway has been asked to tell the next epoch of the series.
+const INTRODUCED: u128 = 4;
+const FLAGS: u128 = IN_USE | TOUCHED | INTRODUCED;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed(8))]
@@ -34,6 +36,13 @@ impl Entry {
     pub fn is_newest(&self, time_ms: i64, value: f64) -> bool {
         let bits = value.to_bits();
         time_ms == self.newest_ms && bits == self.newest_bits && bits != UNKNOWN_BITS
+    }
+
+    /// Returns true the first time.
+    pub fn introduce(&mut self) -> bool {
+        let tag = self.tag;
+        self.tag = tag | INTRODUCED;
+        tag & INTRODUCED == 0
     }
 }
 
@@ -82,7 +91,7 @@ impl SeriesMap {
     pub fn sweep(&mut self, mut has_ended: impl FnMut(&Entry) -> bool) {
         let mut kept = 0;
         for entry in bytemuck::cast_slice_mut::<_, Entry>(&mut self.memory) {
-            let goes = entry.tag & FLAGS == IN_USE && has_ended(entry);
+            let goes = entry.tag & (IN_USE | TOUCHED) == IN_USE && has_ended(entry);
             entry.tag = if goes { 0 } else { entry.tag & !TOUCHED };
             kept += usize::from(entry.tag != 0);
         }
@@ -99,7 +108,8 @@ impl SeriesMap {
 
     /// Adds a hash that is absent and has been reserved for, and returns its position.
     pub fn insert(&mut self, hash: u128, id: u64, newest_ms: i64) -> usize {
-        self.place(Entry { tag: hash | FLAGS, id, newest_ms, newest_bits: UNKNOWN_BITS })
+        let tag = hash & !FLAGS | IN_USE | TOUCHED;
+        self.place(Entry { tag, id, newest_ms, newest_bits: UNKNOWN_BITS })
     }
 
     pub fn insert_untouched(&mut self, hash: u128, id: u64, newest_ms: i64) {

@@ -9,9 +9,9 @@ use treering_metrics::MetricsEngine;
 
 use crate::{Row, durability::Stepped, float, labels, local, millis, read, read_all, shard, write};
 
-const HOUR_MS: i64 = 3_600_000;
+pub const HOUR_MS: i64 = 3_600_000;
 
-fn scrape(pods: Range<i64>, time_ms: i64, value: f64) -> Vec<Row> {
+pub fn scrape(pods: Range<i64>, time_ms: i64, value: f64) -> Vec<Row> {
     pods.map(|pod| (labels(&format!("m{},pod={pod}", pod % 3)), time_ms, float(value))).collect()
 }
 
@@ -66,13 +66,13 @@ async fn a_late_sample_of_an_ended_series_is_a_repeat_a_conflict_or_new() {
     assert!(times.eq([2 * HOUR_MS, 3 * HOUR_MS - 1, 3 * HOUR_MS]));
 }
 
-async fn store(database: &Stepped, rows: &[Row]) {
+pub async fn store(database: &Stepped, rows: &[Row]) {
     let write = database.start(rows);
     database.store_next();
     assert!(write.await.unwrap().refusals.is_empty());
 }
 
-async fn flush(database: &Stepped, sequence: i64) {
+pub async fn flush(database: &Stepped, sequence: i64) {
     database.table.freeze();
     database.table.committed(database.list_flush(sequence as u64).await, true);
 }

@@ -3,6 +3,7 @@
 mod churn;
 mod damage;
 mod durability;
+mod introductions;
 mod model;
 mod reading;
 mod volume;

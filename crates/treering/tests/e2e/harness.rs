@@ -202,3 +202,9 @@ pub fn write_file(dir: &Path, name: &str, text: &str) -> String {
     fs::write(&path, text).unwrap();
     path.display().to_string()
 }
+
+/// A value from a node's `/metrics`.
+pub fn counter(url: &str, name: &str) -> u64 {
+    let text = HTTP.get(format!("{url}/metrics")).send().unwrap().text().unwrap();
+    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
+}

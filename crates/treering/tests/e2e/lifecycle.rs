@@ -7,9 +7,10 @@ use serde_json::Value;
 
 use crate::{
     harness::{
-        Cluster, TREERING, await_ready, eventually, free_ports, now_millis, signal, treering,
+        Cluster, TREERING, await_ready, counter, eventually, free_ports, now_millis, only_value,
+        promql, signal, treering,
     },
-    senders::{count_all_signals, write_all_signals},
+    senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
 };
 
 const PER_ROUND: u64 = 20;
@@ -70,6 +71,33 @@ fn every_record_reads_back_once_through_a_cutover_and_the_loss_of_every_node() {
         );
     }
     assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
+}
+
+#[test]
+fn series_that_are_being_written_are_not_new_to_the_next_epoch() {
+    let cluster = Cluster::start(2, &[("TREERING_MAX_FUTURE", "20s")]);
+    let (url, mut rounds) = (cluster.url(0), 0);
+    let mut write_until = |millis: i64| {
+        while now_millis() < millis {
+            let at = now_millis();
+            let one = |id: u32| series(&[("__name__", &format!("m{id}"))], &[(at, 1.0)]);
+            assert_eq!(deliver(remote_write(url, (0..100).map(one).collect())).0, 204);
+            rounds += 1;
+        }
+        counter(url, "treering_incomplete_parts_total")
+    };
+    let sent_again = write_until(now_millis() + 1000);
+    assert!(sent_again > 0);
+
+    treering(&["scale", "5", "--url", url]);
+    let status: Value =
+        serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
+    let cutover = status["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
+    assert_eq!(write_until(cutover + 3000), sent_again);
+    assert_eq!(only_value(&promql(url, r#"count({__name__=~"m.+"})"#, now_millis())), 100.0);
+    let samples = only_value(&promql(url, "count_over_time(m7[1h])", now_millis()));
+    assert_eq!(samples, f64::from(rounds));
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
 }
 
 #[test]

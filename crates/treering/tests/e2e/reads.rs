@@ -6,17 +6,14 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::{
-    harness::{Cluster, HTTP, await_ready, eventually, now_millis, only_value, signal, treering},
+    harness::{
+        Cluster, HTTP, await_ready, counter, eventually, now_millis, only_value, signal, treering,
+    },
     senders::{count_all_signals, write_all_signals},
 };
 
 const RESULT_HITS: &str = "treering_result_cache_hits_total";
 const DISK_HITS: &str = r#"treering_disk_cache_reads_total{outcome="hit"}"#;
-
-fn counter(url: &str, name: &str) -> u64 {
-    let text = HTTP.get(format!("{url}/metrics")).send().unwrap().text().unwrap();
-    text.lines().find_map(|line| line.strip_prefix(name)?.trim().parse().ok()).unwrap_or(0)
-}
 
 fn await_flushed(url: &str) {
     eventually("a flush of everything", || {

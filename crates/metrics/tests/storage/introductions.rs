@@ -1,0 +1,134 @@
+//! Series that a database is told of before their first sample, which may never come.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use treering_core::{
+    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
+    Tenant, TimeRange,
+};
+use treering_metrics::{MetricsEngine, label_values};
+
+use crate::{
+    batch,
+    churn::{HOUR_MS, flush, scrape, store},
+    durability::Stepped,
+    millis,
+};
+
+const START_MS: i64 = 10 * HOUR_MS;
+
+fn epoch() -> Bounds {
+    Bounds { time: millis(START_MS, 100 * HOUR_MS), ..Bounds::ALL }
+}
+
+fn all(pods: &Range<i64>) -> Vec<u32> {
+    (0..pods.end - pods.start).map(|row| row as u32).collect()
+}
+
+fn introduction(pods: Range<i64>) -> Bytes {
+    batch(&Tenant::default(), &scrape(pods.clone(), 0, 0.0)).introduce(&all(&pods)).unwrap()
+}
+
+fn without_labels(pods: Range<i64>, time_ms: i64, value: f64) -> Bytes {
+    batch(&Tenant::default(), &scrape(pods.clone(), time_ms, value)).encode(&all(&pods), &[])
+}
+
+/// Returns the outcome, and the record that was logged, if any.
+async fn send(database: &Stepped, part: Bytes) -> (Outcome, Option<Bytes>) {
+    let mut write = database.table.write(part, epoch(), database);
+    loop {
+        if let Some(outcome) = (&mut write).now_or_never() {
+            return (outcome.unwrap(), None);
+        }
+        let record = database.waiting.lock().front().map(|waiting| waiting.0.clone());
+        if record.is_some() {
+            database.store_next();
+            return (write.await.unwrap(), record);
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+async fn listed_pods(database: &Arc<Stepped>) -> Vec<String> {
+    let shard = Shard { query: Query::default(), keys: KeySet::all(), databases: database.clone() };
+    label_values(&shard, "pod", &[], TimeRange::ALL).await.unwrap()
+}
+
+#[tokio::test]
+async fn each_series_is_introduced_once_and_no_sooner_than_the_pace_asks() {
+    let (database, mut introduced) = (Stepped::new().await, Vec::new());
+    store(&database, &scrape(0..100, START_MS, 1.0)).await;
+    for (round, (share, expected)) in (1..).zip([(0.0, 0), (0.3, 30), (0.3, 30), (1.0, 100)]) {
+        database.table.pace_introductions(share);
+        for first in (0..100).step_by(10) {
+            let part = without_labels(first..first + 10, START_MS + round, 1.0);
+            let rows = send(&database, part).await.0.introduce;
+            introduced.extend(rows.into_iter().map(|row| first + i64::from(row)));
+        }
+        assert!(introduced.len().abs_diff(expected) <= 10 * usize::from(share == 0.3));
+    }
+    assert!(introduced.into_iter().eq(0..100));
+}
+
+#[tokio::test]
+async fn an_introduced_series_needs_no_labels_and_shows_only_once_it_has_a_sample() {
+    let first = Stepped::new().await;
+    send(&first, introduction(0..2)).await;
+    flush(&first, 1).await;
+    let record = send(&first, introduction(1..4)).await.1.unwrap();
+    assert_eq!(send(&first, introduction(0..4)).await, (Outcome::default(), None));
+
+    let list: FileList = first.list.lock().clone();
+    let successor = Stepped::open(first.files.clone(), list).await;
+    successor.table.apply(record).unwrap();
+    for database in [first, successor] {
+        assert!(listed_pods(&database).await.is_empty());
+        assert!(database.read().await.unwrap().is_empty());
+        for (value, refused) in [(1.0, 0), (1.0, 0), (2.0, 2)] {
+            let outcome = send(&database, without_labels(1..3, START_MS, value)).await.0;
+            assert_eq!((outcome.incomplete.len(), outcome.refusals.count()), (0, refused));
+        }
+        assert_eq!(listed_pods(&database).await, ["1", "2"]);
+        assert!(database.read().await.unwrap().values().map(|found| found.len()).eq([1, 1]));
+    }
+}
+
+#[tokio::test]
+async fn a_series_that_never_comes_ends_and_leaves_sound_files() {
+    for is_taken_over in [false, true] {
+        let mut database = Stepped::new().await;
+        send(&database, introduction(0..50)).await;
+        flush(&database, 1).await;
+        if is_taken_over {
+            let list: FileList = database.list.lock().clone();
+            database = Stepped::open(database.files.clone(), list).await;
+        }
+        for hour in 0..5 {
+            store(&database, &scrape(0..1, START_MS + hour * HOUR_MS, 1.0)).await;
+            flush(&database, hour + 2).await;
+        }
+        let unknown = send(&database, without_labels(0..50, 20 * HOUR_MS, 1.0)).await.0.incomplete;
+        assert!(unknown.into_iter().eq(1..50));
+
+        let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
+        for stem in 0.. {
+            assert_eq!(engine.verify(&database.files, &list, epoch()).await.unwrap(), 5);
+            let Some(job) = engine.plan(&list, Phase::Closed).pop() else { break };
+            list.retain(|file| !job.inputs.contains(file));
+            let out = database.files.writer(format!("merged-{stem}"));
+            list.extend(engine.compact(&job, &database.files, &out).await.unwrap());
+        }
+        let successor = Stepped::open(database.files.clone(), list.into()).await;
+        assert_eq!(listed_pods(&successor).await, ["0"]);
+    }
+}
+
+#[tokio::test]
+async fn a_series_is_not_introduced_to_another_range() {
+    let database = Stepped::new().await;
+    let bounds = Bounds { keys: KeyRange::new(Key(0), Key(1)), ..epoch() };
+    let outcome = database.table.write(introduction(0..3), bounds, &*database).await;
+    assert!(matches!(outcome, Err(Error::Stale(_))), "{outcome:?}");
+}
