@@ -1,7 +1,6 @@
 //! Vector matching. Labels are matched once per series, but duplicates are judged step by step,
 //! so series that take turns under one signature are no error.
 
-use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, Query, Result};
 
@@ -42,48 +41,37 @@ pub enum SetOp {
 
 impl Matching {
     /// `and`, `or` and `unless`. After `or`, two series may have equal labels but no shared step.
-    pub fn set<C: Column>(
+    pub async fn set<C: Column>(
         &self,
         op: SetOp,
         left: Vec<Series<C>>,
         right: Vec<Series<C>>,
     ) -> Vec<Series<C>> {
         let (judges, mut judged) = if op == SetOp::Or { (left, right) } else { (right, left) };
-        let mut present = Groups::<Vec<bool>>::default();
+        let (mut present, mut pacer) = (Groups::<Vec<bool>>::default(), Pacer::default());
         for Series { labels, values } in &judges {
             let steps = present.group(&self.labels, labels.iter(), || vec![false; values.steps()]);
             steps.iter_mut().enumerate().for_each(|(step, seen)| *seen |= values.has(step));
+            pacer.series(values.steps()).await;
         }
-        judged.retain_mut(|Series { labels, values }| {
+        for Series { labels, values } in &mut judged {
             let steps = present.group(&self.labels, labels.iter(), Vec::new);
             for step in 0..values.steps() {
                 if (steps.as_slice().get(step) == Some(&true)) != (op == SetOp::And) {
                     values.set(step, None);
                 }
             }
-            values.has_any()
-        });
+            pacer.series(values.steps()).await;
+        }
+        judged.retain(|series| series.values.has_any());
         if op == SetOp::Or { judges.into_iter().chain(judged).collect() } else { judged }
-    }
-
-    /// [`Self::join_paced`] in one go.
-    pub fn join<C: Column>(
-        &self,
-        query: &Query,
-        sides: [&[Series<C>]; 2],
-        keeps: impl Fn(&str) -> bool,
-        combine: impl FnMut(C::Value, C::Value) -> Option<C::Value>,
-    ) -> Result<Vec<Series<C>>> {
-        let joined = self.join_paced(query, Pacer::never(), sides, keeps, combine);
-        joined.now_or_never().expect("only its pacer makes a join wait")
     }
 
     /// Pairs the series of two vectors and combines their values, left then right, at each step.
     /// Results carry the labels of the left (or "many") side, less those that `keeps` refuses.
-    pub async fn join_paced<C: Column>(
+    pub async fn join<C: Column>(
         &self,
         query: &Query,
-        mut pacer: Pacer,
         [left, right]: [&[Series<C>]; 2],
         keeps: impl Fn(&str) -> bool,
         mut combine: impl FnMut(C::Value, C::Value) -> Option<C::Value>,
@@ -91,6 +79,7 @@ impl Matching {
         let Some(steps) = left.iter().chain(right).next().map(|s| s.values.steps()) else {
             return Ok(Vec::new());
         };
+        let mut pacer = Pacer::default();
         let swapped = matches!(self.cardinality, Cardinality::OneToMany(_));
         let (many_side, one_side) = if swapped { (right, left) } else { (left, right) };
         let [fill_many, fill_one] = self.fill;

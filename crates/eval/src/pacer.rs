@@ -5,27 +5,16 @@ const POINTS_PER_TURN: usize = 16 << 10;
 /// Handling a series' labels costs about as much as this many of its points.
 const POINTS_PER_SERIES: usize = 16;
 
+#[derive(Default)]
 pub struct Pacer {
     points: usize,
-    points_per_turn: usize,
-}
-
-impl Default for Pacer {
-    fn default() -> Self {
-        Self { points: 0, points_per_turn: POINTS_PER_TURN }
-    }
 }
 
 impl Pacer {
-    /// For callers that cannot wait.
-    pub(crate) fn never() -> Self {
-        Self { points: 0, points_per_turn: usize::MAX }
-    }
-
     /// Counts the work on one series, and yields if a turn's worth has been done.
     pub async fn series(&mut self, points: usize) {
         self.points += POINTS_PER_SERIES + points;
-        if self.points >= self.points_per_turn {
+        if self.points >= POINTS_PER_TURN {
             self.points = 0;
             tokio::task::yield_now().await;
         }
@@ -37,21 +26,22 @@ mod tests {
     use futures::FutureExt;
     use treering_core::{Labels, Query};
 
-    use crate::{Matching, Pacer, Series};
+    use crate::{Matching, Series, SetOp};
 
     #[tokio::test]
-    async fn a_large_join_can_be_stopped_and_a_small_one_does_not_wait() {
+    async fn a_large_join_or_set_operation_can_be_stopped_and_a_small_one_does_not_wait() {
         let series = |n: usize| Series {
             labels: Labels::from_pairs([("n", &*n.to_string())]),
             values: vec![1.0; 100],
         };
         let (all, matching, query) =
             ((0..2000).map(series).collect::<Vec<_>>(), Matching::default(), Query::default());
-        let join = |side| {
-            matching.join_paced(&query, Pacer::default(), [side; 2], |_| true, |a, b| Some(a + b))
-        };
+        let join = |side| matching.join(&query, [side; 2], |_| true, |a, b| Some(a + b));
         assert!(join(&all[..10]).now_or_never().is_some());
         assert!(join(&all).now_or_never().is_none());
+        let set = |side: &[_]| matching.set(SetOp::And, side.to_vec(), side.to_vec());
+        assert!(set(&all[..10]).now_or_never().is_some());
+        assert!(set(&all).now_or_never().is_none());
         let sums = join(&all).await.unwrap();
         assert_eq!(sums.iter().filter(|series| series.values == [2.0; 100]).count(), all.len());
     }

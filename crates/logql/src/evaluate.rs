@@ -51,7 +51,7 @@ pub fn evaluate<'a>(
             let [left_side, right_side] = &**operands;
             let (left, right) = futures::try_join!(operand(left_side), operand(right_side))?;
             let op = match op {
-                Operator::Set(op) => return Ok(matching.set(op, left, right)),
+                Operator::Set(op) => return Ok(matching.set(op, left, right).await),
                 Operator::Value(op) => op,
             };
             let apply = move |operands, kept| combine(op, operands, return_bool, kept);
@@ -60,6 +60,7 @@ pub fn evaluate<'a>(
                 (_, &Metric::Scalar(scalar)) => Ok(mapped(left, |own| apply([own, scalar], own))),
                 _ => matching
                     .join(source.query, [&left, &right], |_| true, |a, b| apply([a, b], a))
+                    .await
                     .map_err(|error| in_lokis_words(error, &matching.cardinality)),
             }
         }),
@@ -183,7 +184,7 @@ async fn range_aggregation(
 }
 
 /// The labels to which a selector gives one value.
-fn stated_labels(matchers: &[Matcher]) -> Labels {
+pub fn stated_labels(matchers: &[Matcher]) -> Labels {
     let counts = matchers.iter().counts_by(Matcher::name);
     let stated = matchers.iter().filter(|m| m.op() == MatchOp::Equal && counts[m.name()] == 1);
     Labels::from_pairs(stated.map(|matcher| (matcher.name(), matcher.value())))

@@ -2,7 +2,7 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use treering_core::Result;
-use treering_eval::{Pacer, merge_duplicates};
+use treering_eval::merge_duplicates;
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -66,7 +66,7 @@ impl Engine<'_> {
         match (left, right) {
             (Flow::Vector(left), Flow::Vector(right)) => {
                 let joined = match link.operator {
-                    Operator::Set(op) => link.matching.set(op, left, right),
+                    Operator::Set(op) => link.matching.set(op, left, right).await,
                     _ => self.join([left, right], link, operation, position).await?,
                 };
                 merge_duplicates(joined).map(Flow::Vector)
@@ -95,8 +95,7 @@ impl Engine<'_> {
             }
             Some(value)
         };
-        let (sides, pacer) = ([&sides[0][..], &sides[1]], Pacer::default());
-        let joined = link.matching.join_paced(self.query, pacer, sides, keeps, combine).await?;
+        let joined = link.matching.join(self.query, [&sides[0], &sides[1]], keeps, combine).await?;
         self.notes.lock().merge(notes);
         charged.map(|()| joined)
     }
