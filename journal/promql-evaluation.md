@@ -21,11 +21,14 @@ series' column to the querier. `label_replace` could be a stage, but no shard co
 
 By default Prometheus drops `__name__` in `rate`, and fails if two series are then equal. Those two have different keys, so
 no shard sees both, and keeping the check would mean sending every label set to the querier. Prometheus's delayed name
-removal, which its own test scripts assume, needs no such check. It is adopted with two changes that keep default behaviour:
+removal, which its own test scripts assume, needs no such check. It is adopted with three changes that keep default behaviour:
 
 - A join drops pending names first. Otherwise `rate(a[5m]) > rate(b[5m])` would come out named `a`.
 - Series that take turns and differ only in a dropped name are joined before a subquery, so that a renamed metric's
   `max_over_time((rate(old[5m]) or rate(new[5m]))[1h:])` still works.
+- An aggregation `by (__name__)` whose groups have several dropped names is run again on the querier, without the names,
+  unless a label function above it reads them. The test scripts expect a failure there, but on series that share their labels,
+  which fail by default too.
 
 ## Gaps are stale markers
 

@@ -1,6 +1,7 @@
 //! Aggregation operators. Those with a mergeable state run on the shards.
 
-use treering_core::{Error, Result};
+use itertools::Itertools;
+use treering_core::{Error, METRIC_NAME, Result};
 use treering_eval::{ABSENT, Column, Grouping, Groups, math::quantile, text};
 use xxhash_rust::xxh64::xxh64;
 
@@ -9,7 +10,7 @@ use crate::{
     notes::Note,
     scan::{Fold, Reduce, Top},
     syntax::{Expr, Reduction},
-    values::{Series, Value, Values},
+    values::{Series, Value, Values, metric_name, settle},
 };
 
 impl Engine<'_> {
@@ -20,22 +21,47 @@ impl Engine<'_> {
         arguments: &[Expr],
         frame: Frame,
     ) -> Result<Flow> {
+        let input = &arguments[arguments.len() - 1];
+        let own =
+            if matches!(reduction, Reduction::CountValues) { frame.with_buckets() } else { frame };
+        let group = |flow| self.group(reduction, grouping, arguments, flow, frame);
+        let all = group(self.flow(input, own).await?).await?;
+        if frame.reads_names || !is_split_by_dropped_names(&all, grouping) {
+            return Ok(Flow::Vector(all));
+        }
+        // By default Prometheus has dropped the names by now, so they make one group. Where that
+        // leaves two series equal it fails, and the groups stay as delayed removal makes them.
+        match settle(self.vector(input, own).await?) {
+            Ok(nameless) => group(Flow::Vector(nameless)).await.map(Flow::Vector),
+            Err(_) => Ok(Flow::Vector(all)),
+        }
+    }
+
+    async fn group(
+        &self,
+        reduction: Reduction,
+        grouping: &Grouping,
+        arguments: &[Expr],
+        flow: Flow,
+        frame: Frame,
+    ) -> Result<Vec<Series>> {
         let (first, input) = (&arguments[0], &arguments[arguments.len() - 1]);
+        let whole = |flow| self.reduce(flow, Reduce::default());
         let parameter = self.scalars(arguments, frame).await?.pop().unwrap_or_default();
         let grouping = grouping.clone();
-        let all = match reduction {
+        Ok(match reduction {
             Reduction::Fold(aggregation) => {
                 let reduce = Reduce::fold(input.position, Fold { aggregation, grouping });
-                self.reduce(self.flow(input, frame).await?, reduce).await?
+                self.reduce(flow, reduce).await?
             }
             Reduction::Top(order) => {
                 check_counts(&parameter)?;
                 let reduce =
                     Reduce::top(input.position, Top { order, grouping, counts: parameter });
-                self.reduce(self.flow(input, frame).await?, reduce).await?
+                self.reduce(flow, reduce).await?
             }
             Reduction::Quantile => {
-                let all = self.vector(input, frame).await?;
+                let all = whole(flow).await?;
                 let mut notes = self.notes.lock();
                 extremes(&parameter).for_each(|q| notes.at(first.position).check_quantile(q));
                 if all.iter().any(|series| series.values.has_histograms()) {
@@ -45,11 +71,11 @@ impl Engine<'_> {
             }
             Reduction::CountValues => {
                 let label = label_name(first, "label name")?;
-                self.count_values(self.vector(input, frame.with_buckets()).await?, grouping, label)?
+                self.count_values(whole(flow).await?, grouping, label)?
             }
             Reduction::LimitK => {
                 check_counts(&parameter)?;
-                limit_count(self.vector(input, frame).await?, &grouping, &parameter)
+                limit_count(whole(flow).await?, &grouping, &parameter)
             }
             Reduction::LimitRatio => {
                 if parameter.iter().any(|ratio| ratio.is_nan()) {
@@ -58,10 +84,9 @@ impl Engine<'_> {
                 for ratio in extremes(&parameter).filter(|ratio| ratio.abs() > 1.0) {
                     self.notes.lock().at(first.position).add(Note::BadRatio(ratio));
                 }
-                limit_ratio(self.vector(input, frame).await?, &parameter)
+                limit_ratio(whole(flow).await?, &parameter)
             }
-        };
-        Ok(Flow::Vector(all))
+        })
     }
 
     fn count_values(
@@ -98,6 +123,12 @@ impl Engine<'_> {
             .map(|(labels, counts)| Series { labels, values: counts.into() })
             .collect())
     }
+}
+
+fn is_split_by_dropped_names(groups: &[Series], grouping: &Grouping) -> bool {
+    let dropping = groups.iter().filter(|group| group.values.drops_name);
+    grouping.keeps(METRIC_NAME)
+        && !dropping.map(|group| metric_name(&group.labels.iter())).all_equal()
 }
 
 /// The least and the greatest value, and a NaN if there is one.

@@ -31,7 +31,8 @@ impl Engine<'_> {
             "changes" => false,
             _ => frame.totals_only && function.arguments.contains(&Type::Matrix),
         };
-        let frame = Frame { totals_only, ..frame };
+        let reads_names = frame.reads_names || relabel::reads_name(function, arguments);
+        let frame = Frame { totals_only, reads_names, ..frame };
         let each_step = |value: &dyn Fn(usize, f64) -> f64| {
             let mut column = self.constant(0.0, frame)?;
             for (step, time) in frame.grid.times().enumerate() {
@@ -140,7 +141,7 @@ impl Engine<'_> {
                 let grid = self.subquery_grid(subquery, steps)?;
                 let inner = match grid.len {
                     0 => Flow::Vector(Vec::new()),
-                    _ => self.flow(&subquery.inner, Frame { grid, totals_only: false }).await?,
+                    _ => self.flow(&subquery.inner, Frame { grid, ..frame.with_buckets() }).await?,
                 };
                 let (ends, width) =
                     (self.timing.shifted(steps, &subquery.shift), subquery.range.millis);

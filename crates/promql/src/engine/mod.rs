@@ -74,7 +74,8 @@ pub async fn evaluate(
 
     let engine =
         Engine { backend, query, timing, budget: Budget::new(query), notes: Mutex::default() };
-    let data = engine.answer(expr.bare(), Frame { grid, totals_only: false }).await?;
+    let data =
+        engine.answer(expr.bare(), Frame { grid, totals_only: false, reads_names: false }).await?;
     let notes = engine.notes.into_inner();
     let (warnings, infos) = notes.render(text).partition(|note| note.starts_with(WARNING));
     Ok(Answer { data, warnings, infos })
@@ -94,6 +95,8 @@ struct Frame {
     grid: Grid,
     /// Only the counts and sums of its histograms will be looked at.
     totals_only: bool,
+    /// A label function will read its metric names, even those that are to be dropped.
+    reads_names: bool,
 }
 
 impl Frame {

@@ -7,7 +7,21 @@ use treering_core::{Labels, METRIC_NAME, Query, Result};
 use treering_eval::{LabelReplace, Order, merge_duplicates};
 
 use super::{label_name, text};
-use crate::{syntax::Expr, values::Series};
+use crate::{
+    functions::{Evaluation, Function},
+    syntax::Expr,
+    values::Series,
+};
+
+/// Whether a call takes the metric name as a source of a label.
+pub fn reads_name(function: Function, arguments: &[Expr]) -> bool {
+    let sources = match function.evaluation {
+        Evaluation::LabelReplace => &arguments[3..4],
+        Evaluation::LabelJoin => &arguments[3..],
+        _ => &[],
+    };
+    sources.iter().any(|source| text(source).is_ok_and(|name| name == METRIC_NAME))
+}
 
 pub fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
     let target = label_name(&arguments[0], "destination label name in label_replace():")?;
