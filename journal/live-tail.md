@@ -18,10 +18,14 @@ These were weighed on paper; only the last was built.
 
 The count is an ordinary `count_over_time` with the query's leading line filters, and needs no text without them. It is
 taken before the read, so a line that lands between the two is sent at once, and only causes one more read later. The hashes
-of sent lines are kept per second, with a count for equal lines, until the second is 5 minutes old.
+of sent lines are kept per second, with a count for equal lines, for 5 minutes and then as long as they fit.
+
+Each poll also counts 5 older minutes, in turn, so its cost does not grow with the tail's age. A late line whose second was
+empty, as an agent's backlog leaves it, or is still remembered, is sent. Otherwise the second is reported as dropped. Sending that
+second whole would show lines twice, and reading the last hour at the opening would make every tail pay for a rare case.
 
 ## What it costs
 
 A poll is an ordinary query, so it inherits the promise of a complete answer or none, and a failed poll changes nothing.
-A line waits up to half a second. A line more than 5 minutes late is stored, but not tailed. The cost of a poll on a large
+A line waits up to half a second. The cost of a poll on a large
 cluster has not been measured.

@@ -3,9 +3,10 @@
 //! Lines arrive late and in any database, so a cursor in time would miss some. Instead each poll
 //! counts the stored lines of every recent second, which needs little more than the indexes.
 //! Lines are only ever added, so a second whose count is unchanged holds nothing new. The others
-//! are read again, and the lines that were not sent before go out.
+//! are read again, and the lines that were not sent before go out. Each poll also counts a
+//! stretch of older seconds, in turn, so that no line is too late to be noticed.
 
-use std::{collections::BTreeMap, hash::BuildHasher, time::Duration};
+use std::{collections::BTreeMap, hash::BuildHasher, ops::Range, time::Duration};
 
 use axum::{
     extract::{
@@ -17,20 +18,29 @@ use axum::{
 use foldhash::{HashMap, quality::RandomState};
 use itertools::Itertools;
 use treering_core::{Error, Query, Result, TimeRange, Timestamp};
-use treering_eval::{Column, Grid, Grouping, http::now};
+use treering_eval::{
+    Column, Grid, Grouping,
+    http::now,
+    json::{push_labels, push_list},
+};
 use treering_logs::Order;
 
 use super::{Request, failure, request::MAX_ENTRIES, streams};
 use crate::{
     convert::SECOND,
-    evaluate::evaluate,
+    evaluate::{evaluate, stated_labels},
     syntax::{self, Expr, LogQuery, Metric, RangeOp, RangeQuery, Stage},
     worker::{Entries, Entry},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// How far a line's time may be from this node's clock, either way, when the line arrives.
+/// Every poll counts the seconds this near to the node's clock, and this many older ones.
 const REACH_SECONDS: i64 = 300;
+/// Lines that are dated longer than this before the tail's opening are not followed.
+const FOLLOWED_PAST_SECONDS: i64 = 3600;
+/// Past this many, the lines of the oldest seconds that are out of reach are forgotten.
+const MAX_REMEMBERED_LINES: usize = 256 << 10;
+const SECOND_BYTES: usize = 96;
 /// Polls may fail for this long before the tail closes. Nothing is missed meanwhile.
 const PATIENCE: Duration = Duration::from_secs(60);
 const ENTRIES_PER_FRAME: usize = 1000;
@@ -51,6 +61,16 @@ struct Second {
     stored: f64,
     /// How many lines with each hash have been seen.
     seen: HashMap<u64, u32>,
+    /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
+    known_from: Option<Timestamp>,
+}
+
+/// What one poll found.
+struct News {
+    /// Oldest first.
+    entries: Vec<Entry>,
+    /// The seconds that gained lines which cannot be told from their earlier ones.
+    dropped: Vec<i64>,
 }
 
 struct Tail {
@@ -58,8 +78,11 @@ struct Tail {
     logs: LogQuery,
     /// How many earlier lines the first poll sends. `None` once it has.
     history: Option<usize>,
-    /// Lines before this are not followed.
+    /// The time that the request starts at, and the time from which lines are followed.
+    start: Timestamp,
     floor: Timestamp,
+    /// The next poll counts the older seconds that come before this one.
+    swept_down_to: i64,
     seconds: BTreeMap<i64, Second>,
     hasher: RandomState,
 }
@@ -69,7 +92,7 @@ impl Tail {
         let Expr::Logs(logs) = syntax::parse(request.text(), request.query.limits())? else {
             return Err(Error::Invalid("only log queries can be tailed".into()));
         };
-        let floor = match request.params.time("start")? {
+        let start = match request.params.time("start")? {
             Some(start) => start,
             None => request.time()?.start,
         };
@@ -78,7 +101,9 @@ impl Tail {
             request,
             logs,
             history,
-            floor,
+            start,
+            floor: start.max(now().plus_nanos(-FOLLOWED_PAST_SECONDS * SECOND)),
+            swept_down_to: i64::MAX,
             seconds: BTreeMap::new(),
             hasher: RandomState::default(),
         })
@@ -93,10 +118,12 @@ impl Tail {
             match poll
                 .unwrap_or_else(|_| Err(Error::Limit("a poll passed the query time-out".into())))
             {
-                Ok(entries) => {
+                Ok(News { entries, dropped }) => {
                     last_success = tokio::time::Instant::now();
-                    for part in entries.chunks(ENTRIES_PER_FRAME) {
-                        if socket.send(self.frame(part)).await.is_err() {
+                    let frames = entries.chunks(ENTRIES_PER_FRAME).map(|part| (part, &[][..]));
+                    let notice = (!dropped.is_empty()).then_some((&[][..], &dropped[..]));
+                    for (entries, dropped) in frames.chain(notice).collect_vec() {
+                        if socket.send(self.frame(entries, dropped)).await.is_err() {
                             return;
                         }
                     }
@@ -116,31 +143,49 @@ impl Tail {
         );
     }
 
-    fn frame(&self, entries: &[Entry]) -> Message {
+    fn frame(&self, entries: &[Entry], dropped: &[i64]) -> Message {
         let flags =
             if self.request.categorizes { r#""encodingFlags":["categorize-labels"],"# } else { "" };
         let mut out = format!(r#"{{{flags}"streams":"#);
         streams::push(&mut out, entries, self.request.categorizes);
+        if !dropped.is_empty() {
+            let labels = stated_labels(&self.logs.matchers);
+            push_list(&mut out, [r#","dropped_entries":["#, "]"], dropped, |out, second| {
+                out.push_str(&format!(r#"{{"timestamp":"{}","labels":"#, second * SECOND));
+                push_labels(out, labels.iter());
+                out.push('}');
+            });
+        }
         Message::text(out + "}")
     }
 
-    /// The lines that are new since the last poll, oldest first. A failed poll changes nothing.
-    async fn poll(&mut self) -> Result<Vec<Entry>> {
-        let present = now().0.div_euclid(SECOND);
-        let oldest = Timestamp::from_secs(present - REACH_SECONDS);
-        let mut floor = self.floor.max(oldest);
-        let changed = self.changed_seconds(present).await?;
+    /// What is new since the last poll. A failed poll changes nothing.
+    async fn poll(&mut self) -> Result<News> {
+        let (present, first) = (now().0.div_euclid(SECOND), self.floor.0.div_euclid(SECOND));
+        let reach = (present - REACH_SECONDS).max(first);
+        let is_opening = self.history.is_some();
+        let end = if self.swept_down_to > first { self.swept_down_to.min(reach) } else { reach };
+        let older = if is_opening { first..reach } else { first.max(end - REACH_SECONDS)..end };
+        let (mut changed, recent) = futures::try_join!(
+            self.changed_seconds(older.clone()),
+            self.changed_seconds(reach..present + REACH_SECONDS)
+        )?;
+        changed.extend(recent);
+
+        // The first poll only counts what is out of reach, and of busy streams some of the rest.
+        let mut read_from =
+            if is_opening { self.floor.max(Timestamp::from_secs(reach)) } else { self.floor };
+        let known = changed.iter().map(|&(second, _)| {
+            let from = self.known_from(second).unwrap_or(Timestamp::from_secs(second));
+            TimeRange::new(from.max(read_from), Timestamp::from_secs(second + 1))
+        });
         let mut entries = Vec::new();
-        for time in spans(changed.iter().map(|(second, _)| *second)).into_iter().rev() {
-            let limit = MAX_ENTRIES - entries.len();
-            entries.extend(
-                self.newest(time.intersect(TimeRange::new(floor, Timestamp::MAX)), limit).await?,
-            );
+        for time in spans(known).into_iter().rev() {
+            entries.extend(self.newest(time, MAX_ENTRIES - entries.len()).await?);
             match entries.last().filter(|_| entries.len() == MAX_ENTRIES) {
                 None => {}
-                // Busy streams are followed from a later start.
-                Some(last) if self.history.is_some() => {
-                    floor = last.time.plus_nanos(1);
+                Some(last) if is_opening => {
+                    read_from = last.time.plus_nanos(1);
                     break;
                 }
                 Some(_) => {
@@ -151,34 +196,66 @@ impl Tail {
             }
         }
         let missing = self.history.unwrap_or(0).saturating_sub(entries.len());
-        let earlier = self.newest(TimeRange::new(self.floor, oldest), missing).await?;
+        let earlier = self.newest(TimeRange::new(self.start, read_from), missing).await?;
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
-        self.request.query.charge(remembered * REMEMBERED_LINE_BYTES)?;
+        let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
+        self.request.query.charge(bytes)?;
 
-        self.floor = floor;
-        self.seconds = self.seconds.split_off(&(present - REACH_SECONDS));
-        for (second, stored) in changed {
-            self.seconds.entry(second).or_default().stored = stored;
+        let dropped = changed.iter().map(|&(second, _)| second);
+        let dropped = dropped.filter(|&second| self.known_from(second).is_some()).collect();
+        self.keep_unseen(&mut entries);
+        for (number, stored) in changed {
+            let second = self.seconds.entry(number).or_default();
+            second.stored = stored;
+            if self.floor.max(Timestamp::from_secs(number)) < read_from {
+                second.known_from = Some(read_from);
+            }
         }
-        let mut copies = HashMap::<u64, u32>::default();
-        entries.retain(|entry| {
-            let hash = self.hasher.hash_one(entry);
-            let copy = copies.entry(hash).and_modify(|count| *count += 1).or_insert(1);
-            let second = self.seconds.entry(entry.time.0.div_euclid(SECOND)).or_default();
-            let seen = second.seen.entry(hash).or_default();
-            *copy > std::mem::replace(seen, (*seen).max(*copy))
-        });
+        self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), reach);
+        self.swept_down_to = older.start;
         entries.extend(earlier);
         entries.truncate(self.history.take().unwrap_or(usize::MAX));
         entries.reverse();
-        Ok(entries)
+        Ok(News { entries, dropped })
     }
 
-    /// Each second whose count has changed, with the new count.
-    async fn changed_seconds(&self, present: i64) -> Result<Vec<(i64, f64)>> {
-        let first = present - REACH_SECONDS;
-        let grid =
-            Grid { start: (first + 1) * SECOND, step: SECOND, len: 2 * REACH_SECONDS as usize };
+    fn known_from(&self, second: i64) -> Option<Timestamp> {
+        self.seconds.get(&second)?.known_from
+    }
+
+    /// Keeps the entries that are known to be new, and remembers them.
+    fn keep_unseen(&mut self, entries: &mut Vec<Entry>) {
+        let mut copies = HashMap::<u64, u32>::default();
+        entries.retain(|entry| {
+            let second = self.seconds.entry(entry.time.0.div_euclid(SECOND)).or_default();
+            if second.known_from.is_some_and(|from| entry.time < from) {
+                return false;
+            }
+            let hash = self.hasher.hash_one(entry);
+            let copy = copies.entry(hash).and_modify(|count| *count += 1).or_insert(1);
+            let seen = second.seen.entry(hash).or_default();
+            *copy > std::mem::replace(seen, (*seen).max(*copy))
+        });
+    }
+
+    /// Forgets about this many lines, of the oldest seconds before `reach`.
+    fn forget(&mut self, mut lines: usize, reach: i64) {
+        for (&number, second) in self.seconds.range_mut(..reach) {
+            if lines == 0 {
+                break;
+            }
+            lines = lines.saturating_sub(std::mem::take(&mut second.seen).len());
+            second.known_from = Some(Timestamp::from_secs(number + 1));
+        }
+    }
+
+    /// Each of these seconds whose count has changed, with the new count.
+    async fn changed_seconds(&self, seconds: Range<i64>) -> Result<Vec<(i64, f64)>> {
+        if seconds.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (first, len) = (seconds.start, (seconds.end - seconds.start) as usize);
+        let grid = Grid { start: (first + 1) * SECOND, step: SECOND, len };
         // Leading line filters narrow the count, and cannot fail as the other stages can.
         let filters = self.logs.stages.iter().take_while(|stage| matches!(stage, Stage::Line(_)));
         let logs =
@@ -204,13 +281,10 @@ impl Tail {
     }
 }
 
-/// Rising seconds as time ranges. Close ones share a range, since each costs a round of requests.
-fn spans(seconds: impl Iterator<Item = i64>) -> Vec<TimeRange> {
-    let each = seconds.map(|second| {
-        TimeRange::new(Timestamp::from_secs(second), Timestamp::from_secs(second + 1))
-    });
+/// Joins rising times that are close, since each costs a round of requests.
+fn spans(times: impl Iterator<Item = TimeRange>) -> Vec<TimeRange> {
     let join = |a: TimeRange, b: TimeRange| {
         if b.start.0 - a.end.0 <= 5 * SECOND { Ok(a.hull(b)) } else { Err((a, b)) }
     };
-    each.coalesce(join).collect()
+    times.filter(|time| !time.is_empty()).coalesce(join).collect()
 }

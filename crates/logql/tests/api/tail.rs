@@ -3,12 +3,19 @@
 use std::net::SocketAddr;
 
 use futures::{Stream, StreamExt};
-use serde_json::Value;
+use serde_json::{Value, json};
 use tokio_tungstenite::{connect_async, tungstenite};
 use treering_core::Timestamp;
 use treering_eval::http::now;
 
 use crate::support::{Layout, Line, SECOND, Store, encoded, items};
+
+async fn next_frame(
+    socket: &mut (impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin),
+) -> Value {
+    let frame = tokio::time::timeout(std::time::Duration::from_secs(30), socket.next()).await;
+    serde_json::from_str(frame.unwrap().unwrap().unwrap().to_text().unwrap()).unwrap()
+}
 
 /// The lines that arrive up to and with the frame that holds `last`, sorted.
 async fn until(
@@ -17,9 +24,7 @@ async fn until(
 ) -> Vec<String> {
     let mut lines = Vec::new();
     while !lines.iter().any(|line| line == last) {
-        let frame = tokio::time::timeout(std::time::Duration::from_secs(30), socket.next()).await;
-        let frame: Value =
-            serde_json::from_str(frame.unwrap().unwrap().unwrap().to_text().unwrap()).unwrap();
+        let frame = next_frame(socket).await;
         let entries = items(&frame["streams"]).iter().flat_map(|stream| items(&stream["values"]));
         lines.extend(entries.map(|entry| entry[1].as_str().unwrap().to_owned()));
     }
@@ -55,5 +60,16 @@ async fn each_line_is_sent_once_however_late_or_often_it_arrives() {
     sent.extend(until(&mut socket, "last").await);
     sent.sort();
     assert_eq!(sent, ["ahead", "fresh", "last", "late", "same second", "twin", "twin"]);
+
+    store.write(&[line(3000, "very late")]).await;
+    assert_eq!(until(&mut socket, "very late").await, ["very late"]);
+    store.write(&[line(3000, "later still")]).await;
+    assert_eq!(until(&mut socket, "later still").await, ["later still"]);
+
+    // The tail has never read this second's first line, so it can only say that there is another.
+    store.write(&[line(2000, "beside an unread line")]).await;
+    let timestamp = ((present / SECOND - 2000) * SECOND).to_string();
+    let dropped = json!([{ "timestamp": timestamp, "labels": { "app": "a" } }]);
+    assert_eq!(next_frame(&mut socket).await, json!({ "streams": [], "dropped_entries": dropped }));
     server.abort();
 }
