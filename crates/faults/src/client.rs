@@ -13,19 +13,20 @@ use serde_json::json;
 
 use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
 use crate::query::Query;
-use crate::remote_write::FIRST_PADDING_STREAM;
 use crate::send::{self, Protocol, exchange};
+use crate::series::FIRST_PADDING_STREAM;
 
 /// Longer than any pause, so that what a woken node answers is heard.
 pub const PATIENCE: Duration = Duration::from_secs(70);
-const BRIEF: Duration = Duration::from_secs(3);
-const TENANT_HEADER: &str = "X-Scope-OrgID";
+pub const BRIEF: Duration = Duration::from_secs(3);
+pub const TENANT_HEADER: &str = "X-Scope-OrgID";
 
 pub struct Client {
     pub history: Arc<Recorder>,
     pub urls: Vec<String>,
-    http: reqwest::Client,
-    tenant: String,
+    pub http: reqwest::Client,
+    grpc: reqwest::Client,
+    pub tenant: String,
     /// Nodes that a load balancer has taken out of service.
     drained: Vec<AtomicBool>,
     newest_status: Mutex<Arc<Status>>,
@@ -33,11 +34,15 @@ pub struct Client {
 
 impl Client {
     pub fn new(history: Arc<Recorder>, urls: Vec<String>) -> Result<Self> {
+        let builder =
+            || reqwest::Client::builder().no_proxy().connect_timeout(BRIEF).timeout(PATIENCE);
         Ok(Self {
-            http: reqwest::Client::builder()
-                .no_proxy()
-                .connect_timeout(BRIEF)
-                .timeout(PATIENCE)
+            http: builder().build()?,
+            // Pings end a connection to a machine that is gone, which every request would otherwise share for good.
+            grpc: builder()
+                .http2_prior_knowledge()
+                .http2_keep_alive_interval(BRIEF)
+                .http2_keep_alive_timeout(PATIENCE)
                 .build()?,
             // A tenant of its own lets a run share a cluster with other runs.
             tenant: format!("faults-{}", history.now_us()),
@@ -60,7 +65,7 @@ impl Client {
         self.drained[node].store(is_drained, Ordering::Relaxed);
     }
 
-    fn get(&self, node: usize, path: &str) -> RequestBuilder {
+    pub fn get(&self, node: usize, path: &str) -> RequestBuilder {
         self.http.get(format!("{}{path}", self.urls[node]))
     }
 
@@ -73,11 +78,11 @@ impl Client {
         protocol: Protocol,
         timeout: Duration,
     ) -> bool {
-        let request = send::request(&self.http, &self.urls[node], signal, records, protocol);
+        let http = if protocol == Protocol::OtlpGrpc { &self.grpc } else { &self.http };
+        let request = send::request(http, &self.urls[node], signal, records, protocol);
         let start_us = self.history.now_us();
-        let reply = exchange(request.header(TENANT_HEADER, &self.tenant).timeout(timeout))
-            .await
-            .and_then(send::refusals);
+        let reply =
+            protocol.send(request.header(TENANT_HEADER, &self.tenant).timeout(timeout)).await;
         let is_final = reply.is_ok();
         self.history.record(
             start_us,

@@ -37,6 +37,10 @@ impl Drop for Process {
 
 pub struct Layout {
     pub binary: PathBuf,
+    /// If given, it lays out the bucket, and each node runs it until that node is upgraded.
+    pub old_binary: Option<PathBuf>,
+    pub flush_interval: humantime::Duration,
+    pub series_limit: u32,
     pub dir: PathBuf,
     pub first_port: u16,
     pub nodes: usize,
@@ -58,6 +62,7 @@ pub struct Cluster {
     store: Mutex<Option<Process>>,
     store_rules: tokio::sync::Mutex<Vec<Value>>,
     nodes: Vec<Mutex<Option<Process>>>,
+    upgraded: Mutex<Vec<usize>>,
     http: reqwest::Client,
 }
 
@@ -100,11 +105,12 @@ impl Cluster {
             store_port,
             store: Mutex::default(),
             store_rules: Default::default(),
+            upgraded: Mutex::default(),
             nodes: (0..layout.nodes).map(|_| Mutex::default()).collect(),
             http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?,
             layout,
         });
-        let mut store = this.command(store_port, "store");
+        let mut store = this.command(false, store_port, "store");
         store.args([
             "store",
             "--latency",
@@ -138,8 +144,15 @@ impl Cluster {
         format!("node-{node}")
     }
 
-    fn command(&self, store_port: u16, key_id: &str) -> Command {
-        let mut command = Command::new(&self.layout.binary);
+    /// The node runs the new binary from its next start on.
+    pub fn upgrade(&self, node: usize) {
+        self.upgraded.lock().push(node);
+        self.client.history.note(Some(node), Event::Fault("upgrade".into()));
+    }
+
+    fn command(&self, is_old: bool, store_port: u16, key_id: &str) -> Command {
+        let old_binary = self.layout.old_binary.as_ref().filter(|_| is_old);
+        let mut command = Command::new(old_binary.unwrap_or(&self.layout.binary));
         command.env_clear().envs(std::env::var("RUST_LOG").map(|filter| ("RUST_LOG", filter)));
         command
             .env("AWS_ENDPOINT", url(store_port))
@@ -150,7 +163,9 @@ impl Cluster {
     }
 
     async fn run_tool(&self, arguments: &[&str]) -> Result<(bool, String)> {
-        let mut command = tokio::process::Command::from(self.command(self.store_port, "tool"));
+        let is_old = self.upgraded.lock().is_empty();
+        let mut command =
+            tokio::process::Command::from(self.command(is_old, self.store_port, "tool"));
         let output =
             command.args(arguments).args(["--store", BUCKET]).kill_on_drop(true).output().await?;
         Ok((
@@ -209,6 +224,7 @@ impl Cluster {
         std::fs::create_dir_all(&disk)?;
         let port = |port| node_port(self.store_port, node, port);
         let mut command = self.command(
+            !self.upgraded.lock().contains(&node),
             if *is_hurried { port(Port::ToStore) } else { self.store_port },
             &Self::key_id(node),
         );
@@ -219,6 +235,7 @@ impl Cluster {
             format!("--advertise=127.0.0.1:{}", self.advertised_port(node)),
             format!("--retention={}ms", settings.retention_ms),
             format!("--max-future={}ms", settings.max_future_ms),
+            format!("--tenant-series={}", self.layout.series_limit),
         ]);
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
         if self.layout.splits_roles {
@@ -231,7 +248,8 @@ impl Cluster {
             self.client.set_drained(node, is_writer);
         }
         if *is_hurried {
-            command.args(["--flush-interval=3s", "--quiet-after=3s", "--query-timeout=8s"]);
+            command.arg(format!("--flush-interval={}", self.layout.flush_interval));
+            command.args(["--quiet-after=3s", "--query-timeout=8s"]);
             command.args(["--cache-dir=cache", "--cache-disk-size=256MiB"]);
             // With little memory for files, some nodes must read from their disk and from the store.
             command.args(node.is_multiple_of(2).then_some("--cache-size=64KiB"));
@@ -265,13 +283,27 @@ impl Cluster {
 
     pub fn kill(&self, node: usize) {
         self.reap(node);
-        *self.nodes[node].lock() = None;
+        if let Some(process) = self.nodes[node].lock().take() {
+            self.note_peak_memory(node, &process);
+        }
+    }
+
+    /// Readings once a second would miss a short peak.
+    fn note_peak_memory(&self, node: usize, process: &Process) {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", process.child.id()));
+        let peak = |line: &str| {
+            line.strip_prefix("VmHWM:")?.strip_suffix("kB")?.trim().parse::<u64>().ok()
+        };
+        if let Some(kibibytes) = status.unwrap_or_default().lines().find_map(peak) {
+            self.client.history.note(Some(node), Event::PeakMemory(kibibytes << 10));
+        }
     }
 
     /// Returns the id of the process that got the signal.
     pub fn signal(&self, node: usize, signal: Signal) -> Option<u32> {
         let mut slot = self.nodes[node].lock();
         let process = slot.as_mut()?;
+        self.note_peak_memory(node, process);
         // A second SIGTERM would not be the graceful stop that is being tested.
         if signal != Signal::TERM || !std::mem::replace(&mut process.was_asked_to_stop, true) {
             kill_process(Pid::from_child(&process.child), signal).ok()?;

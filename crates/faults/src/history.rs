@@ -11,18 +11,21 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 /// Series, log streams and traces of one signal. Stream `n` belongs to service `n % SERVICES`.
-pub const STREAMS: u32 = 48;
+pub const STREAMS: u32 = 72;
 pub const SERVICES: u32 = 6;
+/// The groups that each cohort of the crowd is summed by.
+pub const PARTS: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Signal {
     Metrics,
     Logs,
     Traces,
+    Exemplars,
 }
 
 impl Signal {
-    pub const ALL: [Signal; 3] = [Signal::Metrics, Signal::Logs, Signal::Traces];
+    pub const ALL: [Signal; 4] = [Signal::Metrics, Signal::Logs, Signal::Traces, Signal::Exemplars];
 
     /// Some lines are sent three times in their request, and all three must be kept.
     pub fn copies(self, id: u64) -> u64 {
@@ -30,7 +33,7 @@ impl Signal {
     }
 }
 
-/// A sample, line or span. Its id is unique in a run, and is the sample's value, the line's text or the span's id.
+/// A sample, line, span or exemplar. Its id is unique in a run, and is its value, the line's text or the span's id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Record {
     #[serde(rename = "s")]
@@ -86,8 +89,30 @@ pub enum Answer {
     Counts(Vec<(u32, u64)>),
     /// Ids added up, by service.
     Sums(Vec<(u32, u64)>),
-    /// The values of the label or tag `stream`. It may name streams that have records only nearby.
+    /// The values of the label or tag `stream`, up to a second past the selection. Tags may come from spans nearby.
     Streams(Vec<u32>),
+    /// The short-lived series that a look-up names, by number, up to a second past the selection.
+    Shifts(Vec<i64>),
+}
+
+/// What is asked about the crowd.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    Sums,
+    /// The same, by a query so large that a node may refuse it.
+    HeavySums,
+    /// How many series have a sample.
+    Series,
+    /// The values of the label `cohort`, each as part 0 with a total of 1.
+    Cohorts,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Census {
+    pub after_ms: i64,
+    pub until_ms: i64,
+    /// Each cohort, part and total.
+    pub totals: Vec<(u64, u32, u64)>,
 }
 
 /// The part of `GET /admin/status` that the promises speak of. Times are in nanoseconds.
@@ -129,6 +154,8 @@ pub enum Trial {
     RollingRestart,
     FailingStore,
     Outage,
+    /// One node is restarted as a newer version, and an epoch is opened.
+    Upgrade,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -153,6 +180,24 @@ pub enum Event {
         query: String,
         reply: Result<Answer, Failure>,
     },
+    /// The lines that one live tail sent, for each of its looks that had any.
+    Tail {
+        selection: Selection,
+        looks: Vec<Vec<Record>>,
+    },
+    /// One request with a sample for each of the crowd's series.
+    Scrape {
+        time_ms: i64,
+        cohort: u64,
+        size: u32,
+        reply: Result<(u64, String), Failure>,
+    },
+    Censuses {
+        question: Question,
+        reply: Result<Vec<Census>, Failure>,
+    },
+    /// The most that a process has had resident, as the kernel counts it.
+    PeakMemory(u64),
     Status(Status),
     Gauges {
         reroutes: u64,

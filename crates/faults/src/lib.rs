@@ -5,13 +5,18 @@
 mod check;
 mod client;
 mod cluster;
+mod crowd;
 mod history;
+mod loki;
 mod nemesis;
 mod network;
+mod otlp;
 mod query;
 mod remote_write;
 mod scenario;
 mod send;
+mod series;
+mod tail;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -30,6 +35,8 @@ use scenario::Scenario;
 use workload::{Load, Pattern, Workload};
 
 const HISTORY_FILE: &str = "history.jsonl";
+/// Enough for the recorded series and their padding.
+const LEAST_SERIES_LIMIT: u32 = 30_000;
 const RETENTION_SECONDS: u64 = 12 * 3600;
 
 /// Start a store and nodes, inject faults under load, and check the history
@@ -38,6 +45,9 @@ pub struct Run {
     /// The treering binary
     #[arg(long, default_value = "target/release/treering")]
     binary: PathBuf,
+    /// The binary that the upgrade scenario starts from
+    #[arg(long, required_if_eq("scenario", "upgrade"))]
+    old_binary: Option<PathBuf>,
     /// A new directory for the history, the bucket and the nodes' logs
     #[arg(long)]
     dir: PathBuf,
@@ -54,6 +64,9 @@ pub struct Run {
     /// Make even nodes writers and coordinators, and odd ones gateways, queriers and compactors
     #[arg(long)]
     split_roles: bool,
+    /// The nodes' --flush-interval, except in the recovery scenario. A longer one leaves more to replay
+    #[arg(long, default_value = "3s")]
+    flush_interval: humantime::Duration,
     /// The first loopback port to try. A run takes 32
     #[arg(long, default_value_t = 27000)]
     port: u16,
@@ -117,11 +130,15 @@ impl Run {
             max_future_ms,
             memory_bytes: Some(1 << 30),
         };
+        let find = |path: &PathBuf| {
+            path.canonicalize().with_context(|| format!("finding {}", path.display()))
+        };
         let layout = Layout {
-            binary: self
-                .binary
-                .canonicalize()
-                .with_context(|| format!("finding {}", self.binary.display()))?,
+            binary: find(&self.binary)?,
+            old_binary: self.old_binary.as_ref().map(find).transpose()?,
+            flush_interval: self.flush_interval,
+            // A large crowd just fits, so that one series counted too many is refused.
+            series_limit: self.load.crowd.max(LEAST_SERIES_LIMIT),
             dir: self.dir.canonicalize()?,
             first_port: self.port,
             nodes: self.nodes,

@@ -52,6 +52,8 @@ pub enum Moment {
     Flush,
     WakeUp,
     Deletion,
+    /// A node has been killed, and another is sealing or replaying its logs.
+    Takeover,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -86,7 +88,7 @@ impl Nemesis {
         let target = if coordinator == Some(victim) { "coordinator" } else { "member" };
         let text = format!("{:?} of a {target} at {moment:?}", strike.fault);
         cluster.client.history.record(start_us, Some(victim), Event::Fault(text));
-        // A handoff began with a SIGTERM, and a start may have come too early to succeed.
+        // A handoff or takeover began by ending a node, and a start may have come too early to succeed.
         cluster.nodes().try_for_each(|node| self.start(node))
     }
 
@@ -121,6 +123,18 @@ impl Nemesis {
                     .await?;
                 Some(if self.random.random() { leaver } else { successor })
             }
+            Moment::Takeover => {
+                let owner = self
+                    .sighting(|_, line| line.starts_with("PUT ") && line.contains("/log/"))
+                    .await?;
+                cluster.kill(owner);
+                cluster.client.history.note(Some(owner), Event::Fault("SIGKILL".into()));
+                let successor = self
+                    .sighting(|_, line| line.starts_with("GET ") && line.contains("/log/"))
+                    .await?;
+                self.wait_ms(0..1500).await;
+                Some(successor)
+            }
             Moment::Flush => {
                 self.sighting(|node, line| {
                     is_aimed(node) && line.starts_with("PUT ") && line.contains("/segments/")
@@ -150,7 +164,9 @@ impl Nemesis {
     /// Either when the new epoch enters the map, or when current records start to go to it.
     async fn cutover(&mut self) -> Option<usize> {
         let client = self.cluster.client.clone();
-        if !client.scale(self.any_node(), self.random.random_range(1..=7)).await {
+        // An epoch of one range puts the whole crowd under one series limit.
+        let ranges = self.random.random_range(0..=7).max(1);
+        if !client.scale(self.any_node(), ranges).await {
             return None;
         }
         if self.random.random() {

@@ -1,13 +1,14 @@
 //! Selections as PromQL, LogQL, TraceQL and trace look-ups, and the replies as answers.
 
+use std::collections::HashSet;
 use std::str::FromStr;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
 
 use crate::history::{Answer, Record, Scope, Selection, Signal};
-use crate::remote_write::PADDING;
 use crate::send::{line, trace_id, unique_word};
+use crate::series::{PADDING, shift};
 
 const LISTING_LIMIT: usize = 100_000;
 
@@ -17,6 +18,12 @@ pub enum Form {
     Counts,
     Sums,
     Streams,
+    /// A listing of an HA pair's second replica.
+    Replica,
+    /// The short-lived series, from each of Prometheus's three look-ups.
+    Series,
+    LabelValues,
+    LabelNames,
 }
 
 /// A query over whole steps. A listing gives one answer, and the other forms one for each step.
@@ -72,6 +79,9 @@ impl Query {
             (Signal::Metrics, Scope::Stream(stream)) => format!(r#"{{stream="{stream}"}}"#),
             // Unlike `stream`, this is a label that OTLP can set too.
             (Signal::Logs, Scope::Stream(stream)) => format!(r#"{{container_name="{stream}"}}"#),
+            (Signal::Exemplars, Scope::All) => r#"{__name__=~"e.+"}"#.into(),
+            (Signal::Exemplars, Scope::Service(service)) => format!("e{service}"),
+            (Signal::Exemplars, Scope::Stream(stream)) => format!(r#"{{origin="{stream}"}}"#),
             (Signal::Traces, Scope::All) => "{}".into(),
             (Signal::Traces, Scope::Service(service)) => {
                 format!(r#"{{resource.service.name="{service}"}}"#)
@@ -114,7 +124,25 @@ impl Query {
                 ],
             )
         };
+        let unpadded = format!(r#"{},stream!="{PADDING}""#, selector.trim_end_matches('}'));
+        let series_look_up = |path: &str| {
+            let (path, mut parameters): (String, Vec<_>) = look_up(path, "match[]");
+            parameters[0].1 = format!("{unpadded}}}");
+            // Without a selector, a node may answer from its dictionaries alone.
+            let is_bare = scope == Scope::All && self.form != Form::Series;
+            (path, parameters.split_off(usize::from(is_bare)))
+        };
         match (signal, self.form, scope) {
+            (Signal::Exemplars, ..) => {
+                let (start, end) = (format!("{after}.001"), until.to_string());
+                (
+                    "/api/v1/query_exemplars".into(),
+                    vec![("query", selector), ("start", start), ("end", end)],
+                )
+            }
+            (_, Form::Series, _) => series_look_up("/api/v1/series"),
+            (_, Form::LabelValues, _) => series_look_up("/api/v1/label/shift/values"),
+            (_, Form::LabelNames, _) => series_look_up("/api/v1/labels"),
             (Signal::Metrics, Form::Streams, _) => {
                 look_up("/api/v1/label/stream/values", "match[]")
             }
@@ -124,9 +152,9 @@ impl Query {
             (Signal::Traces, Form::Streams, _) => {
                 look_up("/api/v2/search/tag/span.stream/values", "q")
             }
-            (Signal::Metrics, Form::Listing, _) => {
-                let matchers = selector.trim_end_matches('}');
-                let text = format!(r#"{matchers},stream!="{PADDING}"}}[{}s]"#, until - after);
+            (Signal::Metrics, Form::Listing, _) | (_, Form::Replica, _) => {
+                let replica = if self.form == Form::Replica { r#",__replica__="b""# } else { "" };
+                let text = format!("{unpadded}{replica}}}[{}s]", until - after);
                 ("/api/v1/query".into(), vec![("query", text), ("time", until.to_string())])
             }
             (Signal::Metrics, Form::Counts, _) => stepped(
@@ -193,10 +221,14 @@ impl Query {
                 ),
             )]);
         }
-        if self.form == Form::Listing {
+        if let Form::Series | Form::LabelValues | Form::LabelNames = self.form {
+            return Ok(vec![(self.selection, Answer::Shifts(shifts(&reply, self.form)?))]);
+        }
+        if let Form::Listing | Form::Replica = self.form {
             let records = match signal {
-                Signal::Metrics => samples(&reply)?,
-                Signal::Logs => lines(&reply)?,
+                Signal::Metrics => samples(&reply, self.form == Form::Replica)?,
+                Signal::Exemplars => exemplars(&reply)?,
+                Signal::Logs => lines(&reply["data"]["result"])?,
                 Signal::Traces if self.is_trace_by_id() => jaeger_spans(&reply)?,
                 // A search shows the whole of each trace that matches, whatever the range.
                 Signal::Traces => {
@@ -234,16 +266,16 @@ struct Point {
 }
 
 /// Protobuf's JSON leaves empty lists out.
-fn items(value: &Value) -> impl Iterator<Item = &Value> {
+pub fn items(value: &Value) -> impl Iterator<Item = &Value> {
     value.as_array().into_iter().flatten()
 }
 
-fn parsed<T: FromStr>(value: &Value) -> Result<T> {
+pub fn parsed<T: FromStr>(value: &Value) -> Result<T> {
     let number = value.as_str().map_or_else(|| value.to_string().parse(), str::parse);
     number.ok().with_context(|| format!("{value} is not a number"))
 }
 
-fn whole(value: &Value) -> Result<u64> {
+pub fn whole(value: &Value) -> Result<u64> {
     let number: f64 = parsed(value)?;
     ensure!(number >= 0.0 && number.fract() == 0.0, "{value} is not a whole number");
     Ok(number as u64)
@@ -262,7 +294,7 @@ fn points_of(series: &Value) -> impl Iterator<Item = &Value> {
     many.chain(series.get("value")).chain(series.get("histogram"))
 }
 
-fn seconds_to_ms(value: &Value) -> Result<i64> {
+pub fn seconds_to_ms(value: &Value) -> Result<i64> {
     Ok((parsed::<f64>(value)? * 1000.0).round() as i64)
 }
 
@@ -272,24 +304,52 @@ fn exact_ms(value: &Value, units_in_ms: i64) -> Result<i64> {
     Ok(time / units_in_ms)
 }
 
-fn samples(reply: &Value) -> Result<Vec<Record>> {
+fn shifts(reply: &Value, form: Form) -> Result<Vec<i64>> {
+    let numbers = items(&reply["data"]).filter_map(|item| match form {
+        Form::Series => item["shift"].as_str(),
+        Form::LabelNames => item.as_str()?.strip_prefix("shift_"),
+        _ => item.as_str(),
+    });
+    Ok(numbers.map(str::parse).collect::<Result<_, _>>()?)
+}
+
+fn exemplars(reply: &Value) -> Result<Vec<Record>> {
     let mut records = Vec::new();
-    for series in items(&reply["data"]["result"]) {
-        let stream = parsed(&series["metric"]["stream"])?;
-        for point in points_of(series) {
-            records.push(Record {
-                stream,
-                time_ms: seconds_to_ms(&point[0])?,
-                id: amount(&point[1])?,
-            });
+    for series in items(&reply["data"]) {
+        let stream = parsed(&series["seriesLabels"]["origin"])?;
+        for exemplar in items(&series["exemplars"]) {
+            let id = whole(&exemplar["value"])?;
+            ensure!(
+                exemplar["labels"] == json!({"request": unique_word(id)}),
+                "{exemplar} was never sent"
+            );
+            records.push(Record { stream, time_ms: seconds_to_ms(&exemplar["timestamp"])?, id });
         }
     }
     Ok(records)
 }
 
-fn lines(reply: &Value) -> Result<Vec<Record>> {
+fn samples(reply: &Value, names_replica: bool) -> Result<Vec<Record>> {
     let mut records = Vec::new();
-    for result in items(&reply["data"]["result"]) {
+    let mut seen = HashSet::new();
+    for series in items(&reply["data"]["result"]) {
+        let labels = &series["metric"];
+        ensure!(seen.insert(labels.to_string()), "{labels} is listed twice");
+        ensure!(labels.get("__replica__").is_some() == names_replica, "{labels} is merged wrongly");
+        let named_shift = labels.get("shift").map(parsed).transpose()?;
+        let stream = parsed(&series["metric"]["stream"])?;
+        for point in points_of(series) {
+            let time_ms = seconds_to_ms(&point[0])?;
+            ensure!(shift(stream, time_ms) == named_shift, "{point} is not of {labels}");
+            records.push(Record { stream, time_ms, id: amount(&point[1])? });
+        }
+    }
+    Ok(records)
+}
+
+pub fn lines(streams: &Value) -> Result<Vec<Record>> {
+    let mut records = Vec::new();
+    for result in items(streams) {
         let stream = parsed(&result["stream"]["container_name"])?;
         for entry in items(&result["values"]) {
             let id = entry[1].as_str().and_then(|text| text.split(['=', ' ']).nth(1)?.parse().ok());

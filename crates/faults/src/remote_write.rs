@@ -1,8 +1,11 @@
-//! Samples as the bodies of remote write 1.0 and 2.0.
+//! Samples and exemplars as remote write 1.0 and 2.0.
 
 use prost::Message;
+use reqwest::{Client, RequestBuilder};
 
-use crate::history::{Record, SERVICES};
+use crate::history::{Record, Signal};
+use crate::send::{snappy, unique_word};
+use crate::series::{self, Labels, ZERO_THRESHOLD, is_histogram};
 
 #[derive(Message)]
 struct Request {
@@ -20,6 +23,8 @@ struct Series {
     labels: Vec<Label>,
     #[prost(message, optional, tag = "2")]
     sample: Option<Sample>,
+    #[prost(message, optional, tag = "3")]
+    exemplar: Option<Exemplar>,
     #[prost(message, optional, tag = "4")]
     histogram: Option<Histogram>,
 }
@@ -32,6 +37,28 @@ struct SeriesV2 {
     sample: Option<Sample>,
     #[prost(message, optional, tag = "3")]
     histogram: Option<Histogram>,
+    #[prost(message, optional, tag = "4")]
+    exemplar: Option<ExemplarV2>,
+}
+
+#[derive(Message)]
+struct Exemplar {
+    #[prost(message, repeated, tag = "1")]
+    labels: Vec<Label>,
+    #[prost(double, tag = "2")]
+    value: f64,
+    #[prost(int64, tag = "3")]
+    time_ms: i64,
+}
+
+#[derive(Message)]
+struct ExemplarV2 {
+    #[prost(uint32, repeated, tag = "1")]
+    label_symbols: Vec<u32>,
+    #[prost(double, tag = "2")]
+    value: f64,
+    #[prost(int64, tag = "3")]
+    time_ms: i64,
 }
 
 #[derive(Message)]
@@ -74,39 +101,14 @@ struct BucketSpan {
     length: u32,
 }
 
-/// The service and stream of unrecorded series that lie among the recorded ones. Aggregates must read through them,
-/// and listings must skip them.
-pub const PADDING: &str = "padding";
-pub const FIRST_PADDING_STREAM: u32 = SERVICES << 20;
-
-/// What Prometheus gives a histogram that came by OTLP.
-pub const ZERO_THRESHOLD: f64 = 1e-128;
-
-/// The last service has native histograms, whose sum, count and only bucket all hold the id.
-pub fn is_histogram(record: &Record) -> bool {
-    record.stream % SERVICES == SERVICES - 1
+fn labelled(labels: Labels) -> Series {
+    let labels = labels.into_iter().map(|(name, value)| Label { name, value }).collect();
+    Series { labels, ..Series::default() }
 }
 
-fn series(record: &Record) -> Series {
-    let (service, time_ms) = (record.stream % SERVICES, record.time_ms);
-    let labels = match record.stream < FIRST_PADDING_STREAM {
-        true => vec![
-            ("__name__", format!("m{service}")),
-            ("service", service.to_string()),
-            ("stream", record.stream.to_string()),
-        ],
-        false => vec![
-            ("__name__", format!("m{service}")),
-            ("pod", record.stream.to_string()),
-            ("service", PADDING.into()),
-            ("stream", PADDING.into()),
-        ],
-    };
+fn sample(record: &Record, labels: Labels) -> Series {
+    let time_ms = record.time_ms;
     Series {
-        labels: labels
-            .into_iter()
-            .map(|(name, value)| Label { name: name.into(), value })
-            .collect(),
         sample: (!is_histogram(record)).then_some(Sample { value: record.id as f64, time_ms }),
         histogram: is_histogram(record).then(|| Histogram {
             count: record.id,
@@ -116,23 +118,61 @@ fn series(record: &Record) -> Series {
             positive_deltas: vec![record.id as i64],
             time_ms,
         }),
+        ..labelled(labels)
     }
 }
 
-pub fn body(records: &[Record], is_v2: bool) -> Vec<u8> {
-    let mut request = Request::default();
-    if is_v2 {
-        request.symbols.push(String::new());
-        for Series { labels, sample, histogram } in records.iter().map(series) {
-            let first = request.symbols.len() as u32;
-            request.symbols.extend(labels.into_iter().flat_map(|label| [label.name, label.value]));
-            let label_symbols = (first..request.symbols.len() as u32).collect();
-            request.series_v2.push(SeriesV2 { label_symbols, sample, histogram });
-        }
-    } else {
-        request.series = records.iter().map(series).collect();
-    }
-    snap::raw::Encoder::new()
-        .compress_vec(&request.encode_to_vec())
-        .expect("a request is under 4 GiB")
+/// Prometheus sends an exemplar in an entry of its own.
+fn exemplar(record: &Record) -> Series {
+    let labels = vec![Label { name: "request".into(), value: unique_word(record.id) }];
+    let exemplar = Exemplar { labels, value: record.id as f64, time_ms: record.time_ms };
+    Series { exemplar: Some(exemplar), ..labelled(series::of_exemplar(record)) }
+}
+
+pub fn body(signal: Signal, records: &[Record], is_v2: bool) -> Vec<u8> {
+    let samples =
+        |record| series::of_sample(record).into_iter().map(|labels| sample(record, labels));
+    let series = match signal {
+        Signal::Exemplars => records.iter().map(exemplar).collect(),
+        _ => records.iter().flat_map(samples).collect(),
+    };
+    snappy(&if is_v2 { with_symbols(series) } else { Request { series, ..Request::default() } })
+}
+
+/// A body of version 1.0 with one value for each series.
+pub fn floats(series: impl Iterator<Item = (Labels, f64)>, time_ms: i64) -> Vec<u8> {
+    let series = series.map(|(labels, value)| Series {
+        sample: Some(Sample { value, time_ms }),
+        ..labelled(labels)
+    });
+    snappy(&Request { series: series.collect(), ..Request::default() })
+}
+
+fn with_symbols(series: Vec<Series>) -> Request {
+    let mut symbols = vec![String::new()];
+    let mut intern = |labels: Vec<Label>| {
+        let first = symbols.len() as u32;
+        symbols.extend(labels.into_iter().flat_map(|label| [label.name, label.value]));
+        (first..symbols.len() as u32).collect()
+    };
+    let convert = |Series { labels, sample, exemplar, histogram }| SeriesV2 {
+        label_symbols: intern(labels),
+        sample,
+        histogram,
+        exemplar: exemplar.map(|Exemplar { labels, value, time_ms }| ExemplarV2 {
+            label_symbols: intern(labels),
+            value,
+            time_ms,
+        }),
+    };
+    let series_v2 = series.into_iter().map(convert).collect();
+    Request { series_v2, symbols, series: Vec::new() }
+}
+
+pub fn request(http: &Client, url: &str, body: Vec<u8>, is_v2: bool) -> RequestBuilder {
+    let message = if is_v2 { ";proto=io.prometheus.write.v2.Request" } else { "" };
+    http.post(format!("{url}/api/v1/write"))
+        .header("content-type", format!("application/x-protobuf{message}"))
+        .header("content-encoding", "snappy")
+        .body(body)
 }

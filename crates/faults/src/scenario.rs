@@ -25,6 +25,10 @@ pub enum Scenario {
     LateRecords,
     /// With wrong clocks, all nodes or the store are gone for over a minute, so that cluster time must jump
     LongAbsence,
+    /// One cutover follows another, every second one to a single range, with a fault at some of them
+    Cutovers,
+    /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
+    Upgrade,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
 }
@@ -34,9 +38,13 @@ fn seconds(count: u64) -> Duration {
 }
 
 pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
+    if run.scenario == Scenario::Upgrade {
+        upgrade(&mut nemesis).await?;
+    }
     let end = Instant::now() + run.duration;
     match run.scenario {
-        Scenario::Mixed | Scenario::Churn => {
+        Scenario::Cutovers => cutovers(run, nemesis, end).await,
+        Scenario::Mixed | Scenario::Churn | Scenario::Upgrade => {
             let random = StdRng::from_rng(&mut nemesis.random);
             let second = Nemesis {
                 cluster: nemesis.cluster.clone(),
@@ -89,6 +97,57 @@ async fn mixed(
         };
         nemesis.strike(strike).await?;
     }
+}
+
+/// Each epoch has most of its notice without a fault, so that whatever nodes prepare for it is complete.
+async fn cutovers(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let client = nemesis.cluster.client.clone();
+    let (mut faults, mut is_single) = (Vec::new(), true);
+    while Instant::now() < end {
+        sleep(seconds(6)).await;
+        let ranges = if is_single { 1 } else { nemesis.random.random_range(2..=7) };
+        is_single = !is_single;
+        client.scale(nemesis.random.random_range(nemesis.cluster.nodes()), ranges).await;
+        sleep(seconds(2)).await;
+        let start = client.status().epochs.last().and_then(|epoch| epoch.start).unwrap_or(0);
+        let wait_ms =
+            start / 1_000_000 - client.history.now_ms() + nemesis.random.random_range(-6000..3000);
+        sleep(Duration::from_millis(wait_ms.max(0) as u64)).await;
+        if nemesis.random.random_ratio(2, 3) {
+            let fault = deal(&mut faults, &run.faults, &mut nemesis.random);
+            let strike =
+                Strike { fault, moment: Moment::Any, at_coordinator: false, duration: seconds(6) };
+            nemesis.strike(strike).await?;
+        }
+    }
+    Ok(())
+}
+
+/// A rolling upgrade as the manual describes it. Each mixture of versions meets a cutover and a crash of each version.
+async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
+    let cluster = nemesis.cluster.clone();
+    let client = &cluster.client;
+    let mut order: Vec<_> = cluster.nodes().collect();
+    order.shuffle(&mut nemesis.random);
+    sleep(seconds(20)).await;
+    for (index, &node) in order.iter().enumerate() {
+        let (start_us, was_in_service) = (client.history.now_us(), client.is_in_service(node));
+        cluster.upgrade(node);
+        restart_gently(nemesis, node).await?;
+        client.set_drained(node, !was_in_service);
+        client.scale(node, nemesis.random.random_range(4..=7)).await;
+        sleep(seconds(25)).await;
+        client.history.record(start_us, Some(node), Event::Trial(Trial::Upgrade));
+        for victim in [node, order[(index + 1) % order.len()]] {
+            cluster.kill(victim);
+            client.history.note(Some(victim), Event::Fault("SIGKILL".into()));
+            sleep(seconds(6)).await;
+            cluster.start_node(victim, 0, true)?;
+            client.wait_until_ready(victim).await;
+        }
+        sleep(seconds(8)).await;
+    }
+    Ok(())
 }
 
 async fn zombie(mut nemesis: Nemesis, end: Instant) -> Result<()> {
@@ -197,11 +256,7 @@ async fn recovery(mut nemesis: Nemesis) -> Result<()> {
             }
             RollingRestart => {
                 for node in cluster.nodes() {
-                    client.set_drained(node, true);
-                    // A load balancer stops choosing a node a moment before it is told to stop.
-                    sleep(Duration::from_millis(200)).await;
-                    cluster.terminate(node).await;
-                    return_to_service(&nemesis, node).await?;
+                    restart_gently(&nemesis, node).await?;
                 }
                 sleep(seconds(15)).await;
             }
@@ -210,6 +265,7 @@ async fn recovery(mut nemesis: Nemesis) -> Result<()> {
                 let rules = faults.map(|fault| json!({"fault": fault, "probability": 0.026}));
                 cluster.trouble_store(&rules, seconds(60), nemesis.random.random()).await?;
             }
+            Upgrade => unreachable!("the list above has no upgrade"),
             Outage => {
                 cluster.trouble_store(&[json!({"fault": "black_hole"})], seconds(60), 0).await?
             }
@@ -221,6 +277,14 @@ async fn recovery(mut nemesis: Nemesis) -> Result<()> {
     }
     sleep(seconds(20)).await;
     Ok(())
+}
+
+async fn restart_gently(nemesis: &Nemesis, node: usize) -> Result<()> {
+    nemesis.cluster.client.set_drained(node, true);
+    // A load balancer stops choosing a node a moment before it is told to stop.
+    sleep(Duration::from_millis(200)).await;
+    nemesis.cluster.terminate(node).await;
+    return_to_service(nemesis, node).await
 }
 
 async fn return_to_service(nemesis: &Nemesis, node: usize) -> Result<()> {

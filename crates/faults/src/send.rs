@@ -1,24 +1,38 @@
 //! Records as write requests, and what the replies mean.
 
 use anyhow::{Context, Result};
+use prost::Message;
 use reqwest::{Client, RequestBuilder};
-use serde_json::{Value, json};
+use serde_json::Value;
 
-use crate::history::{Failure, Record, SERVICES, Signal};
-use crate::remote_write::{self, ZERO_THRESHOLD, is_histogram};
+use crate::history::{Failure, Record, Signal};
+use crate::{loki, otlp, remote_write};
 
-/// Each attempt draws its own, so a retry may change protocol. Spans always go by OTLP.
+/// Each attempt draws its own, so a retry may change protocol. For spans, the first two are OTLP in JSON.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Protocol {
-    /// Remote write 1.0, or Loki push.
+    /// Remote write 1.0, or Loki push in JSON.
     Usual,
-    /// Remote write 2.0, or Loki push.
+    /// Remote write 2.0, or Loki push in protobuf.
     Newer,
-    Otlp,
+    OtlpJson,
+    OtlpProtobuf,
+    OtlpGrpc,
 }
 
 impl Protocol {
-    pub const ALL: [Protocol; 3] = [Protocol::Usual, Protocol::Newer, Protocol::Otlp];
+    pub const ALL: [Protocol; 5] =
+        [Self::Usual, Self::Newer, Self::OtlpJson, Self::OtlpProtobuf, Self::OtlpGrpc];
+
+    /// Sends the request. A success holds the number of records refused for good, and why.
+    pub async fn send(self, request: RequestBuilder) -> Result<(u64, String), Failure> {
+        match self {
+            Self::OtlpProtobuf | Self::OtlpGrpc => {
+                otlp::export(request, self == Self::OtlpGrpc).await
+            }
+            _ => exchange(request).await.and_then(refusals),
+        }
+    }
 }
 
 /// Each stream is one trace, so every trace straddles every epoch.
@@ -34,58 +48,14 @@ pub fn line(id: u64) -> String {
     format!("id={id} request={} msg=\"checked from outside\"", unique_word(id))
 }
 
-fn attribute(key: &str, value: impl ToString) -> Value {
-    json!({"key": key, "value": {"stringValue": value.to_string()}})
-}
-
-fn nanos(record: &Record) -> String {
+pub fn nanos(record: &Record) -> String {
     format!("{}000000", record.time_ms)
 }
 
-fn otlp_metric(record: &Record) -> Value {
-    let service = record.stream % SERVICES;
-    let attributes = [attribute("service", service), attribute("stream", record.stream)];
-    let mut point = json!({"timeUnixNano": nanos(record), "attributes": attributes});
-    let name = format!("m{service}");
-    if !is_histogram(record) {
-        point["asDouble"] = json!(record.id as f64);
-        return json!({"name": name, "gauge": {"dataPoints": [point]}});
-    }
-    point["count"] = json!(record.id.to_string());
-    point["sum"] = json!(record.id as f64);
-    point["zeroThreshold"] = json!(ZERO_THRESHOLD);
-    point["positive"] = json!({"offset": 0, "bucketCounts": [record.id.to_string()]});
-    json!({"name": name, "exponentialHistogram": {"aggregationTemporality": 2, "dataPoints": [point]}})
-}
-
-fn otlp_lines(record: &Record) -> Value {
-    let attributes = [
-        attribute("service.name", record.stream % SERVICES),
-        attribute("container.name", record.stream),
-    ];
-    let line = json!({"timeUnixNano": nanos(record), "body": {"stringValue": line(record.id)}});
-    let lines = vec![line; Signal::Logs.copies(record.id) as usize];
-    json!({"resource": {"attributes": attributes}, "scopeLogs": [{"logRecords": lines}]})
-}
-
-fn loki_stream(record: &Record) -> Value {
-    let labels = json!({"service_name": (record.stream % SERVICES).to_string(), "container_name": record.stream.to_string()});
-    let values =
-        vec![json!([nanos(record), line(record.id)]); Signal::Logs.copies(record.id) as usize];
-    json!({"stream": labels, "values": values})
-}
-
-fn otlp_span(record: &Record) -> Value {
-    let span = json!({
-        "traceId": trace_id(record.stream),
-        "spanId": format!("{:016x}", record.id),
-        "name": "step",
-        "startTimeUnixNano": nanos(record),
-        "endTimeUnixNano": format!("{}000500", record.time_ms),
-        "attributes": [attribute("stream", record.stream), {"key": "n", "value": {"intValue": record.id.to_string()}}],
-    });
-    let resource = json!({"attributes": [attribute("service.name", record.stream % SERVICES)]});
-    json!({"resource": resource, "scopeSpans": [{"spans": [span]}]})
+pub fn snappy(message: &impl Message) -> Vec<u8> {
+    snap::raw::Encoder::new()
+        .compress_vec(&message.encode_to_vec())
+        .expect("a request is under 4 GiB")
 }
 
 pub fn request(
@@ -95,39 +65,29 @@ pub fn request(
     records: &[Record],
     protocol: Protocol,
 ) -> RequestBuilder {
-    let each = |encode: fn(&Record) -> Value| records.iter().map(encode).collect::<Vec<_>>();
-    match signal {
-        Signal::Metrics if protocol == Protocol::Otlp => {
-            http.post(format!("{url}/v1/metrics")).json(
-                &json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": each(otlp_metric)}]}]}),
-            )
+    match (protocol, signal) {
+        (Protocol::OtlpGrpc, _) => otlp::grpc_request(http, url, signal, records),
+        (Protocol::OtlpProtobuf, _) => otlp::protobuf_request(http, url, signal, records),
+        (Protocol::OtlpJson, _) | (_, Signal::Traces) => {
+            otlp::json_request(http, url, signal, records)
         }
-        Signal::Metrics => {
+        (_, Signal::Logs) => loki::request(http, url, records, protocol == Protocol::Newer),
+        (_, Signal::Metrics | Signal::Exemplars) => {
             let is_v2 = protocol == Protocol::Newer;
-            let message = if is_v2 { ";proto=io.prometheus.write.v2.Request" } else { "" };
-            http.post(format!("{url}/api/v1/write"))
-                .header("content-type", format!("application/x-protobuf{message}"))
-                .header("content-encoding", "snappy")
-                .body(remote_write::body(records, is_v2))
+            remote_write::request(http, url, remote_write::body(signal, records, is_v2), is_v2)
         }
-        Signal::Logs if protocol == Protocol::Otlp => {
-            http.post(format!("{url}/v1/logs")).json(&json!({"resourceLogs": each(otlp_lines)}))
-        }
-        Signal::Logs => http
-            .post(format!("{url}/loki/api/v1/push"))
-            .json(&json!({"streams": each(loki_stream)})),
-        Signal::Traces => {
-            http.post(format!("{url}/v1/traces")).json(&json!({"resourceSpans": each(otlp_span)}))
-        }
+    }
+}
+
+pub fn failure(error: reqwest::Error) -> Failure {
+    match error.is_connect() {
+        true => Failure::Unreachable,
+        false => Failure::NoReply(format!("{:#}", anyhow::Error::from(error.without_url()))),
     }
 }
 
 /// The status and body of a reply.
 pub async fn exchange(request: RequestBuilder) -> Result<(u16, String), Failure> {
-    let failure = |error: reqwest::Error| match error.is_connect() {
-        true => Failure::Unreachable,
-        false => Failure::NoReply(format!("{:#}", anyhow::Error::from(error.without_url()))),
-    };
     let response = request.send().await.map_err(failure)?;
     Ok((response.status().as_u16(), response.text().await.map_err(failure)?))
 }

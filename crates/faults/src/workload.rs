@@ -16,8 +16,9 @@ use tokio_util::task::TaskTracker;
 use crate::client::{Client, PATIENCE, until};
 use crate::history::{Event, Record, SERVICES, STREAMS, Scope, Settings, Signal};
 use crate::query::{Form, Query};
-use crate::remote_write::FIRST_PADDING_STREAM;
 use crate::send::Protocol;
+use crate::series::{FIRST_PADDING_STREAM, replicas};
+use crate::{crowd, tail};
 
 const HOUR_MS: i64 = 3_600_000;
 const DAY_MS: i64 = 24 * HOUR_MS;
@@ -26,21 +27,28 @@ const SKEW_MS: i64 = 90_000;
 const BATCHES_IN_FLIGHT: usize = 400;
 /// An hour of sample time passes in 20 s, which is several flushes.
 const REPLAY_SPEED: i64 = 180;
-/// With eight turns in a round, a stream rests for well over the hour after which a series ends.
+/// With twelve turns in a round, a stream rests for well over the hour after which a series ends.
 const TURN_MS: i64 = 20 * 60_000;
 /// Time for a flush, and for a woken database to fall dormant again.
 const SETTLING: Duration = Duration::from_secs(5);
+const LOOK_UPS: [Form; 3] = [Form::Series, Form::LabelValues, Form::LabelNames];
 const BALLAST_BATCH: u64 = 1000;
 const BALLAST_STREAMS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Load {
-    /// Recorded batches a second, for each signal. Each has up to 48 records, and is read back
+    /// Recorded batches a second, for each signal. Each has up to 72 records, and is read back
     #[arg(long, default_value_t = 4)]
     pub rate: u32,
     /// Further records a second, for each signal, which are not recorded
     #[arg(long, default_value_t = 0)]
     pub ballast: u32,
+    /// Series of another tenant that are scraped every 2 s, and checked by their sums. Half end at each cutover
+    #[arg(long, default_value_t = 1000)]
+    pub crowd: u32,
+    /// Clients that ask one large query about the crowd after another
+    #[arg(long, default_value_t = 0)]
+    pub heavy_readers: u32,
 }
 
 /// Which records are sent.
@@ -60,7 +68,7 @@ pub struct Workload {
     pattern: Pattern,
     started_ms: i64,
     next_id: AtomicU64,
-    sent: [Mutex<Vec<Record>>; 3],
+    sent: [Mutex<Vec<Record>>; Signal::ALL.len()],
     in_flight: Semaphore,
     tasks: TaskTracker,
     stop: CancellationToken,
@@ -94,9 +102,35 @@ impl Workload {
             this.repeat(f64::from(load.rate) / 2.0, &mut seeds, move |this, random| {
                 this.browse(signal, random)
             });
-            let ballast_rate = f64::from(load.ballast) / BALLAST_BATCH as f64;
+            let ballast = if signal == Signal::Exemplars { 0 } else { load.ballast };
+            let ballast_rate = f64::from(ballast) / BALLAST_BATCH as f64;
             this.repeat(ballast_rate, &mut seeds, move |this, random| {
                 this.send_ballast(signal, random)
+            });
+        }
+        this.repeat(2.0, &mut seeds, Self::refresh_dashboard);
+        this.repeat(f64::from(load.rate), &mut seeds, Self::look_at_cutover);
+        if pattern != Pattern::Churning {
+            this.repeat(0.2, &mut seeds, |this, mut random| async move {
+                let (node, service) =
+                    (this.client.pick_node(&mut random), random.random_range(0..SERVICES));
+                tail::follow(&this.client, node, service, &this.stop).await
+            });
+        }
+        if load.crowd > 0 {
+            this.repeat(crowd::SCRAPES_PER_SECOND, &mut seeds, move |this, random| async move {
+                crowd::scrape(&this.client, load.crowd, random).await
+            });
+            this.repeat(2.0, &mut seeds, |this, random| async move {
+                crowd::browse(&this.client, random).await
+            });
+        }
+        for _ in 0..load.heavy_readers {
+            let (reader, mut random) = (this.clone(), StdRng::from_rng(&mut seeds));
+            this.tasks.spawn(async move {
+                while !reader.stop.is_cancelled() {
+                    crowd::press(&reader.client, &mut random).await;
+                }
             });
         }
         for node in 0..this.client.urls.len() {
@@ -361,6 +395,43 @@ impl Workload {
         self.read(signal, record, times, step_ms, &mut random).await;
     }
 
+    /// The same few panels, over the last minutes, so that whatever a node remembers of them is used again.
+    async fn refresh_dashboard(self: Arc<Self>, mut random: StdRng) {
+        let signal = [Signal::Metrics, Signal::Logs, Signal::Traces][random.random_range(0..3)];
+        let (scope, form) = if random.random() {
+            (Scope::All, Form::Sums)
+        } else {
+            (Scope::Service(0), Form::Counts)
+        };
+        let now_ms = self.client.history.now_ms();
+        let query = Query::covering(signal, scope, form, (now_ms - 2 * SKEW_MS, now_ms), 15_000);
+        self.client.read(self.client.pick_node(&mut random), query).await;
+    }
+
+    /// Reads on one side of a recent or coming cutover, or across it.
+    async fn look_at_cutover(self: Arc<Self>, mut random: StdRng) {
+        let status = self.client.status();
+        let epoch = status.epochs.iter().rev().take(3).choose(&mut random);
+        let Some(start_ms) = epoch.and_then(|epoch| epoch.start).map(|start| start / 1_000_000)
+        else {
+            return;
+        };
+        let (before_ms, after_ms) =
+            [(-1, 1000), (-1, 30_000), (5000, 0), (5000, 5000)][random.random_range(0..4)];
+        let signal =
+            if random.random() { Signal::Metrics } else { Signal::ALL[random.random_range(0..4)] };
+        let record = Record { stream: random.random_range(0..STREAMS), time_ms: start_ms, id: 0 };
+        let step_ms = if after_ms > 5000 { 5000 } else { 1000 };
+        self.read(
+            signal,
+            record,
+            (start_ms - before_ms, start_ms + after_ms),
+            step_ms,
+            &mut random,
+        )
+        .await;
+    }
+
     /// The times that a record can be stored at, and a step that covers them in two or three.
     fn all_time(&self) -> ((i64, i64), i64) {
         let now_ms = self.client.history.now_ms();
@@ -404,9 +475,23 @@ impl Workload {
             let query = |scope, form| Query::covering(signal, scope, form, times, step_ms);
             let listings = (0..STREAMS).map(|stream| query(Scope::Stream(stream), Form::Listing));
             reads.extend(nodes.iter().cycle().zip(listings));
-            for form in [Form::Counts, Form::Sums] {
+            for form in
+                [Form::Counts, Form::Sums].into_iter().filter(|_| signal != Signal::Exemplars)
+            {
                 reads.extend(nodes.iter().map(|node| (node, query(Scope::All, form))));
             }
+        }
+        let metrics = |scope, form, times, step_ms| {
+            Query::covering(Signal::Metrics, scope, form, times, step_ms)
+        };
+        let pairs = (0..STREAMS).filter(|stream| !replicas(*stream).is_empty());
+        let pairs =
+            pairs.map(|stream| metrics(Scope::Stream(stream), Form::Replica, times, step_ms));
+        reads.extend(nodes.iter().cycle().zip(pairs));
+        for start in self.client.status().epochs.iter().filter_map(|epoch| epoch.start) {
+            let opening = (start / 1_000_000 + 1, start / 1_000_000 + 3000);
+            let look_ups = LOOK_UPS.map(|form| metrics(Scope::All, form, opening, 1000));
+            reads.extend(nodes.iter().cycle().zip(look_ups));
         }
         let deadline = tokio::time::Instant::now() + 2 * PATIENCE;
         let read = |(&node, query): (&usize, Query)| async move {
@@ -419,6 +504,9 @@ impl Workload {
             }
         };
         futures::stream::iter(reads).for_each_concurrent(6, read).await;
+        if let Some(&node) = nodes.last() {
+            crowd::audit(&self.client, node, self.started_ms).await;
+        }
     }
 }
 
@@ -431,11 +519,25 @@ fn choose_query(
     random: &mut StdRng,
 ) -> Query {
     let form = [Form::Listing, Form::Counts, Form::Sums][random.random_range(0..3)];
-    if signal != Signal::Metrics && random.random_ratio(1, 8) {
+    if matches!(signal, Signal::Logs | Signal::Traces) && random.random_ratio(1, 8) {
         return Query::seeking(signal, &record, form, step_ms);
     }
     let form = [form, form, form, form, Form::Listing, Form::Listing, Form::Streams]
         [random.random_range(0..7)];
+    let form = match signal {
+        Signal::Exemplars => Form::Listing,
+        Signal::Metrics if random.random_ratio(1, 4) => LOOK_UPS[random.random_range(0..3)],
+        Signal::Metrics if !replicas(record.stream).is_empty() && random.random() => {
+            return Query::covering(
+                signal,
+                Scope::Stream(record.stream),
+                Form::Replica,
+                times,
+                step_ms,
+            );
+        }
+        _ => form,
+    };
     // Wide listings would fill the history, and a search lists whole traces.
     let is_large = form == Form::Listing && (signal == Signal::Traces || step_ms > 15_000);
     let scope = match random.random_range(0..if is_large { 30 } else { 3 }) {

@@ -1,5 +1,6 @@
 //! Judges a history against the promises. Nothing here touches a cluster or a clock.
 
+mod crowd;
 mod map;
 mod records;
 mod recovery;
@@ -36,6 +37,8 @@ pub enum Violation {
     WrongTotal,
     /// A list of label or tag values lacks one that a visible record has.
     PartialLookUp,
+    /// It names a series or stream that can have had no record in its range.
+    PhantomLookUp,
     UndueRefusal,
     MissingRefusal,
     /// A failure that senders or dashboards would not retry, or an unreadable success.
@@ -101,6 +104,7 @@ pub fn check(history: &[Entry]) -> Result<Report> {
     let settings = settings.context("the history has no settings")?;
     let mut report = Report::default();
     records::check(history, settings, &mut report);
+    crowd::check(history, &mut report);
     map::check(history, settings, &mut report);
     service::check(history, settings, &mut report);
     recovery::check(history, &mut report);

@@ -4,12 +4,13 @@
 //! the record was first sent, and after the start of any listing that lacks it. It is before the first acknowledgment,
 //! and before the end of any listing that has it. Every answer must fit those bounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{CLOCK_MARGIN_MS, Report, Violation, time_of_day};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
 };
+use crate::series::{replicas, shift};
 
 const NEVER: i64 = i64::MAX;
 /// The floor and horizon may lag or lead, so a refusal is required only this far past a limit.
@@ -100,8 +101,19 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             _ => None,
         })
     };
+    for (entry, signal, records, _) in writes() {
+        for record in records {
+            keep_earliest(
+                ledger.attempts.entry(identity(signal, record)).or_default(),
+                record.id,
+                entry.start_us,
+            );
+        }
+    }
+    let tails: Vec<_> = history.iter().filter_map(|entry| ledger.tail_as_listing(entry)).collect();
+    ledger.report.figures.push(format!("{} live tails checked", tails.len()));
     let answers = || {
-        history.iter().filter_map(|entry| match &entry.event {
+        history.iter().chain(&tails).filter_map(|entry| match &entry.event {
             Event::Read { selection, query, reply: Ok(answer) } => {
                 Some((entry, selection, query, answer))
             }
@@ -114,15 +126,6 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             _ => None,
         })
     };
-    for (entry, signal, records, _) in writes() {
-        for record in records {
-            keep_earliest(
-                ledger.attempts.entry(identity(signal, record)).or_default(),
-                record.id,
-                entry.start_us,
-            );
-        }
-    }
     let doubts: Vec<_> = writes()
         .filter_map(|(entry, signal, records, reply)| ledger.write(entry, signal, records, reply))
         .collect();
@@ -159,14 +162,38 @@ fn keep_earliest(times: &mut BTreeMap<u64, i64>, id: u64, time_us: i64) {
     *earliest = time_us.min(*earliest);
 }
 
+/// As a reply counts them, with every copy of a line and each replica's sample.
 fn weight(signal: Signal, records: &[&Record]) -> u64 {
-    records.iter().map(|record| signal.copies(record.id)).sum()
+    let weight = |record: &&Record| match signal {
+        Signal::Metrics => replicas(record.stream).len().max(1) as u64,
+        _ => signal.copies(record.id),
+    };
+    records.iter().map(weight).sum()
 }
 
 impl Ledger<'_> {
     /// Records from this time on are within retention until the entry ends.
     fn kept_from_ms(&self, entry: &Entry) -> i64 {
         entry.end_us / 1000 - self.settings.retention_ms + CLOCK_MARGIN_MS
+    }
+
+    /// A tail's last look began after the lines of its earlier looks were sent. So all its lines together are a listing
+    /// that began no sooner.
+    fn tail_as_listing(&self, entry: &Entry) -> Option<Entry> {
+        let Event::Tail { selection, looks } = &entry.event else { return None };
+        let (_, earlier) = looks.split_last()?;
+        let sent_us = earlier
+            .iter()
+            .flatten()
+            .filter_map(|line| self.attempts.get(&identity(Signal::Logs, line))?.get(&line.id));
+        let query =
+            format!("a tail of {:?} opened at {}", selection.scope, time_of_day(entry.start_us));
+        let event = Event::Read {
+            selection: *selection,
+            query,
+            reply: Ok(Answer::Listing(looks.concat())),
+        };
+        Some(Entry { start_us: sent_us.copied().fold(entry.start_us, i64::max), event, ..*entry })
     }
 
     fn write<'e>(
@@ -335,17 +362,31 @@ impl Ledger<'_> {
         fate.visible_by_us() < read.start_us && identity.2 >= self.kept_from_ms(read)
     }
 
-    fn check_streams(&mut self, entry: &Entry, selection: &Selection, query: &str, named: &[u32]) {
-        let is_owed = |stream: &u32| {
-            self.covered(selection, *stream)
-                .any(|(identity, fate)| self.is_owed(entry, identity, fate))
+    /// `name` gives what the look-up would list for a record of that stream and time.
+    fn check_look_up(
+        &mut self,
+        entry: &Entry,
+        selection: &Selection,
+        query: &str,
+        named: BTreeSet<i64>,
+        name: fn(u32, i64) -> Option<i64>,
+    ) {
+        let names = |selection: &Selection, counts: &dyn Fn(&Identity, &Fate) -> bool| {
+            let covered =
+                selection.scope.streams().flat_map(|stream| self.covered(selection, stream));
+            let counted = covered.filter(|(identity, fate)| counts(identity, fate));
+            counted
+                .filter_map(|(identity, _)| name(identity.1, identity.2))
+                .collect::<BTreeSet<_>>()
         };
-        let missing: Vec<_> = selection
-            .scope
-            .streams()
-            .filter(|stream| !named.contains(stream))
-            .filter(is_owed)
-            .collect();
+        let owed = names(selection, &|identity, fate| self.is_owed(entry, identity, fate));
+        let asked = Selection {
+            after_ms: selection.after_ms - 1,
+            until_ms: selection.until_ms + 1000,
+            ..*selection
+        };
+        let possible = names(&asked, &|_, fate| fate.invisible_until_us() < entry.end_us);
+        let (missing, invented) = (&owed - &named, &named - &possible);
         if !missing.is_empty() {
             self.report.flag(
                 Violation::PartialLookUp,
@@ -353,12 +394,33 @@ impl Ledger<'_> {
                 format_args!("{missing:?} missing in {query}"),
             );
         }
+        if !invented.is_empty() && selection.signal != Signal::Traces {
+            self.report.flag(
+                Violation::PhantomLookUp,
+                entry,
+                format_args!("{invented:?} in {query}"),
+            );
+        }
     }
 
     fn check_totals(&mut self, entry: &Entry, selection: &Selection, query: &str, answer: &Answer) {
         let (totals, is_sum) = match answer {
             Answer::Listing(_) => return,
-            Answer::Streams(named) => return self.check_streams(entry, selection, query, named),
+            Answer::Streams(named) => {
+                let named = named.iter().copied().map(i64::from).collect();
+                return self.check_look_up(entry, selection, query, named, |stream, _| {
+                    Some(stream.into())
+                });
+            }
+            Answer::Shifts(named) => {
+                return self.check_look_up(
+                    entry,
+                    selection,
+                    query,
+                    named.iter().copied().collect(),
+                    shift,
+                );
+            }
             Answer::Counts(totals) => (totals, false),
             Answer::Sums(totals) => (totals, true),
         };

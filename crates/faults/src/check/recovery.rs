@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use super::map::statuses;
 use super::service::outcome;
 use super::{Report, Violation};
-use crate::history::{Entry, Event, Signal, Trial};
+use crate::history::{Entry, Event, Failure, Signal, Trial};
 
 /// Seconds until each signal has had a request acknowledged whose records were all made after `since_us`.
 fn seconds_to_resume(history: &[Entry], since_us: i64) -> f64 {
@@ -32,8 +32,9 @@ pub fn check(history: &[Entry], report: &mut Report) {
             || history.iter().filter(|other| is_during(other) && outcome(other).is_some());
         let errors: Vec<_> = requests().filter_map(|request| outcome(request).flatten()).collect();
         let longest = |is_write| {
-            let requests = requests()
-                .filter(|request| matches!(request.event, Event::Write { .. }) == is_write);
+            let requests = requests().filter(|request| {
+                matches!(request.event, Event::Write { .. } | Event::Scrape { .. }) == is_write
+            });
             requests.map(|request| request.end_us - request.start_us).max().unwrap_or(0) as f64
                 / 1e6
         };
@@ -54,6 +55,15 @@ pub fn check(history: &[Entry], report: &mut Report) {
                 )
             }
             Trial::RollingRestart => (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits),
+            // Senders that give up early are part of this workload, so only the nodes' own errors count.
+            Trial::Upgrade => {
+                let stated: Vec<_> =
+                    errors.iter().filter(|error| matches!(error, Failure::Status(..))).collect();
+                (
+                    stated.is_empty(),
+                    format!("{} errors, the first {:?}", stated.len(), stated.first()),
+                )
+            }
             Trial::FailingStore => {
                 let seen = statuses(history).filter(|(other, _)| is_during(other));
                 let databases =

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{Report, Violation};
-use crate::history::{Entry, Event, Failure, Settings};
+use crate::history::{Entry, Event, Failure, Question, Settings};
 
 /// A request lives 12 s at most and may touch every database. A loop without a pause would pass this at once.
 const REROUTES_PER_REQUEST: u64 = 200;
@@ -13,10 +13,15 @@ const REQUEST_LIFE_US: i64 = 12_000_000;
 /// Whether the entry is a client's request, and if so whether it failed.
 pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
     match &entry.event {
-        Event::Write { reply, .. } => Some(reply.as_ref().err()),
+        Event::Write { reply, .. } | Event::Scrape { reply, .. } => Some(reply.as_ref().err()),
+        Event::Censuses { reply, .. } => Some(reply.as_ref().err()),
         Event::Read { reply, .. } => Some(reply.as_ref().err()),
         _ => None,
     }
+}
+
+fn is_heavy(entry: &Entry) -> bool {
+    matches!(entry.event, Event::Censuses { question: Question::HeavySums, .. })
 }
 
 pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
@@ -27,9 +32,13 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
         match outcome(entry).flatten() {
             Some(Failure::Status(503, _)) => unavailable += 1,
             Some(Failure::Unreachable | Failure::NoReply(_)) => unanswered += 1,
+            Some(Failure::Status(422, _)) if is_heavy(entry) => {}
             Some(failure) => {
-                let request =
-                    if let Event::Read { query, .. } = &entry.event { query } else { "a write" };
+                let request = match &entry.event {
+                    Event::Read { query, .. } => query,
+                    Event::Censuses { .. } => "a census",
+                    _ => "a write",
+                };
                 report.flag(
                     Violation::WrongStatus,
                     entry,
@@ -37,6 +46,18 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
                 );
             }
             None => {}
+        }
+        if let Event::Gauges { resident_bytes, .. } | Event::PeakMemory(resident_bytes) =
+            entry.event
+        {
+            peak_bytes = peak_bytes.max(resident_bytes);
+            if settings.memory_bytes.is_some_and(|limit| resident_bytes > limit) {
+                report.flag(
+                    Violation::UnboundedMemory,
+                    entry,
+                    format_args!("{resident_bytes} bytes resident"),
+                );
+            }
         }
         match &entry.event {
             Event::Fault(_) | Event::Trial(_) if entry.end_us - entry.start_us > 1000 => {
@@ -47,15 +68,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             Event::Fsck { is_clean: false, output } => {
                 report.flag(Violation::Damaged, entry, output)
             }
-            &Event::Gauges { reroutes, resident_bytes } => {
-                peak_bytes = peak_bytes.max(resident_bytes);
-                if settings.memory_bytes.is_some_and(|limit| resident_bytes > limit) {
-                    report.flag(
-                        Violation::UnboundedMemory,
-                        entry,
-                        format_args!("{resident_bytes} bytes resident"),
-                    );
-                }
+            &Event::Gauges { reroutes, .. } => {
                 let (since_us, before) = last_gauges
                     .insert(entry.node, (entry.start_us, reroutes))
                     .unwrap_or((0, reroutes));

@@ -2,6 +2,7 @@
 
 use super::Violation::{self, *};
 use crate::history::*;
+use crate::series::shift;
 
 const NOW_MS: i64 = 1_800_000_000_000;
 const DAY_MS: i64 = 86_400_000;
@@ -57,15 +58,33 @@ impl Story {
         self.write(records, Err(Failure::NoReply(String::new())))
     }
 
+    fn selection(&self) -> Selection {
+        let (after_ms, until_ms) = (NOW_MS - 1000, NOW_MS + 2 * DAY_MS);
+        Selection { signal: self.signal, scope: Scope::All, after_ms, until_ms, id: None }
+    }
+
     fn answers(self, answer: Answer) -> Self {
-        let selection = Selection {
-            signal: self.signal,
-            scope: Scope::All,
-            after_ms: NOW_MS - 1000,
-            until_ms: i64::MAX,
-            id: None,
-        };
+        let selection = self.selection();
         self.then(Event::Read { selection, query: String::new(), reply: Ok(answer) })
+    }
+
+    /// A tail that has been open since the story began.
+    fn tailed(self, looks: &[&[Record]]) -> Self {
+        let (selection, looks) =
+            (self.selection(), looks.iter().map(|look| look.to_vec()).collect());
+        let mut story = self.then(Event::Tail { selection, looks });
+        story.entries.last_mut().unwrap().start_us = NOW_MS * 1000;
+        story
+    }
+
+    /// A crowd of two: series 1 lasts, and series 2 is of cohort 7. Each is in the part of its number.
+    fn scraped(self, time_ms: i64, reply: Result<(u64, String), Failure>) -> Self {
+        self.then(Event::Scrape { time_ms, cohort: 7, size: 2, reply })
+    }
+
+    fn census(self, question: Question, totals: &[(u64, u32, u64)]) -> Self {
+        let census = Census { after_ms: NOW_MS - 1, until_ms: NOW_MS + 1, totals: totals.to_vec() };
+        self.then(Event::Censuses { question, reply: Ok(vec![census]) })
     }
 
     fn lists(self, records: &[Record]) -> Self {
@@ -159,8 +178,54 @@ fn counts_and_sums_are_as_exact_as_listings() {
 #[test]
 fn a_look_up_names_every_stream_with_records() {
     let story = || Story::new(Signal::Logs).acked(&[A, B]);
-    story().answers(Answer::Streams(vec![0, 1, 2])).breaks(&[]);
+    story().answers(Answer::Streams(vec![1, 2])).breaks(&[]);
     story().answers(Answer::Streams(vec![2])).breaks(&[PartialLookUp]);
+    story().answers(Answer::Streams(vec![0, 1, 2])).breaks(&[PhantomLookUp]);
+}
+
+#[test]
+fn a_series_is_named_only_for_times_when_it_has_a_sample() {
+    let current = Record { stream: STREAMS - 1, ..A };
+    let ended = Record { time_ms: NOW_MS - 30_000, id: 2, ..current };
+    let [current_shift, ended_shift] =
+        [current, ended].map(|it| shift(it.stream, it.time_ms).unwrap());
+    let names = |shifts| {
+        Story::new(Signal::Metrics).acked(&[ended, current]).answers(Answer::Shifts(shifts))
+    };
+    names(vec![current_shift]).breaks(&[]);
+    names(vec![]).breaks(&[PartialLookUp]);
+    names(vec![ended_shift, current_shift]).breaks(&[PhantomLookUp]);
+}
+
+#[test]
+fn a_tail_sends_each_line_once_and_skips_none() {
+    let (c, d) = (Record { id: 3, ..A }, Record { id: 4, ..A });
+    let story = || Story::new(Signal::Logs).acked(&[A]).acked(&[B]).acked(&[c]).acked(&[d]);
+    story().tailed(&[&[A], &[B, c], &[d]]).breaks(&[]);
+    // A look may meet a later line while it reads, and leave an earlier one to the next look.
+    story().tailed(&[&[A], &[c]]).breaks(&[]);
+    story().tailed(&[&[A], &[c], &[d]]).breaks(&[Lost]);
+    story().tailed(&[&[A], &[A, B]]).breaks(&[Doubled]);
+}
+
+#[test]
+fn the_crowd_is_stored_whole_and_counted_exactly() {
+    use Question::*;
+    let stored = || Ok((0, String::new()));
+    let story =
+        || Story::new(Signal::Metrics).scraped(NOW_MS, stored()).scraped(NOW_MS + 1, stored());
+    story().census(Sums, &[(0, 1, 2), (7, 2, 4)]).breaks(&[]);
+    story().census(Sums, &[(0, 1, 2), (7, 2, 2)]).breaks(&[WrongTotal]);
+    story().census(HeavySums, &[(0, 1, 3), (7, 2, 4)]).breaks(&[WrongTotal]);
+    story().census(Series, &[(0, 1, 1), (7, 2, 1)]).breaks(&[]);
+    story().census(Series, &[(0, 1, 2), (7, 2, 1)]).breaks(&[WrongTotal]);
+    story().census(Cohorts, &[(0, 0, 1), (7, 0, 1)]).breaks(&[]);
+    story().census(Cohorts, &[(0, 0, 1)]).breaks(&[PartialLookUp]);
+    story().census(Cohorts, &[(0, 0, 1), (6, 0, 1), (7, 0, 1)]).breaks(&[PhantomLookUp]);
+    story()
+        .census(Cohorts, &[(0, 0, 1), (7, 0, 1)])
+        .scraped(NOW_MS + 2, Ok((1, String::new())))
+        .breaks(&[UndueRefusal]);
 }
 
 #[test]
@@ -236,6 +301,7 @@ fn a_node_that_spins_swells_or_dies_is_caught() {
     let story = || Story::new(Signal::Logs).then(gauges(0, 1));
     story().then(gauges(20, 1000)).breaks(&[]);
     story().then(gauges(100_000, 1)).breaks(&[UnboundedRetries]);
+    story().then(Event::PeakMemory(1001)).breaks(&[UnboundedMemory]);
     story().then(gauges(0, 1001)).breaks(&[UnboundedMemory]);
     story().then(Event::Exit(String::new())).breaks(&[NodeExited]);
     story().then(Event::Fsck { is_clean: false, output: String::new() }).breaks(&[Damaged]);
@@ -245,8 +311,8 @@ fn a_node_that_spins_swells_or_dies_is_caught() {
 fn a_slow_recovery_is_caught() {
     let resumes_after = |trial, seconds| {
         let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
-        let waited = (3..seconds).fold(crashed, |story, _| story.unanswered(&[B]));
-        let fresh = Record { time_ms: NOW_MS + 10_000, ..A };
+        let waited = (Signal::ALL.len()..seconds).fold(crashed, |story, _| story.unanswered(&[B]));
+        let fresh = Record { time_ms: NOW_MS + 12_000, ..A };
         Signal::ALL
             .into_iter()
             .fold(waited, |story, signal| Story { signal, ..story }.acked(&[fresh]))
