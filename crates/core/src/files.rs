@@ -10,6 +10,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -28,6 +29,8 @@ use crate::{
 const COALESCE_GAP_BYTES: u64 = 256 << 10;
 const MAX_REQUEST_BYTES: u64 = 16 << 20;
 const PARALLEL_REQUESTS: usize = 16;
+/// How much later a read fails in an outage, for asking whether the file is at fault.
+const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
 
 /// A file just as it was stored.
 struct WholeFile(Bytes);
@@ -265,10 +268,11 @@ impl Files {
         });
         indexes.sort_unstable_by_key(|&index| extents[index].offset);
         let own = coalesce(extents, indexes).into_iter().map(|(range, members)| {
-            let request = Arc::new((self.clone(), self.path(file), range.clone()));
+            let (request, size) =
+                (Arc::new((self.clone(), self.path(file), range.clone())), file.size);
             let get = move || {
                 let request = request.clone();
-                async move { request.0.get(&request.1, request.2.clone()).await }
+                async move { request.0.get(&request.1, size, request.2.clone()).await }
             };
             (fetcher.start(identity, range, get), members)
         });
@@ -276,12 +280,21 @@ impl Files {
         own.chain(flights).collect()
     }
 
-    async fn get(&self, path: &Path, range: Range<u64>) -> Result<Bytes> {
+    async fn get(&self, path: &Path, size: u64, range: Range<u64>) -> Result<Bytes> {
         self.count(|stats| {
             stats.requests += 1;
             stats.bytes_fetched += range.end - range.start;
         });
-        Ok(self.store.get_range(path, range).await?)
+        let got = self.store.get_range(path, range).await.map_err(Error::from);
+        // A store refuses a range that starts past an object's end with an error like any other.
+        if let Err(Error::Unavailable(_)) = got
+            && let Ok(Ok(found)) = tokio::time::timeout(DIAGNOSIS_TIME, self.store.head(path)).await
+            && found.size < size
+        {
+            let cause = format!("it is cut short, to {} of {size} bytes", found.size);
+            return Err(Error::Corrupt(cause).in_object(path));
+        }
+        got
     }
 
     /// A name alone would not do: a bucket that is restored from a copy uses names again.

@@ -142,3 +142,15 @@ async fn an_impossible_extent_is_damage_and_costs_no_request() {
     }
     assert_eq!(query.stats().requests, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_is_cut_short_anywhere_is_named_as_damaged() {
+    let Stored { files, file, extents, .. } = store("block", None).await;
+    let path = files.path(&file);
+    let whole = files.store.get(&path).await.unwrap().bytes().await.unwrap();
+    for length in 0..whole.len() {
+        files.store.put(&path, whole.slice(..length).into()).await.unwrap();
+        let error = files.block(&file, extents[3]).await.unwrap_err();
+        assert!(matches!(&error, Error::Corrupt(why) if why.contains("db/1-0-0")), "{error:?}");
+    }
+}
