@@ -13,6 +13,9 @@ use crate::admission::Permit;
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Streamed decompression asks for budget in steps of at least this.
 const FIRST_STEP_BYTES: usize = 16 << 10;
+/// The Collector says `snappy` for a block, and over gRPC or in older versions for a stream. No
+/// block starts so.
+const SNAPPY_STREAM_START: &[u8] = b"\xff\x06\0\0sNaPpY";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
@@ -29,7 +32,7 @@ impl Encoding {
     pub fn named(name: &str) -> Option<Self> {
         Some(match name.to_ascii_lowercase().as_str() {
             "" | "identity" => Self::Identity,
-            "snappy" => Self::Snappy,
+            "snappy" | "x-snappy-framed" => Self::Snappy,
             "gzip" | "x-gzip" => Self::Gzip,
             "deflate" | "zlib" => Self::Zlib,
             "zstd" => Self::Zstd,
@@ -45,6 +48,9 @@ impl Encoding {
         let mut reader: Box<dyn Read> = match self {
             _ if body.is_empty() => return Ok(body),
             Self::Identity => return Ok(body),
+            Self::Snappy if body.starts_with(SNAPPY_STREAM_START) => {
+                Box::new(snap::read::FrameDecoder::new(&body[..]))
+            }
             Self::Snappy => {
                 let length = snap::raw::decompress_len(&body).map_err(|e| invalid(&e))?;
                 check_size(length, max_bytes)?;

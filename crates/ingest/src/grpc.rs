@@ -1,31 +1,32 @@
-//! OTLP over gRPC. Messages pass through as bytes, to the same decoders as over HTTP.
+//! OTLP over gRPC. A unary call is one framed message, which then takes the same way as a body
+//! over HTTP, so that it is decompressed within the memory budget too.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use axum::{
     Extension, Router,
     body::Body,
-    extract::{Request, State},
-    response::Response,
+    extract::State,
+    http::{HeaderMap, HeaderName, HeaderValue, header},
+    response::{IntoResponse, Response},
     routing::post,
 };
-use bytes::{Buf, BufMut, Bytes};
-use http_body_util::Full;
-use tonic::{
-    Code, Status,
-    codec::{Codec, CompressionEncoding, DecodeBuf, Decoder, EncodeBuf, Encoder},
-    server::Grpc,
-};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use tonic::{Code, Status};
 use treering_core::{Error, Result, Signal, Tenant};
 
 use crate::{
     Ingest,
-    admission::Permit,
-    body, otlp,
+    body::{self, Encoding},
+    otlp,
     service::{Format, count_failure},
 };
 
+pub(crate) const CONTENT_TYPE: &str = "application/grpc";
+/// Whether the message is compressed, and its length.
 const FRAME_HEADER_BYTES: usize = 5;
+const ENCODINGS: &str = "identity,gzip,deflate,snappy,zstd";
 
 pub(crate) fn routes() -> Router<Arc<Ingest>> {
     let services = [
@@ -34,7 +35,8 @@ pub(crate) fn routes() -> Router<Arc<Ingest>> {
         (Signal::Traces, "trace.v1.TraceService"),
     ];
     services.into_iter().fold(Router::new(), |router, (signal, service)| {
-        let handler = move |ingest, tenant, request| export(signal, ingest, tenant, request);
+        let handler =
+            move |ingest, tenant, headers, body| export(signal, ingest, tenant, headers, body);
         router.route(&format!("/opentelemetry.proto.collector.{service}/Export"), post(handler))
     })
 }
@@ -48,91 +50,48 @@ pub(crate) fn code(error: &Error) -> Code {
     }
 }
 
-fn status(signal: Signal, error: &Error) -> Status {
-    count_failure(signal, error);
-    Status::new(code(error), error.to_string())
-}
-
 async fn export(
     signal: Signal,
     State(ingest): State<Arc<Ingest>>,
     Extension(tenant): Extension<Tenant>,
-    request: Request,
+    headers: HeaderMap,
+    body: Body,
 ) -> Response {
-    let reply = async {
-        let (parts, body) = request.into_parts();
+    let name = crate::http::text(&headers, HeaderName::from_static("grpc-encoding"));
+    let Some(encoding) = Encoding::named(name) else {
+        let cause = format!("unsupported grpc-encoding {name:?}: use one of {ENCODINGS}");
+        let refusal = Status::unimplemented(cause).into_http::<Body>();
+        return ([("grpc-accept-encoding", ENCODINGS)], refusal).into_response();
+    };
+    let stored = async {
         let mut permit = ingest.permit(tenant, signal);
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
-        let body = body::read(body, max_bytes, &mut permit).await?;
-        let request = Request::from_parts(parts, Full::new(body));
-        ingest.offload(permit, |permit| call(ingest.clone(), permit, request)).await
+        let (is_compressed, message) = unframe(body::read(body, max_bytes, &mut permit).await?)?;
+        let encodings = Vec::from_iter(is_compressed.then_some(encoding));
+        ingest.offload(Format::OtlpProtobuf, encodings, message, permit).await
     };
-    reply.await.unwrap_or_else(|error| status(signal, &error).into_http())
+    match stored.await.inspect_err(|error| count_failure(signal, error)) {
+        Ok(stored) => succeed(&otlp::reply_protobuf(&stored.refusals)),
+        Err(error) => Status::new(code(&error), error.to_string()).into_http(),
+    }
 }
 
-async fn call(
-    ingest: Arc<Ingest>,
-    permit: Permit,
-    request: Request<Full<Bytes>>,
-) -> Result<Response> {
-    let (signal, max_bytes) = (permit.signal(), ingest.config.max_request_bytes);
-    let mut once = Some((ingest, permit));
-    let service = tower::service_fn(move |request: tonic::Request<Bytes>| {
-        let (ingest, mut permit) = once.take().expect("a unary call has one message");
-        async move {
-            let body = request.into_inner();
-            let stored = match permit.grow(body.len()) {
-                Ok(()) => ingest.store(Format::OtlpProtobuf, &[], body, permit).await,
-                Err(error) => Err(error),
-            };
-            let stored = stored.map_err(|error| status(signal, &error))?;
-            Ok(tonic::Response::new(otlp::reply_protobuf(&stored.refusals)))
+fn unframe(frame: Bytes) -> Result<(bool, Bytes)> {
+    match frame.split_first_chunk::<FRAME_HEADER_BYTES>() {
+        Some((&[flag @ (0 | 1), ref length @ ..], message))
+            if u32::from_be_bytes(*length) as usize == message.len() =>
+        {
+            Ok((flag == 1, frame.slice_ref(message)))
         }
-    });
-    let mut grpc = Grpc::new(Raw)
-        .accept_compressed(CompressionEncoding::Gzip)
-        .accept_compressed(CompressionEncoding::Zstd)
-        .max_decoding_message_size(max_bytes);
-    let response = grpc.unary(service, request).await;
-    // tonic reports an oversized message with a code that makes senders repeat it.
-    if Status::from_header_map(response.headers()).is_some_and(|s| s.code() == Code::OutOfRange) {
-        body::check_size(usize::MAX, max_bytes)?;
-    }
-    Ok(response.map(Body::new))
-}
-
-struct Raw;
-
-impl Codec for Raw {
-    type Encode = Bytes;
-    type Decode = Bytes;
-    type Encoder = Self;
-    type Decoder = Self;
-
-    fn encoder(&mut self) -> Self {
-        Self
-    }
-
-    fn decoder(&mut self) -> Self {
-        Self
+        _ => Err(Error::Invalid("the body is not one gRPC message".into())),
     }
 }
 
-impl Encoder for Raw {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn encode(&mut self, message: Bytes, out: &mut EncodeBuf<'_>) -> Result<(), Status> {
-        out.put(message);
-        Ok(())
-    }
-}
-
-impl Decoder for Raw {
-    type Item = Bytes;
-    type Error = Status;
-
-    fn decode(&mut self, message: &mut DecodeBuf<'_>) -> Result<Option<Bytes>, Status> {
-        Ok(Some(message.copy_to_bytes(message.remaining())))
-    }
+fn succeed(message: &[u8]) -> Response {
+    let frame = [&[0][..], &(message.len() as u32).to_be_bytes(), message].concat();
+    let trailers = HeaderMap::from_iter([(Status::GRPC_STATUS, HeaderValue::from_static("0"))]);
+    let body = Full::<Bytes>::from(frame).with_trailers(ready(Some(Ok(trailers))));
+    // As a stream, or it would be given a Content-Length, after which some proxies end the reply.
+    let body = Body::new(http_body_util::StreamBody::new(http_body_util::BodyStream::new(body)));
+    ([(header::CONTENT_TYPE, CONTENT_TYPE)], body).into_response()
 }

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use axum::{
     Extension, Json, Router,
     body::Body,
-    extract::State,
+    extract::{Request, State},
     http::{HeaderMap, HeaderName, StatusCode, header},
     response::{AppendHeaders, IntoResponse, Response},
     routing::post,
 };
 use prost::Message;
+use tonic::Code;
 use treering_core::{Error, Result, Signal, Tenant};
 
 use crate::{
@@ -30,15 +31,18 @@ pub(crate) fn routes() -> Router<Arc<Ingest>> {
         .route("/api/v1/write", post(remote_write))
         .route("/api/v1/push", post(remote_write))
         .route("/loki/api/v1/push", post(loki_push));
-    for prefix in ["", "/otlp", "/api/v1/otlp"] {
-        for signal in Signal::ALL {
-            let handler = move |ingest, tenant, headers, body| {
-                otlp_export(signal, ingest, tenant, headers, body)
-            };
-            router = router.route(&format!("{prefix}/v1/{}", signal.as_str()), post(handler));
-        }
+    for (signal, path) in otlp_paths() {
+        let handler =
+            move |ingest, tenant, headers, body| otlp_export(signal, ingest, tenant, headers, body);
+        router = router.route(&path, post(handler));
     }
     router
+}
+
+fn otlp_paths() -> impl Iterator<Item = (Signal, String)> {
+    let under =
+        |prefix| Signal::ALL.map(|signal| (signal, format!("{prefix}/v1/{}", signal.as_str())));
+    ["", "/otlp", "/api/v1/otlp"].into_iter().flat_map(under)
 }
 
 async fn remote_write(
@@ -54,6 +58,9 @@ async fn remote_write(
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
         Some(_) => return unsupported(&headers, header::CONTENT_TYPE),
     };
+    if media_type(&headers) == JSON {
+        return unsupported(&headers, header::CONTENT_TYPE);
+    }
     let encoding = match text(&headers, header::CONTENT_ENCODING) {
         "" => Some(Encoding::Snappy),
         name => Encoding::named(name),
@@ -78,7 +85,7 @@ async fn loki_push(
     let outer = match Encoding::named(text(&headers, header::CONTENT_ENCODING)) {
         // Loki's "deflate" has no zlib wrapper, and its protobuf is snappy with or without saying so.
         Some(Encoding::Zlib) => Encoding::RawDeflate,
-        Some(Encoding::Snappy) => Encoding::Identity,
+        Some(Encoding::Snappy) if media_type(&headers) != JSON => Encoding::Identity,
         Some(encoding) => encoding,
         None => return unsupported(&headers, header::CONTENT_ENCODING),
     };
@@ -105,22 +112,43 @@ async fn otlp_export(
         _ => return unsupported(&headers, header::CONTENT_TYPE),
     };
     let Some(encoding) = Encoding::named(text(&headers, header::CONTENT_ENCODING)) else {
-        return unsupported(&headers, header::CONTENT_ENCODING);
+        let cause = advice(&headers, header::CONTENT_ENCODING);
+        let body = otlp_status(&headers, Code::Unimplemented, cause);
+        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, body).into_response();
     };
-    let protobuf = [(header::CONTENT_TYPE, PROTOBUF)];
-    match (receive(ingest, tenant, signal, format, vec![encoding], body).await, format) {
-        (Ok(stored), Format::OtlpJson) => {
+    match receive(ingest, tenant, signal, format, vec![encoding], body).await {
+        Ok(stored) if format == Format::OtlpJson => {
             Json(otlp::reply_json(signal, &stored.refusals)).into_response()
         }
-        (Ok(stored), _) => (protobuf, otlp::reply_protobuf(&stored.refusals)).into_response(),
-        (Err(error), _) => {
-            let status =
-                otlp::Status { code: grpc::code(&error).into(), message: error.to_string() };
-            match format {
-                Format::OtlpJson => failure(&error, Json(status)),
-                _ => failure(&error, (protobuf, status.encode_to_vec())),
-            }
-        }
+        Ok(stored) => ([(header::CONTENT_TYPE, PROTOBUF)], otlp::reply_protobuf(&stored.refusals))
+            .into_response(),
+        Err(error) => failure(&error, otlp_status(&headers, grpc::code(&error), error.to_string())),
+    }
+}
+
+/// The body of an OTLP/HTTP error, in the request's own type. Senders log no other.
+fn otlp_status(request: &HeaderMap, code: Code, message: String) -> Response {
+    let status = otlp::Status { code: code.into(), message };
+    if media_type(request) == JSON {
+        return Json(status).into_response();
+    }
+    ([(header::CONTENT_TYPE, PROTOBUF)], status.encode_to_vec()).into_response()
+}
+
+/// Turns a request away before it reaches its route, in the form that its sender reads.
+pub fn refuse(request: &Request, status: StatusCode, message: String) -> Response {
+    let code = match status {
+        StatusCode::UNAUTHORIZED => Code::Unauthenticated,
+        StatusCode::FORBIDDEN => Code::PermissionDenied,
+        _ => Code::InvalidArgument,
+    };
+    let is_otlp = otlp_paths().any(|(_, path)| path == request.uri().path());
+    if media_type(request.headers()).starts_with(grpc::CONTENT_TYPE) {
+        tonic::Status::new(code, message).into_http()
+    } else if is_otlp {
+        (status, otlp_status(request.headers(), code, message)).into_response()
+    } else {
+        (status, message + "\n").into_response()
     }
 }
 
@@ -135,9 +163,7 @@ async fn receive(
     let stored = async {
         let mut permit = ingest.permit(tenant, signal);
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
-        let shared = ingest.clone();
-        let store = async move |permit| shared.store(format, &encodings, body, permit).await;
-        ingest.offload(permit, store).await
+        ingest.offload(format, encodings, body, permit).await
     };
     stored.await.inspect_err(|error| count_failure(signal, error))
 }
@@ -160,16 +186,19 @@ fn failure(error: &Error, body: impl IntoResponse) -> Response {
 }
 
 fn unsupported(headers: &HeaderMap, name: HeaderName) -> Response {
+    (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice(headers, name) + "\n").into_response()
+}
+
+fn advice(headers: &HeaderMap, name: HeaderName) -> String {
     let expected = if name == header::CONTENT_TYPE {
         "application/x-protobuf, or application/json for OTLP and Loki"
     } else {
         "snappy, gzip, deflate, zstd or lz4"
     };
-    let message = format!("unsupported {name} {:?}: use {expected}\n", text(headers, name.clone()));
-    (StatusCode::UNSUPPORTED_MEDIA_TYPE, message).into_response()
+    format!("unsupported {name} {:?}: use {expected}", text(headers, name.clone()))
 }
 
-fn text(headers: &HeaderMap, name: HeaderName) -> &str {
+pub(crate) fn text(headers: &HeaderMap, name: HeaderName) -> &str {
     headers.get(name).map_or("", |value| value.to_str().unwrap_or("?"))
 }
 

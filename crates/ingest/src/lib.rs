@@ -18,4 +18,5 @@ mod remote_write;
 mod samples;
 mod service;
 
+pub use http::refuse;
 pub use service::{Config, Ingest};

@@ -83,21 +83,22 @@ impl Ingest {
         self.admission.permit((tenant, signal), room, Instant::now())
     }
 
-    /// Runs the CPU-heavy part of a request on the gateway's threads.
-    pub(crate) async fn offload<T: Send + 'static, F>(
-        &self,
+    /// Waits for a turn on the gateway's threads, and decodes and stores a body there.
+    pub(crate) async fn offload(
+        self: &Arc<Self>,
+        format: Format,
+        encodings: Vec<Encoding>,
+        body: Bytes,
         mut permit: Permit,
-        work: impl FnOnce(Permit) -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
+    ) -> Result<Stored> {
         permit.take_turn().await?;
         self.sink.check_room(permit.tenant(), permit.signal())?;
-        self.config.runtime.spawn(work(permit)).await?
+        let ingest = self.clone();
+        let store = async move { ingest.store(format, &encodings, body, permit).await };
+        self.config.runtime.spawn(store).await?
     }
 
-    pub(crate) async fn store(
+    async fn store(
         &self,
         format: Format,
         encodings: &[Encoding],

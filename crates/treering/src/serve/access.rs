@@ -115,7 +115,7 @@ impl Access {
                         request.extensions_mut().insert(tenant);
                         next.run(request).await
                     }
-                    Err((status, message)) => deny(status, &message, request.headers()),
+                    Err((status, message)) => deny(&request, status, message),
                 }
             }
         }))
@@ -169,7 +169,8 @@ fn presented(headers: &HeaderMap) -> Option<Fingerprint> {
     }
 }
 
-fn deny(status: StatusCode, message: &str, headers: &HeaderMap) -> Response {
+fn deny(request: &Request, status: StatusCode, message: String) -> Response {
+    let headers = request.headers();
     metrics::counter!("treering_denied_requests_total", "status" => status.as_str().to_owned())
         .increment(1);
     // A challenge would make a browser hold the page's request behind a password dialog.
@@ -177,5 +178,5 @@ fn deny(status: StatusCode, message: &str, headers: &HeaderMap) -> Response {
         || headers.contains_key(PAGE_HEADER);
     let challenge = (status == StatusCode::UNAUTHORIZED && !is_from_page)
         .then_some([(header::WWW_AUTHENTICATE, "Basic realm=\"treering\"")]);
-    (status, challenge, format!("{message}\n")).into_response()
+    (challenge, treering_ingest::refuse(request, status, message)).into_response()
 }

@@ -9,6 +9,7 @@ mod fixture;
 mod harness;
 mod lifecycle;
 mod otlp_metrics;
+mod otlp_transports;
 mod overload;
 mod page;
 mod reads;
