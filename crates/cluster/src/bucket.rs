@@ -196,7 +196,9 @@ impl Bucket {
             };
             match self.get_once(path, None).await? {
                 Some(found) if holds(&found.bytes, &body) => Ok(Swap::Done(found.version)),
-                Some(found) if Some(&found.version) != expected => Ok(Swap::Lost(found)),
+                Some(found) if !expected.is_some_and(|old| is_same(old, &found.version)) => {
+                    Ok(Swap::Lost(found))
+                }
                 None if expected.is_some() => Err(Error::Stale(format!("object {path} is gone"))),
                 // A 409 between two attempts in flight can leave the object as it was.
                 _ => Err(unavailable(refusal)),
@@ -260,6 +262,11 @@ fn backoff(failures: u32) -> Duration {
     }
 }
 
+/// Where versioning is suspended, S3 gives a version id with a read and none with a write.
+fn is_same(a: &UpdateVersion, b: &UpdateVersion) -> bool {
+    a.e_tag == b.e_tag && a.version.as_ref().zip(b.version.as_ref()).is_none_or(|(a, b)| a == b)
+}
+
 fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
     let matches =
         |chunk: &Bytes| stored.strip_prefix(&chunk[..]).map(|rest| stored = rest).is_some();
@@ -276,6 +283,18 @@ mod tests {
     use object_store::memory::InMemory;
 
     use super::*;
+
+    #[test]
+    fn a_version_id_that_only_reads_give_is_no_change() {
+        let of = |e_tag: &str, id: Option<&str>| UpdateVersion {
+            e_tag: Some(e_tag.into()),
+            version: id.map(Into::into),
+        };
+        assert!(is_same(&of("a", None), &of("a", Some("null"))));
+        assert!(!is_same(&of("a", None), &of("b", Some("null"))));
+        // GCS compares the generation, which changes even if the bytes do not.
+        assert!(!is_same(&of("a", Some("1")), &of("a", Some("2"))));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_store_that_is_slow_for_all_gets_few_hedges() {

@@ -142,7 +142,11 @@ impl Cluster {
         store.await_reply("/_stats").await?;
         let endpoint = store.url.clone();
 
-        let bucket = BUCKET.parse::<Bucket>()?.with_variables(&store_variables(&endpoint, "dev"));
+        let mut variables = store_variables(&endpoint, "dev");
+        // Only a proxy of its own, here one that is never used, keeps the client from HTTP_PROXY.
+        variables.insert("AWS_PROXY_URL".into(), endpoint.clone());
+        variables.insert("AWS_PROXY_EXCLUDES".into(), "127.0.0.1".into());
+        let bucket = BUCKET.parse::<Bucket>()?.with_variables(variables);
         let plain = [(Timestamp::MIN, args.nodes.into())];
         let history = if args.history.is_empty() { &plain[..] } else { &args.history };
         if !treering_cluster::init(bucket.connect(Traffic::Command)?, history, rand::random())
@@ -212,6 +216,7 @@ impl Process {
         }
         command
             .args(flags)
+            .env("NO_PROXY", "127.0.0.1")
             .envs(&env)
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)

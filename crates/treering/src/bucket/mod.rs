@@ -23,8 +23,8 @@ use self::{metered::MeteredConnector, spread::Spread};
 #[derive(Clone)]
 pub struct Bucket {
     url: Url,
-    /// S3 settings that override the environment's.
-    settings: Vec<(AmazonS3ConfigKey, String)>,
+    /// S3 settings to use instead of the environment's.
+    settings: Option<Arc<AmazonS3Builder>>,
 }
 
 /// What a client is for, which decides how it retries.
@@ -50,7 +50,7 @@ impl FromStr for Bucket {
             url.username().is_empty() && url.password().is_none(),
             "credentials go in the environment, not in the URL"
         );
-        Ok(Self { url, settings: Vec::new() })
+        Ok(Self { url, settings: None })
     }
 }
 
@@ -61,16 +61,17 @@ impl fmt::Display for Bucket {
 }
 
 impl Bucket {
-    /// The same bucket, with `AWS_*` variables that this process's environment lacks.
-    pub fn with_variables<'a>(
-        mut self,
-        variables: impl IntoIterator<Item = (&'a String, &'a String)>,
-    ) -> Self {
-        let known = |(name, value): (&String, &String)| {
-            Some((name.to_lowercase().parse().ok()?, value.clone()))
-        };
-        self.settings.extend(variables.into_iter().filter_map(known));
-        self
+    /// The same bucket, with these `AWS_*` variables in place of all of this process's own.
+    pub fn with_variables(self, variables: impl IntoIterator<Item = (String, String)>) -> Self {
+        let builder =
+            variables.into_iter().fold(AmazonS3Builder::new(), |builder, (name, value)| match name
+                .to_lowercase()
+                .parse()
+            {
+                Ok(key) => builder.with_config(key, value),
+                Err(_) => builder,
+            });
+        Self { settings: Some(builder.into()), ..self }
     }
 
     /// A client with connections of its own, which the current runtime drives for every caller.
@@ -90,8 +91,10 @@ impl Bucket {
         let (url, key) = (self.url.as_str(), ClientConfigKey::Timeout);
         let store: Arc<dyn ObjectStore> = match self.url.scheme() {
             "s3" => {
-                let builder = AmazonS3Builder::from_env().with_url(url).with_retry(retry);
-                self.connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
+                let settings = self.settings.as_deref().cloned();
+                let builder = settings.unwrap_or_else(AmazonS3Builder::from_env);
+                let builder = builder.with_url(url).with_retry(retry);
+                Self::connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
             }
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
@@ -107,13 +110,12 @@ impl Bucket {
         Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(self.url.path())?)))
     }
 
-    fn connect_s3(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
-        for (key, value) in &self.settings {
-            builder = builder.with_config(*key, value);
-        }
+    fn connect_s3(mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
         // Every object carries its own checksums, so hashing it again for the signature only costs CPU.
         builder = builder.with_unsigned_payload(true).with_http_connector(MeteredConnector::here());
-        let Some(endpoints) = builder.get_config_value(&AmazonS3ConfigKey::Endpoint) else {
+        let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
+        let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
+        else {
             return Ok(Arc::new(builder.build()?));
         };
         let plain = endpoints.starts_with("http://");
@@ -123,8 +125,8 @@ impl Bucket {
             );
         }
         let connect = |endpoint| {
-            Ok(Arc::new(builder.clone().with_endpoint(endpoint).with_allow_http(plain).build()?)
-                as _)
+            let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
+            Ok(Arc::new(builder.with_allow_http(plain).build()?) as _)
         };
         let mut stores =
             endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;

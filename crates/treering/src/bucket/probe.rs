@@ -28,6 +28,11 @@ impl Bucket {
         };
         let cause = error.to_string();
         let fix = match http_status(&cause) {
+            Some(301) => "the bucket is in another region: set AWS_REGION",
+            Some(400) => {
+                "the store refused the request: check the region, and whether the credentials \
+                 have expired"
+            }
             Some(404) => "the bucket does not exist: create it, or correct --store",
             Some(401 | 403) => {
                 "the credentials were refused: check them (AWS_ACCESS_KEY_ID and \
@@ -81,8 +86,11 @@ fn failed_to_connect(error: &(dyn std::error::Error + 'static)) -> bool {
     kind == Some(HttpErrorKind::Connect)
 }
 
-/// `object_store` gives the status of a failed listing only in its text.
+/// Read from the text, which is all that is left of an error that `start` has passed on.
 fn http_status(error: &str) -> Option<u16> {
+    if error.contains("redirect without LOCATION") {
+        return Some(301);
+    }
     error.split_once("status code: ")?.1.get(..3)?.parse().ok()
 }
 

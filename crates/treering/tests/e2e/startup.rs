@@ -1,6 +1,12 @@
-//! Starting a node while the store is in trouble.
+//! Starting a node while the store is in trouble, or the settings point elsewhere.
 
-use std::{process::Command, thread, time::Duration};
+use std::{
+    io::{ErrorKind, Read, Write},
+    net::TcpListener,
+    process::Command,
+    thread,
+    time::Duration,
+};
 
 use serde_json::{Value, json};
 
@@ -33,4 +39,34 @@ fn a_starting_node_waits_out_throttling_and_dropped_connections() {
         assert_eq!(node.0.try_wait().unwrap(), None);
         await_ready(url);
     }
+}
+
+#[test]
+fn dev_touches_no_store_or_proxy_that_the_users_environment_names() {
+    let elsewhere = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", elsewhere.local_addr().unwrap());
+    let names = ["AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL", "HTTP_PROXY"];
+    let mut variables = names.map(|name| (name, url.as_str())).to_vec();
+    variables.extend([("NO_PROXY", ""), ("no_proxy", "")]);
+    let _cluster = Cluster::start(1, &variables);
+    elsewhere.set_nonblocking(true).unwrap();
+    assert_eq!(elsewhere.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
+}
+
+#[test]
+fn a_bucket_in_another_region_stops_a_node_at_once_with_the_fix() {
+    let store = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", store.local_addr().unwrap());
+    // S3's answer has no Location.
+    thread::spawn(move || {
+        let mut socket = store.accept().unwrap().0;
+        assert!(socket.read(&mut [0; 4096]).unwrap() > 0);
+        socket.write_all(b"HTTP/1.1 301 Moved Permanently\r\ncontent-length: 0\r\n\r\n").unwrap();
+    });
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://b/p", "--listen", "127.0.0.1:0"]).env_clear();
+    serve.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    let said = serve.env("AWS_ENDPOINT_URL_S3", endpoint).output().unwrap().stderr;
+    let said = String::from_utf8(said).unwrap();
+    assert!(said.starts_with("error: ") && said.contains("another region"), "{said}");
 }
