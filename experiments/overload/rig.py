@@ -32,6 +32,12 @@ class Node:
         status = Path(f"/proc/{self.pid}/status").read_text()
         return int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) >> 10
 
+    def resident_mib(self) -> int:
+        return int(Path(f"/proc/{self.pid}/statm").read_text().split()[1]) >> 8
+
+    def page_faults(self) -> int:
+        return int(Path(f"/proc/{self.pid}/stat").read_text().split()[9])
+
     def cpu_seconds(self) -> float:
         fields = Path(f"/proc/{self.pid}/stat").read_text().split()
         return (int(fields[13]) + int(fields[14])) / os.sysconf("SC_CLK_TCK")

@@ -27,21 +27,30 @@ parser.add_argument("--bench", action="append", required=True)
 parser.add_argument("--fault", choices=["outage", "kill"], help="strikes after the window")
 parser.add_argument("--drain", action="store_true", help="wait for the benchmarks' reports")
 parser.add_argument("--queriers", type=int, default=0, help="threads that loop heavy queries")
+parser.add_argument("--kinds", type=int, default=4, help="how many of the heavy queries, up to 11")
 args = parser.parse_args()
 
+ALL_SERIES, ALL_STREAMS = '{__name__=~".+"}', '{service_name=~".+"}'
 HEAVY = [
-    ("/api/v1/query", '{__name__=~".+"}[5m]'),
-    ("/api/v1/query", 'count by (pod, le) (last_over_time({__name__=~".+"}[5m]))'),
-    ("/loki/api/v1/query", 'sum(count_over_time({service_name=~".+"} | logfmt | a="" [5m]))'),
-    ("/api/search", "{ } >> { duration > 1s }"),
+    ("/api/v1/query", {"query": f"{ALL_SERIES}[5m]"}),
+    ("/api/v1/query", {"query": f"count by (pod, le) (last_over_time({ALL_SERIES}[5m]))"}),
+    ("/loki/api/v1/query", {"query": f'sum(count_over_time({ALL_STREAMS} | logfmt | a="" [5m]))'}),
+    ("/api/search", {"q": "{ } >> { duration > 1s }"}),
+    ("/api/v1/query", {"query": ALL_SERIES}),
+    ("/api/v1/series", {"match[]": ALL_SERIES}),
+    ("/loki/api/v1/query", {"query": f"count_over_time({ALL_STREAMS} | logfmt [5m])"}),
+    ("/api/metrics/query", {"q": "{ } | count_over_time() by (span:id)", "since": "5m"}),
+    ("/api/v1/label/pod/values", {"match[]": '{job=~".+",pod!="x"}'}),
+    ("/loki/api/v1/query_range", {"query": f'{ALL_STREAMS} | json | a="b"', "limit": "5000"}),
+    ("/api/v2/search/tag/span:id/values", {"q": "{ duration > 1ms }"}),
 ]
 answers: Counter[str] = Counter()
 
 
-def keep_querying(url: str, path: str, query: str) -> None:
+def keep_querying(url: str, path: str, parameters: dict[str, str]) -> None:
     while True:
         try:
-            fetch(f"{url}{path}?{urlencode({'q' if 'search' in path else 'query': query})}")
+            fetch(f"{url}{path}?{urlencode(parameters)}")
             answers[f"{path} 200"] += 1
         except HTTPError as error:
             answers[f"{path} {error.code} {error.read()[-110:]!r}"] += 1
@@ -55,7 +64,7 @@ with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
     try:
         time.sleep(5)
         for number in range(args.queriers):
-            asked = (rig.nodes[0].url, *HEAVY[number % len(HEAVY)])
+            asked = (rig.nodes[0].url, *HEAVY[number % args.kinds])
             Thread(target=keep_querying, args=asked, daemon=True).start()
         before, started = rig.totals(), time.monotonic()
         time.sleep(args.seconds)
@@ -81,7 +90,7 @@ with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
             time.sleep(20)
         for bench in benches if args.drain else []:
             print(bench.communicate()[0], "exit", bench.returncode)
-        for answer, count in answers.most_common(12):
+        for answer, count in answers.most_common(24):
             print(count, answer)
         print("peak MiB", [node.peak_mib() for node in rig.nodes])
         logs = "".join(path.read_text() for path in rig.folder.glob("node-*.log"))

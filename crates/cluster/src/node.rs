@@ -262,7 +262,9 @@ impl Parts {
             Request::Write(heads) => written(writer.write_all(heads, tail).await),
             Request::Await { ticket } => written(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
-                reply_with_tail(writer.read(target, selection, known_version).await)
+                let pool = &self.cx.config.query_memory;
+                let read = writer.read(target, selection, known_version, pool.guest()).await;
+                pool.count_until_sent(reply_with_tail(read))
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
             Request::Handoff(target) => reply(writer.hand_over(target).await),

@@ -80,7 +80,7 @@ impl Reader {
                 None => break Default::default(),
                 Some(Holding::Vacant | Holding::Owned { .. }) => {}
             }
-            let ask = |lease, target| self.ask_owner(&map, lease, target, selection);
+            let ask = |lease, target| self.ask_owner(&map, lease, target, selection, query);
             if let Some(answer) = attempts.ask(&map, ask).await? {
                 break answer;
             }
@@ -97,12 +97,13 @@ impl Reader {
         lease: Lease,
         target: Target,
         selection: &Selection,
+        query: &Query,
     ) -> Result<(FileList, Bytes)> {
         let (id, signal, selection) = (target.database, selection.signal, selection.clone());
         let known = self.with_list(id, signal, |list| list.clone());
         let known_version = known.as_ref().map(|(version, _)| *version);
         let (Listed { version, files }, unflushed) = if lease.member == self.cx.id {
-            self.writer.read(target, selection, known_version).await?
+            self.writer.read(target, selection, known_version, query.clone()).await?
         } else {
             let address = map.address(lease.member).ok_or_else(|| moved(target))?;
             self.cx

@@ -136,6 +136,7 @@ impl Files {
             if values[index].is_some() {
                 continue;
             }
+            self.check_memory()?;
             let value = Arc::new(decode(index, block).map_err(|error| self.blame(file, error))?);
             if self.fills_cache {
                 self.cache.insert(identity, extents[index], value.clone());
@@ -195,6 +196,7 @@ impl Files {
     /// Takes each block from memory, the disk or the store. Those from the last two are left in
     /// memory only if `keeps`.
     async fn read(&self, file: &FileMeta, extents: &[Extent], keeps: bool) -> Result<Vec<Bytes>> {
+        self.check_memory()?;
         let identity = self.identity(file);
         // The store would refuse such a range with an error that looks transient.
         let is_possible = |extent: &Extent| {
@@ -301,6 +303,11 @@ impl Files {
     fn identity(&self, file: &FileMeta) -> u128 {
         let folder = xxh3_64(self.folder.as_ref().as_bytes());
         xxh3_128_with_seed(file.name.as_bytes(), folder ^ file.checksum)
+    }
+
+    /// Blocks are fetched and decoded before their reader can count them.
+    fn check_memory(&self) -> Result<()> {
+        self.query.as_ref().map_or(Ok(()), |query| query.charge(0))
     }
 
     fn count(&self, change: impl FnOnce(&mut crate::Stats)) {

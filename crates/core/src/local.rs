@@ -235,7 +235,7 @@ impl Databases for Local {
         for (database, bounds) in self.databases() {
             if selection.keys.overlaps(bounds.keys) && selection.time.overlaps(bounds.time) {
                 query.record(|stats| stats.databases.extend([database.id]));
-                let unflushed = database.table.read().unflushed(&selection)?;
+                let unflushed = database.table.read().unflushed(&selection, query)?;
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);
                 snapshots.push(Snapshot { database: database.id, bounds, files, list, unflushed });

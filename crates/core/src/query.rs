@@ -9,11 +9,15 @@ use std::{
     time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{DatabaseId, Error, Headroom, Result, Tenant};
+
+/// How often a waiting query looks whether it must give its memory up.
+const MEMORY_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
@@ -73,6 +77,8 @@ pub struct Query {
 #[derive(Debug, Default)]
 struct Usage {
     held_bytes: AtomicU64,
+    /// The part of `held_bytes` that the pool granted.
+    pooled_bytes: AtomicU64,
     pool: Option<Arc<MemoryPool>>,
     gives_way: AtomicBool,
     was_crowded: AtomicBool,
@@ -82,7 +88,7 @@ struct Usage {
 impl Drop for Usage {
     fn drop(&mut self) {
         if let Some(pool) = &self.pool {
-            pool.held_bytes.fetch_sub(*self.held_bytes.get_mut(), Ordering::Relaxed);
+            pool.held_bytes.fetch_sub(*self.pooled_bytes.get_mut(), Ordering::Relaxed);
         }
     }
 }
@@ -119,19 +125,60 @@ impl MemoryPool {
 
     /// Small queries have a little more, so that heavy ones cannot fail dashboards and alerts.
     fn limit_for(&self, query_bytes: u64, gives_way: bool) -> u64 {
-        let kept_for_writes = if gives_way { self.limit_bytes / 2 } else { 0 };
+        let is_small = query_bytes <= self.limit_bytes / 32;
+        let kept_for_writes = match (gives_way, is_small) {
+            (true, _) => self.limit_bytes / 2,
+            (false, false) => self.limit_bytes / 4,
+            (false, true) => 0,
+        };
         let spare = self.headroom.bytes().saturating_sub(kept_for_writes);
-        if query_bytes <= self.limit_bytes / 32 {
+        if is_small {
             self.limit_bytes.min(spare).saturating_add((self.limit_bytes / 4).min(spare))
         } else if gives_way && self.turn.available_permits() == 0 {
             0
         } else {
+            // Half of what a query has counted is taken to be resident already.
             self.limit_bytes.min(spare.saturating_add(query_bytes / 2))
         }
     }
 
+    /// Adds `bytes` unless the total would pass `limit`. A refusal must not crowd out others.
+    fn grant(&self, bytes: u64, limit: u64) -> bool {
+        let add = |held: u64| held.checked_add(bytes).filter(|&total| total <= limit);
+        self.held_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok()
+    }
+
+    /// Counts a finished reply for as long as any of it waits to be sent.
+    pub fn count_until_sent(self: &Arc<Self>, reply: Bytes) -> Bytes {
+        self.held_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
+        Bytes::from_owner(Unsent { pool: self.clone(), reply })
+    }
+
+    /// Stands for a query on another node, which applies the query's own limits.
+    pub fn guest(self: &Arc<Self>) -> Query {
+        let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
+        Query::pooled(Tenant::default(), limits, self.clone())
+    }
+
     pub fn held_bytes(&self) -> u64 {
         self.held_bytes.load(Ordering::Relaxed)
+    }
+}
+
+struct Unsent {
+    pool: Arc<MemoryPool>,
+    reply: Bytes,
+}
+
+impl AsRef<[u8]> for Unsent {
+    fn as_ref(&self) -> &[u8] {
+        &self.reply
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        self.pool.held_bytes.fetch_sub(self.reply.len() as u64, Ordering::Relaxed);
     }
 }
 
@@ -174,16 +221,8 @@ impl Query {
 
     /// Counts memory that the query is about to hold, until `release` or the query's end.
     pub fn charge(&self, bytes: usize) -> Result<()> {
-        let add = |held: &AtomicU64| {
-            held.fetch_add(bytes as u64, Ordering::Relaxed).saturating_add(bytes as u64)
-        };
-        let own = add(&self.usage.held_bytes);
-        let gives_way = self.usage.gives_way.load(Ordering::Relaxed);
-        let crowded = self
-            .usage
-            .pool
-            .as_ref()
-            .is_some_and(|pool| add(&pool.held_bytes) > pool.limit_for(own, gives_way));
+        let (usage, bytes) = (&*self.usage, bytes as u64);
+        let own = usage.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
         if own > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
                 "the query needs more than {} MiB on one node (--query-memory): \
@@ -191,19 +230,36 @@ impl Query {
                 self.limits.memory_bytes >> 20
             )));
         }
-        if crowded {
-            self.usage.was_crowded.store(true, Ordering::Relaxed);
+        let Some(pool) = &usage.pool else { return Ok(()) };
+        if !pool.grant(bytes, pool.limit_for(own, usage.gives_way.load(Ordering::Relaxed))) {
+            usage.was_crowded.store(true, Ordering::Relaxed);
             return Err(Error::Unavailable(
                 "overloaded: other queries hold this node's memory for queries".into(),
             ));
         }
+        usage.pooled_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Runs `work` until memory is short. Work holds more than it counts, and may go long without
+    /// counting anything, so this looks before each of its turns and while it waits.
+    pub async fn while_there_is_room<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let (mut work, mut checks) = (std::pin::pin!(work), tokio::time::interval(MEMORY_CHECK));
+        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
+        let turn = |context: &mut std::task::Context<'_>| {
+            while checks.poll_tick(context).is_ready() {}
+            self.charge(0)?;
+            work.as_mut().poll(context)
+        };
+        std::future::poll_fn(turn).await
     }
 
     pub fn release(&self, bytes: usize) {
         self.usage.held_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
         if let Some(pool) = &self.usage.pool {
-            pool.held_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
+            let less = |pooled: u64| pooled.saturating_sub(bytes as u64);
+            let pooled = self.usage.pooled_bytes.update(Ordering::Relaxed, Ordering::Relaxed, less);
+            pool.held_bytes.fetch_sub(pooled.min(bytes as u64), Ordering::Relaxed);
         }
     }
 
@@ -231,6 +287,11 @@ impl Charge {
     pub fn add(&mut self, bytes: usize) -> Result<()> {
         self.bytes += bytes;
         self.query.charge(bytes)
+    }
+
+    /// For something that grows, and has reached `bytes`.
+    pub fn raise_to(&mut self, bytes: usize) -> Result<()> {
+        self.add(bytes.saturating_sub(self.bytes))
     }
 }
 
@@ -266,5 +327,33 @@ mod tests {
         headroom.set(1600);
         assert!(!polite(0));
         query().charge(1000).unwrap();
+    }
+
+    #[test]
+    fn a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does() {
+        let pool = MemoryPool::new(3200);
+        let mut refused = Charge::new(&pool.guest());
+        refused.add(1000).unwrap();
+        assert!(refused.add(3000).unwrap_err().is_transient());
+        pool.guest().charge(2200).unwrap();
+        drop(refused);
+        assert_eq!(pool.held_bytes(), 0);
+
+        let unsent = pool.count_until_sent(vec![0; 3000].into()).slice(2990..);
+        assert!(pool.guest().charge(300).is_err());
+        drop(unsent);
+        assert_eq!(pool.held_bytes(), 0);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
+        let headroom = Headroom::default();
+        let query = MemoryPool::within(3200, headroom.clone()).guest();
+        query.charge(1000).unwrap();
+        let work = async {
+            headroom.set(800);
+            std::future::pending::<Result<()>>().await
+        };
+        assert!(query.while_there_is_room(work).await.unwrap_err().is_transient());
     }
 }

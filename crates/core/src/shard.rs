@@ -12,6 +12,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Bounds, FileList, Files, KeySet, Query, Result, Signal, Tenant, TimeRange, wire};
 
+/// A reply is decoded into something larger, which is then merged with the others, and printed.
+const DECODED_PER_REPLY_BYTE: usize = 3;
+
 /// A database: one range of one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DatabaseId {
@@ -50,7 +53,7 @@ impl dyn Backend {
         task: &(impl Serialize + Sync),
     ) -> Result<Vec<T>> {
         let replies = self.scatter(query, scope, wire::encode(task)).await?;
-        query.charge(replies.iter().map(Bytes::len).sum())?;
+        query.charge(DECODED_PER_REPLY_BYTE * replies.iter().map(Bytes::len).sum::<usize>())?;
         replies.into_iter().map(|reply| wire::decode(&reply)).collect()
     }
 }

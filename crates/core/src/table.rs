@@ -11,8 +11,8 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Refusals, Result, Selection,
-    TimeRange, Timestamp,
+    Error, FileList, FileMeta, FileWriter, Files, Key, KeyRange, Query, Refusals, Result,
+    Selection, TimeRange, Timestamp,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -121,8 +121,8 @@ pub trait Table: Send + Sync + 'static {
     fn committed(&self, list: FileList, flushed: bool);
 
     /// Encodes the unflushed records, frozen ones included, that a reader may need. It must not
-    /// hold up `write` or `apply` for long.
-    fn unflushed(&self, selection: &Selection) -> Result<Bytes>;
+    /// hold up `write` or `apply` for long. The result counts against `query` while it is built.
+    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes>;
 
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 use hashbrown::{HashMap, hash_map::Entry as Slot};
 use treering_columns::Verdict;
-use treering_core::{Key, LabelsRef, Result, Selection, TimeRange, Timestamp};
+use treering_core::{Charge, Key, LabelsRef, Query, Result, Selection, TimeRange, Timestamp};
 
 use crate::{
     Order, Select,
@@ -14,6 +14,8 @@ use crate::{
     part::{EntryWriter, Part, PartWriter},
     prefilter::{StreamTest, Test},
 };
+
+const WEIGH_EVERY_BYTES: usize = 8 << 20;
 
 /// What a reader asks of a writer.
 #[derive(serde::Serialize, serde::Deserialize)]
@@ -48,19 +50,31 @@ pub(crate) fn answer(
     chunks: &[Arc<Chunk>],
     selection: &Selection,
     request: &HeadRequest,
+    query: &Query,
 ) -> Result<Bytes> {
     let test = &Test::new(&request.select.prefilter);
     let (nearest, numbers, found, scratch) = Default::default();
     let time = selection.time;
     let mut search = Search { request, selection, test, time, nearest, numbers, found, scratch };
-    // From the near end, so that a limit soon rules out the rest.
-    match request.order {
-        Order::OldestFirst => chunks.iter().try_for_each(|chunk| search.add_chunk(chunk))?,
-        Order::NewestFirst => chunks.iter().rev().try_for_each(|chunk| search.add_chunk(chunk))?,
-    }
     let size = |found: &Found<'_>| {
         PartWriter::section_bytes(0, found.labels.packed().len() + found.entries.size())
     };
+    let (mut charge, mut unweighed_bytes) = (Charge::new(query), 0);
+    let mut add = |chunk| {
+        search.add_chunk(chunk)?;
+        // Weighing visits every stream found.
+        unweighed_bytes += Chunk::memory_bytes(chunk);
+        if unweighed_bytes >= WEIGH_EVERY_BYTES {
+            unweighed_bytes = 0;
+            charge.raise_to(search.found.iter().map(size).sum())?;
+        }
+        Result::<()>::Ok(())
+    };
+    // From the near end, so that a limit soon rules out the rest.
+    match request.order {
+        Order::OldestFirst => chunks.iter().try_for_each(|chunk| add(chunk))?,
+        Order::NewestFirst => chunks.iter().rev().try_for_each(|chunk| add(chunk))?,
+    }
     let mut reply = PartWriter::new(&selection.tenant, search.found.iter().map(size).sum());
     for Found { key, labels, entries, .. } in search.found {
         reply.section(key, labels.packed(), &entries);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::cursor::damaged;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Result, Selection, Table, Tenant,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
     Timestamp, wire,
 };
 
@@ -108,12 +108,12 @@ impl Table for LogTable {
         }
     }
 
-    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
         let chunks: Vec<_> = {
             let head = self.0.lock();
             head.chunks.iter().cloned().chain([Arc::new(head.open.copy())]).collect()
         };
-        head::answer(&chunks, selection, &wire::decode(&selection.filter)?)
+        head::answer(&chunks, selection, &wire::decode(&selection.filter)?, query)
     }
 
     fn memory_bytes(&self) -> usize {

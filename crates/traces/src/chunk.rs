@@ -15,7 +15,9 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::cursor::put_bytes;
-use treering_core::{Key, KeySet, Query, Result, Selection, TimeRange, Timestamp, Weigh, wire};
+use treering_core::{
+    Charge, Key, KeySet, Query, Result, Selection, TimeRange, Timestamp, Weigh, wire,
+};
 
 use crate::{
     Column, Field, Filter, Place, Spans,
@@ -162,11 +164,11 @@ impl<'a> KeyTest<'a> {
 }
 
 /// The reply of a head with these chunks.
-pub(crate) fn answer(chunks: &[Arc<Chunk>], selection: &Selection) -> Result<Bytes> {
+pub(crate) fn answer(chunks: &[Arc<Chunk>], selection: &Selection, query: &Query) -> Result<Bytes> {
     let chunks =
         chunks.iter().filter(|chunk| chunk.time.is_some_and(|t| t.overlaps(selection.time)));
     let chunks = chunks.map(Arc::as_ref).collect();
-    let reading = Reading { chunks, selection, keys: KeyTest::new(&selection.keys) };
+    let reading = Reading { chunks, selection, query, keys: KeyTest::new(&selection.keys) };
     let is_few = reading.keys.suspects.is_some() && selection.keys.ranges().len() <= FEW_KEYS;
     Ok(match wire::decode(&selection.filter)? {
         Wanted::Rows if is_few => reading.rows_of_few_keys()?,
@@ -183,6 +185,7 @@ pub(crate) fn answer(chunks: &[Arc<Chunk>], selection: &Selection) -> Result<Byt
 struct Reading<'a> {
     chunks: Vec<&'a Chunk>,
     selection: &'a Selection,
+    query: &'a Query,
     keys: KeyTest<'a>,
 }
 
@@ -209,8 +212,9 @@ impl Reading<'_> {
     }
 
     fn rows(&self) -> Result<Bytes> {
-        let mut out = Vec::new();
+        let (mut out, mut charge) = (Vec::new(), Charge::new(self.query));
         for chunk in &self.chunks {
+            charge.raise_to(out.len())?;
             let (parsed, rows) = self.matches(chunk, &Filter::All)?;
             let all = &parsed.source.all;
             let chosen = rows.iter().map(|&row| &all.rows[row as usize]);
@@ -222,6 +226,8 @@ impl Reading<'_> {
     }
 
     fn matches(&self, chunk: &Chunk, filter: &Filter) -> Result<(Arc<Parsed>, Vec<u32>)> {
+        // What is parsed counts against the table, but must stop when memory is short.
+        self.query.charge(0)?;
         let parsed = chunk.parsed(self.selection.tenant.as_str())?;
         let mut rows = (0..parsed.frame().len() as u32).collect();
         narrow(&*parsed, filter, &mut rows)?;
@@ -248,8 +254,7 @@ impl Reading<'_> {
             }
         }
         newest.keep(&mut found);
-        // The default limits bound what one reply may take.
-        let spans = Spans::collect(&Query::default(), &found, fields)?;
+        let spans = Spans::collect(self.query, &found, fields)?;
         Ok(HeadMatches { complete_from: newest.cut, spans })
     }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::Effort;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Result, Selection, Table, Tenant,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
     Timestamp,
 };
 
@@ -104,12 +104,12 @@ impl Table for Head {
         }
     }
 
-    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
         let chunks: Vec<_> = {
             let Chunks { frozen, open } = &*self.0.lock();
             frozen.iter().chain(open).cloned().collect()
         };
-        answer(&chunks, selection)
+        answer(&chunks, selection, query)
     }
 
     fn memory_bytes(&self) -> usize {

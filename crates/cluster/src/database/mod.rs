@@ -21,7 +21,7 @@ pub(crate) use replay::list_slots;
 pub(crate) use takeover::{Prepared, Recovered, explain};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
-use treering_core::{Bounds, Error, Outcome, Phase, Result, Selection, Signal, Table};
+use treering_core::{Bounds, Error, Outcome, Phase, Query, Result, Selection, Signal, Table};
 
 use crate::{
     Dormant, Lane, Usage,
@@ -202,8 +202,8 @@ impl Database {
     }
 
     /// The unflushed records first and the manifest after, so that a flush hides nothing.
-    pub fn read(&self, selection: &Selection) -> Result<(Bytes, Arc<Manifest>)> {
-        let unflushed = self.tables[selection.signal as usize].unflushed(selection)?;
+    pub fn read(&self, selection: &Selection, query: &Query) -> Result<(Bytes, Arc<Manifest>)> {
+        let unflushed = self.tables[selection.signal as usize].unflushed(selection, query)?;
         Ok((unflushed, self.manifest()))
     }
 

@@ -197,7 +197,7 @@ impl Table for ToyTable {
         }
     }
 
-    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+    fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
         let head = self.0.lock();
         let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
         Ok(wire::encode(&records.collect::<Vec<_>>()))

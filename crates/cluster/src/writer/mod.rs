@@ -12,7 +12,7 @@ use futures::{FutureExt, future::BoxFuture, future::join_all};
 use parking_lot::Mutex;
 use tenure::Tenure;
 use tokio::sync::{Notify, Semaphore, oneshot};
-use treering_core::{Bounds, Error, Outcome, Result, Selection, Timestamp};
+use treering_core::{Bounds, Error, Outcome, Query, Result, Selection, Timestamp};
 
 use crate::{
     Lane, Map, Usage,
@@ -197,11 +197,13 @@ impl Writer {
         target: Target,
         selection: Selection,
         known_version: Option<u64>,
+        query: Query,
     ) -> Result<(Listed, Bytes)> {
         let read = async {
             let tenure = self.tenure(target).await?;
             let (database, signal) = (tenure.serving().await?.database, selection.signal);
-            let snapshot = self.cx.run(Lane::Queries, async move { database.read(&selection) });
+            let snapshot =
+                self.cx.run(Lane::Queries, async move { database.read(&selection, &query) });
             let (unflushed, manifest) = snapshot.await?;
             // Both checks come after the snapshot, so that a pause at any point is caught.
             if !self.cx.view.fresh().await.grants(target.database, target.token) {

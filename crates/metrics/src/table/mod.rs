@@ -22,8 +22,8 @@ use foldhash::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Result, Selection,
-    Table, wire,
+    Bounds, Charge, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Query,
+    Result, Selection, Table, wire,
 };
 
 use crate::{
@@ -183,8 +183,8 @@ impl SampleTable {
         (ids, filter, durable, most_series): (&KeySet, &Filter, RecordNumber, usize),
         picked: &mut HashMap<u32, Picks>,
         window: Millis,
-        out: &mut Vec<u8>,
-    ) {
+        (out, charge): &mut (Vec<u8>, Charge),
+    ) -> Result<()> {
         let families = head(&mut self.state.lock()).families(ids);
         let (mut writer, mut samples) = (MessageWriter::default(), Samples::default());
         let (mut rows, mut times, mut seen) = (Vec::new(), Vec::new(), Vec::new());
@@ -244,10 +244,12 @@ impl SampleTable {
             if samples.times.len() >= ENCODE_ROWS {
                 writer.push(&samples);
                 samples.clear();
+                charge.raise_to(out.len() + writer.size())?;
             }
         }
         writer.push(&samples);
         writer.finish(out);
+        Ok(())
     }
 }
 
@@ -343,12 +345,12 @@ impl Table for SampleTable {
         }
     }
 
-    fn unflushed(&self, selection: &Selection) -> Result<Bytes> {
+    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
         let (ids, filter) = (ids_of(&selection.keys), wire::decode(&selection.filter)?);
         let (wanted, window) =
             ((&ids, &filter, self.durable(), usize::MAX), Millis::within(selection.time));
-        let (mut out, picked) = (Vec::new(), &mut HashMap::default());
-        self.unflushed_kind(|state| &mut state.labels, wanted, picked, Millis::ALL, &mut out);
+        let (mut out, picked) = ((Vec::new(), Charge::new(query)), &mut HashMap::default());
+        self.unflushed_kind(|state| &mut state.labels, wanted, picked, Millis::ALL, &mut out)?;
         let no_ids = KeySet::default();
         let wanted = match filter.detail {
             Detail::None => (&no_ids, wanted.1, wanted.2, 0),
@@ -358,9 +360,9 @@ impl Table for SampleTable {
             }
             Detail::OneEach | Detail::All => wanted,
         };
-        self.unflushed_kind(|state| &mut state.floats, wanted, picked, window, &mut out);
-        self.unflushed_kind(|state| &mut state.histograms, wanted, picked, window, &mut out);
-        Ok(out.into())
+        self.unflushed_kind(|state| &mut state.floats, wanted, picked, window, &mut out)?;
+        self.unflushed_kind(|state| &mut state.histograms, wanted, picked, window, &mut out)?;
+        Ok(out.0.into())
     }
 
     fn pace_introductions(&self, share: f32) {

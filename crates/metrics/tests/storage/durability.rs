@@ -38,7 +38,7 @@ impl Databases for Stepped {
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: *self.bounds.lock(),
             files: self.files.clone(),
-            unflushed: self.table.unflushed(&selection)?,
+            unflushed: self.table.unflushed(&selection, &Default::default())?,
             list: self.list.lock().clone(),
         }])
     }

@@ -1,13 +1,13 @@
 //! A node's flags, and the budgets that follow from them.
 
-use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
+use std::{net::SocketAddr, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_cluster::Roles;
-use treering_core::{Headroom, QueryLimits};
+use treering_core::{Headroom, MemoryPool, QueryLimits};
 
 use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
@@ -149,6 +149,7 @@ pub struct Budget {
     pub cache: u64,
     pub results: u64,
     pub queries: u64,
+    pub query_pool: Arc<MemoryPool>,
 }
 
 impl Args {
@@ -171,14 +172,17 @@ impl Args {
         let total = self.memory.map_or_else(default_memory_bytes, |size| size.0);
         let caches =
             self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0);
+        let queries = self.query_memory.map_or(0, |size| size.0).max(total / 5);
+        let headroom = Headroom::default();
         Budget {
             total,
-            headroom: Headroom::default(),
+            query_pool: MemoryPool::within(queries, headroom.clone()),
+            headroom,
             requests: total * 15 / 100,
             tables: total * 25 / 100,
             cache: caches - caches / RESULTS_SHARE,
             results: caches / RESULTS_SHARE,
-            queries: self.query_memory.map_or(0, |size| size.0).max(total / 5),
+            queries,
         }
     }
 
@@ -208,6 +212,7 @@ impl Args {
             quiet_after: self.quiet_after,
             memory_bytes: budget.tables,
             headroom: budget.headroom.clone(),
+            query_memory: budget.query_pool.clone(),
             // So that one table can fill while the last is being flushed.
             flush_bytes: defaults.flush_bytes.min(budget.tables / 4),
             compactions: self.cores().div_ceil(2).min(4).min(affordable_compactions),

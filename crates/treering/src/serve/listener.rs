@@ -19,6 +19,9 @@ const MAX_STREAMS: u32 = 4096;
 const BUFFER_BYTES: usize = 72 << 10;
 /// Longer than a write is held, so none is cut off.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// A client that stops reading is cut off after this, since its reply holds memory for queries.
+#[cfg(target_os = "linux")]
+const MAX_STALL: Duration = Duration::from_secs(60);
 
 pub struct Listener {
     socket: std::net::TcpListener,
@@ -43,6 +46,8 @@ impl Listener {
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.set_keepalive(true)?;
+        #[cfg(target_os = "linux")]
+        rustix::net::sockopt::set_tcp_user_timeout(&socket, MAX_STALL.as_millis() as u32)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { socket: socket.listen(BACKLOG)?.into_std()?, tls })
     }

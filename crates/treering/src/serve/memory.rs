@@ -1,6 +1,11 @@
 //! Finds how much memory the node may use, and keeps measuring how much of it is left.
 
-use std::{fs, io, path::Path, thread, time::Duration};
+use std::{
+    fs, io,
+    path::Path,
+    thread,
+    time::{Duration, Instant},
+};
 
 use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::runtime::Handle;
@@ -8,9 +13,13 @@ use treering_core::Cache;
 
 use super::{args::Budget, threads::Threads};
 
-const MEASURE_EVERY: Duration = Duration::from_millis(50);
-/// Pages that are given back must be faulted in again, so it is done only on every this many rounds.
-const COLLECT_EVERY: u64 = 10;
+/// Resident memory is measured more often as the headroom shrinks, between these two.
+const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// The headroom for each millisecond of a pause: several times what a node can fill in one.
+const BYTES_PER_PAUSED_MS: u64 = 32 << 20;
+/// Pages that are given back must be faulted in again, so it is done only this often.
+const COLLECT_EVERY: Duration = Duration::from_millis(250);
 const SMALLEST_PURGE_KIB: std::ffi::c_long = 64;
 /// The headroom is what is left below this much of the limit. The rest is for work that has
 /// already begun, and for the kernel's socket buffers, which a cgroup counts too.
@@ -60,16 +69,19 @@ pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()>
         system.process(pid).map_or(0, sysinfo::Process::memory)
     };
     let watch = move || {
-        for round in 0.. {
+        let mut collected_at = Instant::now();
+        loop {
             let resident = resident_bytes();
-            if resident > comfortable && round % COLLECT_EVERY == 0 {
+            if resident > comfortable && collected_at.elapsed() > COLLECT_EVERY {
+                collected_at = Instant::now();
                 give_back_free_pages(&runtimes);
             }
             headroom.set(usable.saturating_sub(resident));
             let affordable = (cache.used_bytes() + comfortable).saturating_sub(resident);
             cache.resize(affordable.clamp(cache_bytes / 4, cache_bytes));
             metrics::gauge!("treering_memory_headroom_bytes").set(headroom.bytes() as f64);
-            thread::sleep(MEASURE_EVERY);
+            let pause = Duration::from_millis(headroom.bytes() / BYTES_PER_PAUSED_MS);
+            thread::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)

@@ -21,7 +21,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::{Result, ensure};
 use axum::Router;
 use treering_cluster::{Clock, Env, Node, Runtimes, SystemClock};
-use treering_core::{Backend, Cache, MemoryPool, Timestamp};
+use treering_core::{Backend, Cache, Timestamp};
 use treering_ingest::Ingest;
 
 pub use self::{
@@ -65,7 +65,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let config = args.cluster_config(listener.address()?, &budget)?;
     let url = config.address.clone();
 
-    let peers = Arc::new(Peers::new(args.tls_ca.as_deref())?);
+    let peers = Arc::new(Peers::new(args.tls_ca.as_deref(), budget.query_pool.clone())?);
     let caches = Caches::new(&budget);
     let env = environment(args, threads, caches.files.clone(), peers.clone())?;
     memory::watch(&budget, env.cache.clone(), threads)?;
@@ -78,7 +78,7 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     peers.admit(&node.secret(), &args.store);
     caches.attach_disk(disk, &node);
 
-    let pool = MemoryPool::within(budget.queries, budget.headroom.clone());
+    let pool = budget.query_pool.clone();
     let scatter = Arc::new(Scatter::new(
         node.clone(),
         peers.clone(),

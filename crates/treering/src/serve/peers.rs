@@ -21,7 +21,7 @@ use sha2::{Digest, Sha256};
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use treering_cluster::{Node, Transport};
-use treering_core::{Error, Result};
+use treering_core::{Charge, Error, MemoryPool, Query, Result};
 
 use super::scatter::Scatter;
 use crate::bucket::Bucket;
@@ -32,16 +32,19 @@ const PROOF_HEADER: &str = "x-treering-peer";
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection to a peer that has gone silent fails after about three of these.
 const KEEPALIVE: Duration = Duration::from_secs(3);
+/// Only readers get larger replies than this. Writes and heartbeats must not wait for their memory.
+const LARGE_REPLY_BYTES: usize = 1 << 20;
 
 pub struct Peers {
     client: reqwest::Client,
     /// Drives every connection, so that a heartbeat never waits for a busy query thread.
     sockets: Handle,
     proof: OnceLock<HeaderValue>,
+    query_pool: Arc<MemoryPool>,
 }
 
 impl Peers {
-    pub fn new(authority: Option<&Path>) -> anyhow::Result<Self> {
+    pub fn new(authority: Option<&Path>, query_pool: Arc<MemoryPool>) -> anyhow::Result<Self> {
         let builder = crate::client::http_builder(authority)?
             .no_proxy()
             .http1_only()
@@ -49,14 +52,26 @@ impl Peers {
             .tcp_keepalive(KEEPALIVE)
             .tcp_keepalive_interval(KEEPALIVE)
             .tcp_keepalive_retries(2);
-        Ok(Self { client: builder.build()?, sockets: Handle::current(), proof: OnceLock::new() })
+        Ok(Self {
+            client: builder.build()?,
+            sockets: Handle::current(),
+            proof: OnceLock::new(),
+            query_pool,
+        })
     }
 
     pub fn admit(&self, secret: &[u8; 32], bucket: &Bucket) {
         self.proof.get_or_init(|| proof(secret, bucket));
     }
 
-    pub async fn post(&self, address: &str, path: &str, chunks: Vec<Bytes>) -> Result<Bytes> {
+    /// A large reply counts against `query` while it arrives. The inner error says that it did not fit.
+    pub async fn post(
+        &self,
+        address: &str,
+        path: &str,
+        chunks: Vec<Bytes>,
+        query: &Query,
+    ) -> Result<Result<Bytes>> {
         let proof =
             self.proof.get().ok_or_else(|| Error::Unavailable("this node is starting".into()))?;
         let request = (self.client.post(format!("{address}{path}")))
@@ -65,7 +80,22 @@ impl Peers {
             .body(reqwest::Body::wrap_stream(futures::stream::iter(
                 chunks.into_iter().map(Ok::<_, Infallible>),
             )));
-        let call = async move { request.send().await?.error_for_status()?.bytes().await };
+        let mut charge = Charge::new(query);
+        let call = async move {
+            let mut response = request.send().await?.error_for_status()?;
+            let length = response.content_length().unwrap_or(0) as usize;
+            if length < LARGE_REPLY_BYTES {
+                return response.bytes().await.map(Ok);
+            }
+            if let Err(error) = charge.add(length) {
+                return Ok(Err(error));
+            }
+            let mut body = Vec::with_capacity(length);
+            while let Some(chunk) = response.chunk().await? {
+                body.extend_from_slice(&chunk);
+            }
+            Ok(Ok(body.into()))
+        };
         AbortOnDropHandle::new(self.sockets.spawn(call)).await?.map_err(|error| {
             Error::Unavailable(format!(
                 "node {address}: {:#}",
@@ -109,7 +139,7 @@ async fn check_proof(State(peers): State<Arc<Peers>>, request: Request, next: Ne
 #[async_trait]
 impl Transport for Peers {
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
-        self.post(address, CLUSTER_PATH, request).await
+        self.post(address, CLUSTER_PATH, request, &self.query_pool.guest()).await?
     }
 }
 

@@ -81,7 +81,12 @@ async fn govern(
     {
         response.headers_mut().insert(STATS_HEADER, stats);
     }
-    response
+    // A client may take its time over a reply, long after the query has ended.
+    let (head, body) = response.into_parts();
+    match axum::body::to_bytes(body, usize::MAX).await {
+        Ok(body) => Response::from_parts(head, queries.pool.count_until_sent(body).into()),
+        Err(_) => unavailable(api, "unavailable", "the query stopped early"),
+    }
 }
 
 impl Queries {

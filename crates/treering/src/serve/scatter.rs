@@ -13,8 +13,8 @@ use tokio::{runtime::Handle, time::timeout};
 use tokio_util::task::AbortOnDropHandle;
 use treering_cluster::{MemberId, Node};
 use treering_core::{
-    Backend, Error, KeySet, MemoryPool, Query, QueryLimits, Result, Scope, Shard, Signal, Stats,
-    Tenant, wire,
+    Backend, Charge, Error, KeySet, MemoryPool, Query, QueryLimits, Result, Scope, Shard, Signal,
+    Stats, Tenant, wire,
 };
 
 use super::{
@@ -29,7 +29,6 @@ use crate::signals;
 const MAX_RESTARTS: usize = 3;
 /// How long a task that was short of memory waits to run again, with the others giving way.
 const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(10);
-const MEMORY_CHECK: Duration = Duration::from_millis(50);
 /// How often a waiting querier looks whether its worker is still a member.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 
@@ -70,7 +69,7 @@ impl Scatter {
             Ok(assignment) => self.run_here(&assignment).await,
             Err(error) => (Err(error), Stats::default()),
         };
-        wire::encode(&reply)
+        self.pool.count_until_sent(wire::encode(&reply))
     }
 
     async fn run_here(&self, assignment: &Assignment) -> Reply {
@@ -90,10 +89,8 @@ impl Scatter {
                 if turn.is_none() {
                     query.give_way()?;
                 }
-                tokio::select! {
-                    result = AbortOnDropHandle::new(self.runtime.spawn(work)) => result?,
-                    error = until_short_of_memory(&query) => Err(error),
-                }
+                let work = query.clone().while_there_is_room(work);
+                AbortOnDropHandle::new(self.runtime.spawn(work)).await?
             };
             let result = result.await;
             stats.merge(query.stats());
@@ -113,14 +110,15 @@ impl Scatter {
     }
 
     /// Runs a task on `worker`. If that node dies, stalls or is overloaded, runs it here instead.
+    /// The reply is counted while it waits for the other shards'.
     async fn run(
         &self,
         query: &Query,
         worker: Option<MemberId>,
         assignment: Assignment,
-    ) -> Result<Bytes> {
+    ) -> Result<(Bytes, Charge)> {
         let remote = match worker.filter(|&worker| worker != self.node.id()) {
-            Some(worker) => self.run_on(worker, &assignment).await,
+            Some(worker) => self.run_on(query, worker, &assignment).await,
             None => None,
         };
         let (result, stats) = match remote {
@@ -128,34 +126,34 @@ impl Scatter {
             None => self.run_here(&assignment).await,
         };
         query.record(|total| total.merge(stats));
-        result
+        let (reply, mut charge) = (result?, Charge::new(query));
+        charge.add(reply.len())?;
+        Ok((reply, charge))
     }
 
-    async fn run_on(&self, worker: MemberId, assignment: &Assignment) -> Option<Reply> {
+    async fn run_on(
+        &self,
+        query: &Query,
+        worker: MemberId,
+        assignment: &Assignment,
+    ) -> Option<Reply> {
         let address = self.node.map().address(worker)?.to_owned();
         let expelled = async {
             while self.node.map().address(worker).is_some() {
                 tokio::time::sleep(MEMBERSHIP_CHECK).await;
             }
         };
-        let call = self.peers.post(&address, TASK_PATH, vec![wire::encode(assignment)]);
+        let call = self.peers.post(&address, TASK_PATH, vec![wire::encode(assignment)], query);
         let reply = tokio::select! { reply = call => reply.ok(), () = expelled => None };
-        let reply = reply.and_then(|bytes| wire::decode::<Reply>(&bytes).ok());
+        let reply = match reply.transpose() {
+            Ok(reply) => reply.and_then(|bytes| wire::decode::<Reply>(&bytes).ok()),
+            Err(too_large) => return Some((Err(too_large), Stats::default())),
+        };
         let reply = reply.filter(|(result, _)| !result.as_ref().is_err_and(Error::is_transient));
         if reply.is_none() {
             metrics::counter!("treering_query_task_retries_total").increment(1);
         }
         reply
-    }
-}
-
-/// A task holds more than it counts, and may go long without counting anything.
-async fn until_short_of_memory(query: &Query) -> Error {
-    loop {
-        tokio::time::sleep(MEMORY_CHECK).await;
-        if let Err(error) = query.charge(0) {
-            return error;
-        }
     }
 }
 
@@ -175,6 +173,6 @@ impl Backend for Scatter {
         if shards.is_empty() && !scope.keys.is_empty() {
             return Err(Error::Unavailable("the cluster has no epoch yet".into()));
         }
-        future::try_join_all(shards).await
+        Ok(future::try_join_all(shards).await?.into_iter().map(|(reply, _)| reply).collect())
     }
 }

@@ -1,6 +1,11 @@
 //! Storms and limits, on nodes with little memory: who is refused, why, and what is kept.
 
-use std::{fs, thread};
+use std::{
+    fs,
+    ops::Range,
+    thread,
+    time::{Duration, Instant},
+};
 
 use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
@@ -143,4 +148,67 @@ fn each_limit_is_named_by_its_refusal() {
     let (status, text) = eventually("a stale map", || Some(slow()).filter(|reply| reply.0 != 200));
     assert!(status == 503 && text.contains("--query-timeout"), "{status} {text}");
     HTTP.delete(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"])).send().unwrap();
+}
+
+#[test]
+fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
+    const SERIES: u64 = 150_000;
+    let cluster = Cluster::start(2, &[MEMORY, ("TREERING_CORES", "4")]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let padding = "p".repeat(150);
+    let write = |ids: Range<u64>, millis| {
+        let one = |id: u64| {
+            let (name, id) = (format!("m{}", id % 100), id.to_string());
+            series(&[("__name__", &name), ("id", &id), ("padding", &padding)], &[(millis, 1.0)])
+        };
+        let request = remote_write(url, ids.map(one).collect());
+        assert_eq!(deliver(request.header("x-scope-orgid", "heavy")).0, 204);
+    };
+    thread::scope(|scope| {
+        for part in 0..10 {
+            scope.spawn(move || {
+                write(part * SERIES / 10..(part + 1) * SERIES / 10, millis);
+                assert_eq!(deliver(push(url, "heavy", part, 40_000, millis)).0, 204);
+            });
+        }
+    });
+
+    let (all, streams) = (r#"{__name__=~".+"}"#, r#"{service_name=~".+"}"#);
+    let heavy = [
+        ("/api/v1/query", "query", all.to_owned()),
+        ("/api/v1/query", "query", r#"{__name__=~"m1.*"}[5m]"#.to_owned()),
+        ("/api/v1/query", "query", format!("count by (id) ({all})")),
+        ("/api/v1/series", "match[]", all.to_owned()),
+        ("/api/v1/series", "match[]", r#"{__name__=~"m[12].*"}"#.to_owned()),
+        ("/api/v1/label/id/values", "match[]", all.to_owned()),
+        ("/loki/api/v1/query_range", "query", format!(r#"{streams} | logfmt | a="b""#)),
+        ("/loki/api/v1/query_range", "query", streams.to_owned()),
+    ];
+    let until = Instant::now() + Duration::from_secs(12);
+    thread::scope(|scope| {
+        for (client, (path, name, text)) in heavy.iter().cycle().take(64).enumerate() {
+            scope.spawn(move || {
+                let mut unread = Vec::new();
+                while Instant::now() < until {
+                    let request = HTTP.get(format!("{url}{path}")).query(&[(name, text)]);
+                    let response = request.header("x-scope-orgid", "heavy").send().unwrap();
+                    let status = response.status().as_u16();
+                    assert!([200, 422, 503].contains(&status), "{path} {text}: {status}");
+                    unread.extend((client >= 32 && status == 200).then_some(response));
+                    thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+        for round in (1..).take_while(|_| Instant::now() < until) {
+            write(0..1000, millis + round);
+        }
+    });
+
+    let count =
+        HTTP.get(format!("{url}/api/v1/query")).query(&[("query", format!("count({all})"))]);
+    let (status, text) = deliver(count.header("x-scope-orgid", "heavy"));
+    assert_eq!(status, 200, "{text}");
+    let answer: Value = serde_json::from_str(&text).unwrap();
+    assert_eq!(only_value(&answer["data"]["result"]) as u64, SERIES);
+    assert_within_memory(&cluster);
 }
