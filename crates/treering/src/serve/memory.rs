@@ -90,6 +90,9 @@ pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()>
 /// Only a page's own thread learns that others have freed its blocks, so an idle thread would keep
 /// a storm's pages for ever.
 fn give_back_free_pages(runtimes: &[Handle]) {
+    // One touch would bring a whole huge page back, and the kernel would refill the others.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     // The default keeps any huge page that is partly in use.
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALLEST_PURGE_KIB);
     for runtime in runtimes {

@@ -90,8 +90,13 @@ impl Results {
             Arc::new(Witness { databases: shard.databases.clone(), reads: Mutex::default() });
         let reply = worker(Shard { databases: witness.clone(), ..shard }, task).await?;
         let reads = std::mem::take(&mut *witness.reads.lock());
-        // A copy, because an encoder's buffer can be twice its contents.
-        self.0.insert(question, Arc::new(Answer { reply: Bytes::copy_from_slice(&reply), reads }));
+        if (reply.len() as u64) < self.0.capacity() {
+            // A copy, because an encoder's buffer can be twice its contents.
+            self.0.insert(
+                question,
+                Arc::new(Answer { reply: Bytes::copy_from_slice(&reply), reads }),
+            );
+        }
         Ok(reply)
     }
 }
