@@ -40,7 +40,7 @@ pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
 pub use query::{Charge, MemoryPool, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
-pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Signal, Table};
+pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table};
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp};
 pub use write::{Batch, Reason, Refusal, Refusals, Sink};

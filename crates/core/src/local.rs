@@ -143,7 +143,7 @@ impl Local {
             let list = database.list.read().clone();
             let table = self.engine.open(self.files(database.id), list).await?;
             for record in database.log.lock().iter() {
-                table.apply(record.clone())?;
+                table.clone().prepare_replay(record.clone())?()?;
             }
             *database.table.write() = table;
         }

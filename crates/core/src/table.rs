@@ -108,6 +108,12 @@ pub trait Table: Send + Sync + 'static {
     /// `write` that appended the record.
     fn apply(&self, record: Bytes) -> Result<Bytes>;
 
+    /// Applies an earlier owner's record in two steps. This one is taken for many records at once,
+    /// on any thread. The steps that it returns are taken in log order, before any write.
+    fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {
+        Ok(Box::new(move || self.apply(record).map(drop)))
+    }
+
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
     /// again until that flush is committed.
     fn freeze(&self);
@@ -131,6 +137,9 @@ pub trait Table: Send + Sync + 'static {
     /// series, from 0 to 1, has had one (see [`Outcome::introduce`]).
     fn pace_introductions(&self, _share: f32) {}
 }
+
+/// What is left of applying a record after [`Table::prepare_replay`].
+pub type Replay = Box<dyn FnOnce() -> Result<()> + Send>;
 
 /// A database's log, as one of its tables sees it.
 pub trait Log: Send + Sync {

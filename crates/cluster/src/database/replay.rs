@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
-use treering_core::{DatabaseId, Error, Result, Table};
+use treering_core::{DatabaseId, Error, Replay, Result, Table};
 
 use super::{
     log::{MAX_SLOTS_IN_FLIGHT, weight},
@@ -24,6 +24,8 @@ use crate::{
 
 /// Several times a usual log, so that its seals are written at once and not after it is read.
 const SLOTS_AHEAD: usize = 2048;
+/// Enough to keep a few cores busy.
+const SECTIONS_AHEAD: usize = 4;
 /// Seals tried past the last listed slot. Doubled whenever a live writer fills them all first.
 const FIRST_SEALS: u64 = 4;
 const MOST_SEALS: u64 = 64;
@@ -46,16 +48,32 @@ pub(super) async fn fill(
     mut sections: UnboundedReceiver<Section>,
 ) -> Result<Replayed> {
     let (table, loaded_at, mut bytes) = (table.await?, cx.now(), 0);
-    while let Some((path, records)) = sections.recv().await {
-        for record in records {
-            let record = record.open().map_err(|error| error.in_object(&path))?;
-            bytes += weight(&record);
-            table.apply(record).map_err(|error| error.in_object(&path))?;
-        }
-        // Sections that were fetched ahead need no wait, and other tables share these threads.
+    let prepare = |section| {
+        let table = table.clone();
+        cx.run(Lane::Tables, async move { prepare(table, section) })
+    };
+    let sections = stream::poll_fn(|waker| sections.poll_recv(waker));
+    let mut sections = sections.map(prepare).buffered(SECTIONS_AHEAD);
+    while let Some((path, steps, section_bytes)) = sections.try_next().await? {
+        steps.into_iter().try_for_each(|step| step()).map_err(|error| error.in_object(path))?;
+        bytes += section_bytes;
+        // Sections that were prepared ahead need no wait, and other tables share these threads.
         tokio::task::yield_now().await;
     }
+    drop(sections);
     Ok(Replayed { table, bytes, loaded_at, done_at: cx.now() })
+}
+
+/// Does the work on a section that needs no order, and counts its bytes.
+fn prepare(table: Arc<dyn Table>, (path, records): Section) -> Result<(Path, Vec<Replay>, u64)> {
+    let mut bytes = 0;
+    let steps = records.into_iter().map(|record| {
+        let record = record.open()?;
+        bytes += weight(&record);
+        table.clone().prepare_replay(record)
+    });
+    let steps = steps.collect::<Result<_>>().map_err(|error| error.in_object(&path))?;
+    Ok((path, steps, bytes))
 }
 
 #[derive(Default)]
@@ -121,7 +139,7 @@ impl Reader<'_> {
                         Some(_) => Err(Error::Corrupt(cause.into()).in_object(path)),
                     };
                 };
-                for (feed, records) in self.feeds.iter().zip(found) {
+                for (feed, records) in self.feeds.iter().zip(found).filter(|s| !s.1.is_empty()) {
                     *bytes += records.iter().map(|record| weight(&record.bytes)).sum::<u64>();
                     // A table that has stopped gives its own error.
                     let _ = feed.send((path.clone(), records));

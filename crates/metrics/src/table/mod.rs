@@ -13,7 +13,10 @@ mod series_map;
 
 use std::{
     mem,
-    sync::atomic::{AtomicU32, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
 };
 
 use async_trait::async_trait;
@@ -23,7 +26,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Charge, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Query,
-    Result, Selection, Table, wire,
+    Replay, Result, Selection, Table, wire,
 };
 
 use crate::{
@@ -129,6 +132,14 @@ impl SampleTable {
 
     fn durable(&self) -> RecordNumber {
         RecordNumber(self.durable.load(Ordering::Acquire))
+    }
+
+    fn replay(&self, record: record::Record) -> Result<()> {
+        let mut state = self.state.lock();
+        state.replay(record)?;
+        self.staged.store(state.staged.0, Ordering::Release);
+        self.durable.store(state.staged.0, Ordering::Release);
+        Ok(())
     }
 
     async fn flush_kind<V: Value>(
@@ -304,11 +315,15 @@ impl Table for SampleTable {
     fn apply(&self, record: Bytes) -> Result<Bytes> {
         let number = self.durable().next();
         if number.is_after(RecordNumber(self.staged.load(Ordering::Acquire))) {
-            self.state.lock().replay(&record)?;
-            self.staged.store(number.0, Ordering::Release);
+            self.replay(record::read(&record)?)?;
         }
         self.durable.store(number.0, Ordering::Release);
         Ok(Bytes::new())
+    }
+
+    fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {
+        let record = record::read(&record)?;
+        Ok(Box::new(move || self.replay(record)))
     }
 
     fn freeze(&self) {

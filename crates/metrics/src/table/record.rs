@@ -10,14 +10,14 @@ use crate::{
         damaged, histograms,
         quick::Predictor,
     },
+    histogram::Flat,
+    identity::{signature, stored_hash},
     part::Sample,
 };
 
 const PLAIN: u8 = 1;
+/// No longer written: the log compresses records itself, and flushes must count their true size.
 const COMPRESSED: u8 = 2;
-/// A record with more labels than this is compressed. At a cutover every series is new, and their
-/// labels would otherwise be twenty times the usual log.
-const COMPRESS_LABEL_BYTES: usize = 1 << 10;
 /// The most that LZ4 can expand.
 const MAX_EXPANSION: usize = 256;
 const END: u8 = 0;
@@ -29,14 +29,13 @@ const TYPICAL_ROW_BYTES: usize = 20;
 pub struct RecordWriter {
     out: Vec<u8>,
     predictor: Predictor,
-    label_bytes: usize,
 }
 
 impl RecordWriter {
     pub fn new(rows: usize, label_bytes: usize) -> Self {
         let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + label_bytes * 9 / 8 + 32);
         out.push(PLAIN);
-        Self { out, predictor: Predictor::default(), label_bytes: 0 }
+        Self { out, predictor: Predictor::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -47,7 +46,6 @@ impl RecordWriter {
         self.start(SERIES, id);
         self.out.put_signed(first_ms);
         self.out.put_bytes(stored.packed().as_bytes());
-        self.label_bytes += stored.packed().len();
     }
 
     #[inline]
@@ -68,13 +66,7 @@ impl RecordWriter {
     pub fn finish(mut self) -> Bytes {
         self.out.push(END);
         self.out.extend(PADDING);
-        if self.label_bytes <= COMPRESS_LABEL_BYTES {
-            return self.out.into();
-        }
-        let mut compressed = vec![COMPRESSED];
-        compressed.put_varint(self.out.len() as u64 - 1);
-        compressed.extend(lz4_flex::compress(&self.out[1..]));
-        compressed.into()
+        self.out.into()
     }
 
     #[inline]
@@ -84,14 +76,24 @@ impl RecordWriter {
     }
 }
 
-pub enum Entry {
-    /// With the time of its first sample.
-    Series(i64, Labels),
-    Sample(i64, Sample),
+/// A record, decoded.
+#[derive(Default)]
+pub struct Record {
+    pub series: Vec<NewSeries>,
+    pub floats: Vec<(u64, i64, f64)>,
+    pub histograms: Vec<(u64, i64, Flat)>,
 }
 
-/// Calls `visit` with each entry and its series' id.
-pub fn read(record: &[u8], mut visit: impl FnMut(u64, Entry) -> Result<()>) -> Result<()> {
+pub struct NewSeries {
+    pub id: u64,
+    /// The time of its first sample.
+    pub first_ms: i64,
+    pub stored: Labels,
+    pub hash: u128,
+    pub signature: u128,
+}
+
+pub fn read(record: &[u8]) -> Result<Record> {
     let (mut cursor, mut predictor) = (Cursor(record), Predictor::default());
     let plain;
     match cursor.byte()? {
@@ -105,21 +107,26 @@ pub fn read(record: &[u8], mut visit: impl FnMut(u64, Entry) -> Result<()>) -> R
             return Err(Error::Newer(format!("a log record of version {version}")));
         }
     }
+    let mut record = Record::default();
     loop {
         let (tag, id) = (cursor.byte()?, u64::from_le_bytes(cursor.array()?));
-        let entry = match tag {
-            END => return Ok(()),
-            SERIES => Entry::Series(cursor.signed()?, Labels::from_packed(cursor.text()?)),
+        match tag {
+            END => return Ok(record),
+            SERIES => {
+                let (first_ms, packed) = (cursor.signed()?, cursor.text()?);
+                let (hash, signature) = (stored_hash(packed), signature(packed));
+                let stored = Labels::from_packed(packed);
+                record.series.push(NewSeries { id, first_ms, stored, hash, signature });
+            }
             FLOAT => {
                 let (time_ms, value) = predictor.take(&mut cursor)?;
-                Entry::Sample(time_ms, Sample::Float(value))
+                record.floats.push((id, time_ms, value));
             }
             HISTOGRAM => {
                 let time_ms = cursor.signed()?;
-                Entry::Sample(time_ms, Sample::Histogram(histograms::take(&mut cursor, &[])?))
+                record.histograms.push((id, time_ms, histograms::take(&mut cursor, &[])?));
             }
             _ => return Err(damaged("a bad log entry")),
-        };
-        visit(id, entry)?;
+        }
     }
 }

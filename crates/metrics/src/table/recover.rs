@@ -1,164 +1,298 @@
 //! Rebuilds a table's state from its files and its log.
+//!
+//! A database takes no write until this is done, so only what needs the registry runs in sequence.
+//! Fetching, decoding and hashing are spread over the caller's runtime.
 
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use std::{cmp::Reverse, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_core::{FileMeta, Files, Labels, Result};
 
 use super::{
     State,
-    record::{self, Entry},
+    record::{NewSeries, Record},
     registry::{RECOVERED, Registry},
-    series_map::UNKNOWN_BITS,
+    series_map::{SeriesMap, UNKNOWN_BITS},
 };
 use crate::{
     codec::{Value, damaged, dictionary::Dictionary},
     histogram::Flat,
-    identity::{label_bits, signature, stored_hash, unpack_stored},
+    identity::{label_bits, unpack_stored},
     life::{Mark, Marks, holds_living},
     samples::{Gather, Millis, Wanted},
-    segment::{Scan, Segment},
+    segment::{Segment, index::Block},
 };
 
 /// How much of the newest data is read to learn each series' newest time. One sender whose clock
 /// is ahead would otherwise make every other series' samples doubtful until they caught up.
-const RECENT_WEIGHT: u64 = 24 << 20;
+const LEAST_RECENT_WEIGHT: u64 = 1 << 20;
+const MOST_RECENT_WEIGHT: u64 = 24 << 20;
+const MOST_RECENT_FILES: usize = 16;
+/// How far senders that keep up are taken to differ in time.
+const SENDERS_SPREAD_MS: i64 = 10_000;
 /// No block holds more series, so a damaged count reserves little.
 const MAX_BLOCK_SERIES: u32 = 32 << 10;
-const BLOCKS_AT_ONCE: usize = 32;
-const PARALLEL_LOADS: usize = 8;
+const BLOCKS_AT_ONCE: usize = 64;
+const PARALLEL_LOADS: usize = 32;
+const PARALLEL_DECODES: usize = 16;
+const FAULT_IN_BYTES: usize = 16 << 20;
 
 /// Returns the series that have not ended, and the time of the newest sample.
 pub async fn registry(files: &Files, list: &[FileMeta]) -> Result<(Registry, i64)> {
-    let (labels, marks, floats, histograms) = futures::try_join!(
+    let (mut registry, recent) =
+        futures::try_join!(living_series(files, list), Recent::fetch(files, list))?;
+    registry.unread_ms = recent.unread_ms;
+    let window = after(recent.unread_ms);
+    note_recent::<f64>(recent.floats, window, &mut registry).await?;
+    note_recent::<Flat>(recent.histograms, window, &mut registry).await?;
+    Ok((registry, recent.now_ms))
+}
+
+/// Starts `work` at once, on any thread of the caller's runtime.
+fn spawn<T: Send + 'static>(
+    work: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> {
+    tokio::spawn(work).map(|joined| joined?)
+}
+
+async fn living_series(files: &Files, list: &[FileMeta]) -> Result<Registry> {
+    let (labels, marks) = futures::try_join!(
         Segment::open_all::<Labels>(files, list.iter().filter(|file| holds_living(file))),
         Marks::read(files, list),
-        Segment::open_all::<f64>(files, list),
-        Segment::open_all::<Flat>(files, list),
     )?;
-    let mut registry = Registry::default();
-    marks.ended_ms.iter().for_each(|(&id, &newest_ms)| registry.note_end(id, newest_ms));
     let blocks = labels.iter().flat_map(|segment| &segment.index.0);
     let series: usize = blocks.map(|block| block.series.min(MAX_BLOCK_SERIES) as usize).sum();
-    registry.map.reserve(series.saturating_sub(marks.ended_ms.len()));
 
     // Segments come oldest first, so each family's ordinals come in order.
     let mut loads = Vec::new();
-    for segment in &labels {
+    for segment in labels.into_iter().map(Arc::new) {
         for blocks in segment.index.0.chunks(BLOCKS_AT_ONCE) {
             let extents: Vec<_> = blocks.iter().map(|block| block.extent).collect();
-            loads.push(async move { Ok((segment, segment.fetch(&extents).await?)) }.boxed());
+            let segment = segment.clone();
+            let load = async move {
+                let blocks = segment.fetch(&extents).await?.into_iter();
+                Result::<_>::Ok(stream::iter(blocks.map(move |block| Ok((segment.clone(), block)))))
+            };
+            loads.push(load.boxed());
         }
     }
-    let mut loads = stream::iter(loads).buffered(PARALLEL_LOADS);
-    while let Some((segment, blocks)) = Result::<_>::from(loads.try_next().await)? {
-        for block in blocks {
-            let restored =
-                Dictionary::decode(&block).and_then(|d| restore(&mut registry, &d, &marks));
-            restored.map_err(|error| segment.blame(error))?;
-            tokio::task::consume_budget().await;
-        }
-    }
+    let decode = |(segment, block): (Arc<Segment>, Bytes)| {
+        spawn(async move {
+            let decoded = Decoded::new(&block).map_err(|error| segment.blame(error))?;
+            Ok((segment, decoded))
+        })
+    };
+    let loaded = stream::iter(loads).map(spawn).buffered(PARALLEL_LOADS).try_flatten();
+    let mut blocks = loaded.map_ok(decode).try_buffered(PARALLEL_DECODES).boxed();
 
-    let blocks = floats.iter().chain(&histograms).flat_map(|segment| &segment.index.0);
-    let now_ms = blocks.map(|block| block.time.last).max().unwrap_or(i64::MIN);
-    registry.unread_ms = unread_ms(floats.iter().chain(&histograms));
-    note_recent::<f64>(&floats, &mut registry).await?;
-    note_recent::<Flat>(&histograms, &mut registry).await?;
-    Ok((registry, now_ms))
+    let mut registry = Registry::default();
+    marks.ended_ms.iter().for_each(|(&id, &newest_ms)| registry.note_end(id, newest_ms));
+    let mut next;
+    (next, registry.map) = futures::try_join!(
+        blocks.try_next(),
+        map_for(series.saturating_sub(marks.ended_ms.len()))
+    )?;
+    while let Some((segment, block)) = next {
+        block.restore(&mut registry, &marks).map_err(|error| segment.blame(error))?;
+        tokio::task::consume_budget().await;
+        next = blocks.try_next().await?;
+    }
+    Ok(registry)
 }
 
-/// Registers a block's series under the ids that they had.
-fn restore(registry: &mut Registry, dictionary: &Dictionary, marks: &Marks) -> Result<()> {
-    let pairs = (0..dictionary.pair_count() as u32).map(|pair| dictionary.label(pair));
-    let bits: Vec<_> = pairs.map(|(name, value)| label_bits(name, value)).collect();
-    let (hashes, mut tenant) = (dictionary.hashes(), None);
-    registry.map.reserve(hashes.len());
-    registry.map.warm(hashes.iter().copied());
-    for (row, &id) in dictionary.ids.iter().enumerate() {
-        if marks.ended_ms.contains_key(&id) {
-            continue;
+/// An empty map with room for this many series.
+async fn map_for(series: usize) -> Result<SeriesMap> {
+    let mut map = SeriesMap::default();
+    map.reserve(series);
+    let (parts, map) = (map.memory_bytes() / FAULT_IN_BYTES, Arc::new(map));
+    let fault_in = |part| {
+        let map = map.clone();
+        spawn(async move {
+            map.fault_in(part, parts);
+            Ok(())
+        })
+    };
+    try_join_all((0..parts).map(fault_in)).await?;
+    Ok(Arc::into_inner(map).expect("the tasks that shared it have ended"))
+}
+
+/// A block of labels, with its hashes worked out, and each row's signature.
+struct Decoded(Dictionary, Vec<u128>);
+
+impl Decoded {
+    fn new(block: &[u8]) -> Result<Self> {
+        let dictionary = Dictionary::decode(block)?;
+        let pairs = (0..dictionary.pair_count() as u32).map(|pair| dictionary.label(pair));
+        let bits: Vec<_> = pairs.map(|(name, value)| label_bits(name, value)).collect();
+        let signature = |row| dictionary.row(row).iter().fold(0, |all, &n| all | bits[n as usize]);
+        let signatures = (0..dictionary.hashes().len()).map(signature).collect();
+        Ok(Self(dictionary, signatures))
+    }
+
+    /// Registers the series under the ids that they had.
+    fn restore(&self, registry: &mut Registry, marks: &Marks) -> Result<()> {
+        let Self(dictionary, signatures) = self;
+        let (hashes, mut tenant) = (dictionary.hashes(), None);
+        registry.map.reserve(hashes.len());
+        registry.map.warm(hashes.iter().copied());
+        for (row, &id) in dictionary.ids.iter().enumerate() {
+            if marks.ended_ms.contains_key(&id) {
+                continue;
+            }
+            let own = dictionary.row(row)[0];
+            tenant.take_if(|(pair, _)| *pair != own);
+            let (_, number) = *tenant
+                .get_or_insert_with(|| (own, registry.tenant_number(dictionary.label(own).1)));
+            let first_ms = marks.first_ms(id, dictionary.life(row).first);
+            if !registry.add(number, id, signatures[row], first_ms)
+                || registry.map.find(hashes[row]).is_some()
+            {
+                return Err(damaged("a series out of sequence"));
+            }
+            registry.map.insert_untouched(hashes[row], id, RECOVERED);
         }
-        let pairs = dictionary.row(row);
-        tenant.take_if(|(pair, _)| *pair != pairs[0]);
-        let (_, number) = *tenant.get_or_insert_with(|| {
-            (pairs[0], registry.tenant_number(dictionary.label(pairs[0]).1))
-        });
-        let signature = pairs.iter().fold(0, |all, &pair| all | bits[pair as usize]);
-        if !registry.add(number, id, signature, marks.first_ms(id, dictionary.life(row).first))
-            || registry.map.find(hashes[row]).is_some()
-        {
-            return Err(damaged("a series out of sequence"));
+        Ok(())
+    }
+}
+
+type Fetched = Vec<(Segment, Vec<Bytes>)>;
+
+/// Every block of samples that reaches past `unread_ms`.
+struct Recent {
+    unread_ms: i64,
+    now_ms: i64,
+    floats: Fetched,
+    histograms: Fetched,
+}
+
+impl Recent {
+    async fn fetch(files: &Files, list: &[FileMeta]) -> Result<Self> {
+        let holds_samples = |file: &&FileMeta| [f64::KIND, Flat::KIND].contains(&file.kind);
+        let mut newest: Vec<_> = list.iter().filter(holds_samples).collect();
+        newest.sort_by_key(|file| Reverse(file.time.end));
+        let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
+        newest.truncate(MOST_RECENT_FILES);
+        let (floats, histograms) = futures::try_join!(
+            Segment::open_all::<f64>(files, newest.iter().copied()),
+            Segment::open_all::<Flat>(files, newest.iter().copied()),
+        )?;
+
+        let mut blocks: Vec<_> =
+            floats.iter().chain(&histograms).flat_map(|s| &s.index.0).collect();
+        blocks.sort_unstable_by_key(|block| Reverse(block.time.last));
+        let now_ms = blocks.first().map_or(i64::MIN, |block| block.time.last);
+        let passed_ms = floats.last().map_or(i64::MIN, passed_ms);
+        let unread_ms = unread_ms(&blocks, passed_ms).max(unopened).unwrap_or(i64::MIN);
+
+        let fetch = |segment: Segment| async move {
+            let blocks = segment.blocks(Wanted::ALL, after(unread_ms));
+            let extents: Vec<_> = blocks.map(|(block, _)| block.extent).collect();
+            let blocks = segment.fetch(&extents).await?;
+            Result::<_>::Ok((segment, blocks))
+        };
+        let (floats, histograms) = futures::try_join!(
+            try_join_all(floats.into_iter().map(fetch)),
+            try_join_all(histograms.into_iter().map(fetch)),
+        )?;
+        Ok(Self { unread_ms, now_ms, floats, histograms })
+    }
+}
+
+fn after(time_ms: i64) -> Millis {
+    Millis { first: time_ms.saturating_add(1), last: i64::MAX }
+}
+
+/// A time that the slower senders had left behind by the end of a flush: soon after the start of
+/// its typical block.
+fn passed_ms(flush: &Segment) -> i64 {
+    let mut times: Vec<_> = flush.index.0.iter().map(|block| block.time).collect();
+    times.sort_unstable_by_key(|time| time.first);
+    times.get(times.len() / 2).map_or(i64::MIN, |time| {
+        time.first.saturating_add(SENDERS_SPREAD_MS.min(time.last.saturating_sub(time.first) / 3))
+    })
+}
+
+/// The end of the first block, of some that come newest first, that is not worth reading.
+fn unread_ms(blocks: &[&Block], passed_ms: i64) -> Option<i64> {
+    let mut weight = 0;
+    let first_unread = blocks.iter().find(|block| {
+        weight += u64::from(block.weight);
+        weight > if block.time.last > passed_ms { MOST_RECENT_WEIGHT } else { LEAST_RECENT_WEIGHT }
+    });
+    first_unread.map(|block| block.time.last)
+}
+
+async fn note_recent<V: Value>(
+    fetched: Fetched,
+    window: Millis,
+    registry: &mut Registry,
+) -> Result<()> {
+    let mut gather = Gather::<V>::new(window);
+    for (segment, blocks) in fetched {
+        for block in blocks {
+            V::decode(&block, Wanted::ALL, &mut gather).map_err(|error| segment.blame(error))?;
+            for run in gather.runs() {
+                registry.recover_time(run.id, run.times[run.times.len() - 1]);
+            }
+            gather.clear();
+            tokio::task::consume_budget().await;
         }
-        registry.map.insert_untouched(hashes[row], id, RECOVERED);
     }
     Ok(())
 }
 
-/// The earliest time after which all samples can be read within the budget.
-fn unread_ms<'a>(segments: impl Iterator<Item = &'a Segment>) -> i64 {
-    let mut blocks: Vec<_> = segments.flat_map(|segment| &segment.index.0).collect();
-    blocks.sort_unstable_by_key(|block| std::cmp::Reverse(block.time.last));
-    let mut weight = 0;
-    let first_unread = blocks.iter().find(|block| {
-        weight += u64::from(block.weight);
-        weight > RECENT_WEIGHT
-    });
-    first_unread.map_or(i64::MIN, |block| block.time.last)
-}
-
-async fn note_recent<V: Value>(segments: &[Segment], registry: &mut Registry) -> Result<()> {
-    let window = Millis { first: registry.unread_ms.saturating_add(1), last: i64::MAX };
-    let mut scan = Scan::default();
-    scan.add(segments, Wanted::ALL, window);
-    scan.run(&mut Gather::<V>::new(window), |gather| {
-        for run in gather.runs() {
-            registry.recover_time(run.id, run.times[run.times.len() - 1]);
-        }
-        gather.clear();
-        Ok(())
-    })
-    .await
-}
-
 impl State {
     /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, record: &[u8]) -> Result<()> {
-        let (number, mut ended) = (self.staged.next(), Vec::new());
-        record::read(record, |id, entry| {
-            match entry {
-                Entry::Series(first_ms, stored) => {
-                    let (registry, packed) = (&mut self.registry, stored.packed());
-                    let tenant = registry.tenant_number(unpack_stored(packed).0);
-                    if !registry.add(tenant, id, signature(packed), first_ms) {
-                        return Err(damaged("a series out of sequence"));
-                    }
-                    let hash = stored_hash(packed);
-                    if let Some(position) = registry.map.find(hash) {
-                        // That owner ended the series, but did not live to flush the mark.
-                        ended.push((registry.map.at(position).id, registry.newest_ms(position)));
-                        let entry = registry.map.at(position);
-                        (entry.id, entry.newest_ms) = (id, RECOVERED);
-                        entry.newest_bits = UNKNOWN_BITS;
-                    } else {
-                        registry.map.reserve(1);
-                        registry.map.insert_untouched(hash, id, RECOVERED);
-                    }
-                    self.labels.push(id, number, first_ms, stored);
-                }
-                Entry::Sample(time_ms, sample) => {
-                    if !self.registry.recover_time(id, time_ms) {
-                        return Err(damaged("an unknown series"));
-                    }
-                    self.ending.now_ms = self.ending.now_ms.max(time_ms);
-                    self.note_late(id, time_ms);
-                    self.push(id, time_ms, sample);
-                }
-            }
-            Ok(())
-        })?;
-        self.registry.forget(&mut ended);
-        ended.into_iter().for_each(|(id, ms)| self.ending.mark(number, id, ms, Mark::Ended));
+    pub fn replay(&mut self, Record { series, floats, histograms }: Record) -> Result<()> {
+        let number = self.staged.next();
+        self.replay_series(series)?;
+        // In loops of their own, the cache misses of these steps overlap.
+        self.replay_times(&floats)?;
+        self.replay_times(&histograms)?;
+        floats.into_iter().for_each(|(id, ms, value)| self.floats.push(id, number, ms, value));
+        histograms
+            .into_iter()
+            .for_each(|(id, ms, flat)| self.histograms.push(id, number, ms, flat));
         self.staged = number;
         self.ending.hold_sweep_for(number);
+        Ok(())
+    }
+
+    fn replay_series(&mut self, series: Vec<NewSeries>) -> Result<()> {
+        let (registry, number, mut ended) = (&mut self.registry, self.staged.next(), Vec::new());
+        registry.map.reserve(series.len());
+        registry.map.warm(series.iter().map(|series| series.hash));
+        for NewSeries { id, first_ms, stored, hash, signature } in series {
+            let tenant = registry.tenant_number(unpack_stored(stored.packed()).0);
+            if !registry.add(tenant, id, signature, first_ms) {
+                return Err(damaged("a series out of sequence"));
+            }
+            if let Some(position) = registry.map.find(hash) {
+                // That owner ended the series, but did not live to flush the mark.
+                ended.push((registry.map.at(position).id, registry.newest_ms(position)));
+                let entry = registry.map.at(position);
+                (entry.id, entry.newest_ms, entry.newest_bits) = (id, RECOVERED, UNKNOWN_BITS);
+            } else {
+                registry.map.insert_untouched(hash, id, RECOVERED);
+            }
+            self.labels.push(id, number, first_ms, stored);
+        }
+        registry.forget(&mut ended);
+        ended.into_iter().for_each(|(id, ms)| self.ending.mark(number, id, ms, Mark::Ended));
+        Ok(())
+    }
+
+    fn replay_times<V>(&mut self, samples: &[(u64, i64, V)]) -> Result<()> {
+        for &(id, time_ms, _) in samples {
+            let before_ms = self.registry.recover_time(id, time_ms);
+            let before_ms = before_ms.ok_or_else(|| damaged("an unknown series"))?;
+            self.ending.now_ms = self.ending.now_ms.max(time_ms);
+            // One that follows a sample of its series cannot be its first.
+            if before_ms == i64::MIN || time_ms < before_ms {
+                self.note_late(id, time_ms);
+            }
+        }
         Ok(())
     }
 }

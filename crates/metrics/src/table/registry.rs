@@ -117,13 +117,17 @@ impl Registry {
         self.families.get(&family)
     }
 
-    /// Notes a sample met in recovery. Returns false if its series is unknown or has ended.
-    pub fn recover_time(&mut self, id: u64, time_ms: i64) -> bool {
-        let Some(family) = self.families.get_mut(&family_of(id)) else { return false };
-        let Some(index) = family.find(id) else { return false };
-        family.recovered_ms.resize(family.ordinals.len(), i64::MIN);
-        family.recovered_ms[index] = time_ms.max(family.recovered_ms[index]);
-        true
+    /// Notes a sample met in recovery, and returns the newest time that its series had before.
+    /// Returns `None` if the series is unknown or has ended.
+    #[inline]
+    pub fn recover_time(&mut self, id: u64, time_ms: i64) -> Option<i64> {
+        let family = self.families.get_mut(&family_of(id))?;
+        let index = family.find(id)?;
+        if index >= family.recovered_ms.len() {
+            family.recovered_ms.resize(family.ordinals.len(), i64::MIN);
+        }
+        let newest_ms = &mut family.recovered_ms[index];
+        Some(std::mem::replace(newest_ms, time_ms.max(*newest_ms)))
     }
 
     /// If a sample is before its series' first time, moves that back and returns it. It moves

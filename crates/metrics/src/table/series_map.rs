@@ -87,6 +87,14 @@ impl SeriesMap {
         }
     }
 
+    /// Has the kernel supply one of `parts` equal parts of the memory, which takes longer than
+    /// filling it does. Only a hint.
+    pub fn fault_in(&self, part: usize, parts: usize) {
+        let length = self.memory.len() / parts;
+        #[cfg(target_os = "linux")]
+        let _ = self.memory.advise_range(memmap2::Advice::PopulateWrite, part * length, length);
+    }
+
     /// Removes the untouched entries that `has_ended` picks, and makes the rest untouched.
     pub fn sweep(&mut self, mut has_ended: impl FnMut(&Entry) -> bool) {
         let mut kept = 0;

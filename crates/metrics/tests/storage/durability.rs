@@ -204,9 +204,19 @@ async fn new_series_take_little_of_the_log_and_replay() {
     let (database, successor) = (Stepped::new().await, Stepped::new().await);
     let _write = database.start(&rows);
     let record = database.waiting.lock()[0].0.clone();
-    assert!(record.len() < 40 * rows.len());
+    // As the cluster stores it.
+    assert!(zstd::bulk::compress(&record, 1).unwrap().len() < 40 * rows.len());
     assert!(successor.table.apply(record.slice(..record.len() - 3)).is_err());
-    successor.table.apply(record).unwrap();
+    successor.table.apply(record.clone()).unwrap();
+    assert_eq!(successor.count().await, rows.len());
+
+    // As version 0.1.0 wrote it.
+    let mut older = vec![2];
+    treering_core::varint::put(&mut older, record.len() as u64 - 1);
+    older.extend(lz4_flex::compress(&record[1..]));
+    let (older, successor) = (Bytes::from(older), Stepped::new().await);
+    assert!(successor.table.apply(older.slice(..older.len() - 3)).is_err());
+    successor.table.apply(older).unwrap();
     assert_eq!(successor.count().await, rows.len());
 }
 
