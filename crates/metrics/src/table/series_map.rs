@@ -3,10 +3,16 @@
 //! A general hash map cannot be prefetched, nor put on huge pages, and a miss in both the TLB and
 //! the cache costs more than all the other work on a sample.
 
+use std::thread::{self, JoinHandle};
+
 use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 
 const FIRST_CAPACITY: usize = 128;
+/// From this size on, the next table's memory is touched on another thread. Fresh pages can cost
+/// seconds a gigabyte on a virtual machine, and every write would wait for them.
+const LARGE_CAPACITY: usize = 128 << 10;
+const PAGE_BYTES: usize = 4096;
 const IN_USE: u128 = 1;
 /// A write has named the series since the last sweep.
 const TOUCHED: u128 = 2;
@@ -46,29 +52,37 @@ impl Entry {
     }
 }
 
-/// Open addressing with linear probing, at most three quarters full.
+/// Open addressing with linear probing, at most three quarters full, or seven eighths while it
+/// waits for its next table.
 pub struct SeriesMap {
     memory: MmapMut,
+    next: Option<JoinHandle<MmapMut>>,
     length: usize,
 }
 
 impl Default for SeriesMap {
     fn default() -> Self {
-        Self::with_capacity(FIRST_CAPACITY)
+        Self { memory: allocate(FIRST_CAPACITY), next: None, length: 0 }
     }
 }
 
-impl SeriesMap {
-    fn with_capacity(capacity: usize) -> Self {
-        let memory = MmapMut::map_anon(capacity * size_of::<Entry>()).expect("out of memory");
-        // Only a hint: a kernel without huge pages refuses it.
-        #[cfg(target_os = "linux")]
-        let _ = memory.advise(memmap2::Advice::HugePage);
-        Self { memory, length: 0 }
-    }
+fn allocate(capacity: usize) -> MmapMut {
+    let memory = MmapMut::map_anon(capacity * size_of::<Entry>()).expect("out of memory");
+    // Only a hint: a kernel without huge pages refuses it.
+    #[cfg(target_os = "linux")]
+    let _ = memory.advise(memmap2::Advice::HugePage);
+    memory
+}
 
+fn allocate_touched(capacity: usize) -> MmapMut {
+    let mut memory = allocate(capacity);
+    memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = std::hint::black_box(0));
+    memory
+}
+
+impl SeriesMap {
     pub fn memory_bytes(&self) -> usize {
-        self.memory.len()
+        self.memory.len() * if self.next.is_some() { 3 } else { 1 }
     }
 
     pub fn count(&self) -> usize {
@@ -81,10 +95,19 @@ impl SeriesMap {
 
     /// Makes room for more entries. Positions stay valid until the next call.
     pub fn reserve(&mut self, more: usize) {
-        let needed = (self.length + more) * 4 / 3 + 1;
-        if needed > self.slots().len() {
-            self.rebuild(needed.next_power_of_two());
+        let (length, capacity) = (self.length + more, self.slots().len());
+        let needed = (length * 4 / 3 + 1).next_power_of_two();
+        if needed <= capacity && self.next.is_none() {
+            return;
         }
+        if capacity >= LARGE_CAPACITY && length < capacity / 8 * 7 {
+            let start = || thread::spawn(move || allocate_touched(2 * capacity));
+            if !self.next.get_or_insert_with(start).is_finished() {
+                return;
+            }
+        }
+        let next = self.next.take().filter(|_| needed <= 2 * capacity);
+        self.rebuild(next.map_or_else(|| allocate(needed), |next| next.join().expect("no panic")));
     }
 
     /// Has the kernel supply one of `parts` equal parts of the memory, which takes longer than
@@ -104,12 +127,12 @@ impl SeriesMap {
             kept += usize::from(entry.tag != 0);
         }
         if kept < self.length {
-            self.rebuild((kept * 3 / 2).next_power_of_two().max(FIRST_CAPACITY));
+            self.rebuild(allocate((kept * 3 / 2).next_power_of_two().max(FIRST_CAPACITY)));
         }
     }
 
-    fn rebuild(&mut self, capacity: usize) {
-        let mut rebuilt = Self::with_capacity(capacity);
+    fn rebuild(&mut self, memory: MmapMut) {
+        let mut rebuilt = Self { memory, next: None, length: 0 };
         self.entries().for_each(|entry| _ = rebuilt.place(*entry));
         *self = rebuilt;
     }
@@ -182,5 +205,25 @@ impl SeriesMap {
                 _ => position = (position + 1) & (slots.len() - 1),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_entry_is_found_while_the_map_grows_by_any_steps() {
+        let hash = |id: u64| u128::from(id.wrapping_mul(0x9e37_79b9_7f4a_7c15)) << 64;
+        let (mut map, mut count) = (SeriesMap::default(), 0);
+        for step in [[100; 1000], [1; 1000], [3000; 1000]].concat().into_iter().take(2100) {
+            map.reserve(step as usize);
+            (count..count + step).for_each(|id| _ = map.insert(hash(id), id, 0));
+            count += step;
+            assert!(map.count() <= map.slots().len() / 8 * 7);
+        }
+        map.reserve(3 << 20);
+        assert!(map.slots().len() >= 4 << 20);
+        assert!((0..count).all(|id| map.find(hash(id)).is_some_and(|at| map.at(at).id == id)));
     }
 }
