@@ -16,17 +16,20 @@ const MEMORY_PER_LOG_BYTE: u64 = 2;
 
 impl Database {
     pub(super) async fn keep_flushing(self: Arc<Self>, signal: Signal) -> Result<()> {
-        let index = signal as usize;
+        let (index, flush_bytes) = (signal as usize, self.cx.config.flush_bytes);
+        // An epoch's databases fill alike, and their uploads, if in step, would delay every log.
+        let mut due_bytes = flush_bytes - self.cx.random() % (flush_bytes / 2 + 1);
         loop {
             let flush_at = self.state.find(|state| state.tables[index].flush_at).await;
             let is_urgent = |state: &State| {
                 let table = &state.tables[index];
                 table.flush_at != Some(flush_at)
-                    || table.applied_bytes - table.frozen_bytes >= self.cx.config.flush_bytes
+                    || table.applied_bytes - table.frozen_bytes >= due_bytes
             };
             let wait = flush_at.saturating_sub(self.cx.now());
             let _ = timeout(wait, self.state.until(is_urgent)).await;
             self.flush(signal).await?;
+            due_bytes = flush_bytes;
         }
     }
 

@@ -24,6 +24,7 @@ use crate::{
     packed::Packed,
     safeguard::{self, Safeguard},
     view::nanos,
+    writer::Rate,
 };
 
 /// How far the log may run ahead of its stored prefix. A successor takes any longer gap for a
@@ -32,6 +33,10 @@ pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// A slot this large leaves before its tick, because a PUT's time grows with its size. It also
 /// takes no more of a signal, so that the backlog of an outage does not become one huge object.
 const FULL_SLOT_BYTES: usize = 8 << 20;
+
+/// A log that carries this much, as in a surge, ticks twice as often. Its slots' transfer would
+/// otherwise show in acknowledgments, and its PUTs for each byte stay few.
+const BUSY_BYTES_PER_SECOND: u64 = 12 << 20;
 
 /// Writes are refused while a slot has been in flight this long and this many bytes wait with
 /// it. Otherwise every write would outwait its sender, and the log would carry only retries.
@@ -137,16 +142,20 @@ impl Database {
     }
 
     async fn send_slots(self: Arc<Self>, flights: mpsc::Sender<Flight>) -> Result<()> {
+        let mut carried = Rate::default();
         for slot in 0.. {
             self.queue.until(|queue| queue.bytes > 0 || queue.closed).await;
             let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
-            let _ = timeout(self.until_tick(), urgent).await;
+            let is_busy = carried.per_second(self.cx.now()) >= BUSY_BYTES_PER_SECOND;
+            let interval = self.cx.config.log_interval / if is_busy { 2 } else { 1 };
+            let _ = timeout(self.until_tick(interval), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
             let (records, packed, waiters) =
                 self.queue.update(|queue| queue.take_slot(self.cx.now()));
             if records.iter().all(Vec::is_empty) {
                 break;
             }
+            carried.add(packed.iter().flatten().map(|p| weight(&p.bytes)).sum(), self.cx.now());
             let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, packed));
             place.send(Flight { slot, records, waiters, stored: stored.boxed() });
         }
@@ -155,8 +164,8 @@ impl Database {
 
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
-    fn until_tick(&self) -> Duration {
-        let interval = nanos(self.cx.config.log_interval).max(1);
+    fn until_tick(&self, interval: Duration) -> Duration {
+        let interval = nanos(interval).max(1);
         Duration::from_nanos((interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64)
     }
 
