@@ -91,6 +91,10 @@ impl Engine for MetricsEngine {
         }
     }
 
+    fn is_dictionary(&self, file: &FileMeta) -> bool {
+        [Labels::KIND, Mark::KIND].contains(&file.kind)
+    }
+
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
         files.check_kinds(list, KINDS)?;
         let marks = Marks::read(files, list).await?;

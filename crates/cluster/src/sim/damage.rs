@@ -69,6 +69,25 @@ fn a_lost_slot_is_not_taken_for_the_end_of_its_log() {
 }
 
 #[test]
+fn fsck_finds_a_sound_slot_whose_records_belong_to_another_database() {
+    simulate(async {
+        let cluster = Cluster::start(28, 2, Config::new("")).await;
+        let (world, engines) = (&cluster.world, toy::engines());
+        cluster.send_now(Signal::Logs, 8).await;
+        let problems =
+            async || fsck(Client::new(world, None, false), &engines).await.unwrap().problems;
+        assert_eq!(problems().await, [""; 0]);
+        let (foreign, own) = (world.store.find("0-0/log/").remove(0), world.store.find("0-1/log/"));
+        world.store.tamper(&own[0].0, Some(foreign.1));
+        let found = problems().await;
+        assert!(
+            found.concat().starts_with("logs in the log of database 0-1: a record"),
+            "{found:?}"
+        );
+    });
+}
+
+#[test]
 fn an_emptied_slot_is_named_when_only_some_signals_are_replayed() {
     simulate(async {
         let cluster = Cluster::start(22, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;

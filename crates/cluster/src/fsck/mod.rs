@@ -1,21 +1,20 @@
 //! Checks a bucket against the promises, reading nothing else and writing nothing.
 
-use std::{collections::BTreeSet, sync::Arc};
+mod logs;
+
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use serde::{Deserialize, Serialize};
-use treering_core::{Cache, DatabaseId, Error, Files, Result, Signal};
+use tokio::sync::Mutex;
+use treering_core::{Cache, Error, Files, Result, Signal};
 
 use crate::{
     Engines, Holding, Map, Placement,
     bootstrap::PATIENCE,
     bucket::Bucket,
-    database::{
-        list_slots,
-        manifest::{LogEntry, Manifest, Position, Stored},
-        slot,
-    },
+    database::manifest::{Manifest, Stored},
     layout,
 };
 
@@ -60,7 +59,7 @@ impl FsckReport {
 }
 
 /// Verifies every checksum, that every named object exists, that every ended log has its seal,
-/// and that every record in a file lies in its database's keys and times.
+/// and that every record, in a file or a log, lies in its database's keys and times.
 pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
     let bucket = Bucket::data(store).giving_up_after(PATIENCE);
     let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
@@ -75,7 +74,8 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
         }
     }
 
-    let checker = Checker { bucket, engines, cache: Cache::new(CACHE_BYTES) };
+    let checker =
+        Checker { bucket, engines, cache: Cache::new(CACHE_BYTES), replaying: Mutex::default() };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
         .map(|database| checker.check(database))
         .buffered(PARALLEL_DATABASES);
@@ -85,10 +85,20 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
     Ok(report)
 }
 
+/// Says in which part of the bucket a fault was found.
+fn within(part: &str, error: Error) -> Error {
+    match error {
+        Error::Unavailable(_) => error,
+        _ => Error::Corrupt(format!("{part}: {error}")),
+    }
+}
+
 struct Checker<'a> {
     bucket: Bucket,
     engines: &'a Engines,
     cache: Cache,
+    /// One database at a time, since its tables take as much memory as its owner's.
+    replaying: Mutex<()>,
 }
 
 impl Checker<'_> {
@@ -132,6 +142,11 @@ impl Checker<'_> {
         }
 
         let files = Files::new(self.bucket.store.clone(), self.cache.clone(), layout::segments(id));
+        // First, because a running owner keeps files for longer than slots.
+        let is_owned = !matches!(holding, Holding::Dormant(_));
+        let turn = if is_owned { Some(self.replaying.lock().await) } else { None };
+        logs::Logs { checker: self, id, bounds, manifest, files: &files }.check(report).await?;
+        drop(turn);
         for signal in Signal::ALL {
             let list = &manifest.tables[signal as usize].files;
             let problems = report.problems.len();
@@ -147,56 +162,9 @@ impl Checker<'_> {
                 let engine = &self.engines[signal as usize];
                 let records =
                     self.patiently(|files| engine.verify(files, list, bounds), &files).await;
-                let name = |error: Error| match error {
-                    Error::Unavailable(_) => error,
-                    _ => Error::Corrupt(format!("{} of database {id}: {error}", signal.as_str())),
-                };
+                let name = |error| within(&format!("{} of database {id}", signal.as_str()), error);
                 report.records[signal as usize] += report.note(records.map_err(name))?.unwrap_or(0);
             }
-        }
-        for &log in &manifest.logs {
-            self.check_log(id, log, manifest.first_needed(log.token), report).await?;
-        }
-        Ok(())
-    }
-
-    /// Checks a log's seal, and its slots from `first_needed` on.
-    async fn check_log(
-        &self,
-        id: DatabaseId,
-        log: LogEntry,
-        first_needed: Option<u64>,
-        report: &mut FsckReport,
-    ) -> Result<()> {
-        let slots: BTreeSet<u64> = match (first_needed, log.end) {
-            (first, Some(end)) => (first.unwrap_or(end).min(end)..=end).collect(),
-            (Some(first), None) => {
-                let listed = list_slots(&self.bucket, id, log.token, first).await?;
-                (first..listed.stored_below).chain(listed.sizes.into_keys()).collect()
-            }
-            (None, None) => Default::default(),
-        };
-        let check = |number: u64| async move {
-            let path = layout::slot(id, log.token, number);
-            let found = slot::read(&self.bucket, &path).await;
-            if matches!(found, Err(Error::Stale(_))) {
-                // A running owner deletes slots as soon as it has flushed them.
-                let manifest = Stored::load(&self.bucket, id).await?.manifest;
-                if manifest.outlived(Position { token: log.token, slot: number }) {
-                    return Ok(());
-                }
-            }
-            let is_seal = found?.is_none();
-            if log.end.is_some_and(|end| is_seal != (number == end)) {
-                let cause = "the manifest puts its log's seal elsewhere";
-                return Err(Error::Corrupt(cause.into()).in_object(path));
-            }
-            Ok(())
-        };
-        let mut checks = stream::iter(slots).map(check).buffered(PARALLEL_OBJECTS);
-        while let Some(checked) = checks.next().await {
-            report.log_slots += 1;
-            report.note(checked)?;
         }
         Ok(())
     }
