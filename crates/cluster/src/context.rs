@@ -19,6 +19,7 @@ use crate::{
     Config, Counters, Env, Lane, MemberId, Transport,
     bucket::Bucket,
     layout,
+    links::Links,
     message::{self, Request},
     patient::PatientStore,
     view::View,
@@ -32,6 +33,7 @@ pub(crate) struct Context {
     pub data: Bucket,
     pub segments: Arc<PatientStore>,
     pub view: View,
+    pub links: Links,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,
     /// Ends every task of the node.
@@ -106,10 +108,8 @@ impl Context {
         receiver.map(|result| result.unwrap_or_else(|_| Err(stopping())))
     }
 
-    /// Sends a request with bytes after it, and returns the reply with the bytes after that.
-    ///
-    /// A node that cannot be reached gives [`Error::Stale`]: the map may soon name another.
-    pub async fn exchange<R: DeserializeOwned>(
+    /// [`Self::exchange`], whatever is known of the link.
+    pub async fn exchange_directly<R: DeserializeOwned>(
         &self,
         address: &str,
         request: &Request,

@@ -19,6 +19,7 @@ mod env;
 mod fsck;
 mod gateway;
 mod layout;
+mod links;
 mod map;
 mod membership;
 mod message;

@@ -40,6 +40,8 @@ pub(crate) enum Request {
     Scale(ScaleRequest),
     /// Gives [`NodeReport`].
     Report,
+    /// A whole message follows, for the member at `address`. Gives that member's reply.
+    Relay { address: String },
 }
 
 /// A database under one lease.

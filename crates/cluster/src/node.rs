@@ -26,6 +26,7 @@ use crate::{
     context::{Context, within},
     coordinator::{Coordinator, check_ranges},
     gateway::Gateway,
+    links::Links,
     membership::Membership,
     message::{self, NodeReport, Request, ScaleRequest, Written},
     patient::PatientStore,
@@ -94,6 +95,7 @@ impl Node {
             counters: Mutex::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
+            links: Links::new(in_force, &config.address),
             config,
             env,
             control,
@@ -120,6 +122,8 @@ impl Node {
             poller.view.keep_polling(&poller.control, polled).await;
             poller.stop.cancel();
         });
+        cx.spawn(Lane::Control, cx.clone().prove_members());
+        cx.spawn(Lane::Control, cx.clone().keep_mending_links());
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
@@ -141,6 +145,12 @@ impl Node {
     /// The newest map seen, however old.
     pub fn map(&self) -> Arc<Map> {
         self.0.cx.view.map()
+    }
+
+    /// Where a member can be called without going through this crate.
+    pub fn direct_address(&self, member: MemberId) -> Option<String> {
+        let map = self.map();
+        map.address(member).filter(|address| self.0.cx.links.is_direct(address)).map(Into::into)
     }
 
     /// A map on which reads may be answered.
@@ -177,6 +187,8 @@ impl Node {
             "it cannot read the map from the object store"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
+        } else if !cx.links.are_all_proven(&map) {
+            "the map lists a member that has not been seen to use this bucket"
         } else if !current.is_some_and(|holdings| holdings.iter().all(is_open)) {
             "the current epoch has a range whose writer is missing or still opening it"
         } else if map.horizon <= cx.view.store_time().start.min(cx.env.clock.wall()) {
@@ -280,6 +292,9 @@ impl Parts {
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),
             Request::Report => reply(Ok(self.report())),
+            Request::Relay { address } => {
+                self.cx.relay(&address, tail).await.unwrap_or_else(|error| reply::<()>(Err(error)))
+            }
         }
     }
 

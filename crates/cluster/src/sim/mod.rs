@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod damage;
 mod lifecycle;
+mod links;
 mod mistakes;
 mod recovery;
 mod scale;

@@ -137,9 +137,9 @@ impl Scatter {
         worker: MemberId,
         assignment: &Assignment,
     ) -> Option<Reply> {
-        let address = self.node.map().address(worker)?.to_owned();
+        let address = self.node.direct_address(worker)?;
         let expelled = async {
-            while self.node.map().address(worker).is_some() {
+            while self.node.direct_address(worker).is_some() {
                 tokio::time::sleep(MEMBERSHIP_CHECK).await;
             }
         };

@@ -4,6 +4,7 @@
 mod access;
 mod clients;
 mod commands;
+mod copies;
 mod deploy;
 mod fixture;
 mod harness;

@@ -1,0 +1,249 @@
+//! Which members this node may call, and by which way.
+//!
+//! A copy of a bucket lists the original's members, and has its secret. So a member that was on
+//! the map before this node came is not called until it has been seen to follow this bucket's map.
+//!
+//! A member that this node cannot reach keeps its leases while the coordinator hears it. It is
+//! then called through a member that can. That one forwards directly, so there are no loops.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::{sleep, timeout};
+use treering_core::{Error, Result};
+
+use crate::{
+    Map, MemberId,
+    context::Context,
+    message::{self, NodeReport, Request},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, MAP_WRITE_EVERY, POLL_GAP},
+    watched::Watched,
+};
+
+/// No coordinator keeps a member that it does not hear for this many generations.
+const EXPIRED_BY_GENERATIONS: u64 = 30;
+/// Longer than a write waits for its log, so that a healthy member is seldom probed.
+const PROBE_AFTER: Duration = Duration::from_secs(1);
+const RELAYS_TRIED: usize = 3;
+const PING: Request = Request::Hint { generation: 0 };
+
+pub(crate) struct Links {
+    first_map: Arc<Map>,
+    ways: Watched<Ways>,
+    /// By address, when the first call was made since the last direct reply.
+    unanswered: Mutex<BTreeMap<String, Duration>>,
+}
+
+#[derive(Default)]
+struct Ways {
+    /// Addresses at which another bucket's node may run.
+    unproven: BTreeSet<String>,
+    /// The relay for each address that cannot be reached directly.
+    detours: BTreeMap<String, String>,
+}
+
+impl Links {
+    pub fn new(first_map: Arc<Map>, own_address: &str) -> Self {
+        let addresses = first_map.members.values().map(|member| member.address.clone());
+        // Nodes that start together must be heard together, to share the databases. A map on
+        // which nothing is owned yet lasts too short a time to be copied.
+        let is_serving = first_map.databases().any(|database| database.holding.owner().is_some());
+        let unproven = addresses.filter(|address| is_serving && address != own_address).collect();
+        let ways = Watched::new(Ways { unproven, ..Ways::default() });
+        Self { first_map, ways, unanswered: Mutex::default() }
+    }
+
+    pub fn is_direct(&self, address: &str) -> bool {
+        self.ways
+            .read(|ways| !ways.unproven.contains(address) && !ways.detours.contains_key(address))
+    }
+
+    pub fn are_all_proven(&self, map: &Map) -> bool {
+        let mut addresses = map.members.values().map(|member| &member.address);
+        self.ways.read(|ways| addresses.all(|address| !ways.unproven.contains(address)))
+    }
+}
+
+impl Context {
+    /// Sends a request with bytes after it, and returns the reply with the bytes after that.
+    ///
+    /// A node that cannot be reached gives [`Error::Stale`]: the map may soon name another.
+    pub async fn exchange<R: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        tail: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(R, Bytes)> {
+        self.links.ways.until(|ways| !ways.unproven.contains(address)).await;
+        if let Request::Heartbeat(_) = request {
+            // A lease must not depend on a third node.
+            return self.exchange_directly(address, request, tail).await;
+        }
+        self.exchange_by_best_way(address, request, tail).await
+    }
+
+    async fn exchange_by_best_way<R: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        tail: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(R, Bytes)> {
+        let Links { ways, unanswered, .. } = &self.links;
+        let relay = ways.read(|ways| ways.detours.get(address).cloned());
+        let exchange = async {
+            if let Some(relay) = &relay {
+                return self.exchange_through(relay, address, request, tail).await;
+            }
+            unanswered.lock().entry(address.to_owned()).or_insert(self.now());
+            let reply = self.exchange_directly(address, request, tail).await;
+            if reply.is_ok() {
+                unanswered.lock().remove(address);
+            }
+            reply
+        };
+        // A call on a cut link would hang until its caller's deadline.
+        let rerouted =
+            |ways: &Ways| ways.detours.get(address).is_some_and(|new| Some(new) != relay.as_ref());
+        tokio::select! {
+            biased;
+            reply = exchange => reply,
+            () = ways.until(rerouted) => Err(Error::Stale(format!("the way to {address} changed"))),
+        }
+    }
+
+    async fn exchange_through<R: DeserializeOwned>(
+        &self,
+        relay: &str,
+        address: &str,
+        request: &Request,
+        tail: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(R, Bytes)> {
+        let message: Vec<_> = std::iter::once(message::head(request)).chain(tail).collect();
+        self.exchange_directly(relay, &Request::Relay { address: address.into() }, message).await
+    }
+
+    /// Passes another member's message on, and returns the reply as it came.
+    pub async fn relay(&self, address: &str, message: Bytes) -> Result<Bytes> {
+        let is_member = self.view.map().members.values().any(|member| member.address == address);
+        if !is_member || !self.links.is_direct(address) {
+            return Err(Error::Stale(format!("the relay has no link to {address}")));
+        }
+        let unreachable =
+            |error| Error::Stale(format!("the relay cannot reach {address}: {error}"));
+        self.env.transport.call(address, vec![message]).await.map_err(unreachable)
+    }
+
+    /// Ends once every address on the first map is known to be this cluster's.
+    pub async fn prove_members(self: Arc<Self>) {
+        let first = &self.links.first_map;
+        if self.links.are_all_proven(first) {
+            return;
+        }
+        let changed = self.view.poll_until(|seen| seen.map.generation > first.generation);
+        let _ = timeout(MAP_WRITE_EVERY + POLL_GAP, changed).await;
+        let prove = async |(&id, member): (&MemberId, &crate::Member)| {
+            let address = &member.address;
+            let map_vouches = |map: &Map| {
+                let is_coordinator = map.coordinator.is_some_and(|lease| lease.member == id);
+                let generations = map.generation - first.generation;
+                map.members.iter().filter(|(_, member)| member.address == *address).any(
+                    |(at, _)| {
+                        *at != id
+                            || generations
+                                >= if is_coordinator { 1 } else { EXPIRED_BY_GENERATIONS }
+                    },
+                )
+            };
+            tokio::select! {
+                biased;
+                _ = self.view.until(map_vouches) => {}
+                () = self.await_following(id, address) => {}
+            }
+            self.links.ways.update(|ways| ways.unproven.remove(address));
+        };
+        let proofs: Vec<_> = first.members.iter().map(prove).collect();
+        join_all(proofs).await;
+    }
+
+    /// Waits until a member reports a generation that this bucket has reached since this node
+    /// started. A copy's map stands still until its first election, so the original's is ahead.
+    async fn await_following(&self, id: MemberId, address: &str) {
+        let first = self.links.first_map.generation;
+        loop {
+            self.view.until(|map| map.generation > first && map.members.contains_key(&id)).await;
+            let ask = self.exchange_by_best_way::<NodeReport>(address, &Request::Report, None);
+            if let Ok(Ok((report, _))) = timeout(CALL_TIMEOUT, ask).await
+                && report.member == id
+                && let reported = report.counters.generation
+                && reported > first
+                && (reported <= self.view.map().generation
+                    || reported <= self.view.refreshed().await.generation)
+            {
+                return;
+            }
+            sleep(POLL_GAP).await;
+        }
+    }
+
+    /// Finds a relay for each member that has stopped answering, and drops it when it answers.
+    pub async fn keep_mending_links(self: Arc<Self>) {
+        let Links { ways, unanswered, .. } = &self.links;
+        loop {
+            sleep(HEARTBEAT_EVERY).await;
+            let map = self.view.map();
+            let is_member = |address: &String| map.members.values().any(|m| m.address == *address);
+            let due: Vec<_> = {
+                let mut unanswered = unanswered.lock();
+                unanswered.retain(|address, _| is_member(address));
+                let overdue = unanswered.iter().filter(|(_, at)| self.now() >= **at + PROBE_AFTER);
+                overdue.map(|(address, _)| address.clone()).collect()
+            };
+            let relays = join_all(due.iter().map(|address| self.find_relay(&map, address))).await;
+            let detours: BTreeMap<_, _> =
+                due.into_iter().zip(relays).filter_map(|(to, relay)| Some((to, relay?))).collect();
+            if ways.read(|ways| ways.detours != detours) {
+                tracing::warn!(
+                    ?detours,
+                    "the members that are called through another have changed"
+                );
+                ways.update(|ways| ways.detours = detours);
+            }
+        }
+    }
+
+    /// A member that reaches `address`, if this node does not.
+    async fn find_relay(&self, map: &Map, address: &str) -> Option<String> {
+        let links = &self.links;
+        let is_silent = async || {
+            let ping = self.exchange_directly::<()>(address, &PING, None);
+            if let Ok(Ok(_)) = timeout(HEARTBEAT_TIMEOUT, ping).await {
+                links.unanswered.lock().remove(address);
+            }
+            links.unanswered.lock().contains_key(address)
+        };
+        if !is_silent().await {
+            return None;
+        }
+        let members = map.members.values().filter(|member| !member.leaving);
+        let mut others: Vec<_> = members.map(|member| &member.address).collect();
+        others.retain(|&other| ![address, &self.config.address].contains(&other.as_str()));
+        others.retain(|other| links.is_direct(other));
+        let current = links.ways.read(|ways| ways.detours.get(address).cloned());
+        others.sort_by_cached_key(|&other| (Some(other) != current.as_ref(), self.random()));
+        for relay in others.into_iter().take(RELAYS_TRIED) {
+            let ping = self.exchange_through::<()>(relay, address, &PING, None);
+            if let Ok(Ok(_)) = timeout(HEARTBEAT_TIMEOUT, ping).await {
+                // A member that was only paused or busy has answered that, and now answers this.
+                return (current.is_some() || is_silent().await).then(|| relay.clone());
+            }
+        }
+        None
+    }
+}

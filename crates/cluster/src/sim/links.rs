@@ -1,0 +1,53 @@
+//! Links that are cut between two healthy members.
+
+use tokio::time::sleep;
+
+use super::cluster::{Cluster, seconds, worst_of};
+use crate::Config;
+
+/// Two members that keep their leases, since neither is the coordinator.
+fn two_others(cluster: &Cluster) -> [usize; 2] {
+    let coordinator = cluster.world.coordinator().unwrap().machine;
+    let hosts = cluster.world.hosts();
+    let mut others = hosts.iter().map(|host| host.machine).filter(|&m| m != coordinator);
+    [(); 2].map(|()| others.next().unwrap())
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_a_writer_goes_through_another_member() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 3 + seed as usize % 3, Config::new("")).await;
+        let (world, [a, b]) = (&cluster.world, two_others(&cluster));
+        let before = world.store.map().unwrap();
+        // Every client is sent to the one gateway.
+        cluster.clients.avoided.lock().extend((0..world.hosts().len()).filter(|&m| m != a));
+        world.cuts.lock().insert(if seed % 2 == 0 { (a, b) } else { (b, a) });
+        let wait = cluster.longest_wait(sleep(seconds(30))).await;
+        cluster.audit(a).await;
+        assert_eq!(cluster.client_errors(), 0);
+        assert_eq!(before.epochs, world.store.map().unwrap().epochs, "no lease has moved");
+
+        let (gateway, writer) = (cluster.node(a), cluster.node(b).id());
+        assert_eq!((gateway.ready(), gateway.direct_address(writer)), (Ok(()), None));
+        world.cuts.lock().clear();
+        sleep(seconds(3)).await;
+        assert_eq!(gateway.direct_address(writer), Some(b.to_string()));
+        wait
+    };
+    assert!(worst_of("one link cut", scenario) <= seconds(5));
+}
+
+#[test]
+fn a_node_that_starts_cut_off_from_one_member_becomes_ready() {
+    worst_of("starting with a link cut", async |seed| {
+        let cluster = Cluster::start(seed, 4, Config::new("")).await;
+        let (world, [a, b]) = (&cluster.world, two_others(&cluster));
+        world.cuts.lock().extend([(a, b), (b, a)]);
+        let (host, began) = (world.boot(a), world.elapsed());
+        while host.node().is_none_or(|node| node.ready().is_err()) {
+            assert!(world.elapsed() < began + seconds(15), "seed {seed}");
+            sleep(seconds(1) / 10).await;
+        }
+        world.elapsed() - began
+    });
+}
