@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
 
 use anyhow::Context;
+use bytes::Bytes;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
 /// Directory names never hold a dot. So `..` cannot escape, and the keys `a` and `a/b` can both exist.
@@ -76,11 +77,11 @@ impl Disk {
         Ok(names)
     }
 
-    pub fn receive(&self, bytes: &[u8], modified: SystemTime) -> io::Result<Incoming> {
+    pub fn receive(&self, chunks: &[Bytes], modified: SystemTime) -> io::Result<Incoming> {
         let number = self.next_incoming.fetch_add(1, Ordering::Relaxed);
         let incoming = Incoming(self.root.join(INCOMING).join(number.to_string()));
         let mut file = File::create(&incoming.0)?;
-        file.write_all(bytes)?;
+        chunks.iter().try_for_each(|chunk| file.write_all(chunk))?;
         file.set_modified(modified)?;
         Ok(incoming)
     }

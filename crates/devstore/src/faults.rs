@@ -59,6 +59,10 @@ impl From<Delay> for String {
 }
 
 impl Delay {
+    pub(crate) fn bounds_ms(self) -> (f64, f64) {
+        (self.shortest.as_micros() as f64 / 1000.0, self.longest.as_micros() as f64 / 1000.0)
+    }
+
     fn draw(self, random: &mut SmallRng) -> Duration {
         random.random_range(self.shortest..=self.longest)
     }
@@ -195,8 +199,12 @@ impl Injector {
     }
 
     /// Latency rules add up. Of the others, the first that strikes decides.
+    pub fn latency(&self) -> Delay {
+        self.faults.latency.unwrap_or(self.usual_latency)
+    }
+
     pub fn decide(&mut self, call: &Call) -> Fate {
-        let latency = self.faults.latency.unwrap_or(self.usual_latency).draw(&mut self.random);
+        let latency = self.latency().draw(&mut self.random);
         let mut fate = Fate { latency, fault: None, lateness: Duration::ZERO };
         for (rule, (allowance, counted)) in self.faults.rules.iter_mut().zip(&mut self.allowances) {
             if !rule.covers(call)

@@ -1,9 +1,11 @@
 //! A local S3-compatible store that injects faults. `docs/devstore.md` is its manual.
 //!
 //! A request passes through `server` (counting and faults), `s3` (the protocol), `objects` (atomic conditions) and
-//! `disk`.
+//! `disk`. Its body is copied once, into `blocks`.
 
+mod blocks;
 mod disk;
+mod effort;
 mod faults;
 mod objects;
 mod s3;
@@ -15,6 +17,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use tokio::net::TcpListener;
 
+pub use effort::{Effort, Histogram};
 pub use faults::{Delay, Fault, Faults, Operation, Rule};
 pub use server::Stats;
 
@@ -35,6 +38,9 @@ pub struct Args {
     /// Keep objects in memory only
     #[arg(long, conflicts_with = "dir")]
     pub memory: bool,
+    /// The memory for objects, beyond which large PUTs are refused [default: 85% of the machine's]
+    #[arg(long, value_name = "SIZE", conflicts_with = "dir")]
+    pub memory_limit: Option<bytesize::ByteSize>,
     /// Time added to every request, fixed (50ms) or uniform in a range (20ms..200ms)
     #[arg(long, default_value = "0s")]
     pub latency: Delay,
@@ -42,6 +48,10 @@ pub struct Args {
 
 /// Serves until the process ends. No shutdown is needed, because every write is complete when it is answered.
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    if args.memory {
+        // Socket buffers and small objects are not in blocks, and must not meet fresh memory either.
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    }
     let store = Store::start(args).await?;
     tracing::info!(url = store.url(), bucket = BUCKET, "the store is ready");
     std::future::pending().await
@@ -62,7 +72,10 @@ impl Store {
             .await
             .with_context(|| format!("listening on {}", args.listen))?;
         let address = listener.local_addr()?;
-        Ok(Self { address, task: tokio::spawn(server::serve(listener, objects, args.latency)) })
+        let usual_limit = || effort::machine_memory_bytes() / 100 * 85;
+        let blocks = blocks::Blocks::new(args.memory_limit.map_or_else(usual_limit, |size| size.0));
+        let task = tokio::spawn(server::serve(listener, objects, blocks, args.latency));
+        Ok(Self { address, task })
     }
 
     pub fn url(&self) -> String {

@@ -7,13 +7,14 @@ use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::ops::{Bound, Range};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::{Mutex, MutexGuard, RwLock};
 use s3s::{S3Error, S3Result, s3_error};
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128};
 
 use crate::disk::Disk;
 
@@ -27,21 +28,38 @@ pub struct Object {
     pub size: u64,
     pub modified: SystemTime,
     tag: u128,
-    /// Absent when the bytes are on disk.
-    bytes: Option<Bytes>,
+    /// Each with its offset. Empty when the bytes are on disk.
+    chunks: Arc<[(u64, Bytes)]>,
 }
 
 impl Object {
     fn new(
         size: u64,
         modified: SystemTime,
-        content: impl FnOnce() -> io::Result<Bytes>,
+        content: impl FnOnce() -> io::Result<Vec<Bytes>>,
     ) -> io::Result<Self> {
         let tag = match size {
-            ..=LARGEST_HASHED_BYTES => xxh3_128(&content()?),
+            ..=LARGEST_HASHED_BYTES => {
+                let mut hash = Xxh3Default::new();
+                content()?.iter().for_each(|chunk| hash.update(chunk));
+                hash.digest128()
+            }
             _ => xxh3_128(format!("{size} {modified:?}").as_bytes()),
         };
-        Ok(Self { size, modified, tag, bytes: None })
+        Ok(Self { size, modified, tag, chunks: Arc::default() })
+    }
+
+    fn slice(&self, range: &Range<u64>) -> Vec<Bytes> {
+        let first =
+            self.chunks.partition_point(|(at, chunk)| at + chunk.len() as u64 <= range.start);
+        let inside = self.chunks[first..].iter().take_while(|(at, _)| *at < range.end);
+        let part = |(at, chunk): &(u64, Bytes)| {
+            chunk.slice(
+                range.start.saturating_sub(*at) as usize
+                    ..chunk.len().min((range.end - at) as usize),
+            )
+        };
+        inside.map(part).collect()
     }
 
     pub fn etag(&self) -> String {
@@ -78,7 +96,9 @@ impl Objects {
             for name in disk.names()? {
                 let path = disk.path(&name);
                 let object = fs::metadata(&path).and_then(|file| {
-                    Object::new(file.len(), file.modified()?, || fs::read(&path).map(Bytes::from))
+                    Object::new(file.len(), file.modified()?, || {
+                        fs::read(&path).map(|bytes| vec![bytes.into()])
+                    })
                 });
                 index.insert(name, object.with_context(|| format!("reading {}", path.display()))?);
             }
@@ -94,6 +114,10 @@ impl Objects {
         self.key_locks[xxh3_128(name.as_bytes()) as usize % KEY_LOCKS].lock()
     }
 
+    pub fn are_on_disk(&self) -> bool {
+        self.disk.is_some()
+    }
+
     pub fn head(&self, name: &str) -> Option<Object> {
         self.index.read().get(name).cloned()
     }
@@ -102,22 +126,24 @@ impl Objects {
     pub fn put(
         &self,
         name: String,
-        bytes: Bytes,
+        chunks: Vec<Bytes>,
         allow: impl FnOnce(Option<&Object>) -> S3Result,
     ) -> S3Result<Object> {
-        let mut object = Object::new(bytes.len() as u64, SystemTime::now(), || Ok(bytes.clone()))
-            .map_err(disk_error)?;
-        let incoming = self.disk.as_ref().map(|disk| disk.receive(&bytes, object.modified));
+        let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        let mut object =
+            Object::new(size, SystemTime::now(), || Ok(chunks.clone())).map_err(disk_error)?;
+        let incoming = self.disk.as_ref().map(|disk| disk.receive(&chunks, object.modified));
         let incoming = incoming.transpose().map_err(disk_error)?;
         let _key = self.lock(&name);
         allow(self.head(&name).as_ref())?;
         match self.disk.as_ref().zip(incoming.as_ref()) {
             Some((disk, incoming)) => disk.commit(incoming, &name).map_err(disk_error)?,
-            // A small body is a slice of the connection's whole buffer, which it would keep alive.
-            None if object.size <= LARGEST_HASHED_BYTES => {
-                object.bytes = Some(Bytes::copy_from_slice(&bytes))
+            None => {
+                let place = |end: &mut u64, chunk: Bytes| {
+                    Some((std::mem::replace(end, *end + chunk.len() as u64), chunk))
+                };
+                object.chunks = chunks.into_iter().scan(0, place).collect();
             }
-            None => object.bytes = Some(bytes),
         }
         self.index.write().insert(name, object.clone());
         Ok(object)
@@ -128,7 +154,7 @@ impl Objects {
         &self,
         name: &str,
         choose: impl FnOnce(&Object) -> S3Result<Range<u64>>,
-    ) -> S3Result<(Object, Range<u64>, Bytes)> {
+    ) -> S3Result<(Object, Range<u64>, Vec<Bytes>)> {
         let key = self.lock(name);
         let object = self.head(name).ok_or_else(|| s3_error!(NoSuchKey))?;
         let range = choose(&object)?;
@@ -140,12 +166,8 @@ impl Objects {
             .map_err(disk_error)?;
         drop(key);
         let bytes = match file {
-            Some(file) => read(file, &range).map_err(disk_error)?,
-            None => object
-                .bytes
-                .clone()
-                .unwrap_or_default()
-                .slice(range.start as usize..range.end as usize),
+            Some(file) => vec![read(file, &range).map_err(disk_error)?],
+            None => object.slice(&range),
         };
         Ok((object, range, bytes))
     }

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::TryStreamExt;
 use s3s::auth::{S3Auth, SecretKey};
 use s3s::dto::{
     CommonPrefix, DeleteObjectInput, DeleteObjectOutput, DeleteObjectsInput, DeleteObjectsOutput,
     DeletedObject, ETag, ETagCondition, GetObjectInput, GetObjectOutput, HeadBucketInput,
     HeadBucketOutput, HeadObjectInput, HeadObjectOutput, ListObjectsV2Input, ListObjectsV2Output,
-    PutObjectInput, PutObjectOutput,
+    PutObjectInput, PutObjectOutput, StreamingBlob,
 };
 use s3s::service::{S3Service, S3ServiceBuilder};
 use s3s::{Body, S3, S3Request, S3Response, S3Result, s3_error};
@@ -23,6 +24,14 @@ pub fn service(objects: Arc<Objects>) -> S3Service {
     let mut builder = S3ServiceBuilder::new(Bucket(objects));
     builder.set_auth(AnyKeyId);
     builder.build()
+}
+
+/// Passes the chunks on without copying them.
+pub fn body_of(mut chunks: Vec<Bytes>) -> Body {
+    if chunks.len() <= 1 {
+        return chunks.pop().unwrap_or_default().into();
+    }
+    StreamingBlob::wrap(futures::stream::iter(chunks.into_iter().map(std::io::Result::Ok))).into()
 }
 
 struct AnyKeyId;
@@ -41,6 +50,9 @@ impl Bucket {
         &self,
         work: impl FnOnce(&Objects) -> S3Result<T> + Send + 'static,
     ) -> S3Result<T> {
+        if !self.0.are_on_disk() {
+            return work(&self.0);
+        }
         let objects = self.0.clone();
         tokio::task::spawn_blocking(move || work(&objects))
             .await
@@ -97,15 +109,14 @@ impl S3 for Bucket {
         let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
         let name = name(&bucket, &key)?;
         let chunks = body.map_or_else(Body::empty, Body::from).try_collect::<Vec<_>>().await;
-        let mut chunks = chunks.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
-        let bytes = if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() };
+        let chunks = chunks.map_err(|error| s3_error!(IncompleteBody, "{error}"))?;
         let allow = move |current: Option<&Object>| match current {
             None if if_match.is_some() => Err(s3_error!(NoSuchKey)),
             None => Ok(()),
             Some(object) => check_read(if_match.as_ref(), if_none_match.as_ref(), object)
                 .map_err(|_| s3_error!(PreconditionFailed)),
         };
-        let object = self.blocking(move |objects| objects.put(name, bytes, allow)).await?;
+        let object = self.blocking(move |objects| objects.put(name, chunks, allow)).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: etag(&object), ..Default::default() }))
     }
 
@@ -120,16 +131,16 @@ impl S3 for Bucket {
             check_read(if_match.as_ref(), if_none_match.as_ref(), object)?;
             Ok(asked.map_or(Ok(0..object.size), |range| range.check(object.size))?)
         };
-        let (object, range, bytes) =
+        let (object, range, chunks) =
             self.blocking(move |objects| objects.get(&name, choose)).await?;
         Ok(S3Response::new(GetObjectOutput {
-            content_length: Some(bytes.len() as i64),
+            content_length: Some((range.end - range.start) as i64),
             content_range: asked.map(|_| {
                 format!("bytes {}-{}/{}", range.start, range.end.saturating_sub(1), object.size)
             }),
             e_tag: etag(&object),
             last_modified: Some(object.modified.into()),
-            body: Some(Body::from(bytes).into()),
+            body: Some(body_of(chunks).into()),
             ..Default::default()
         }))
     }

@@ -4,7 +4,9 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::header::{AUTHORIZATION, CONTENT_TYPE};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderValue, Method, Request, Response, StatusCode};
 use hyper::body::Body as _;
 use hyper::server::conn::http1;
@@ -16,13 +18,18 @@ use s3s::{Body, S3Error, S3ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
+use tokio::time::Instant;
 
+use crate::blocks::{Blocks, Full, Incoming};
+use crate::effort::Effort;
 use crate::faults::{Call, Delay, Fate, Fault, Faults, Injector, Operation};
 use crate::objects::Objects;
 
 /// S3's limit on one PUT.
-const LARGEST_OBJECT_BYTES: usize = 5 << 30;
+const LARGEST_OBJECT_BYTES: u64 = 5 << 30;
 const LARGEST_FAULTS_BYTES: usize = 1 << 20;
+/// Each of thousands of connections keeps a buffer of up to this size.
+const SOCKET_BUFFER_BYTES: usize = 128 << 10;
 const BLACK_HOLE_CHECK: Duration = Duration::from_millis(200);
 
 /// The reply to `GET /_stats`. Requests count as they arrive, failed ones too.
@@ -39,23 +46,35 @@ pub struct Stats {
     pub bytes_written: u64,
 }
 
+#[derive(Serialize)]
+struct AllStats {
+    #[serde(flatten)]
+    stats: Stats,
+    #[serde(flatten)]
+    effort: Effort,
+}
+
 struct Server {
     s3: S3Service,
     objects: Arc<Objects>,
+    blocks: Arc<Blocks>,
     stats: Mutex<Stats>,
+    effort: Mutex<Effort>,
     injector: Mutex<Injector>,
 }
 
 /// An error closes the connection without a reply.
 type Reply = io::Result<Response<Body>>;
 
-pub async fn serve(listener: TcpListener, objects: Objects, latency: Delay) {
+pub async fn serve(listener: TcpListener, objects: Objects, blocks: Arc<Blocks>, latency: Delay) {
     let objects = Arc::new(objects);
     let injector = Mutex::new(Injector::new(latency, Faults::default()));
     let server = Arc::new(Server {
         s3: crate::s3::service(objects.clone()),
         objects,
+        blocks,
         stats: Mutex::default(),
+        effort: Mutex::default(),
         injector,
     });
     let mut connections = JoinSet::new();
@@ -71,8 +90,11 @@ pub async fn serve(listener: TcpListener, objects: Objects, latency: Delay) {
                 let service = service_fn(move |request: Request<_>| {
                     server.clone().answer(request.map(Body::from))
                 });
-                connections
-                    .spawn(http1::Builder::new().serve_connection(TokioIo::new(socket), service));
+                connections.spawn(
+                    http1::Builder::new()
+                        .max_buf_size(SOCKET_BUFFER_BYTES)
+                        .serve_connection(TokioIo::new(socket), service),
+                );
             }
             Err(error) => {
                 tracing::warn!(%error, "the store could not accept a connection");
@@ -86,9 +108,9 @@ impl Server {
     async fn answer(self: Arc<Self>, mut request: Request<Body>) -> Reply {
         match (request.method(), request.uri().path()) {
             (&Method::GET, "/_stats") => {
-                let (objects, bytes_stored) =
-                    self.objects.usage(&parameter(&request, "key_contains").unwrap_or_default());
-                json(&Stats { objects, bytes_stored, ..*self.stats.lock() })
+                let key_part = parameter(&request, "key_contains").unwrap_or_default();
+                // It walks the whole index, which must not hold up requests.
+                json(&tokio::task::spawn_blocking(move || self.all_stats(&key_part)).await?)
             }
             (&Method::GET, "/_faults") => json(&self.injector.lock().faults),
             (&Method::DELETE, "/_faults") => self.set_faults(Faults::default()),
@@ -113,22 +135,61 @@ impl Server {
         json(&injector.faults)
     }
 
+    fn all_stats(&self, key_part: &str) -> AllStats {
+        let (objects, bytes_stored) = self.objects.usage(key_part);
+        let mut effort = self.effort.lock().clone();
+        effort.latency_ms = self.injector.lock().latency().bounds_ms();
+        effort.read_process();
+        AllStats { stats: Stats { objects, bytes_stored, ..*self.stats.lock() }, effort }
+    }
+
+    /// Reads a body to its end even if there is no room for it, so that the client gets to hear why.
+    async fn receive(&self, body: &mut Body) -> io::Result<Result<Vec<Bytes>, Full>> {
+        let (began, mut length) = (Instant::now(), 0);
+        let mut incoming = Ok(Incoming::new(self.blocks.clone(), body.size_hint().exact()));
+        while let Some(bytes) = body.try_next().await.map_err(io::Error::other)? {
+            length += bytes.len() as u64;
+            if length > LARGEST_OBJECT_BYTES {
+                return Err(io::ErrorKind::FileTooLarge.into());
+            }
+            incoming = incoming.and_then(|mut so_far| so_far.append(&bytes).map(|()| so_far));
+        }
+        if length > 0 {
+            self.effort.lock().upload_micros.record(began.elapsed());
+        }
+        Ok(incoming.map(Incoming::finish))
+    }
+
+    fn refuse_when_full(&self) -> Reply {
+        const MESSAGE: &str = "the store's memory is full";
+        self.count(Operation::Put, 0);
+        let refusals = &mut self.effort.lock().refused_when_full;
+        *refusals += 1;
+        if refusals.is_power_of_two() {
+            tracing::warn!(refusals, "{MESSAGE}");
+        }
+        let error = S3Error::with_message(S3ErrorCode::ServiceUnavailable, MESSAGE);
+        error.to_http_response().map_err(io::Error::other)
+    }
+
     async fn answer_s3(self: Arc<Self>, mut request: Request<Body>) -> Reply {
-        if request.body().size_hint().lower() > LARGEST_OBJECT_BYTES as u64 {
+        if request.body().size_hint().lower() > LARGEST_OBJECT_BYTES {
             return s3_error(S3ErrorCode::EntityTooLarge);
         }
         // With the whole request in hand, it can take effect after its client has gone.
-        let body = request
-            .body_mut()
-            .store_all_limited(LARGEST_OBJECT_BYTES)
-            .await
-            .map_err(io::Error::other)?;
-        *request.body_mut() = Body::from(body.clone());
+        let Ok(chunks) = self.receive(request.body_mut()).await? else {
+            return self.refuse_when_full();
+        };
+        let body_bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
+        *request.body_mut() = match *request.method() {
+            Method::PUT => crate::s3::body_of(chunks),
+            _ => Bytes::from(chunks.concat()).into(),
+        };
         let call = describe(&request);
-        self.count(call.operation, body.len() as u64);
+        self.count(call.operation, body_bytes);
 
         let Fate { latency, fault, lateness } = self.injector.lock().decide(&call);
-        let answer_at = tokio::time::Instant::now() + latency;
+        let answer_at = Instant::now() + latency;
         let effect =
             |request| tokio::spawn(self.clone().take_effect(request, latency / 2 + lateness));
         let hung_up = || Err(io::ErrorKind::ConnectionAborted.into());
@@ -156,10 +217,15 @@ impl Server {
         if !latency.is_zero() {
             tokio::time::sleep_until(answer_at).await;
         }
+        if reply.is_ok() {
+            self.effort.lock().own_delay_micros.record(answer_at.elapsed());
+        }
         if let (Operation::Get, Ok(response)) = (call.operation, &reply)
             && response.status().is_success()
         {
-            self.stats.lock().bytes_read += response.body().size_hint().lower();
+            let length = response.headers().get(CONTENT_LENGTH);
+            let length = length.and_then(|length| length.to_str().ok()?.parse::<u64>().ok());
+            self.stats.lock().bytes_read += length.unwrap_or(0);
         }
         reply
     }

@@ -11,7 +11,7 @@ use object_store::{
     UpdateVersion,
 };
 use serde_json::{Value, json};
-use treering_devstore::{Args, BUCKET, Faults, SECRET_ACCESS_KEY, Stats, Store};
+use treering_devstore::{Args, BUCKET, Effort, Faults, SECRET_ACCESS_KEY, Stats, Store};
 
 async fn start(dir: Option<&std::path::Path>) -> anyhow::Result<Store> {
     let listen = "127.0.0.1:0".parse()?;
@@ -19,6 +19,7 @@ async fn start(dir: Option<&std::path::Path>) -> anyhow::Result<Store> {
         listen,
         dir: dir.map(Into::into),
         memory: dir.is_none(),
+        memory_limit: dir.is_none().then_some(bytesize::ByteSize::mib(64)),
         latency: Default::default(),
     })
     .await
@@ -338,4 +339,58 @@ async fn mistaken_faults_are_refused_with_the_cause() {
         assert_eq!(reply.status(), 400);
         assert!(reply.text().await.unwrap().contains(cause));
     }
+}
+
+#[tokio::test]
+async fn any_range_of_a_large_object_reads_back_after_its_memory_was_reused() {
+    let dir = tempfile::tempdir().unwrap();
+    for (dir, key_id) in [(None, "a"), (None, "signer"), (Some(dir.path()), "a")] {
+        let store = start(dir).await.unwrap();
+        let (client, path, mut bytes_read) = (client(&store, key_id), Path::from("large"), 0);
+        for (round, size) in [1_000_003, 32_768, 65_536, 32_767, 300_000].into_iter().enumerate() {
+            let bytes: Vec<u8> = (0..size).map(|index| (index % 251 + round) as u8).collect();
+            client.put(&path, bytes.clone().into()).await.unwrap();
+            let edges = [0, 1, 32_767, 32_768, 32_769, 65_536, 200_001].map(|edge| edge.min(size));
+            for range in
+                edges.iter().flat_map(|&from| edges.map(|to| from..to)).chain(Some(0..size))
+            {
+                if !range.is_empty() {
+                    let read = client.get_range(&path, range.start as u64..range.end as u64).await;
+                    bytes_read += range.len() as u64;
+                    assert!(read.unwrap() == bytes[range]);
+                }
+            }
+        }
+        assert_eq!(get_json::<Stats>(&store, "/_stats").await.bytes_read, bytes_read);
+    }
+}
+
+#[tokio::test]
+async fn a_full_store_refuses_large_objects_until_some_are_deleted() {
+    let store = start(None).await.unwrap();
+    let (client, large) = (client(&store, "a"), "x".repeat(30 << 20));
+    for key in ["a", "b"] {
+        put(&client, key, &large, PutMode::Create).await.unwrap();
+    }
+    let error = put(&client, "c", &large, PutMode::Create).await.unwrap_err();
+    assert!(error.to_string().contains("memory is full"), "{error}");
+    put(&client, "map", "small", PutMode::Create).await.unwrap();
+    client.delete(&Path::from("a")).await.unwrap();
+    put(&client, "c", &large, PutMode::Create).await.unwrap();
+    assert!(read(&client, "b").await.unwrap() == large);
+    assert_eq!(get_json::<Effort>(&store, "/_stats").await.refused_when_full, 1);
+}
+
+#[tokio::test]
+async fn the_stores_own_delay_leaves_out_the_injected_latency() {
+    let store = start(None).await.unwrap();
+    set_faults(&store, json!({"latency": "2s"})).await;
+    let began = std::time::Instant::now();
+    put(&client(&store, "a"), "key", "text", PutMode::Create).await.unwrap();
+    let beyond = began.elapsed().checked_sub(std::time::Duration::from_secs(2)).unwrap();
+    let effort: Effort = get_json(&store, "/_stats").await;
+    let (&micros, &count) = effort.own_delay_micros.0.last_key_value().unwrap();
+    assert_eq!((effort.latency_ms, count), ((2000.0, 2000.0), 1));
+    assert!(u128::from(micros) <= 1000 + 2 * beyond.as_micros(), "{effort:?}");
+    assert!(effort.memory_bytes > 0 && effort.upload_micros.0.len() == 1);
 }
