@@ -1,59 +1,75 @@
-"""Plots an incident: load, writers and acknowledgment latency.
+"""Plots an incident: load, writers, latency, use, and how hard the instruments worked.
 
-Usage: plot_incident.py OUT.png WRITERS.csv TIMELINE.csv...     Needs matplotlib.
+Usage: plot_incident.py OUT.png TIMELINE.csv     Needs matplotlib.
 
-Each generator has a timeline. Their records are summed, and their worst latency is shown.
+`treering bench --timeline` writes the file. For several generators, merge their records first:
+treering bench --report part-*.jsonl --timeline TIMELINE.csv
 """
 
 import csv
 import sys
-from collections import defaultdict
-from collections.abc import Callable
+from typing import NamedTuple
 
 from matplotlib import pyplot
 
-Row = dict[str, float]
+ACKNOWLEDGMENT_LIMIT_MS = 500
 
 
-def read(path: str) -> list[Row]:
-    with open(path, newline="") as file:
-        return [{name: float(value) for name, value in row.items()} for row in csv.DictReader(file)]
+class Panel(NamedTuple):
+    unit: str
+    scale: str
+    labels: dict[str, str]
+    """By column."""
 
 
-def main(image: str, writers_path: str, *timeline_paths: str) -> None:
-    seconds: dict[float, list[Row]] = defaultdict(list)
-    for path in timeline_paths:
-        for row in read(path):
-            seconds[row["unix_s"]].append(row)
-    times = sorted(seconds)
-    start = next(time for time in times if any(row["samples"] for row in seconds[time]))
+PANELS = (
+    Panel(
+        "acknowledged a second", "log", {"samples": "samples", "spans": "spans", "lines": "lines"}
+    ),
+    Panel("nodes", "linear", {"nodes_up": "ready", "nodes_writing": "writing a log"}),
+    Panel(
+        "ms, by the time due",
+        "log",
+        {
+            "ack_p50_ms": "acknowledgment p50",
+            "ack_p99_ms": "acknowledgment p99",
+            "dashboard_p99_ms": "dashboard p99",
+        },
+    ),
+    Panel("all nodes", "linear", {"cores": "cores", "memory_gib": "GiB of memory"}),
+    Panel(
+        "own delay p99, ms",
+        "log",
+        {"generator_delay_p99_ms": "generators", "store_delay_p99_ms": "store"},
+    ),
+)
 
-    def line(name: str, combine: Callable[[list[float]], float]) -> tuple[list[float], list[float]]:
-        values = [combine([row[name] for row in seconds[time]]) for time in times]
-        return [time - start for time in times], [value or float("nan") for value in values]
 
-    def total(values: list[float]) -> float:
-        # A generator whose clock ticks on a second's edge may skip one, and repeat the next.
-        return sum(values) / len(values) * len(timeline_paths)
+def main(image: str, timeline: str) -> None:
+    with open(timeline, newline="") as file:
+        rows = [{name: float(text) for name, text in row.items()} for row in csv.DictReader(file)]
+    last_second = max(row["second"] for row in rows if row["sent_bytes"])
+    rows = [row for row in rows if 0 <= row["second"] <= last_second]
+    for row in rows:
+        row["memory_gib"] = row["memory_bytes"] / 2**30
 
-    figure, (load, writers, latency) = pyplot.subplots(3, sharex=True, figsize=(9, 7))
-    for name in ("samples", "spans", "lines"):
-        load.plot(*line(name, total), label=name, linewidth=1)
-    load.set(yscale="log", ylim=(5e4, 5e7), ylabel="acknowledged a second")
-    rows = read(writers_path)
-    for name, label in (("writers", "members"), ("writing", "taking writes")):
-        writers.step(
-            [row["unix_s"] - start for row in rows], [row[name] for row in rows], label=label
-        )
-    writers.set(ylim=(0, None), ylabel="writers")
-    for name, label in (("ack_p50_ms", "acknowledgment p50"), ("ack_p99_ms", "acknowledgment p99")):
-        latency.plot(*line(name, max), label=label, linewidth=1)
-    latency.plot(*line("dashboard_p99_ms", max), ".", label="slowest dashboard", markersize=2)
-    latency.axhline(500, color="grey", linestyle=":", linewidth=1)
-    latency.set(yscale="log", ylabel="ms", xlabel="seconds", xlim=(0, times[-1] - start))
-    for axes in (load, writers, latency):
+    figure, all_axes = pyplot.subplots(len(PANELS), sharex=True, figsize=(9, 11))
+    for axes, panel in zip(all_axes, PANELS):
+        for column, label in panel.labels.items():
+            # A logarithmic axis has no zero, so a second without any is a gap.
+            zero = float("nan") if panel.scale == "log" else 0.0
+            values = [row[column] or zero for row in rows]
+            style = "." if column == "dashboard_p99_ms" else "-"
+            seconds = [row["second"] for row in rows]
+            axes.plot(seconds, values, style, label=label, linewidth=1, markersize=2)
+        if "ack_p99_ms" in panel.labels:
+            axes.axhline(ACKNOWLEDGMENT_LIMIT_MS, color="grey", linestyle=":", linewidth=1)
+        axes.set(yscale=panel.scale, ylabel=panel.unit, xlim=(0, last_second))
+        if panel.scale == "linear":
+            axes.set_ylim(bottom=0)
         axes.legend(loc="best", fontsize="small", ncols=3)
         axes.grid(alpha=0.3)
+    all_axes[-1].set_xlabel("seconds")
     figure.savefig(image, dpi=100, bbox_inches="tight")
 
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 
+use crate::clock::Clock;
 use crate::data::{SECOND_NS, Signal, Spec, World, now_ns};
 use crate::send::{Pace, Part, Plan, Protocol, Sender};
 use crate::target::{Pool, Product};
@@ -30,13 +31,13 @@ pub async fn demo(urls: Vec<String>) -> anyhow::Result<()> {
             end_ns: i64::MAX,
             give_up: Duration::from_secs(300),
         };
-        let sender = Sender::new(world.clone(), plan)?;
+        let sender = Sender::new(world.clone(), plan, Clock::start())?;
         tasks.spawn(sender.clone().run());
         senders.push(sender);
     }
     loop {
         tokio::time::sleep(Duration::from_secs(10)).await;
-        for problem in senders.iter().filter_map(|sender| sender.tally.lock().first_drop.take()) {
+        for problem in senders.iter().filter_map(|sender| sender.take_tally().first_drop) {
             tracing::warn!(problem, "some demo data was not stored");
         }
     }

@@ -6,6 +6,7 @@
 
 mod bench;
 mod check;
+mod clock;
 pub mod data;
 mod demo;
 mod send;

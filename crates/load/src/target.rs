@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use reqwest::header::HeaderMap;
 use reqwest::{Client, Url};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 const HEALTH_INTERVAL: Duration = Duration::from_millis(500);
@@ -24,8 +25,16 @@ pub enum Product {
 /// Addresses that are used in turn, behind the health checks of a load balancer.
 pub struct Pool {
     pub client: Client,
-    members: Vec<(String, AtomicBool)>,
+    members: Vec<Member>,
     turn: AtomicUsize,
+}
+
+pub struct Member {
+    pub url: String,
+    /// False until it has passed a check.
+    healthy: AtomicBool,
+    /// Ends the requests that wait for it.
+    fell_silent: Notify,
 }
 
 pub fn parse_url(text: &str) -> anyhow::Result<String> {
@@ -39,38 +48,73 @@ pub fn client() -> reqwest::ClientBuilder {
     Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
 }
 
+impl Member {
+    /// Gives up on a request once this address stops answering its checks, if another can take over.
+    pub async fn unless_silent<T>(&self, request: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            biased;
+            reply = request => Some(reply),
+            () = self.fell_silent.notified() => None,
+        }
+    }
+}
+
 impl Pool {
     pub fn new(urls: &[String], headers: &HeaderMap, grpc: bool) -> anyhow::Result<Arc<Self>> {
         anyhow::ensure!(!urls.is_empty(), "no address was given: use --url or --cluster");
         let builder = client().default_headers(headers.clone());
         let client = if grpc { builder.http2_prior_knowledge() } else { builder }.build()?;
-        let members = urls.iter().map(|url| (url.clone(), AtomicBool::new(true))).collect();
+        let member = |url: &String| Member {
+            url: url.clone(),
+            healthy: AtomicBool::new(false),
+            fell_silent: Notify::new(),
+        };
+        let members = urls.iter().map(member).collect();
         Ok(Arc::new(Self { client, members, turn: AtomicUsize::new(0) }))
     }
 
     /// The next healthy address, or just the next if none is.
-    pub fn next(&self) -> &str {
+    pub fn next(&self) -> &Member {
         let take_turn = || &self.members[self.turn.fetch_add(1, Relaxed) % self.members.len()];
-        let healthy =
-            self.members.iter().map(|_| take_turn()).find(|(_, healthy)| healthy.load(Relaxed));
-        &healthy.unwrap_or_else(take_turn).0
+        let is_healthy = |member: &&Member| member.healthy.load(Relaxed);
+        // Other threads take turns too, so this one's may all miss.
+        let in_turn = self.members.iter().map(|_| take_turn()).find(is_healthy);
+        in_turn.or_else(|| self.members.iter().find(is_healthy)).unwrap_or_else(take_turn)
     }
 
     pub fn urls(&self) -> impl Iterator<Item = &str> {
-        self.members.iter().map(|(url, _)| url.as_str())
+        self.members.iter().map(|member| member.url.as_str())
     }
 
     /// Stops using an address that refused a connection, until it passes a check. Says whether another is left.
-    pub fn fail_over(&self, from: &str) -> bool {
-        self.members
-            .iter()
-            .filter(|(url, _)| url == from)
-            .for_each(|(_, healthy)| healthy.store(false, Relaxed));
+    pub fn fail_over(&self, from: &Member) -> bool {
+        from.healthy.store(false, Relaxed);
         self.healthy_count() > 0
     }
 
     pub fn healthy_count(&self) -> usize {
-        self.members.iter().filter(|(_, healthy)| healthy.load(Relaxed)).count()
+        self.members.iter().filter(|member| member.healthy.load(Relaxed)).count()
+    }
+
+    /// An address that answers "not ready" gets no new requests, but may finish those that it has.
+    pub async fn check(&self, member: &Member) -> reqwest::Result<()> {
+        let request = self.client.get(format!("{}/ready", member.url)).timeout(HEALTH_TIMEOUT);
+        let status = async {
+            let reply = request.send().await?;
+            let status = reply.status();
+            // An unread body would cost the connection.
+            reply.bytes().await.map(|_| status)
+        };
+        let status = status.await;
+        member.healthy.store(status.as_ref().is_ok_and(|code| !code.is_server_error()), Relaxed);
+        if status.as_ref().is_err_and(reqwest::Error::is_timeout) && self.healthy_count() > 0 {
+            member.fell_silent.notify_waiters();
+        }
+        status.map(drop)
+    }
+
+    pub async fn check_all(&self) {
+        futures::future::join_all(self.members.iter().map(|member| self.check(member))).await;
     }
 
     /// Checks each address for as long as `tasks` lives, so that nodes may join and leave during a run.
@@ -78,16 +122,9 @@ impl Pool {
         for member in 0..self.members.len() {
             let pool = self.clone();
             tasks.spawn(async move {
-                let (url, healthy) = &pool.members[member];
                 loop {
-                    let reply = pool
-                        .client
-                        .get(format!("{url}/ready"))
-                        .timeout(HEALTH_TIMEOUT)
-                        .send()
-                        .await;
-                    healthy
-                        .store(reply.is_ok_and(|reply| !reply.status().is_server_error()), Relaxed);
+                    // The outcome is in the member's health.
+                    let _ = pool.check(&pool.members[member]).await;
                     tokio::time::sleep(HEALTH_INTERVAL).await;
                 }
             });

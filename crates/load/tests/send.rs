@@ -1,69 +1,16 @@
 //! The benchmark against a receiver that misbehaves in known ways.
 
-use std::collections::HashMap;
-use std::sync::Arc;
+mod common;
+
 use std::time::Duration;
 
 use axum::http::{HeaderMap, StatusCode};
-use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use bytes::Bytes;
-use clap::Parser;
+use axum::response::IntoResponse;
+use common::{Answer, accept, bench, receiver};
 use opentelemetry_proto::tonic::collector::trace::v1::{
     ExportTracePartialSuccess, ExportTraceServiceResponse,
 };
-use parking_lot::Mutex;
 use prost::Message;
-use serde_json::Value;
-
-#[derive(Parser)]
-struct Command {
-    #[command(flatten)]
-    args: treering_load::Args,
-}
-
-/// How often each body arrived.
-type Arrivals = Arc<Mutex<HashMap<Bytes, usize>>>;
-
-/// The reply to a body that has arrived so many times.
-type Answer = fn(usize) -> Response;
-
-/// Answers each write after a delay, by how often it has seen the body. Every query finds nothing.
-async fn receiver(delay: Duration, answer: Answer) -> (String, Arrivals) {
-    let arrivals = Arrivals::default();
-    let seen = arrivals.clone();
-    let write = async move |body: Bytes| {
-        let count = *seen.lock().entry(body).and_modify(|count| *count += 1).or_insert(1);
-        tokio::time::sleep(delay).await;
-        answer(count)
-    };
-    let router = axum::Router::new().route("/{*path}", post(write).merge(get(async || "{}")));
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    tokio::spawn(
-        axum::serve(listener, router.layer(axum::extract::DefaultBodyLimit::disable()))
-            .into_future(),
-    );
-    (url, arrivals)
-}
-
-fn accept(_: usize) -> Response {
-    StatusCode::OK.into_response()
-}
-
-/// Returns the figures, and the error if the run failed.
-async fn bench(flags: &str) -> (Value, String) {
-    let json = tempfile::NamedTempFile::new().unwrap();
-    let words = format!(
-        "bench --scale 0.0005 --duration 12s --settle 0s --json {} {flags}",
-        json.path().display()
-    );
-    let error = treering_load::run(Command::parse_from(words.split_whitespace()).args).await.err();
-    (
-        serde_json::from_reader(json).unwrap_or_default(),
-        error.map(|error| format!("{error:#}")).unwrap_or_default(),
-    )
-}
 
 #[tokio::test]
 async fn parts_together_send_exactly_what_one_generator_sends() {
@@ -182,6 +129,8 @@ async fn mistaken_flags_are_refused_with_the_cause() {
         ("--duration 10ms", "--duration"),
         ("--part 1/2", "--start"),
         ("--steps audit", "--start"),
+        ("--part 1/2 --start 2026-01-01T00:00:00Z --steps send,audit", "--meet"),
+        ("--report Cargo.toml", "not written by --record"),
         ("--backfill 1e6", "three"),
         ("--protocols loki,loki,otlp-http", "cannot carry samples"),
         ("--data-dir no-such-directory", "not a directory"),

@@ -6,6 +6,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use reqwest::header::{AUTHORIZATION, HeaderName, HeaderValue};
 
+use super::bill::{DOLLARS_PER_BUCKET_GB, DOLLARS_PER_DISK_GB};
+use super::record::Run;
+use super::summary::Phase;
 use crate::data::{MILLISECOND_NS, SECOND_NS, SERIES_PER_POD, Signal, Spec, Surge, now_ns};
 use crate::send::{Pace, Part, Protocol};
 use crate::target::{Product, parse_url};
@@ -112,6 +115,9 @@ pub struct Args {
     /// This generator's share of the load
     #[arg(long, value_name = "I/N", default_value = "1/1", help_heading = "Sending")]
     pub part: Part,
+    /// Where the parts learn each other's progress, which dashboards and the audit wait for. Part 1 listens here
+    #[arg(long, value_name = "HOST:PORT", value_parser = parse_meeting_place, help_heading = "Sending")]
+    pub meet: Option<String>,
     /// The protocols for metrics, logs and traces
     #[arg(
         long,
@@ -130,9 +136,12 @@ pub struct Args {
     /// Dashboard queries a second, while sending on schedule
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(..=10_000), help_heading = "Queries")]
     pub dashboards: u32,
-    /// How far dashboards stay behind the acknowledged data [default: 0s; 10s with --part; 45s for peers]
+    /// How far dashboards stay behind the acknowledged data [default: 0s; 45s for peers]
     #[arg(long, value_parser = humantime::parse_duration, help_heading = "Queries")]
     pub dashboard_lag: Option<Duration>,
+    /// The audit's queries in flight, over all parts [default: 2 for each address that is up, and at least 4]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..=10_000), help_heading = "Queries")]
+    pub audit_in_flight: Option<u32>,
     /// How many different queries of each kind the suite times
     #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u32).range(1..), help_heading = "Queries")]
     pub repeats: u32,
@@ -161,6 +170,15 @@ pub struct Args {
     /// Write the figures as JSON too
     #[arg(long, value_name = "FILE", help_heading = "Measuring")]
     pub json: Option<PathBuf>,
+    /// Keep every second's measurements, for --report
+    #[arg(long, value_name = "FILE", help_heading = "Measuring")]
+    pub record: Option<PathBuf>,
+    /// Send nothing, and print the figures of a run from the --record files of all its parts
+    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["record", "steps"], help_heading = "Measuring")]
+    pub report: Vec<PathBuf>,
+    /// Give the figures of these times after the start too, such as ramp=90s..210s
+    #[arg(long, value_name = "NAME=FROM..TO", value_delimiter = ',', help_heading = "Measuring")]
+    pub phase: Vec<Phase>,
 }
 
 const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
@@ -168,6 +186,12 @@ const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
 fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("expected 'Name: value'")?;
     Ok((name.trim().parse()?, value.trim().parse()?))
+}
+
+fn parse_meeting_place(text: &str) -> anyhow::Result<String> {
+    let has_port = text.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+    ensure!(has_port && !text.contains('/'), "expected HOST:PORT");
+    parse_url(&format!("http://{text}")).map(|_| text.to_owned())
 }
 
 #[derive(serde::Deserialize)]
@@ -235,6 +259,10 @@ impl Args {
             "without the send step, give the --start that it printed"
         );
         ensure!(
+            self.knows_all_parts() || !self.steps.contains(&Step::Send) || self.steps.len() == 1,
+            "a part needs --meet to go on after sending, because it must wait for the others"
+        );
+        ensure!(
             self.product == Product::Treering
                 || matches!(self.caches, Caches::AsFound | Caches::Warm),
             "a peer's caches can only be as-found or warm"
@@ -289,6 +317,28 @@ impl Args {
         spec
     }
 
+    pub(super) fn knows_all_parts(&self) -> bool {
+        self.part == Part::WHOLE || self.meet.is_some()
+    }
+
+    pub(super) fn run(&self, spec: &Spec) -> Run {
+        let on_disk = self.product == Product::Victoria;
+        Run {
+            data_ns: spec.start_ns..spec.start_ns + self.duration_ns(),
+            signals: self.signals.clone(),
+            scale: self.scale,
+            surge: spec.surge.clone().map(|surge| (surge.ramp_ns, surge.factor)),
+            on_schedule: !self.flat_out,
+            thinned: !self.backfill.is_empty(),
+            dollars_per_gb: if on_disk { DOLLARS_PER_DISK_GB } else { DOLLARS_PER_BUCKET_GB },
+            data: format!("{spec:?} of {:?}", self.signals),
+            sharing: format!(
+                "{:?}",
+                (self.part.of, &self.protocols, &self.request_size, self.pace())
+            ),
+        }
+    }
+
     pub(super) fn pace(&self) -> Pace {
         if self.flat_out { Pace::FlatOut(self.in_flight as usize) } else { Pace::OnSchedule }
     }
@@ -304,16 +354,9 @@ impl Args {
         if otlp && !self.otlp_url.is_empty() { &self.otlp_url } else { self.urls(signal) }
     }
 
-    /// Treering promises that an acknowledged record is visible. The peers do not, and one part cannot know what the
-    /// others have sent.
+    /// Treering promises that an acknowledged record is visible. The peers do not.
     pub(super) fn dashboard_lag_ns(&self) -> i64 {
-        let usual_s = if self.product != Product::Treering {
-            45
-        } else if self.part != Part::WHOLE {
-            10
-        } else {
-            0
-        };
+        let usual_s = if self.product == Product::Treering { 0 } else { 45 };
         self.dashboard_lag.unwrap_or(Duration::from_secs(usual_s)).as_nanos() as i64
     }
 }

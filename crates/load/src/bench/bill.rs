@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::meter::{StoreCounts, Usage};
+use super::meter::StoreCounts;
 
 const MONTH_S: f64 = 30.0 * 86_400.0;
 const DOLLARS_PER_CORE: f64 = 25.0;
@@ -14,8 +14,12 @@ const DOLLARS_PER_GET: f64 = 0.4e-6;
 const LARKSPUR_WRITERS: f64 = 12.0;
 
 pub struct Measured {
-    pub usage: Usage,
+    pub cpu_s: f64,
+    pub peak_memory_bytes: f64,
+    pub processes: usize,
     pub store: StoreCounts,
+    /// What these records take once they have settled, if that is known.
+    pub stored_bytes: Option<f64>,
     /// How long Larkspur takes to send as many records.
     pub larkspur_s: f64,
     /// The share of Larkspur's series that were active at the peak.
@@ -29,40 +33,40 @@ pub struct Measured {
 pub struct Bill {
     cores: f64,
     memory_gib: f64,
-    stored_tb: f64,
+    stored_tb: Option<f64>,
     cpu_dollars: f64,
     memory_dollars: f64,
-    storage_dollars: f64,
+    storage_dollars: Option<f64>,
     request_dollars: f64,
-    total_dollars: f64,
+    total_dollars: Option<f64>,
     /// Most requests follow the number of writers and not the load, so a small run overstates them.
-    total_dollars_if_requests_follow_writers: f64,
+    total_dollars_if_requests_follow_writers: Option<f64>,
 }
 
 impl Measured {
     pub fn bill(&self) -> Bill {
-        let cores = self.usage.cpu_s / self.larkspur_s;
-        let memory_gib = self.usage.peak_memory_bytes / self.peak_scale / f64::from(1 << 30);
-        let stored_gb = self.store.bytes_stored / self.larkspur_s * MONTH_S / 1e9;
+        let cores = self.cpu_s / self.larkspur_s;
+        let memory_gib = self.peak_memory_bytes / self.peak_scale / f64::from(1 << 30);
+        let stored_gb = self.stored_bytes.map(|bytes| bytes / self.larkspur_s * MONTH_S / 1e9);
         let (cpu_dollars, memory_dollars) =
             (cores * DOLLARS_PER_CORE, memory_gib * DOLLARS_PER_MEMORY_GIB);
-        let storage_dollars = stored_gb * self.dollars_per_gb;
+        let storage_dollars = stored_gb.map(|gb| gb * self.dollars_per_gb);
         let StoreCounts { get, head, put, list, .. } = self.store;
         let spent = (put + list) * DOLLARS_PER_PUT + (get + head) * DOLLARS_PER_GET;
         let request_dollars = spent / self.larkspur_s * MONTH_S;
         let by_writers =
-            spent / self.elapsed_s * MONTH_S * LARKSPUR_WRITERS / self.usage.processes as f64;
-        let rest = cpu_dollars + memory_dollars + storage_dollars;
+            spent / self.elapsed_s * MONTH_S * LARKSPUR_WRITERS / self.processes as f64;
+        let rest = storage_dollars.map(|storage| cpu_dollars + memory_dollars + storage);
         Bill {
             cores,
             memory_gib,
-            stored_tb: stored_gb / 1000.0,
+            stored_tb: stored_gb.map(|gb| gb / 1000.0),
             cpu_dollars,
             memory_dollars,
             storage_dollars,
             request_dollars,
-            total_dollars: rest + request_dollars,
-            total_dollars_if_requests_follow_writers: rest + by_writers,
+            total_dollars: rest.map(|rest| rest + request_dollars),
+            total_dollars_if_requests_follow_writers: rest.map(|rest| rest + by_writers),
         }
     }
 }
@@ -74,13 +78,11 @@ mod tests {
     #[test]
     fn a_tenth_of_larkspur_is_billed_as_ten_such_clusters() {
         let measured = Measured {
-            usage: Usage {
-                cpu_s: 200.0,
-                memory_bytes: 0.0,
-                peak_memory_bytes: f64::from(1 << 30),
-                processes: 3,
-            },
-            store: StoreCounts { put: 100.0, bytes_stored: 1e8, ..Default::default() },
+            cpu_s: 200.0,
+            peak_memory_bytes: f64::from(1 << 30),
+            processes: 3,
+            store: StoreCounts { put: 100.0, ..Default::default() },
+            stored_bytes: Some(1e8),
             larkspur_s: 10.0,
             peak_scale: 0.1,
             elapsed_s: 100.0,
@@ -88,9 +90,14 @@ mod tests {
         };
         let bill = measured.bill();
         // 20 cores, 10 GiB and 25,920 GB. One PUT a second costs $12.96, and there are ten, or four.
-        assert!((bill.total_dollars - (500.0 + 33.0 + 596.16 + 129.6)).abs() < 1e-6, "{bill:?}");
         assert!(
-            (bill.total_dollars - bill.total_dollars_if_requests_follow_writers - 6.0 * 12.96)
+            (bill.total_dollars.unwrap() - (500.0 + 33.0 + 596.16 + 129.6)).abs() < 1e-6,
+            "{bill:?}"
+        );
+        assert!(
+            (bill.total_dollars.unwrap()
+                - bill.total_dollars_if_requests_follow_writers.unwrap()
+                - 6.0 * 12.96)
                 .abs()
                 < 1e-6
         );

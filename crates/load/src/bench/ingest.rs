@@ -1,103 +1,108 @@
-//! The send step: runs the senders and dashboards, watches them each second, and reports what the data cost.
+//! The send step: runs the senders and dashboards, and records each second of them and of what the cluster uses.
 
-use std::fs::File;
-use std::io::{IsTerminal, Write};
+use std::io::IsTerminal;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use itertools::Itertools;
-use parking_lot::Mutex;
-use serde_json::json;
-use tokio::task::JoinSet;
+use tokio::sync::Notify;
 
 use super::Bench;
-use super::bill::{DOLLARS_PER_BUCKET_GB, DOLLARS_PER_DISK_GB, Measured};
-use super::meter::{ProcessMeter, StoreCounts, Usage, read_store, read_stores};
-use super::queries::Verdicts;
-use super::report::Report;
-use crate::data::{SERIES_PER_POD, Signal, now_ns};
-use crate::send::{Latencies, Part, Plan, Protocol, Sender};
-use crate::target::{Pool, Product};
+use super::meeting::Meeting;
+use super::meter::{ProcessMeter, StoreMeter, read_stores, stored_bytes};
+use super::record::{Entry, Generator, Second, Stored};
+use crate::data::{SECOND_NS, Signal};
+use crate::send::{Plan, Sender};
+use crate::target::Product;
 
 /// What the keys of Treering's write-ahead log have in common.
 const LOG_KEY_PART: &str = "/log/";
-const SETTLED_LOG_SHARE: f64 = 0.01;
-const TIMELINE_HEADER: &str = "unix_s,samples,lines,spans,retries,dropped,ack_p50_ms,ack_p99_ms,dashboards,dashboard_p99_ms,\
-    dashboards_failed,dashboards_wrong,nodes_up,cores,memory_bytes";
+
+struct Meters {
+    own: ProcessMeter,
+    nodes: ProcessMeter,
+    stores: StoreMeter,
+}
 
 impl Bench {
-    fn sender(
-        &self,
-        signal: Signal,
-        health_checks: &mut JoinSet<()>,
-    ) -> anyhow::Result<Arc<Sender>> {
+    fn sender(&self, signal: Signal) -> anyhow::Result<Arc<Sender>> {
         let (args, protocol) = (&self.args, self.args.protocols[signal as usize]);
-        let pool =
-            Pool::new(args.write_urls(signal), &self.headers, protocol == Protocol::OtlpGrpc)?;
-        pool.watch_health(health_checks);
-        let (request_records, end_ns) = (args.request_size[signal as usize] as usize, self.end_ns);
+        let (pool, end_ns) = (self.write_pool(signal).clone(), self.end_ns);
+        let request_records = args.request_size[signal as usize] as usize;
         let (product, pace, part, give_up) = (args.product, args.pace(), args.part, args.give_up);
-        Sender::new(
-            self.world.clone(),
-            Plan { signal, protocol, product, pool, request_records, pace, part, end_ns, give_up },
-        )
+        let plan =
+            Plan { signal, protocol, product, pool, request_records, pace, part, end_ns, give_up };
+        Sender::new(self.world.clone(), plan, self.clock)
     }
 
-    pub(super) async fn ingest(&self, report: &mut Report) -> anyhow::Result<()> {
-        let (args, mut health_checks) = (&self.args, JoinSet::new());
-        let senders: Vec<_> = args
-            .signals
-            .iter()
-            .map(|&signal| self.sender(signal, &mut health_checks))
-            .try_collect()?;
-        let urls = args.signals.iter().flat_map(|&signal| args.urls(signal)).cloned();
-        let mut meter = ProcessMeter::new(&args.pid, urls, self.client.clone());
-        let mut own_meter =
-            ProcessMeter::new(&[std::process::id()], std::iter::empty(), self.client.clone());
-        let store_before = read_store(args, &self.client).await?;
-        tokio::join!(meter.read(), own_meter.read());
+    /// The cluster is the same for all parts, so only the first one measures it.
+    fn measures_cluster(&self) -> bool {
+        self.args.part.number == 1
+    }
 
-        let (began, dashboards) = (Instant::now(), Arc::new(Mutex::new(Verdicts::default())));
-        let send = |sender: &Arc<Sender>| {
-            let sending = sender.clone().run();
-            async move { (sending.await, began.elapsed().as_secs_f64()).1 }
+    async fn start_meters(&self) -> anyhow::Result<Meters> {
+        let (args, client) = (&self.args, || self.client.clone());
+        let urls = args.signals.iter().flat_map(|&signal| args.urls(signal)).cloned();
+        let no_urls = std::iter::empty;
+        let (mut nodes, store_urls) = match self.measures_cluster() {
+            true => (ProcessMeter::new(&args.pid, urls, client()), &args.store_url[..]),
+            false => (ProcessMeter::new(&[], no_urls(), client()), &[][..]),
+        };
+        let mut own = ProcessMeter::new(&[std::process::id()], no_urls(), client());
+        let (stores, ..) =
+            tokio::join!(StoreMeter::start(store_urls, client()), nodes.read(), own.read());
+        Ok(Meters { own, nodes, stores: stores? })
+    }
+
+    pub(super) async fn ingest(&self) -> anyhow::Result<()> {
+        let args = &self.args;
+        let senders: Vec<_> =
+            args.signals.iter().map(|&signal| self.sender(signal)).try_collect()?;
+        let meeting = Meeting::new(self.record.lock().run.clone(), args.part, senders.clone());
+        let bytes_before = stored_bytes(args, &self.client).await?;
+        let meters = self.start_meters().await?;
+        let (part, of) = (args.part.number, args.part.of);
+        let began_ns =
+            self.clock.now_ns().max(if args.flat_out { 0 } else { self.world.spec.start_ns });
+        self.record.lock().add(Entry::Sending { part, of, began_ns })?;
+
+        let send = async |sender: &Arc<Sender>| {
+            sender.clone().run().await;
+            // A file that says "sent" must hold every answer.
+            self.record_tally(sender)?;
+            let (signal, ended_ns) = (sender.plan.signal, self.clock.now_ns());
+            self.record.lock().add(Entry::Sent { part, signal, ended_ns })
         };
         let work = async {
-            let sending = futures::future::join_all(senders.iter().map(send));
-            let (sending_s, ()) = tokio::join!(sending, self.dashboards(&senders, &dashboards));
-            let counted = (began.elapsed().as_secs_f64(), read_store(args, &self.client).await?);
-            self.flush_peers().await?;
+            let sending = futures::future::try_join_all(senders.iter().map(send));
+            tokio::try_join!(sending, self.dashboards(&senders, &meeting))?;
+            if args.meet.is_some() {
+                meeting.finish(args.give_up).await?;
+            }
+            if self.measures_cluster() {
+                self.flush_peers().await?;
+            }
             tokio::time::sleep(args.settle).await;
-            anyhow::Ok((sending_s, counted))
+            anyhow::Ok(())
         };
-        let (sending_s, (elapsed_s, store_sent)) = tokio::select! {
-            done = work => done?,
-            Err(error) = self.watch(&senders, &dashboards, &mut meter) => return Err(error),
+        let done = Notify::new();
+        let work = async {
+            let outcome = match &args.meet {
+                None => work.await,
+                Some(address) => tokio::select! {
+                    outcome = work => outcome,
+                    outcome = meeting.clone().attend(address) => outcome,
+                },
+            };
+            done.notify_one();
+            outcome
         };
-        let (usage, own_usage) = tokio::join!(meter.read(), own_meter.read());
-        // Requests are counted while sending, or the polling of an idle cluster would be billed as work.
-        let bytes_stored = read_store(args, &self.client).await?.bytes_stored;
-        let store = StoreCounts { bytes_stored, ..store_sent }.plus(-1.0, store_before);
+        tokio::try_join!(work, self.watch(&senders, meters, &done))?;
 
-        for (sender, sending_s) in senders.iter().zip(sending_s) {
-            report_sender(sender, sending_s, report);
+        if self.measures_cluster() && !(args.store_url.is_empty() && args.data_dir.is_empty()) {
+            let bytes = stored_bytes(args, &self.client).await? - bytes_before;
+            let log = read_stores(&args.store_url, LOG_KEY_PART, &self.client).await?;
+            self.record.lock().add(Entry::Stored(Stored { bytes, log_bytes: log.bytes_stored }))?;
         }
-        let dashboards = dashboards.lock().clone();
-        if dashboards.latencies.count() > 0 {
-            dashboards.report("dashboards", json!({}), report);
-        }
-        let slowest_batch_ms = senders
-            .iter()
-            .map(|sender| sender.tally.lock().encoding.quantile_ms(0.99))
-            .fold(0.0, f64::max);
-        report.add(
-            "generator",
-            json!({"cores": own_usage.cpu_s / elapsed_s, "batch_p99_ms": slowest_batch_ms}),
-        );
-        let log_bytes =
-            read_stores(&args.store_url, LOG_KEY_PART, &self.client).await?.bytes_stored;
-        self.report_cost(&senders, usage, store, log_bytes, elapsed_s, report);
         Ok(())
     }
 
@@ -117,140 +122,84 @@ impl Bench {
         Ok(())
     }
 
-    /// Samples the run each second, for the peak of memory, the timeline and the progress line.
+    fn record_tally(&self, sender: &Sender) -> anyhow::Result<()> {
+        let (tally, signal, mut record) =
+            (sender.take_tally(), sender.plan.signal, self.record.lock());
+        for (unix_s, flow) in tally.seconds {
+            let generator = Generator { sent_bytes: flow.sent_bytes, ..Generator::default() };
+            let second = Second {
+                generators: (flow.sent_bytes > 0)
+                    .then_some((self.args.part.number, generator))
+                    .into_iter()
+                    .collect(),
+                flows: [(signal, flow)].into(),
+                ..Second::default()
+            };
+            record.add(Entry::Second(unix_s, second))?;
+        }
+        let dropped =
+            tally.first_drop.map(|problem| Entry::Dropped(signal, format!("{problem:.600}")));
+        let retried =
+            tally.last_retry.map(|problem| Entry::Retried(signal, format!("{problem:.300}")));
+        dropped.into_iter().chain(retried).try_for_each(|entry| record.add(entry))
+    }
+
+    /// Reads the meters as each second ends, and once more when `done`.
     async fn watch(
         &self,
         senders: &[Arc<Sender>],
-        dashboards: &Mutex<Verdicts>,
-        meter: &mut ProcessMeter,
+        mut meters: Meters,
+        done: &Notify,
     ) -> anyhow::Result<()> {
-        let create = |path: &std::path::PathBuf| {
-            File::create(path).with_context(|| format!("creating {}", path.display()))
-        };
-        let mut timeline = self.args.timeline.as_ref().map(create).transpose()?;
-        let mut write =
-            |line: &str| timeline.as_mut().map_or(Ok(()), |file| writeln!(file, "{line}"));
-        write(TIMELINE_HEADER)?;
-        let (mut ticks, mut earlier, mut earlier_cpu_s) =
-            (tokio::time::interval(Duration::from_secs(1)), [0; 7], 0.0);
-        for second in 0u64.. {
-            ticks.tick().await;
-            let (mut totals, mut acks, mut last_retry) = ([0; 7], Latencies::default(), None);
-            for sender in senders {
-                let mut tally = sender.tally.lock();
-                totals[sender.plan.signal as usize] = tally.acknowledged;
-                (totals[3], totals[4]) = (totals[3] + tally.retries, totals[4] + tally.dropped);
-                acks.add(&std::mem::take(&mut tally.recent));
-                last_retry = last_retry.or(tally.last_retry.clone());
-            }
-            let panels = {
-                let mut dashboards = dashboards.lock();
-                (totals[5], totals[6]) = (dashboards.failed, dashboards.wrong);
-                std::mem::take(&mut dashboards.recent)
+        let cores_available = std::thread::available_parallelism()?.get();
+        let progress_every_s = if std::io::stderr().is_terminal() { 5 } else { 30 };
+        for tick in 0u64.. {
+            let unix_s = self.clock.second();
+            let is_last = tokio::select! {
+                () = self.clock.sleep_until((unix_s + 1) * SECOND_NS) => false,
+                () = done.notified() => true,
             };
-            let [samples, lines, spans, retries, dropped, failed, wrong] =
-                std::array::from_fn(|index| totals[index] - earlier[index]);
-            let (unix_s, usage) = (now_ns() / 1_000_000_000, meter.read().await);
-            let (p50, p99, cores) =
-                (acks.quantile_ms(0.5), acks.quantile_ms(0.99), usage.cpu_s - earlier_cpu_s);
-            let (panel_count, panel_p99, nodes) =
-                (panels.count(), panels.quantile_ms(0.99), senders[0].plan.pool.healthy_count());
-            write(&format!(
-                "{unix_s},{samples},{lines},{spans},{retries},{dropped},{p50},{p99},{panel_count},{panel_p99},{failed},{wrong},{nodes},{cores:.2},{}",
-                usage.memory_bytes
-            ))?;
-            if second % if std::io::stderr().is_terminal() { 5 } else { 30 } == 4 {
-                let retrying = last_retry
-                    .filter(|_| retries > 0)
-                    .map(|problem| format!("; retrying: {:.200}", problem.trim()));
-                let retrying = retrying.unwrap_or_default();
-                eprintln!(
-                    "{second:>5} s: {samples} samples, {lines} lines and {spans} spans a second, p99 {p99:.0} ms{retrying}"
-                );
+            senders.iter().try_for_each(|sender| self.record_tally(sender))?;
+            let generator = Generator {
+                process: meters.own.read().await.values().sum(),
+                cores_available,
+                sent_bytes: 0,
+                behind_s: senders
+                    .iter()
+                    .map(|sender| sender.behind())
+                    .max()
+                    .unwrap_or_default()
+                    .as_secs_f64(),
+                gateways: senders[0].plan.pool.healthy_count(),
+            };
+            let (nodes, stores) = tokio::join!(meters.nodes.read(), meters.stores.read());
+            let generators = [(self.args.part.number, generator)].into();
+            let second = Second { generators, nodes, stores, ..Second::default() };
+            self.record.lock().add(Entry::Second(unix_s, second))?;
+            if is_last {
+                break;
             }
-            (earlier, earlier_cpu_s) = (totals, usage.cpu_s);
+            if tick % progress_every_s == 4 {
+                self.print_progress(tick, unix_s);
+            }
         }
         Ok(())
     }
 
-    fn report_cost(
-        &self,
-        senders: &[Arc<Sender>],
-        usage: Usage,
-        store: StoreCounts,
-        log_bytes: f64,
-        elapsed_s: f64,
-        report: &mut Report,
-    ) {
-        let args = &self.args;
-        // One part sees the whole cluster's use, so it assumes that the other parts sent as much as it did.
-        let Part { of: parts, .. } = args.part;
-        let records = senders.iter().map(|sender| {
-            (sender.plan.signal, (sender.tally.lock().acknowledged * parts as u64) as f64)
-        });
-        let records = records.collect_vec();
-        // CPU and bytes cannot be told apart by signal, so figures per record need a run of one signal.
-        let alone = records.iter().exactly_one().ok();
-        let series = (self.world.slot_count() * SERIES_PER_POD) as f64;
-        if usage.processes > 0 {
-            let figures = json!({
-                "processes": usage.processes,
-                "cpu_seconds": usage.cpu_s,
-                "records_per_cpu_second": alone.map(|(_, count)| count / usage.cpu_s),
-                "peak_memory_mib": usage.peak_memory_bytes / f64::from(1 << 20),
-                "memory_bytes_per_series": alone.filter(|(signal, _)| *signal == Signal::Metrics).map(|_| usage.peak_memory_bytes / series),
-            });
-            report.add("use", figures);
-        }
-        if args.store_url.is_empty() && args.data_dir.is_empty() {
-            return;
-        }
-        let per_second = |count: f64| (!args.store_url.is_empty()).then_some(count / elapsed_s);
-        // The log is deleted within minutes, so billing it for 30 days would be far off. So would ignoring it.
-        let settled = log_bytes <= SETTLED_LOG_SHARE * store.bytes_stored;
-        let figures = json!({
-            "bytes": store.bytes_stored,
-            "log_bytes": (!settled).then_some(log_bytes),
-            "note": (!settled).then_some("no bill until the log has been flushed and deleted: try --settle 8m"),
-            "bytes_per_record": alone.filter(|_| settled).map(|(_, count)| store.bytes_stored / count),
-            "puts_per_second": per_second(store.put + store.list),
-            "gets_per_second": per_second(store.get + store.head),
-        });
-        report.add("stored", figures);
-        if settled && usage.processes > 0 && args.backfill.is_empty() {
-            let larkspur_s =
-                records.iter().map(|(signal, count)| count / signal.larkspur_rate()).sum::<f64>()
-                    / records.len() as f64;
-            let peak_scale = args.scale * (self.world.slot_count() / self.world.spec.pods) as f64;
-            let dollars_per_gb = if args.product == Product::Victoria {
-                DOLLARS_PER_DISK_GB
-            } else {
-                DOLLARS_PER_BUCKET_GB
-            };
-            let measured =
-                Measured { usage, store, larkspur_s, peak_scale, elapsed_s, dollars_per_gb };
-            let mut bill = json!(measured.bill());
-            bill["covers"] = records.iter().map(|(signal, _)| signal.records()).join("+").into();
-            report.add("Larkspur's month", bill);
-        }
+    fn print_progress(&self, tick: u64, unix_s: i64) {
+        let record = self.record.lock();
+        let second = record.sum(unix_s..unix_s + 1);
+        let [samples, lines, spans] =
+            Signal::ALL.map(|signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged));
+        // The newest second's slow requests are still on their way.
+        let p99 = record.sum(unix_s - 3..unix_s + 1).flow().latencies.percentile_ms(99);
+        let retrying = second.flows.iter().find(|(_, flow)| flow.retries > 0);
+        let retrying = retrying.and_then(|(signal, _)| record.last_retries.get(signal));
+        let retrying = retrying.map(|problem| format!("; retrying: {:.200}", problem.trim()));
+        eprintln!(
+            "{tick:>5} s: {samples} samples, {lines} lines and {spans} spans a second, p99 {p99:.0} ms, {:.1} s behind{}",
+            second.behind_s(),
+            retrying.unwrap_or_default()
+        );
     }
-}
-
-fn report_sender(sender: &Sender, sending_s: f64, report: &mut Report) {
-    let (name, tally) = (sender.plan.signal.records(), sender.tally.lock().clone());
-    let figures = json!({
-        "acknowledged": tally.acknowledged,
-        "per_second": tally.acknowledged as f64 / sending_s,
-        "requests": tally.latencies.count(),
-        "ack_ms": tally.latencies.summary(),
-        "retries": tally.retries,
-        "retried_for": tally.last_retry,
-        "dropped": tally.dropped,
-    });
-    report.add(name, figures);
-    report.faults.extend(
-        tally.first_drop.map(|problem| {
-            format!("{} {name} were dropped, the first {problem:.600}", tally.dropped)
-        }),
-    );
 }

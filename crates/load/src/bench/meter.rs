@@ -1,29 +1,78 @@
 //! Reads what the system under test uses: CPU, memory, stored bytes and object requests.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::future::join_all;
 use itertools::Itertools;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
+use tokio::time::Instant;
 
 use super::Args;
+use crate::data::now_ns;
+use crate::send::Latencies;
 
 /// Tempo and Mimir keep a compacted block for hours, with one of these files in it. It is no part of a month's storage.
 const DEAD_BLOCK_MARKS: [&str; 2] = ["meta.compacted.json", "deletion-mark.json"];
 /// A paused node must not stall the timeline.
 const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
 
-#[derive(Clone, Copy, Default)]
-pub struct Usage {
-    /// Since the first reading.
-    pub cpu_s: f64,
-    pub memory_bytes: f64,
-    pub peak_memory_bytes: f64,
-    /// The most processes that were seen at once. With none, nothing was measured.
-    pub processes: usize,
+/// A node that does not answer is taken to be paused, and to hold its memory, for this long.
+const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const STATS_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What a process used over some time.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct ProcessUse {
+    pub cpu_ms: u64,
+    /// The most that was seen.
+    pub memory_bytes: u64,
+    /// What a Treering node wrote to its databases' logs.
+    pub log_bytes: u64,
+}
+
+impl ProcessUse {
+    /// Adds another stretch of the same process's time.
+    pub fn add(&mut self, other: &Self) {
+        self.cpu_ms += other.cpu_ms;
+        self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
+        self.log_bytes += other.log_bytes;
+    }
+
+    pub fn cpu_s(&self) -> f64 {
+        self.cpu_ms as f64 / 1000.0
+    }
+
+    fn since(self, earlier: Self) -> Self {
+        Self {
+            cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms),
+            log_bytes: self.log_bytes.saturating_sub(earlier.log_bytes),
+            ..self
+        }
+    }
+}
+
+/// Of different processes, at the same time.
+impl<'a> std::iter::Sum<&'a Self> for ProcessUse {
+    fn sum<I: Iterator<Item = &'a Self>>(processes: I) -> Self {
+        processes.fold(Self::default(), |sum, process| Self {
+            cpu_ms: sum.cpu_ms + process.cpu_ms,
+            memory_bytes: sum.memory_bytes + process.memory_bytes,
+            log_bytes: sum.log_bytes + process.log_bytes,
+        })
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Reading {
+    /// Since the process started.
+    total: ProcessUse,
+    started_s: Option<f64>,
+    at: Instant,
 }
 
 pub struct ProcessMeter {
@@ -31,8 +80,9 @@ pub struct ProcessMeter {
     urls: Vec<String>,
     client: reqwest::Client,
     system: System,
-    last_cpu_s: Option<HashMap<String, f64>>,
-    usage: Usage,
+    last: HashMap<String, Reading>,
+    /// When the first reading was taken.
+    began_s: Option<f64>,
 }
 
 impl ProcessMeter {
@@ -40,66 +90,175 @@ impl ProcessMeter {
     pub fn new(pids: &[u32], urls: impl Iterator<Item = String>, client: reqwest::Client) -> Self {
         let urls = if pids.is_empty() { urls.unique().collect() } else { Vec::new() };
         let pids = pids.iter().unique().map(|&pid| Pid::from_u32(pid)).collect();
-        Self {
-            pids,
-            urls,
-            client,
-            system: System::new(),
-            last_cpu_s: None,
-            usage: Usage::default(),
-        }
+        Self { pids, urls, client, system: System::new(), last: HashMap::new(), began_s: None }
     }
 
-    pub async fn read(&mut self) -> Usage {
+    /// What each live process has used since the last reading. The first one only sets the baseline.
+    pub async fn read(&mut self) -> BTreeMap<String, ProcessUse> {
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&self.pids), true, wanted);
         let local = self.pids.iter().filter_map(|pid| {
             let process = self.system.process(*pid)?;
+            let (cpu_ms, memory_bytes) = (process.accumulated_cpu_time(), process.memory());
+            let total = ProcessUse { cpu_ms, memory_bytes, log_bytes: 0 };
             Some((
                 pid.to_string(),
-                process.accumulated_cpu_time() as f64 / 1000.0,
-                process.memory() as f64,
+                Ok(Some(Reading { total, started_s: None, at: Instant::now() })),
             ))
         });
-        let remote =
-            futures::future::join_all(self.urls.iter().map(|url| scrape(&self.client, url))).await;
-        let readings = local.chain(remote.into_iter().flatten()).collect_vec();
+        let remote = join_all(self.urls.iter().map(|url| scrape(&self.client, url))).await;
+        let readings = local.chain(self.urls.iter().cloned().zip(remote)).collect_vec();
 
-        let first_reading = self.last_cpu_s.is_none();
-        let last_cpu_s = self.last_cpu_s.get_or_insert_default();
-        self.usage.memory_bytes = readings.iter().map(|(_, _, bytes)| bytes).sum();
-        self.usage.peak_memory_bytes = self.usage.peak_memory_bytes.max(self.usage.memory_bytes);
-        self.usage.processes = self.usage.processes.max(readings.len());
-        for (process, cpu_s, _) in readings {
-            // A process that joined or restarted has used all of its time during the run.
-            let earlier_s = last_cpu_s
-                .insert(process, cpu_s)
-                .filter(|earlier_s| *earlier_s <= cpu_s)
-                .unwrap_or(0.0);
-            self.usage.cpu_s += if first_reading { 0.0 } else { cpu_s - earlier_s };
+        let is_first = self.began_s.is_none();
+        let began_s = *self.began_s.get_or_insert(now_ns() as f64 / 1e9);
+        let mut uses = BTreeMap::new();
+        for (name, reading) in readings {
+            let used = match reading {
+                Ok(Some(now)) => match self.last.insert(name.clone(), now) {
+                    Some(last) if now.is_of_same_process(&last) => now.total.since(last.total),
+                    None if is_first
+                        || now.started_s.is_some_and(|time_s| time_s + 2.0 < began_s) =>
+                    {
+                        now.total.since(now.total)
+                    }
+                    // A process that joined or restarted has used all of its time during the run.
+                    _ => now.total,
+                },
+                Err(error) if error.is_timeout() => match self.last.get(&name) {
+                    Some(last) if last.at.elapsed() < LONGEST_PAUSE => last.total.since(last.total),
+                    _ => continue,
+                },
+                _ => continue,
+            };
+            uses.insert(name, used);
         }
-        self.usage
+        uses
     }
 }
 
-async fn scrape(client: &reqwest::Client, url: &str) -> Option<(String, f64, f64)> {
-    let text = client
-        .get(format!("{url}/metrics"))
-        .timeout(SCRAPE_TIMEOUT)
-        .send()
-        .await
-        .ok()?
-        .text()
-        .await
-        .ok()?;
-    let value = |name: &str| {
+impl Reading {
+    fn is_of_same_process(&self, earlier: &Self) -> bool {
+        // A start time is worked out from the boot time, which wavers, and jumps when the clock is set.
+        let was_just_seen = self.at - earlier.at < Duration::from_millis(1500);
+        let moved_s = self.started_s.zip(earlier.started_s).map_or(0.0, |(now, then)| now - then);
+        self.total.cpu_ms >= earlier.total.cpu_ms && (moved_s.abs() < 2.0 || was_just_seen)
+    }
+}
+
+async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<Reading>> {
+    let request = client.get(format!("{url}/metrics")).timeout(SCRAPE_TIMEOUT);
+    let text = request.send().await?.text().await?;
+    let value = |name: &str| -> Option<f64> {
         text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     };
-    Some((
-        url.to_owned(),
-        value("process_cpu_seconds_total")?,
-        value("process_resident_memory_bytes")?,
-    ))
+    let process = value("process_cpu_seconds_total").zip(value("process_resident_memory_bytes"));
+    Ok(process.map(|(cpu_s, memory_bytes)| Reading {
+        total: ProcessUse {
+            cpu_ms: (cpu_s * 1000.0).round() as u64,
+            memory_bytes: memory_bytes as u64,
+            log_bytes: value("treering_log_bytes_total").unwrap_or(0.0) as u64,
+        },
+        started_s: value("process_start_time_seconds"),
+        at: Instant::now(),
+    }))
+}
+
+/// What one `treering store` did over some time.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct StoreUse {
+    pub counts: StoreCounts,
+    pub process: ProcessUse,
+    pub cores_available: usize,
+    /// The least and the most that it adds to a request on purpose.
+    pub latency_ms: (f64, f64),
+    /// What it added beyond that.
+    pub own_delays: Latencies,
+    /// How long request bodies took to arrive.
+    pub uploads: Latencies,
+}
+
+impl StoreUse {
+    pub fn add(&mut self, other: &Self) {
+        self.counts = self.counts.plus(1.0, other.counts);
+        self.process.add(&other.process);
+        (self.cores_available, self.latency_ms) = (other.cores_available, other.latency_ms);
+        self.own_delays.add(&other.own_delays);
+        self.uploads.add(&other.uploads);
+    }
+}
+
+/// The rest of a store's `/_stats`.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct StoreEffort {
+    cpu_ms: u64,
+    memory_bytes: u64,
+    cores: usize,
+    latency_ms: (f64, f64),
+    own_delay_micros: Latencies,
+    upload_micros: Latencies,
+}
+
+pub struct StoreMeter {
+    client: reqwest::Client,
+    /// Each store's totals.
+    last: BTreeMap<String, StoreUse>,
+}
+
+impl StoreMeter {
+    pub async fn start(urls: &[String], client: reqwest::Client) -> anyhow::Result<Self> {
+        let mut meter = Self { client, last: BTreeMap::new() };
+        for url in urls {
+            meter.last.insert(url.clone(), meter.totals(url, STATS_TIMEOUT).await?);
+        }
+        Ok(meter)
+    }
+
+    async fn totals(&self, url: &str, timeout: Duration) -> anyhow::Result<StoreUse> {
+        let stats: serde_json::Value = read_stats(url, "", timeout, &self.client).await?;
+        let effort: StoreEffort = serde_json::from_value(stats.clone())?;
+        let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
+        Ok(StoreUse {
+            counts: serde_json::from_value(stats)?,
+            process: ProcessUse { cpu_ms, memory_bytes, log_bytes: 0 },
+            cores_available: effort.cores,
+            latency_ms: effort.latency_ms,
+            own_delays: effort.own_delay_micros,
+            uploads: effort.upload_micros,
+        })
+    }
+
+    /// What each store has done since it was last read. One that is slow to answer catches up in a later reading.
+    pub async fn read(&mut self) -> BTreeMap<String, StoreUse> {
+        let totals = join_all(self.last.keys().map(|url| self.totals(url, SCRAPE_TIMEOUT))).await;
+        let changes = self.last.iter_mut().zip(totals).filter_map(|((url, last), now)| {
+            let now = now.ok()?;
+            let earlier = std::mem::replace(last, now.clone());
+            let restarted =
+                now.counts.get + now.counts.put < earlier.counts.get + earlier.counts.put;
+            let earlier = if restarted { StoreUse::default() } else { earlier };
+            let used = StoreUse {
+                counts: now.counts.plus(-1.0, earlier.counts),
+                process: now.process.since(earlier.process),
+                own_delays: now.own_delays.since(&earlier.own_delays),
+                uploads: now.uploads.since(&earlier.uploads),
+                ..now
+            };
+            Some((url.clone(), used))
+        });
+        changes.collect()
+    }
+}
+
+async fn read_stats<T: DeserializeOwned>(
+    url: &str,
+    key_part: &str,
+    timeout: Duration,
+    client: &reqwest::Client,
+) -> anyhow::Result<T> {
+    let request = client.get(format!("{url}/_stats")).query(&[("key_contains", key_part)]);
+    let reply = async { request.timeout(timeout).send().await?.error_for_status()?.json().await };
+    reply.await.with_context(|| format!("reading {url}/_stats"))
 }
 
 /// The local store's `/_stats`.
@@ -112,6 +271,7 @@ pub struct StoreCounts {
     pub list: f64,
     pub bytes_stored: f64,
     pub bytes_read: f64,
+    pub bytes_written: f64,
 }
 
 impl StoreCounts {
@@ -124,6 +284,7 @@ impl StoreCounts {
             list: self.list + factor * other.list,
             bytes_stored: self.bytes_stored + factor * other.bytes_stored,
             bytes_read: self.bytes_read + factor * other.bytes_read,
+            bytes_written: self.bytes_written + factor * other.bytes_written,
         }
     }
 }
@@ -136,21 +297,15 @@ pub async fn read_stores(
 ) -> anyhow::Result<StoreCounts> {
     let mut counts = StoreCounts::default();
     for url in urls {
-        let request = client.get(format!("{url}/_stats")).query(&[("key_contains", key_part)]);
-        let reply = async {
-            request.timeout(Duration::from_secs(30)).send().await?.error_for_status()?.json().await
-        };
-        counts = counts.plus(1.0, reply.await.with_context(|| format!("reading {url}/_stats"))?);
+        counts = counts.plus(1.0, read_stats(url, key_part, STATS_TIMEOUT, client).await?);
     }
     Ok(counts)
 }
 
-/// The stores' counts, with the directories' sizes added to the stored bytes.
-pub async fn read_store(args: &Args, client: &reqwest::Client) -> anyhow::Result<StoreCounts> {
-    let mut counts = read_stores(&args.store_url, "", client).await?;
-    counts.bytes_stored +=
-        args.data_dir.iter().map(directory_bytes).sum::<anyhow::Result<u64>>()? as f64;
-    Ok(counts)
+/// What the stores and the directories hold.
+pub async fn stored_bytes(args: &Args, client: &reqwest::Client) -> anyhow::Result<f64> {
+    let in_directories = args.data_dir.iter().map(directory_bytes).sum::<anyhow::Result<u64>>()?;
+    Ok(read_stores(&args.store_url, "", client).await?.bytes_stored + in_directories as f64)
 }
 
 fn directory_bytes(directory: &PathBuf) -> anyhow::Result<u64> {

@@ -3,62 +3,72 @@
 mod args;
 mod bill;
 mod ingest;
+mod meeting;
 mod meter;
 mod queries;
+mod record;
 mod report;
+mod summary;
+mod timeline;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
-use itertools::Itertools;
+use parking_lot::Mutex;
 use reqwest::header::HeaderMap;
 use serde_json::json;
 use tokio::task::JoinSet;
 
+use crate::clock::Clock;
 use crate::data::{SECOND_NS, SERIES_PER_POD, Signal, World};
+use crate::send::Protocol;
 use crate::target::{self, Pool};
 pub use args::Args;
 use args::Step;
+use record::Record;
 use report::Report;
 
 struct Bench {
     args: Args,
     world: Arc<World>,
     end_ns: i64,
-    headers: HeaderMap,
+    clock: Clock,
     client: reqwest::Client,
-    /// Where each signal's queries go.
-    pools: Vec<(Signal, Arc<Pool>)>,
+    /// By their addresses, and whether they speak gRPC. Signals share them, and so their health checks.
+    pools: BTreeMap<(Vec<String>, bool), Arc<Pool>>,
+    record: Mutex<Record>,
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let (bench, mut report, mut health_checks) =
-        (Bench::new(args.complete()?)?, Report::default(), JoinSet::new());
-    let (args, spec) = (&bench.args, &bench.world.spec);
-    for (_, pool) in &bench.pools {
-        let probes = pool.urls().map(|url| {
-            pool.client.get(format!("{url}/ready")).timeout(Duration::from_secs(10)).send().boxed()
-        });
-        futures::future::select_ok(probes).await.context("none of the addresses answers")?;
-        pool.watch_health(&mut health_checks);
-    }
-    let start = jiff::Timestamp::from_second(spec.start_ns / SECOND_NS)?.to_string();
-    report.add("data", json!({"start": start, "services": bench.world.services.len(), "series": spec.pods * SERIES_PER_POD}));
-    if args.steps.contains(&Step::Send) {
-        bench.ingest(&mut report).await?;
-    }
-    if args.steps.contains(&Step::Audit) {
-        bench.audit(&mut report).await?;
-    }
-    if args.steps.contains(&Step::Queries) {
-        bench.suite(&mut report).await?;
+    // A virtual machine may take back whatever is freed, and need 4 s a GB to supply it again.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, -1);
+    let mut report = Report::default();
+    let record = if args.report.is_empty() {
+        let bench = Bench::new(args.clone().complete()?)?;
+        bench.take_steps(&mut report).await?;
+        bench.record.into_inner()
+    } else {
+        let record = Record::read(&args.report)?;
+        record.report_sending(&args.phase, &mut report);
+        record.run.signals.iter().for_each(|&signal| record.report_audit(signal, &mut report));
+        if !record.is_sent() {
+            report.faults.push("not every part's file shows that it sent everything".to_owned());
+        }
+        record.report_verdict(&mut report);
+        record
+    };
+    let write = |path: &std::path::Path, text: String| {
+        std::fs::write(path, text).with_context(|| format!("writing {}", path.display()))
+    };
+    if let Some(path) = &args.timeline {
+        write(path, timeline::csv(&record))?;
     }
     if let Some(path) = &args.json {
         report.groups.insert("faults".to_owned(), json!(report.faults));
-        std::fs::write(path, serde_json::to_string_pretty(&report.groups)?)
-            .with_context(|| format!("writing {}", path.display()))?;
+        write(path, serde_json::to_string_pretty(&report.groups)?)?;
     }
     anyhow::ensure!(
         report.faults.is_empty(),
@@ -72,26 +82,63 @@ impl Bench {
     fn new(args: Args) -> anyhow::Result<Self> {
         let headers: HeaderMap = args.header.iter().cloned().collect();
         let client = target::client().default_headers(headers.clone()).build()?;
-        let pool =
-            |&signal: &Signal| anyhow::Ok((signal, Pool::new(args.urls(signal), &headers, false)?));
-        let pools = args.signals.iter().map(pool).try_collect()?;
+        let mut pools = BTreeMap::new();
+        for &signal in &args.signals {
+            for (urls, grpc) in [(args.urls(signal).to_vec(), false), write_pool_key(&args, signal)]
+            {
+                let pool = Pool::new(&urls, &headers, grpc)?;
+                pools.insert((urls, grpc), pool);
+            }
+        }
         let world = Arc::new(World::new(args.spec()));
-        Ok(Self {
-            end_ns: world.spec.start_ns + args.duration_ns(),
-            args,
-            world,
-            headers,
-            client,
-            pools,
-        })
+        let record = Record::create(args.run(&world.spec), args.record.as_deref())?;
+        let (end_ns, clock) = (record.run.data_ns.end, Clock::start());
+        Ok(Self { args, world, end_ns, clock, client, pools, record: Mutex::new(record) })
     }
 
-    fn pool(&self, signal: Signal) -> &Arc<Pool> {
-        &self
-            .pools
-            .iter()
-            .find(|(own, _)| *own == signal)
-            .expect("only the chosen signals are asked about")
-            .1
+    async fn take_steps(&self, report: &mut Report) -> anyhow::Result<()> {
+        let (args, spec, mut health_checks) = (&self.args, &self.world.spec, JoinSet::new());
+        self.pools.values().for_each(|pool| pool.watch_health(&mut health_checks));
+        for pool in args.signals.iter().map(|&signal| self.pool(signal)) {
+            let probes = pool.urls().map(|url| {
+                pool.client
+                    .get(format!("{url}/ready"))
+                    .timeout(Duration::from_secs(10))
+                    .send()
+                    .boxed()
+            });
+            futures::future::select_ok(probes).await.context("none of the addresses answers")?;
+        }
+        let start = jiff::Timestamp::from_second(spec.start_ns / SECOND_NS)?.to_string();
+        report.add("data", json!({"start": start, "services": self.world.services.len(), "series": spec.pods * SERIES_PER_POD}));
+        let sends = args.steps.contains(&Step::Send);
+        if sends {
+            let outcome = self.ingest().await;
+            self.record.lock().report_sending(&args.phase, report);
+            outcome?;
+        }
+        if args.steps.contains(&Step::Audit) {
+            self.audit(report).await?;
+        }
+        if sends && args.part.of == 1 && !args.flat_out {
+            self.record.lock().report_verdict(report);
+        }
+        if args.steps.contains(&Step::Queries) {
+            self.suite(report).await?;
+        }
+        Ok(())
     }
+
+    /// Where a signal's queries go.
+    fn pool(&self, signal: Signal) -> &Arc<Pool> {
+        &self.pools[&(self.args.urls(signal).to_vec(), false)]
+    }
+
+    fn write_pool(&self, signal: Signal) -> &Arc<Pool> {
+        &self.pools[&write_pool_key(&self.args, signal)]
+    }
+}
+
+fn write_pool_key(args: &Args, signal: Signal) -> (Vec<String>, bool) {
+    (args.write_urls(signal).to_vec(), args.protocols[signal as usize] == Protocol::OtlpGrpc)
 }

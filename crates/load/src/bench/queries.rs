@@ -5,51 +5,73 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::StreamExt;
-use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::task::{JoinSet, spawn_blocking};
+use tokio::time::MissedTickBehavior;
 
 use super::Bench;
 use super::args::Caches;
+use super::meeting::Meeting;
 use super::meter::read_stores;
+use super::record::{Audit, Entry, Second};
 use super::report::Report;
 use crate::check::{self, Ask, DASHBOARD, Question, SUITE, Scope, Verdict};
 use crate::data::{Random, SECOND_NS, Signal, now_ns};
 use crate::send::{Latencies, Sender};
 
 const DASHBOARD_WINDOW_NS: i64 = 300 * SECOND_NS;
-const AUDIT_QUERIES_IN_FLIGHT: usize = 4;
+const AUDIT_QUERIES_PER_ADDRESS: usize = 2;
+const FEWEST_AUDIT_QUERIES: usize = 4;
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Verdicts {
     pub latencies: Latencies,
-    /// The latencies since the timeline last took them.
-    pub recent: Latencies,
-    pub failed: u64,
+    /// Of those that failed, which are among the others too.
+    pub failed: Latencies,
     pub wrong: u64,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     first_failed: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     first_wrong: Option<String>,
 }
 
+impl From<(Duration, Verdict)> for Verdicts {
+    fn from((latency, verdict): (Duration, Verdict)) -> Self {
+        let mut verdicts = Self::default();
+        verdicts.latencies.record(latency);
+        match verdict {
+            Verdict::Right => {}
+            Verdict::Failed(problem) => {
+                (verdicts.failed, verdicts.first_failed) =
+                    (verdicts.latencies.clone(), Some(problem));
+            }
+            Verdict::Wrong(problem) => (verdicts.wrong, verdicts.first_wrong) = (1, Some(problem)),
+        }
+        verdicts
+    }
+}
+
 impl Verdicts {
-    fn add(&mut self, (latency, verdict): (Duration, Verdict)) {
-        self.latencies.record(latency);
-        self.recent.record(latency);
-        let (count, first, problem) = match verdict {
-            Verdict::Right => return,
-            Verdict::Failed(problem) => (&mut self.failed, &mut self.first_failed, problem),
-            Verdict::Wrong(problem) => (&mut self.wrong, &mut self.first_wrong, problem),
-        };
-        *count += 1;
-        first.get_or_insert(problem);
+    pub fn add(&mut self, other: &Self) {
+        self.latencies.add(&other.latencies);
+        self.failed.add(&other.failed);
+        self.wrong += other.wrong;
+        self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
+        self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.latencies.count() == 0
     }
 
     /// Adds these verdicts, beside `figures`, to the report.
     pub fn report(&self, name: &str, mut figures: Value, report: &mut Report) {
+        let failed = self.failed.count();
         figures["ms"] = self.latencies.summary();
-        figures["right"] = (self.latencies.count() - self.failed - self.wrong).into();
+        figures["right"] = self.latencies.count().saturating_sub(failed + self.wrong).into();
         for (kind, count, first) in
-            [("failed", self.failed, &self.first_failed), ("wrong", self.wrong, &self.first_wrong)]
+            [("failed", failed, &self.first_failed), ("wrong", self.wrong, &self.first_wrong)]
         {
             if let Some(problem) = first {
                 figures[kind] = count.into();
@@ -81,59 +103,93 @@ impl Bench {
     pub(super) async fn dashboards(
         &self,
         senders: &[Arc<Sender>],
-        verdicts: &Arc<Mutex<Verdicts>>,
-    ) {
+        meeting: &Meeting,
+    ) -> anyhow::Result<()> {
         if self.args.dashboards == 0 || self.args.flat_out {
-            return;
+            return Ok(());
         }
-        let panels = DASHBOARD.iter().filter_map(|(_, signal, ask)| {
-            Some((senders.iter().find(|sender| sender.plan.signal == *signal)?, *ask))
-        });
+        if !self.args.knows_all_parts() {
+            eprintln!("no dashboards are loaded: a part can only check them with --meet");
+            return Ok(());
+        }
+        let mut panels =
+            DASHBOARD.iter().filter(|(_, signal, _)| self.args.signals.contains(signal)).cycle();
         let (mut ticks, mut asking) =
             (tokio::time::interval(Duration::from_secs(1) / self.args.dashboards), JoinSet::new());
-        for (sender, ask) in panels
-            .cycle()
-            .take_while(|_| senders.iter().any(|sender| sender.answered_ns() < self.end_ns))
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let record = |(unix_s, dashboards)| {
+            self.record
+                .lock()
+                .add(Entry::Second(unix_s, Second { dashboards, ..Second::default() }))
+        };
+        while senders.iter().any(|sender| sender.answered_ns() < self.end_ns)
+            && let Some(&(_, signal, ask)) = panels.next()
         {
             ticks.tick().await;
-            while asking.try_join_next().is_some() {}
-            let end_ns =
-                (sender.answered_ns() - 1 - self.args.dashboard_lag_ns()) / SECOND_NS * SECOND_NS;
+            while let Some(answered) = asking.try_join_next() {
+                record(answered?)?;
+            }
+            let end_ns = (meeting.answered_ns(signal) - 1 - self.args.dashboard_lag_ns())
+                / SECOND_NS
+                * SECOND_NS;
             let window_ns = self.world.spec.start_ns.max(end_ns - DASHBOARD_WINDOW_NS)..end_ns;
             if !window_ns.is_empty() {
-                let scope = Scope { window_ns, ..self.scope(sender.plan.signal) };
-                let (pool, verdicts) = (self.pool(sender.plan.signal).clone(), verdicts.clone());
-                asking.spawn(async move {
-                    let verdict = prepare(scope, ask).await.ask(&pool).await;
-                    verdicts.lock().add(verdict);
-                });
+                let scope = Scope { window_ns, ..self.scope(signal) };
+                let (pool, unix_s) = (self.pool(signal).clone(), self.clock.second());
+                asking.spawn(
+                    async move { (unix_s, prepare(scope, ask).await.ask(&pool).await.into()) },
+                );
             }
         }
-        asking.join_all().await;
+        asking.join_all().await.into_iter().try_for_each(record)
     }
 
     pub(super) async fn audit(&self, report: &mut Report) -> anyhow::Result<()> {
-        for &signal in &self.args.signals {
+        let part = self.args.part;
+        // Working out one signal's answers overlaps with asking about another.
+        let prepared = self.args.signals.iter().map(|&signal| {
             let mut scope = self.scope(signal);
-            let questions = spawn_blocking(move || check::audit(&mut scope, signal)).await?;
-            let (mut verdicts, mut counted) = (Verdicts::default(), 0);
-            let asked = questions.iter().map(|question| question.ask(self.pool(signal)));
-            let answers: Vec<_> = futures::stream::iter(Vec::from_iter(asked))
-                .buffered(AUDIT_QUERIES_IN_FLIGHT)
-                .collect()
-                .await;
-            for (question, answer) in questions.iter().zip(answers) {
-                counted += if matches!(answer.1, Verdict::Right) { question.counts } else { 0 };
-                verdicts.add(answer);
-            }
-            let expected: u64 = questions.iter().map(|question| question.counts).sum();
-            verdicts.report(
-                &format!("audit of {}", signal.records()),
-                json!({"expected": expected, "found_exactly": counted}),
-                report,
-            );
+            (signal, spawn_blocking(move || check::audit(&mut scope, signal, part)))
+        });
+        for (signal, questions) in Vec::from_iter(prepared) {
+            let began_ns = self.clock.now_ns();
+            let mut audit = self.ask_audit(questions.await?, signal).await?;
+            audit.seconds = self.clock.since(began_ns).as_secs_f64();
+            let mut record = self.record.lock();
+            record.add(Entry::Audited { part: part.number, of: part.of, signal, audit })?;
+            record.report_audit(signal, report);
         }
         Ok(())
+    }
+
+    async fn ask_audit(&self, questions: Vec<Question>, signal: Signal) -> anyhow::Result<Audit> {
+        let (pool, parts) = (self.pool(signal), self.args.part.of);
+        pool.check_all().await;
+        let usual = FEWEST_AUDIT_QUERIES.max(AUDIT_QUERIES_PER_ADDRESS * pool.healthy_count());
+        let in_flight = self.args.audit_in_flight.map_or(usual, |count| count as usize);
+        let expected = questions.iter().map(|question| question.counts).sum();
+        let (mut audit, mut left) = (Audit { expected, ..Audit::default() }, questions);
+        // A busy node may refuse a query, so those that fail get a second turn, alone. A wrong answer never does.
+        for (in_flight, is_last_turn) in [(in_flight.div_ceil(parts), false), (1, true)] {
+            let asked = std::mem::take(&mut left).into_iter().map(|question| {
+                let pool = pool.clone();
+                tokio::spawn(async move { (question.ask(&pool).await, question) })
+            });
+            let mut answers = futures::stream::iter(asked).buffer_unordered(in_flight);
+            while let Some((answer, question)) = answers.next().await.transpose()? {
+                match answer.1 {
+                    Verdict::Failed(_) if !is_last_turn => {
+                        audit.asked_again += 1;
+                        left.push(question);
+                        continue;
+                    }
+                    Verdict::Right => audit.found_exactly += question.counts,
+                    _ => {}
+                }
+                audit.verdicts.add(&answer.into());
+            }
+        }
+        Ok(audit)
     }
 
     async fn set_up_caches(&self, question: &mut Question, signal: Signal) -> anyhow::Result<()> {
@@ -172,7 +228,7 @@ impl Bench {
                     used.get + used.head + used.list,
                     used.bytes_read,
                 ));
-                verdicts.add(answer);
+                verdicts.add(&answer.into());
             }
             let mut figures = json!({"first_ms": costs[0].0});
             if counting {

@@ -12,7 +12,7 @@ pub struct Report {
 
 impl Report {
     pub fn add(&mut self, name: &str, figures: Value) {
-        println!("{name:<34}{}", show(&figures));
+        println!("{name:<33} {}", show(&figures));
         self.groups.insert(name.to_owned(), figures);
     }
 }
@@ -32,7 +32,7 @@ fn show(value: &Value) -> String {
             number if number.abs() >= 10.0 => format!("{number:.1}"),
             number => format!("{number:.2}"),
         },
-        Value::String(text) => format!("{:.300}", text.trim()),
+        Value::String(text) => format!("{:.600}", text.trim()),
         other => other.to_string(),
     }
 }

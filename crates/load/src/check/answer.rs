@@ -13,6 +13,8 @@ use serde_json::Value;
 
 /// Sums may be taken in any order.
 const ROUNDING: f64 = 1e-9;
+/// More than any dashboard has.
+const MOST_ROWS_SHOWN: usize = 500;
 /// The labels that tell one pod's series apart, in every write protocol.
 pub const SERIES_LABELS: [&str; 6] = ["__name__", "code", "le", "method", "operation", "route"];
 
@@ -62,19 +64,51 @@ impl Expected {
         self.required.0.values().sum()
     }
 
+    /// A table of what was expected and what came, with the rows that differ first.
+    pub fn beside(&self, answer: &Answer) -> String {
+        let names: BTreeSet<_> = self.required.0.keys().chain(answer.0.keys()).collect();
+        let rows = names.iter().map(|&name| {
+            let (wanted, got) = (self.required.0.get(name), answer.0.get(name));
+            let agrees = got.is_some_and(|&got| self.allows(name, got));
+            let [wanted, got] =
+                [wanted, got].map(|number| number.map_or("none".into(), f64::to_string));
+            (
+                agrees,
+                format!(
+                    "  {} expected {wanted}, actual {got}: {name:.400}",
+                    if agrees { ' ' } else { '!' }
+                ),
+            )
+        });
+        let rows = rows.sorted_by_key(|(agrees, _)| *agrees).map(|(_, row)| row);
+        let more = names
+            .len()
+            .checked_sub(MOST_ROWS_SHOWN + 1)
+            .map(|more| format!("    and {} more", more + 1));
+        rows.take(MOST_ROWS_SHOWN).chain(more).join("\n")
+    }
+
+    fn wanted(&self, name: &str) -> Option<f64> {
+        self.required.0.get(name).copied().or(self.optional.contains(name).then_some(1.0))
+    }
+
+    fn allows(&self, name: &str, got: f64) -> bool {
+        self.wanted(name).is_some_and(|wanted| {
+            let allowance =
+                if self.exact { 0.0 } else { (ROUNDING * wanted.abs()).clamp(ROUNDING, 0.5) };
+            let is_close = |number: &f64| (got - number).abs() <= allowance;
+            is_close(&wanted) || self.equally_right.get(name).is_some_and(is_close)
+        })
+    }
+
     pub fn check(&self, answer: &Answer) -> anyhow::Result<()> {
         let sizes =
             || format!("{} results where {} were expected", answer.0.len(), self.required.0.len());
         for (name, &got) in &answer.0 {
-            let wanted =
-                self.required.0.get(name).copied().or(self.optional.contains(name).then_some(1.0));
-            let wanted = wanted.with_context(|| {
+            let wanted = self.wanted(name).with_context(|| {
                 format!("{name:.400} = {got} should not be there ({})", sizes())
             })?;
-            let allowance =
-                if self.exact { 0.0 } else { (ROUNDING * wanted.abs()).clamp(ROUNDING, 0.5) };
-            let is_close = |number: &f64| (got - number).abs() <= allowance;
-            if !is_close(&wanted) && !self.equally_right.get(name).is_some_and(is_close) {
+            if !self.allows(name, got) {
                 bail!("{name:.400} is {got}, not {wanted}");
             }
         }
@@ -285,6 +319,15 @@ mod tests {
         ] {
             assert!(check(&expected, lines).unwrap_err().to_string().contains(cause));
         }
+    }
+
+    #[test]
+    fn a_wrong_answer_is_shown_beside_the_expected_one_with_the_differences_first() {
+        let expected: Expected = ["a", "b"].map(String::from).into_iter().collect();
+        assert_eq!(
+            expected.beside(&["a", "c"].map(String::from).into_iter().collect()),
+            "  ! expected 1, actual none: b\n  ! expected none, actual 1: c\n    expected 1, actual 1: a"
+        );
     }
 
     #[test]

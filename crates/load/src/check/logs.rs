@@ -8,13 +8,14 @@ use rayon::prelude::*;
 use super::answer::{Expected, Format, point};
 use super::{Question, Scope, left_open, rfc3339};
 use crate::data::{Line, MILLISECOND_NS, SECOND_NS, Service};
-use crate::send::Protocol;
+use crate::send::{Part, Protocol};
 use crate::target::Product;
 
 const PAGE_LINES: usize = 100;
 const SEARCH_PHRASE: &str = "circuit breaker is open";
 /// A search covers about this many lines, so that its answer can be recomputed in a moment.
 const SEARCHED_LINES: u64 = 2_000_000;
+const STREAMS_PER_COUNT: usize = 5000;
 
 fn service_label(scope: &Scope) -> &'static str {
     if scope.product == Product::Victoria && scope.protocol != Protocol::Loki {
@@ -81,16 +82,23 @@ fn newest_page(
     let world = &scope.world;
     let of_slot = |&slot: &usize| {
         let mut line = Line::default();
-        let matches = world.lines(slot).within(window_ns).rev().filter_map(move |number| {
-            world.line(slot, number, &mut line);
-            phrase
-                .is_none_or(|phrase| line.text.contains(phrase))
-                .then(|| (line.time_ns, entry(&line)))
+        let numbers = world.lines(slot).within(window_ns).rev().filter(move |&number| {
+            phrase.is_none_or(|phrase| {
+                world.line(slot, number, &mut line);
+                line.text.contains(phrase)
+            })
         });
-        matches.take(PAGE_LINES)
+        numbers
+            .take(PAGE_LINES)
+            .map(move |number| (world.lines(slot).time_ns(number), slot, number))
     };
     let lines: Vec<_> = world.services[service].slots.par_iter().flat_map_iter(of_slot).collect();
-    let expected = lines.into_iter().k_largest(PAGE_LINES).map(|(_, entry)| entry).collect();
+    let mut line = Line::default();
+    let written = |(_, slot, number)| {
+        world.line(slot, number, &mut line);
+        entry(&line)
+    };
+    let expected = lines.into_iter().k_largest(PAGE_LINES).map(written).collect();
     page(scope, &(service..service + 1), phrase, window_ns, expected)
 }
 
@@ -177,8 +185,9 @@ pub fn count_by_service(scope: &mut Scope) -> Question {
     count(scope, &(0..scope.world.services.len()), &(start + skipped_s * SECOND_NS..end))
 }
 
-pub fn count_all(scope: &Scope) -> Vec<Question> {
-    let pieces = scope.slices(i64::MAX).cartesian_product(scope.service_groups());
+pub fn count_all(scope: &Scope, part: Part) -> Vec<Question> {
+    let pieces = scope.slices(i64::MAX).cartesian_product(scope.service_groups(STREAMS_PER_COUNT));
+    let pieces = part.share(pieces);
     pieces.map(|(slice_ns, services)| count(scope, &services, &slice_ns).counting()).collect()
 }
 

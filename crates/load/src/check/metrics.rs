@@ -9,6 +9,7 @@ use rayon::prelude::*;
 use super::answer::{Expected, Format, SERIES_LABELS, point};
 use super::{Question, Scope, left_open, seconds};
 use crate::data::{BUCKET_BOUNDS, MILLISECOND_NS, Pod, SECOND_NS, SERIES_PER_POD, Scrape, Series};
+use crate::send::Part;
 use crate::target::Product;
 
 const BUCKETS: &str = "http_request_duration_seconds_bucket";
@@ -17,6 +18,8 @@ const QUANTILE: f64 = 0.9;
 const LAST_DIGITS: f64 = 1e-13;
 /// A counting query reads at most about this many samples, well within every product's default limit.
 const SAMPLES_PER_COUNT: usize = 20_000_000;
+/// And at most this many series, unless one service has more even in one bucket of a histogram.
+const SERIES_PER_COUNT: usize = 280_000;
 
 /// A function of one series over a window: it gets the series' samples, as milliseconds and values, and those of them in it.
 type OverTime = fn(&[(i64, f64)], Range<usize>, Range<i64>) -> Option<f64>;
@@ -333,15 +336,30 @@ pub fn series(scope: &mut Scope) -> Question {
 
 /// Every raw sample of one pod, over up to 50 scrapes.
 pub fn one_pod(scope: &mut Scope) -> Question {
-    let slot = scope.random.below(scope.world.slot_count() as u64) as usize;
     let slices = scope.slices(50 * scope.world.spec.scrape_interval_ns).collect_vec();
-    let window_ns = &slices[scope.random.below(slices.len() as u64) as usize];
-    let mut pod = Pod::default();
-    scope.world.pod(slot, window_ns.end, &mut pod);
-    let scrapes = pods(scope, slot, left_open(window_ns))
-        .into_iter()
-        .flatten()
-        .filter(|scrape| scrape.pod.name == pod.name);
+    let mut draw = || {
+        let slot = scope.random.below(scope.world.slot_count() as u64) as usize;
+        let window_ns = &slices[scope.random.below(slices.len() as u64) as usize];
+        Some((pods(scope, slot, left_open(window_ns)).pop()?.pop()?.pod, window_ns))
+    };
+    // A surge's pods have no samples at first, and a tiny run may have none at all.
+    let (pod, window_ns) = (0..1000).find_map(|_| draw()).unwrap_or((Pod::default(), &slices[0]));
+    // Among thousands of pods, two of one service may have the same address.
+    let (world, mut other) = (&scope.world, Pod::default());
+    let had_address = |&&slot: &&usize| {
+        let mut time_ns = window_ns.start - world.spec.scrape_interval_ns;
+        while time_ns <= window_ns.end {
+            world.pod(slot, time_ns, &mut other);
+            if other.instance == pod.instance {
+                return true;
+            }
+            time_ns = other.life_ns.end;
+        }
+        false
+    };
+    let slots = world.services[pod.service].slots.iter().filter(had_address).collect_vec();
+    let scrapes = slots.into_iter().flat_map(|&slot| pods(scope, slot, left_open(window_ns)));
+    let scrapes = scrapes.flatten().filter(|scrape| scrape.pod.instance == pod.instance);
     let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {
         let Series { name, code, le, method, operation, route, .. } =
             scope.world.series(pod.service, index);
@@ -362,43 +380,81 @@ pub fn one_pod(scope: &mut Scope) -> Question {
     )
 }
 
+/// The series that one counting query covers.
+struct Counted {
+    services: Range<usize>,
+    /// Which of each pod's series.
+    indexes: Vec<usize>,
+    /// Set where a service has too many series to count all buckets at once.
+    le: Option<&'static str>,
+    slice_ns: Range<i64>,
+}
+
 /// Counts each metric apart, because `count_over_time` drops the name and would find the rest ambiguous.
-pub fn count_all(scope: &Scope) -> Vec<Question> {
+pub fn count_all(scope: &Scope, part: Part) -> Vec<Question> {
     let world = &scope.world;
     let metrics = (0..SERIES_PER_POD).into_group_map_by(|&index| world.series(0, index).name);
-    let mut questions = Vec::new();
-    for services in scope.service_groups() {
-        let pods: usize =
-            world.services[services.clone()].iter().map(|service| service.slots.len()).sum();
-        for indexes in metrics.values().sorted() {
-            let names = services
-                .clone()
-                .map(|service| world.series(service, indexes[0]).name)
-                .unique()
-                .join("|");
-            let scrapes = (SAMPLES_PER_COUNT / (pods * indexes.len())) as i64;
-            for slice_ns in scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns)) {
-                let counts = world.services[services.clone()].iter().map(|service| {
-                    let scrapes = service.slots.iter().flat_map(|&slot| {
-                        world.scrapes(slot, &scope.sent(left_open(&slice_ns))).try_len()
-                    });
-                    (
-                        point([&*service.job], slice_ns.end / MILLISECOND_NS),
-                        (scrapes.sum::<usize>() * indexes.len()) as f64,
-                    )
-                });
-                let (jobs, range) =
-                    (jobs(scope, &services), seconds(slice_ns.end - slice_ns.start));
-                let query = format!(
-                    "sum by (job) (count_over_time({{__name__=~\"{names}\",{jobs}}}[{range}s]))"
-                );
-                let parameters = vec![("query", query), ("time", seconds(slice_ns.end))];
-                let expected = counts.filter(|(_, count)| *count > 0.0).collect();
-                questions.push(
-                    api(scope, "query", parameters, Format::Points(&["job"]), expected).counting(),
-                );
+    let mut counts = Vec::new();
+    for indexes in metrics.into_values().sorted() {
+        let everyone = 0..world.services.len();
+        let has_one_name =
+            everyone.clone().map(|service| world.series(service, indexes[0]).name).all_equal();
+        let groups = match has_one_name && world.slot_count() * indexes.len() <= SERIES_PER_COUNT {
+            true => vec![everyone],
+            false => scope.service_groups(SERIES_PER_COUNT / indexes.len()),
+        };
+        for services in groups {
+            let pods: usize =
+                world.services[services.clone()].iter().map(|service| service.slots.len()).sum();
+            let by_bucket = pods * indexes.len() > SERIES_PER_COUNT;
+            let bucket = |&index: &usize| {
+                BUCKET_BOUNDS
+                    .into_iter()
+                    .find(|bound| by_bucket && *bound == world.series(0, index).le)
+            };
+            for (le, indexes) in
+                indexes.iter().copied().into_group_map_by(bucket).into_iter().sorted()
+            {
+                let scrapes = (SAMPLES_PER_COUNT / (pods * indexes.len())) as i64;
+                let slices = scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns));
+                counts.extend(slices.map(|slice_ns| Counted {
+                    services: services.clone(),
+                    indexes: indexes.clone(),
+                    le,
+                    slice_ns,
+                }));
             }
         }
     }
-    questions
+    part.share(counts).collect_vec().into_par_iter().map(|counted| count(scope, counted)).collect()
+}
+
+fn count(scope: &Scope, Counted { services, indexes, le, slice_ns }: Counted) -> Question {
+    let (world, covered_ns) = (&scope.world, scope.sent(left_open(&slice_ns)));
+    let counts = world.services[services.clone()].iter().map(|service| {
+        let scrapes =
+            service.slots.iter().flat_map(|&slot| world.scrapes(slot, &covered_ns).try_len());
+        let samples = scrapes.sum::<usize>() * indexes.len();
+        (point([&*service.job], slice_ns.end / MILLISECOND_NS), samples as f64)
+    });
+    let expected = counts.filter(|(_, count)| *count > 0.0).collect();
+    let names = services
+        .clone()
+        .map(|service| world.series(service, indexes[0]).name)
+        .unique()
+        .collect_vec();
+    let matchers = [
+        Some(format!(
+            "__name__{}\"{}\"",
+            if names.len() == 1 { "=" } else { "=~" },
+            names.join("|")
+        )),
+        (services.len() < world.services.len()).then(|| jobs(scope, &services)),
+        le.map(|bound| format!("le=\"{bound}\"")),
+    ];
+    let (matchers, range) =
+        (matchers.iter().flatten().join(","), seconds(slice_ns.end - slice_ns.start));
+    let query = format!("sum by (job) (count_over_time({{{matchers}}}[{range}s]))");
+    let parameters = vec![("query", query), ("time", seconds(slice_ns.end))];
+    api(scope, "query", parameters, Format::Points(&["job"]), expected).counting()
 }

@@ -7,18 +7,20 @@ mod traces;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
 use reqwest::StatusCode;
 
 use crate::data::{Random, SECOND_NS, Service, Signal, World};
-use crate::send::Protocol;
+use crate::send::{Part, Protocol};
 use crate::target::{Pool, Product};
 use answer::{Expected, Format};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 const SPOT_CHECKS: usize = 50;
+/// A store that has lost everything must not flood the terminal.
+const MOST_WRONG_ANSWERS_SHOWN: usize = 20;
 
 /// The data that questions may be about, and whom they are for.
 #[derive(Clone)]
@@ -63,12 +65,12 @@ pub const DASHBOARD: [(&str, Signal, Ask); 5] = [
     ("trace by id", Signal::Traces, traces::present),
 ];
 
-/// Questions that together count every record of a signal, and then some that read records back whole.
-pub fn audit(scope: &mut Scope, signal: Signal) -> Vec<Question> {
+/// A part's share of the questions that together count every record of a signal, and then some that read records back whole.
+pub fn audit(scope: &mut Scope, signal: Signal, part: Part) -> Vec<Question> {
     let (mut questions, spot_check): (_, Ask) = match signal {
-        Signal::Metrics => (metrics::count_all(scope), metrics::one_pod),
-        Signal::Logs => (logs::count_all(scope), logs::some_lines),
-        Signal::Traces => (traces::count_all(scope), traces::present),
+        Signal::Metrics => (metrics::count_all(scope, part), metrics::one_pod),
+        Signal::Logs => (logs::count_all(scope, part), logs::some_lines),
+        Signal::Traces => (traces::count_all(scope, part), traces::present),
     };
     questions.extend((0..SPOT_CHECKS).map(|_| spot_check(scope)));
     questions
@@ -101,16 +103,17 @@ impl Scope {
             .map(move |start| start..end_ns.min(start + step_ns))
     }
 
-    /// Runs of services small enough for one counting query.
-    fn service_groups(&self) -> Vec<Range<usize>> {
+    /// Runs of services that one counting query can name, with at most so many pods unless one service has more.
+    fn service_groups(&self, most_pods: usize) -> Vec<Range<usize>> {
         let (mut groups, mut first, mut pods) = (Vec::new(), 0, 0);
         for (index, Service { slots, .. }) in self.world.services.iter().enumerate() {
-            pods += slots.len();
-            if pods >= 500 || index - first >= 100 || index + 1 == self.world.services.len() {
-                groups.push(first..index + 1);
-                (first, pods) = (index + 1, 0);
+            if index > first && (pods + slots.len() > most_pods || index - first >= 100) {
+                groups.push(first..index);
+                (first, pods) = (index, 0);
             }
+            pods += slots.len();
         }
+        groups.push(first..self.world.services.len());
         groups
     }
 }
@@ -183,41 +186,70 @@ impl Question {
         Self { counts: self.expected.total() as u64, ..self }
     }
 
-    /// The time runs until the last byte of the reply, and leaves out the checking.
+    /// The time runs until the last byte of the reply, and leaves out the checking. A wrong answer is printed at once.
     pub async fn ask(&self, pool: &Pool) -> (Duration, Verdict) {
-        let began = Instant::now();
-        let reply = self.fetch(pool).await;
+        static WRONG_ANSWERS: AtomicUsize = AtomicUsize::new(0);
+        let (began, asked_at) = (Instant::now(), jiff::Timestamp::now());
+        let (url, reply) = self.fetch_anywhere(pool).await;
         let latency = began.elapsed();
         let describe = |error| {
             format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
         };
-        let verdict = match reply {
-            Err(error) => Verdict::Failed(describe(error)),
-            Ok(body) => {
-                match self.format.parse(&body).and_then(|answer| self.expected.check(&answer)) {
-                    Ok(()) => Verdict::Right,
-                    Err(error) => Verdict::Wrong(describe(error)),
-                }
-            }
+        let body = match reply {
+            Ok(body) => body,
+            Err(error) => return (latency, Verdict::Failed(describe(error))),
         };
-        (latency, verdict)
+        let (error, answer) = match self.format.parse(&body) {
+            Err(error) => (error, None),
+            Ok(answer) => match self.expected.check(&answer) {
+                Ok(()) => return (latency, Verdict::Right),
+                Err(error) => (error, Some(answer)),
+            },
+        };
+        if WRONG_ANSWERS.fetch_add(1, Relaxed) < MOST_WRONG_ANSWERS_SHOWN {
+            let details = answer.map_or_else(
+                || format!("  the reply: {:.2000}", String::from_utf8_lossy(&body)),
+                |answer| self.expected.beside(&answer),
+            );
+            eprintln!(
+                "WRONG ANSWER at {asked_at}: {error:#}\n  asked {url}{} {:?}\n{details}",
+                self.path, self.parameters
+            );
+        }
+        (latency, Verdict::Wrong(describe(error)))
     }
 
-    async fn fetch(&self, pool: &Pool) -> anyhow::Result<bytes::Bytes> {
-        let reply = loop {
-            let url = pool.next();
-            let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
-            let mut request = request.header("accept", self.format.media_type());
-            if !self.allows_result_cache {
-                request = request.header("cache-control", "no-store");
+    /// Moves on from an address that is dead or paused, as a load balancer does. Returns the last one that it tried.
+    async fn fetch_anywhere<'a>(&self, pool: &'a Pool) -> (&'a str, anyhow::Result<bytes::Bytes>) {
+        let mut tries_left = pool.urls().count();
+        loop {
+            let member = pool.next();
+            tries_left -= 1;
+            let (error, is_gone) = match member.unless_silent(self.fetch(pool, &member.url)).await {
+                Some(Ok((status, body))) => return (&member.url, self.accept(status, body)),
+                None => (anyhow::anyhow!("{} stopped answering", member.url), true),
+                Some(Err(error)) => {
+                    let is_gone = error.is_connect() || pool.check(member).await.is_err();
+                    (error.without_url().into(), is_gone)
+                }
+            };
+            if !(is_gone && pool.fail_over(member) && tries_left > 0) {
+                return (&member.url, Err(error));
             }
-            match request.timeout(QUERY_TIMEOUT).send().await {
-                Err(error) if error.is_connect() && pool.fail_over(url) => {}
-                reply => break reply.map_err(reqwest::Error::without_url)?,
-            }
-        };
-        let status = reply.status();
-        let body = reply.bytes().await.context("reading the reply")?;
+        }
+    }
+
+    async fn fetch(&self, pool: &Pool, url: &str) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
+        let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
+        let mut request = request.header("accept", self.format.media_type());
+        if !self.allows_result_cache {
+            request = request.header("cache-control", "no-store");
+        }
+        let reply = request.timeout(QUERY_TIMEOUT).send().await?;
+        Ok((reply.status(), reply.bytes().await?))
+    }
+
+    fn accept(&self, status: StatusCode, body: bytes::Bytes) -> anyhow::Result<bytes::Bytes> {
         if status == StatusCode::NOT_FOUND && self.format.is_trace() {
             return Ok(bytes::Bytes::new());
         }

@@ -1,6 +1,7 @@
 //! Questions for Tempo's API, and the same for VictoriaTraces' Jaeger API.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use itertools::Itertools;
 use rayon::prelude::*;
@@ -8,6 +9,7 @@ use rayon::prelude::*;
 use super::answer::{Expected, Format, tempo_trace};
 use super::{Question, Scope, seconds};
 use crate::data::{MILLISECOND_NS, SECOND_NS, Span};
+use crate::send::Part;
 use crate::target::Product;
 use crate::wire::encode_spans;
 
@@ -17,6 +19,7 @@ const LONGEST_TRACE_NS: i64 = 30 * SECOND_NS;
 const SEARCHED_SPANS: f64 = 10e6;
 const SLOW_MS: i64 = 500;
 const SEARCH_LIMIT: usize = 100;
+const MOST_COUNTING_QUERIES: i64 = 16;
 
 /// Folds every trace whose root starts in a window, into one value for each lane.
 fn fold_traces<T: Send>(
@@ -37,11 +40,16 @@ fn fold_traces<T: Send>(
     (0..scope.world.lane_count()).into_par_iter().map(of_lane).collect()
 }
 
-/// The spans of each service that has any, in the traces whose roots start in a window.
-fn spans_by_service(scope: &Scope, window_ns: Range<i64>) -> impl Iterator<Item = (String, f64)> {
+/// The wanted spans of each service that has any, in the traces whose roots start in a window.
+fn spans_by_service<F: Fn(&Span) -> bool + Sync>(
+    scope: &Scope,
+    window_ns: Range<i64>,
+    is_wanted: F,
+) -> impl Iterator<Item = (String, f64)> {
     let world = &scope.world;
     let lanes = fold_traces(scope, window_ns, hashbrown::HashMap::new, |counts, spans| {
-        spans.iter().for_each(|span| *counts.entry(span.slot).or_insert(0.0) += 1.0);
+        let wanted = spans.iter().filter(|span| is_wanted(span));
+        wanted.for_each(|span| *counts.entry(span.slot).or_insert(0.0) += 1.0);
     });
     let counts =
         lanes.into_iter().flatten().map(|(slot, count)| (&world.service_of(slot).name, count));
@@ -71,11 +79,13 @@ fn by_id(scope: &Scope, trace_id: u128, spans: &[Span]) -> Question {
 }
 
 pub fn present(scope: &mut Scope) -> Question {
-    let lane = scope.random.below(scope.world.usual_lane_count() as u64) as usize;
-    let numbers = scope.world.traces(lane).within(&scope.window_ns);
-    if numbers.is_empty() {
-        return absent(scope);
-    }
+    let mut draw = || {
+        let lane = scope.random.below(scope.world.lane_count() as u64) as usize;
+        Some((lane, scope.world.traces(lane).within(&scope.window_ns)))
+            .filter(|(_, numbers)| !numbers.is_empty())
+    };
+    // A surge's lanes have no traces at first.
+    let Some((lane, numbers)) = (0..100).find_map(|_| draw()) else { return absent(scope) };
     let (number, mut spans) =
         (numbers.start + scope.random.below(numbers.end - numbers.start), Vec::new());
     scope.world.trace(lane, number, &mut spans);
@@ -144,7 +154,7 @@ pub fn tag_values(scope: &mut Scope) -> Question {
     let surely_inside_ns = window_ns.start
         ..window_ns.end - LONGEST_TRACE_NS.min((window_ns.end - window_ns.start) / 2);
     let mut expected: Expected =
-        spans_by_service(scope, surely_inside_ns).map(|(name, _)| name).collect();
+        spans_by_service(scope, surely_inside_ns, |_| true).map(|(name, _)| name).collect();
     expected.optional = scope.world.services.iter().map(|service| service.name.clone()).collect();
     if scope.product == Product::Victoria {
         return Question::new("/select/jaeger/api/services", Vec::new(), Format::Strings, expected);
@@ -162,10 +172,31 @@ pub fn tag_values(scope: &mut Scope) -> Question {
     )
 }
 
-/// One query with room on both sides, because products differ on the edges of a time range.
-pub fn count_all(scope: &Scope) -> Vec<Question> {
-    let expected = spans_by_service(scope, scope.window_ns.clone()).collect();
-    let window_ns = scope.window_ns.start - SECOND_NS..scope.window_ns.end + LONGEST_TRACE_NS;
+/// Products differ on the edges of a time range, so a peer gets one query with room on both sides. Treering's ranges take
+/// in the spans that start at either end or between, so its count is cut into slices.
+pub fn count_all(scope: &Scope, part: Part) -> Vec<Question> {
+    let Range { start, end } = scope.window_ns;
+    let step_ns =
+        LONGEST_TRACE_NS.max((end - start) / MOST_COUNTING_QUERIES / SECOND_NS * SECOND_NS);
+    let cuts = (start..end)
+        .step_by(step_ns as usize)
+        .skip(1)
+        .filter(|_| scope.product == Product::Treering);
+    let edges = [start - SECOND_NS].into_iter().chain(cuts).chain([end + LONGEST_TRACE_NS]);
+    part.share(edges.tuple_windows()).map(|(from, to)| count(scope, from..to)).collect()
+}
+
+fn count(scope: &Scope, window_ns: Range<i64>) -> Question {
+    // A span on the edge is in two slices, and counts towards the total in the later one.
+    let on_edge = AtomicU64::new(0);
+    let is_inside = |span: &Span| {
+        if span.start_ns == window_ns.end {
+            on_edge.fetch_add(1, Relaxed);
+        }
+        (window_ns.start..=window_ns.end).contains(&span.start_ns)
+    };
+    let roots_ns = window_ns.start - LONGEST_TRACE_NS..window_ns.end + 1;
+    let expected = spans_by_service(scope, roots_ns, is_inside).collect();
     let question = if scope.product == Product::Victoria {
         const FIELD: &str = "resource_attr:service.name";
         Question::logsql(
@@ -184,5 +215,6 @@ pub fn count_all(scope: &Scope) -> Vec<Question> {
         ];
         Question::new("/api/metrics/query", parameters, Format::TempoCounts, expected)
     };
-    vec![question.counting()]
+    let question = question.counting();
+    Question { counts: question.counts - on_edge.into_inner(), ..question }
 }

@@ -21,7 +21,19 @@ pub use spans::Value;
 pub use traces::{Operation, Span};
 pub use world::{Pod, Service, Spec, Surge, World};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    clap::ValueEnum,
+    serde::Serialize,
+    serde::Deserialize,
+)]
+#[serde(rename_all = "snake_case")]
 pub enum Signal {
     Metrics,
     Logs,

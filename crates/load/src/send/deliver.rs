@@ -7,7 +7,6 @@ use bytes::Bytes;
 use http_body_util::BodyExt;
 use opentelemetry_proto::tonic::collector::trace::v1::ExportTraceServiceResponse;
 use prost::Message;
-use tokio::time::Instant;
 
 use super::{Protocol, Sender};
 
@@ -32,32 +31,43 @@ enum Outcome {
 }
 
 impl Sender {
-    /// Latency runs from `due`, so it includes every retry and any wait behind earlier requests.
-    pub(super) async fn deliver(&self, body: Bytes, records: u64, due: Instant) {
-        let mut backoff = FIRST_BACKOFF;
+    /// Latency runs from `due_ns`, so it includes every retry and any wait behind earlier requests.
+    pub(super) async fn deliver(&self, body: Bytes, records: u64, due_ns: i64) {
+        let (mut backoff, pool) = (FIRST_BACKOFF, &self.plan.pool);
         let (lost, problem) = loop {
-            let url = self.plan.pool.next();
-            let (problem, failed_over) = match self.attempt(url, body.clone(), records).await {
-                Ok(Outcome::Stored) => break (0, None),
-                Ok(Outcome::Refused(count, problem)) => {
+            let member = pool.next();
+            self.count(self.clock.now_ns(), |flow| flow.sent_bytes += body.len() as u64);
+            let attempt = self.attempt(&member.url, body.clone(), records);
+            let (problem, failed_over) = match member.unless_silent(attempt).await {
+                Some(Ok(Outcome::Stored)) => break (0, None),
+                Some(Ok(Outcome::Refused(count, problem))) => {
                     break (count.min(records), Some(format!("refused: {problem}")));
                 }
-                Ok(Outcome::Retry(problem)) => (problem, false),
-                Err(error) => {
-                    let failed_over = error.is_connect() && self.plan.pool.fail_over(url);
+                Some(Ok(Outcome::Retry(problem))) => (problem, false),
+                Some(Err(error)) => {
+                    let failed_over = error.is_connect() && pool.fail_over(member);
                     (format!("{:#}", anyhow::Error::from(error)), failed_over)
                 }
+                None => (format!("{} stopped answering", member.url), true),
             };
-            if due.elapsed() > self.plan.give_up {
+            if self.clock.since(due_ns) > self.plan.give_up {
                 break (records, Some(format!("given up: {problem}")));
             }
-            self.tally.lock().retried(problem);
+            self.count(self.clock.now_ns(), |flow| flow.retries += 1);
+            self.tally.lock().last_retry = Some(problem);
             if !failed_over {
                 tokio::time::sleep(backoff).await;
                 backoff = LONGEST_BACKOFF.min(backoff * 2);
             }
         };
-        self.tally.lock().answered(records - lost, lost, due.elapsed(), problem);
+        self.count(due_ns, |flow| flow.latencies.record(self.clock.since(due_ns)));
+        self.count(self.clock.now_ns(), |flow| {
+            flow.acknowledged += records - lost;
+            flow.dropped += lost;
+        });
+        if let Some(problem) = problem {
+            self.tally.lock().first_drop.get_or_insert(problem);
+        }
     }
 
     async fn attempt(&self, url: &str, body: Bytes, records: u64) -> reqwest::Result<Outcome> {

@@ -1,10 +1,12 @@
 //! Sends one signal's records on schedule, from many simulated agents.
 
 mod deliver;
+mod pack;
 mod protocol;
 mod schedule;
 mod tally;
 
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
@@ -13,18 +15,23 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep_until};
 
-use crate::data::{Signal, World, now_ns};
+use crate::clock::Clock;
+use crate::data::{MILLISECOND_NS, SECOND_NS, Signal, World};
 use crate::target::{Pool, Product};
-use crate::wire::Batch;
+use crate::wire::{Batch, Scratch};
+use pack::Packer;
 pub use protocol::Protocol;
 use schedule::Schedule;
 pub use schedule::{Pace, Part};
-pub use tally::{Latencies, Tally};
+pub use tally::{Flow, Latencies, Tally};
 
 /// A batch is encoded this long before it is due, so that the generator's own work is not counted as latency.
-const ENCODE_AHEAD: Duration = Duration::from_millis(100);
+const ENCODE_AHEAD_NS: i64 = 250 * MILLISECOND_NS;
+
+thread_local! {
+    static BUFFERS: RefCell<(Scratch, Packer)> = RefCell::default();
+}
 
 pub struct Plan {
     pub signal: Signal,
@@ -41,24 +48,27 @@ pub struct Plan {
 
 pub struct Sender {
     pub plan: Plan,
-    pub tally: parking_lot::Mutex<Tally>,
+    tally: parking_lot::Mutex<Tally>,
+    clock: Clock,
     world: Arc<World>,
     schedule: Schedule,
     /// For each agent, the time before which all its records have been answered.
     answered_ns: Vec<AtomicI64>,
+    /// For each agent, when its oldest unanswered batch is due.
+    due_ns: Vec<AtomicI64>,
     batches_in_flight: Semaphore,
 }
 
 impl Sender {
-    pub fn new(world: Arc<World>, plan: Plan) -> anyhow::Result<Arc<Self>> {
+    pub fn new(world: Arc<World>, plan: Plan, clock: Clock) -> anyhow::Result<Arc<Self>> {
         plan.protocol.check_carries(plan.signal)?;
         let schedule = Schedule::new(&world, &plan);
+        let for_each_agent =
+            |time_ns| schedule.agents.iter().map(|_| AtomicI64::new(time_ns)).collect();
         Ok(Arc::new(Self {
-            answered_ns: schedule
-                .agents
-                .iter()
-                .map(|_| AtomicI64::new(world.spec.start_ns))
-                .collect(),
+            answered_ns: for_each_agent(world.spec.start_ns),
+            due_ns: for_each_agent(i64::MAX),
+            clock,
             batches_in_flight: Semaphore::new(schedule.batches_in_flight),
             tally: Default::default(),
             plan,
@@ -72,65 +82,73 @@ impl Sender {
         self.answered_ns.iter().map(|time| time.load(Relaxed)).min().unwrap_or(self.plan.end_ns)
     }
 
+    /// The age of the oldest request that is due and unanswered.
+    pub fn behind(&self) -> Duration {
+        let oldest_ns = self.due_ns.iter().map(|time| time.load(Relaxed)).min();
+        let oldest_ns = oldest_ns.filter(|_| self.plan.pace == Pace::OnSchedule);
+        oldest_ns.map_or(Duration::ZERO, |due_ns| self.clock.since(due_ns))
+    }
+
+    pub fn take_tally(&self) -> Tally {
+        std::mem::take(&mut self.tally.lock())
+    }
+
+    fn count(&self, time_ns: i64, change: impl FnOnce(&mut Flow)) {
+        change(self.tally.lock().seconds.entry(time_ns / SECOND_NS).or_default());
+    }
+
     /// Ends when every record has been acknowledged, refused or given up on.
     pub async fn run(self: Arc<Self>) {
-        // The schedule is tied to the monotonic clock once, so that a step of the wall clock cannot bend it.
-        let clock = (Instant::now(), now_ns());
-        let agents =
-            (0..self.schedule.agents.len()).map(|agent| self.clone().run_agent(agent, clock));
+        let agents = (0..self.schedule.agents.len()).map(|agent| self.clone().run_agent(agent));
         agents.collect::<JoinSet<()>>().join_all().await;
     }
 
-    async fn run_agent(self: Arc<Self>, agent: usize, (began, began_ns): (Instant, i64)) {
-        let batches = self.schedule.batches(
-            agent,
-            self.world.spec.start_ns..self.plan.end_ns,
-            self.plan.request_records,
-        );
-        let rounds = futures::stream::iter(batches).map(|batch| {
-            // A generator that starts late is behind its schedule, and that counts as latency too.
-            let distance = Duration::from_nanos(batch.window_ns.end.abs_diff(began_ns));
-            let due = if batch.window_ns.end < began_ns {
-                began.checked_sub(distance).unwrap_or(began)
-            } else {
-                began + distance
-            };
-            self.send_batch(batch, (self.plan.pace == Pace::OnSchedule).then_some(due))
-        });
+    async fn run_agent(self: Arc<Self>, agent: usize) {
+        let run_ns = self.world.spec.start_ns..self.plan.end_ns;
+        let batches = || self.schedule.batches(agent, run_ns.clone(), self.plan.request_records);
+        let rounds = futures::stream::iter(batches()).map(|batch| self.send_batch(batch));
         let mut rounds = rounds.buffered(self.schedule.rounds_in_flight);
-        while let Some(end_ns) = rounds.next().await {
-            self.answered_ns[agent].store(end_ns, Relaxed);
+        for Batch { window_ns, .. } in batches() {
+            self.due_ns[agent].store(window_ns.end, Relaxed);
+            rounds.next().await;
+            self.answered_ns[agent].store(window_ns.end, Relaxed);
         }
+        self.due_ns[agent].store(i64::MAX, Relaxed);
     }
 
-    async fn send_batch(&self, batch: Batch, due: Option<Instant>) -> i64 {
-        if let Some(due) = due {
-            sleep_until(due - ENCODE_AHEAD).await;
+    /// On schedule, a batch is due when its window ends. A generator that starts late is behind, and that is latency too.
+    async fn send_batch(&self, batch: Batch) {
+        let scheduled_ns = (self.plan.pace == Pace::OnSchedule).then_some(batch.window_ns.end);
+        let free_ns = self.clock.now_ns();
+        if let Some(due_ns) = scheduled_ns {
+            self.clock.sleep_until(due_ns - ENCODE_AHEAD_NS).await;
         }
         let _in_flight = self.batches_in_flight.acquire().await;
-        let (end_ns, encoding_began) = (batch.window_ns.end, Instant::now());
+        let could_go_ns = scheduled_ns.map_or(self.clock.now_ns(), |due_ns| due_ns.max(free_ns));
         let requests = self.encode(batch).await;
-        self.tally.lock().encoding.record(encoding_began.elapsed());
-        let due = due.unwrap_or_else(Instant::now);
-        sleep_until(due).await;
-        futures::future::join_all(
-            requests.into_iter().map(|(body, records)| self.deliver(body, records, due)),
-        )
-        .await;
-        end_ns
+        if requests.is_empty() {
+            return;
+        }
+        let due_ns = scheduled_ns.unwrap_or(self.clock.now_ns());
+        self.clock.sleep_until(due_ns).await;
+        self.count(due_ns, |flow| flow.own_delays.record(self.clock.since(could_go_ns)));
+        let deliveries =
+            requests.into_iter().map(|(body, records)| self.deliver(body, records, due_ns));
+        futures::future::join_all(deliveries).await;
     }
 
     async fn encode(&self, batch: Batch) -> Vec<(Bytes, u64)> {
         let (world, protocol, signal) = (self.world.clone(), self.plan.protocol, self.plan.signal);
         let (done, result) = tokio::sync::oneshot::channel();
         rayon::spawn_fifo(move || {
-            let requests = batch.encode(&world, protocol.encoding(signal)).into_iter();
+            let mut requests = Vec::new();
+            BUFFERS.with_borrow_mut(|(scratch, packer)| {
+                batch.encode_each(&world, protocol.encoding(signal), scratch, |body, records| {
+                    requests.push((packer.pack(protocol, body), records as u64));
+                });
+            });
             // Nobody waits any more if the run was cancelled.
-            let _ = done.send(
-                requests
-                    .map(|request| (protocol.pack(&request.body), request.records as u64))
-                    .collect(),
-            );
+            let _ = done.send(requests);
         });
         result.await.expect("the encoder always answers")
     }

@@ -1,11 +1,6 @@
 //! What each write protocol puts on the wire, and which replies its usual sender retries.
 
-use std::io::Write;
 use std::time::Duration;
-
-use bytes::Bytes;
-use flate2::Compression;
-use flate2::write::GzEncoder;
 
 use crate::data::Signal;
 use crate::target::Product;
@@ -47,31 +42,6 @@ impl Protocol {
             OtlpHttp | OtlpGrpc => {
                 [Encoding::OtlpMetrics, Encoding::OtlpLogs, Encoding::OtlpTraces][signal as usize]
             }
-        }
-    }
-
-    /// Compresses a body, and frames it for gRPC.
-    pub fn pack(self, body: &[u8]) -> Bytes {
-        let gzip = |prefix: Vec<u8>| {
-            // The fastest level that still builds Huffman tables, as Go's default level does.
-            let mut encoder = GzEncoder::new(prefix, Compression::new(2));
-            encoder
-                .write_all(body)
-                .and_then(|()| encoder.finish())
-                .expect("writing to memory cannot fail")
-        };
-        match self {
-            OtlpHttp => gzip(Vec::new()).into(),
-            OtlpGrpc => {
-                let mut frame = gzip(vec![1, 0, 0, 0, 0]);
-                let length = (frame.len() - 5) as u32;
-                frame[1..5].copy_from_slice(&length.to_be_bytes());
-                frame.into()
-            }
-            _ => snap::raw::Encoder::new()
-                .compress_vec(body)
-                .expect("request sizes are limited far below 4 GiB")
-                .into(),
         }
     }
 

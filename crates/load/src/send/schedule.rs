@@ -33,6 +33,11 @@ pub struct Part {
 
 impl Part {
     pub const WHOLE: Self = Self { number: 1, of: 1 };
+
+    /// Deals out the items in turn, and keeps this part's.
+    pub fn share<T>(self, items: impl IntoIterator<Item = T>) -> impl Iterator<Item = T> {
+        items.into_iter().skip(self.number - 1).step_by(self.of)
+    }
 }
 
 impl FromStr for Part {
@@ -42,8 +47,8 @@ impl FromStr for Part {
         let part = text.split_once('/').and_then(|(number, of)| {
             Some(Self { number: number.parse().ok()?, of: of.parse().ok()? })
         });
-        part.filter(|part| (1..=part.of).contains(&part.number))
-            .ok_or("expected i/n, with i from 1 to n")
+        part.filter(|part| (1..=part.of).contains(&part.number) && part.of <= 10_000)
+            .ok_or("expected i/n, with i from 1 to n, and n at most 10,000")
     }
 }
 
@@ -100,14 +105,13 @@ impl Schedule {
         let firsts = (0..all)
             .step_by(usual)
             .flat_map(|block| (0..usual).step_by(per_agent).map(move |first| (block, first)));
-        let agents =
-            firsts.skip(plan.part.number - 1).step_by(plan.part.of).map(|(block, first)| {
-                let end = usual.min(first + per_agent);
-                Agent {
-                    sources: block + first..block + end,
-                    phase_ns: window_ns / usual as i64 * (end - 1) as i64 + AFTER_SCRAPE_NS,
-                }
-            });
+        let agents = plan.part.share(firsts).map(|(block, first)| {
+            let end = usual.min(first + per_agent);
+            Agent {
+                sources: block + first..block + end,
+                phase_ns: window_ns / usual as i64 * (end - 1) as i64 + AFTER_SCRAPE_NS,
+            }
+        });
         let agents: Vec<_> = agents.collect();
         let (batches_in_flight, rounds_in_flight) = match plan.pace {
             Pace::OnSchedule => (Semaphore::MAX_PERMITS, ROUNDS_IN_FLIGHT),

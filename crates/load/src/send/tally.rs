@@ -1,73 +1,118 @@
-//! What became of the requests that were sent.
+//! What became of the requests that were sent, second by second, in a form that adds up exactly over generators.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use hdrhistogram::Histogram;
+use serde::{Deserialize, Serialize};
 
-/// Durations, to three significant digits.
-#[derive(Clone)]
-pub struct Latencies(Histogram<u64>);
-
-impl Default for Latencies {
-    fn default() -> Self {
-        Self(Histogram::new(3).expect("three digits is a valid precision"))
-    }
-}
+/// How many durations there were of each length in microseconds, rounded up to three digits. Unlike an HDR histogram's,
+/// these edges include 500 ms and 1 s, where a run's limits lie.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Latencies(BTreeMap<u64, u64>);
 
 impl Latencies {
     pub fn record(&mut self, latency: Duration) {
-        self.0.record(latency.as_micros() as u64).expect("the histogram grows as needed");
+        let micros = latency.as_micros() as u64;
+        let step = 10u64.pow(micros.max(100).ilog10() - 2);
+        *self.0.entry(micros.next_multiple_of(step)).or_default() += 1;
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.0 += &other.0;
+        for (&micros, count) in &other.0 {
+            *self.0.entry(micros).or_default() += count;
+        }
+    }
+
+    /// What was recorded after `earlier` was copied from this.
+    pub fn since(&self, earlier: &Self) -> Self {
+        let added = self.0.iter().map(|(micros, count)| {
+            (*micros, count.saturating_sub(earlier.0.get(micros).copied().unwrap_or(0)))
+        });
+        Self(added.filter(|(_, count)| *count > 0).collect())
     }
 
     pub fn count(&self) -> u64 {
-        self.0.len()
+        self.0.values().sum()
     }
 
-    pub fn quantile_ms(&self, quantile: f64) -> f64 {
-        self.0.value_at_quantile(quantile) as f64 / 1000.0
+    pub fn count_above(&self, limit: Duration) -> u64 {
+        self.0.range(limit.as_micros() as u64 + 1..).map(|(_, count)| count).sum()
+    }
+
+    /// Zero if nothing was recorded.
+    pub fn percentile_ms(&self, percent: u64) -> f64 {
+        let (rank, mut seen) = ((self.count() * percent).div_ceil(100), 0);
+        let reached = self.0.iter().find(|&(_, count)| {
+            seen += count;
+            seen >= rank
+        });
+        reached.map_or(0.0, |(&micros, _)| micros as f64 / 1000.0)
     }
 
     pub fn summary(&self) -> serde_json::Value {
-        serde_json::json!({"p50": self.quantile_ms(0.5), "p99": self.quantile_ms(0.99), "max": self.quantile_ms(1.0)})
+        let [p50, p99, max] = [50, 99, 100].map(|percent| self.percentile_ms(percent));
+        serde_json::json!({"p50": p50, "p99": p99, "max": max})
     }
 }
 
-#[derive(Clone, Default)]
-pub struct Tally {
+/// One signal's sending over some time. A latency belongs to the time when its request was due, so that a stall shows
+/// in the phase that suffered it. The counts belong to the time when they happened.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
     pub acknowledged: u64,
     /// Records that were refused or given up on.
     pub dropped: u64,
     pub retries: u64,
+    /// Of request bodies, retries included.
+    pub sent_bytes: u64,
     pub latencies: Latencies,
-    /// The latencies since the timeline last took them.
-    pub recent: Latencies,
-    /// How long batches took to make. If this is long, the generator is the limit.
-    pub encoding: Latencies,
+    /// How long batches waited for the generator itself, once they were due and their agent was free.
+    pub own_delays: Latencies,
+}
+
+impl Flow {
+    pub fn add(&mut self, other: &Self) {
+        self.acknowledged += other.acknowledged;
+        self.dropped += other.dropped;
+        self.retries += other.retries;
+        self.sent_bytes += other.sent_bytes;
+        self.latencies.add(&other.latencies);
+        self.own_delays.add(&other.own_delays);
+    }
+}
+
+/// What has happened since it was last taken.
+#[derive(Default)]
+pub struct Tally {
+    /// By Unix second.
+    pub seconds: BTreeMap<i64, Flow>,
     pub first_drop: Option<String>,
     pub last_retry: Option<String>,
 }
 
-impl Tally {
-    pub(super) fn retried(&mut self, problem: String) {
-        self.retries += 1;
-        self.last_retry = Some(problem);
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    pub(super) fn answered(
-        &mut self,
-        acknowledged: u64,
-        dropped: u64,
-        latency: Duration,
-        problem: Option<String>,
-    ) {
-        self.acknowledged += acknowledged;
-        self.dropped += dropped;
-        self.latencies.record(latency);
-        self.recent.record(latency);
-        self.first_drop = self.first_drop.take().or(problem);
+    #[test]
+    fn merged_percentiles_are_those_of_all_the_durations_and_never_below_them() {
+        let (mut random, mut all) = (crate::data::Random::new(1), Vec::new());
+        let mut merged = Latencies::default();
+        for typical_micros in [300.0, 4e5, 4e5, 2e7] {
+            let mut part = Latencies::default();
+            for _ in 0..1000 {
+                let micros = (typical_micros * random.spread(1.0)) as u64;
+                part.record(Duration::from_micros(micros));
+                all.push(micros);
+            }
+            merged.add(&serde_json::from_str(&serde_json::to_string(&part).unwrap()).unwrap());
+        }
+        all.sort_unstable();
+        for percent in [1, 50, 99, 100] {
+            let exact_ms = all[all.len() * percent / 100 - 1] as f64 / 1000.0;
+            assert!((exact_ms..exact_ms * 1.01).contains(&merged.percentile_ms(percent as u64)));
+        }
+        let slow = all.iter().filter(|&&micros| micros > 500_000).count() as u64;
+        assert_eq!(merged.count_above(Duration::from_millis(500)), slow);
     }
 }

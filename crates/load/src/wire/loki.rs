@@ -1,12 +1,12 @@
 //! Loki's push protocol, with raw lines as a file-tailing agent sends them.
 
 use super::protobuf::Fields;
-use super::{Batch, Request};
+use super::{Batch, Requests};
 use crate::data::{Line, SECOND_NS, World};
 
-pub fn encode(world: &World, batch: &Batch) -> Vec<Request> {
+pub fn encode(world: &World, batch: &Batch, requests: &mut Requests) {
     let (mut line, mut selector) = (Line::default(), String::new());
-    batch.encode_streams(world, |body, pod, slot, numbers| {
+    batch.encode_streams(world, requests, |body, pod, slot, numbers| {
         selector.clear();
         for (name, value) in world.stream_labels(pod) {
             selector.extend([
@@ -18,11 +18,11 @@ pub fn encode(world: &World, batch: &Batch) -> Vec<Request> {
             ]);
         }
         selector.push('}');
-        body.message(1, |stream| {
+        body.long_message(1, |stream| {
             stream.bytes(1, &selector);
             for number in numbers {
                 world.line(slot, number, &mut line);
-                stream.message(2, |entry| {
+                stream.long_message(2, |entry| {
                     entry.message(1, |time| {
                         time.varint(1, (line.time_ns / SECOND_NS) as u64);
                         time.varint(2, (line.time_ns % SECOND_NS) as u64);

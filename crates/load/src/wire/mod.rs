@@ -7,8 +7,9 @@ mod remote_write;
 
 use std::ops::Range;
 
-use crate::data::{Pod, Scrape, World};
+use crate::data::{Pod, Scrape, Span, World};
 pub use otlp::encode_spans;
+use remote_write::{Version1, Version2};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Encoding {
@@ -36,17 +37,45 @@ pub struct Request {
     pub records: usize,
 }
 
+/// The buffers that encoding needs. A generator makes gigabytes of bodies a second, and fresh memory is slow.
+#[derive(Default)]
+pub struct Scratch {
+    body: Vec<u8>,
+    scrapes: Vec<Scrape>,
+    spans: Vec<Span>,
+}
+
 impl Batch {
     /// Every record of the batch, once, in requests that keep each series and stream in time order.
     pub fn encode(&self, world: &World, encoding: Encoding) -> Vec<Request> {
+        let mut requests = Vec::new();
+        let keep = |body: &[u8], records| requests.push(Request { body: body.to_vec(), records });
+        self.encode_each(world, encoding, &mut Scratch::default(), keep);
+        requests
+    }
+
+    /// Lends each of those requests' bodies to `take`, with its number of records.
+    pub fn encode_each(
+        &self,
+        world: &World,
+        encoding: Encoding,
+        Scratch { body, scrapes, spans }: &mut Scratch,
+        mut take: impl FnMut(&[u8], usize),
+    ) {
+        let requests = &mut Requests::new(self.request_records, body, &mut take);
         match encoding {
-            Encoding::RemoteWrite1 => remote_write::encode::<remote_write::Version1>(world, self),
-            Encoding::RemoteWrite2 => remote_write::encode::<remote_write::Version2>(world, self),
-            Encoding::OtlpMetrics => otlp::metrics(world, self),
-            Encoding::LokiPush => loki::encode(world, self),
-            Encoding::OtlpLogs => otlp::logs(world, self),
-            Encoding::OtlpTraces => otlp::traces(world, self),
+            Encoding::RemoteWrite1 => {
+                remote_write::encode::<Version1>(world, self, requests, scrapes)
+            }
+            Encoding::RemoteWrite2 => {
+                remote_write::encode::<Version2>(world, self, requests, scrapes)
+            }
+            Encoding::OtlpMetrics => otlp::metrics(world, self, requests),
+            Encoding::LokiPush => loki::encode(world, self, requests),
+            Encoding::OtlpLogs => otlp::logs(world, self, requests),
+            Encoding::OtlpTraces => otlp::traces(world, self, requests, spans),
         }
+        requests.flush();
     }
 
     /// The batch's scrapes as slot and number, oldest first.
@@ -60,23 +89,24 @@ impl Batch {
     fn encode_scrapes(
         &self,
         world: &World,
+        requests: &mut Requests,
         mut write: impl FnMut(&mut Vec<u8>, &Scrape),
-    ) -> Vec<Request> {
-        let (mut requests, mut scrape) = (Requests::new(self.request_records), Scrape::default());
+    ) {
+        let mut scrape = Scrape::default();
         for (slot, number) in self.scrapes(world) {
             world.scrape(slot, number, &mut scrape);
             write(requests.body_for(scrape.values.len()), &scrape);
         }
-        requests.filled
     }
 
     /// Calls `write` with each run of lines that one pod adds to one request.
     fn encode_streams(
         &self,
         world: &World,
+        requests: &mut Requests,
         mut write: impl FnMut(&mut Vec<u8>, &Pod, usize, Range<u64>),
-    ) -> Vec<Request> {
-        let (mut requests, mut pod) = (Requests::new(self.request_records), Pod::default());
+    ) {
+        let mut pod = Pod::default();
         for slot in self.sources.clone() {
             let cadence = world.lines(slot);
             let mut left = cadence.within(&self.window_ns);
@@ -91,33 +121,39 @@ impl Batch {
                 left.start = end;
             }
         }
-        requests.filled
     }
 }
 
-/// Fills one request after another.
-struct Requests {
-    filled: Vec<Request>,
+/// Fills one request after another, in the same buffer.
+struct Requests<'a> {
+    body: &'a mut Vec<u8>,
+    records: usize,
     limit: usize,
+    take: &'a mut dyn FnMut(&[u8], usize),
 }
 
-impl Requests {
-    fn new(limit: usize) -> Self {
-        Self { filled: Vec::new(), limit: limit.max(1) }
+impl<'a> Requests<'a> {
+    fn new(limit: usize, body: &'a mut Vec<u8>, take: &'a mut dyn FnMut(&[u8], usize)) -> Self {
+        Self { body, records: 0, limit: limit.max(1), take }
     }
 
     /// How many records fit in the request that the next record will join.
     fn room(&self) -> usize {
-        self.limit - self.filled.last().map_or(0, |last| last.records).min(self.limit) % self.limit
+        self.limit - self.records.min(self.limit) % self.limit
     }
 
     fn body_for(&mut self, records: usize) -> &mut Vec<u8> {
-        if self.room() == self.limit {
-            let capacity = self.filled.last().map_or(0, |last| last.body.len() * 9 / 8);
-            self.filled.push(Request { body: Vec::with_capacity(capacity), records: 0 });
+        if self.records >= self.limit {
+            self.flush();
         }
-        let last = self.filled.len() - 1;
-        self.filled[last].records += records;
-        &mut self.filled[last].body
+        self.records += records;
+        self.body
+    }
+
+    fn flush(&mut self) {
+        if self.records > 0 {
+            (self.take)(self.body, std::mem::take(&mut self.records));
+            self.body.clear();
+        }
     }
 }

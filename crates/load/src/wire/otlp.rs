@@ -9,7 +9,8 @@ use crate::data::{
 const CUMULATIVE: u64 = 2;
 const STATUS_ERROR: u64 = 2;
 
-fn attribute(message: &mut Vec<u8>, field: u32, key: &str, value: Value) {
+#[inline(always)]
+fn attribute(message: &mut Vec<u8>, field: u8, key: &str, value: Value) {
     message.message(field, |pair| {
         pair.bytes(1, key);
         pair.message(2, |any| match value {
@@ -23,8 +24,8 @@ fn attribute(message: &mut Vec<u8>, field: u32, key: &str, value: Value) {
 
 /// Writes a pod's resource, and lets `fill` add the scopes.
 fn resource(body: &mut Vec<u8>, world: &World, pod: &Pod, fill: impl FnOnce(&mut Vec<u8>)) {
-    body.message(1, |group| {
-        group.message(1, |resource| {
+    body.long_message(1, |group| {
+        group.long_message(1, |resource| {
             world.resource_attributes(pod, &mut String::new(), |key, value| {
                 attribute(resource, 1, key, value)
             });
@@ -34,7 +35,7 @@ fn resource(body: &mut Vec<u8>, world: &World, pod: &Pod, fill: impl FnOnce(&mut
 }
 
 fn scope(group: &mut Vec<u8>, name: &str, fill: impl FnOnce(&mut Vec<u8>)) {
-    group.message(2, |scoped| {
+    group.long_message(2, |scoped| {
         scoped.message(1, |scope| {
             scope.bytes(1, name);
             scope.bytes(2, "2.11.0");
@@ -43,8 +44,8 @@ fn scope(group: &mut Vec<u8>, name: &str, fill: impl FnOnce(&mut Vec<u8>)) {
     });
 }
 
-pub fn metrics(world: &World, batch: &Batch) -> Vec<Request> {
-    batch.encode_scrapes(world, |body, scrape| {
+pub fn metrics(world: &World, batch: &Batch, requests: &mut Requests) {
+    batch.encode_scrapes(world, requests, |body, scrape| {
         let series =
             (0..scrape.values.len()).map(|index| (index, world.series(scrape.pod.service, index)));
         let points: Vec<_> =
@@ -52,7 +53,7 @@ pub fn metrics(world: &World, batch: &Batch) -> Vec<Request> {
         resource(body, world, &scrape.pod, |group| {
             scope(group, "com.larkspur.metrics", |scoped| {
                 for points in points.chunk_by(|(_, left), (_, right)| left.name == right.name) {
-                    scoped.message(2, |message| metric(message, scrape, points));
+                    scoped.long_message(2, |message| metric(message, scrape, points));
                 }
             });
         });
@@ -113,14 +114,14 @@ fn histogram(point: &mut Vec<u8>, values: &[f64]) {
     point.message(7, |packed| packed.extend(bounds.flat_map(f64::to_le_bytes)));
 }
 
-pub fn logs(world: &World, batch: &Batch) -> Vec<Request> {
+pub fn logs(world: &World, batch: &Batch, requests: &mut Requests) {
     let mut line = Line::default();
-    batch.encode_streams(world, |body, pod, slot, numbers| {
+    batch.encode_streams(world, requests, |body, pod, slot, numbers| {
         resource(body, world, pod, |group| {
             scope(group, "com.larkspur.logging", |scoped| {
                 for number in numbers {
                     world.line(slot, number, &mut line);
-                    scoped.message(2, |record| log_record(record, &line));
+                    scoped.long_message(2, |record| log_record(record, &line));
                 }
             });
         });
@@ -143,19 +144,28 @@ fn log_record(record: &mut Vec<u8>, line: &Line) {
     }
 }
 
-pub fn traces(world: &World, batch: &Batch) -> Vec<Request> {
-    let mut spans = Vec::new();
+pub fn traces(world: &World, batch: &Batch, requests: &mut Requests, spans: &mut Vec<Span>) {
+    spans.clear();
     for lane in batch.sources.clone() {
         world
             .traces(lane)
             .within(&batch.window_ns)
-            .for_each(|number| world.trace(lane, number, &mut spans));
+            .for_each(|number| world.trace(lane, number, spans));
     }
-    encode_spans(world, &spans, batch.request_records)
+    write_spans(world, spans, requests);
+}
+
+pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Vec<Request> {
+    let (mut filled, mut body) = (Vec::new(), Vec::new());
+    let mut keep = |body: &[u8], records| filled.push(Request { body: body.to_vec(), records });
+    let mut requests = Requests::new(request_records, &mut body, &mut keep);
+    write_spans(world, spans, &mut requests);
+    requests.flush();
+    filled
 }
 
 /// Each pod exports its own spans, so one trace is spread over many requests.
-pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Vec<Request> {
+fn write_spans(world: &World, spans: &[Span], requests: &mut Requests) {
     let shuffle = Random::new(spans.first().map_or(0, |span| span.span_id));
     let exporter = |span: &Span| {
         (shuffle.at(span.slot as u64).bits(), world.pod_life_ns(span.slot, span.start_ns).start)
@@ -164,8 +174,7 @@ pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Ve
         spans.iter().map(|span| (exporter(span), span.scope(), span.end_ns, span)).collect();
     order.sort_unstable_by_key(|&(exporter, scope, end_ns, _)| (exporter, scope, end_ns));
 
-    let (mut requests, mut pod, mut scratch) =
-        (Requests::new(request_records), Pod::default(), (String::new(), Vec::new()));
+    let (mut pod, mut scratch) = (Pod::default(), (String::new(), Vec::new()));
     for mut left in order.chunk_by(|left, right| left.0 == right.0) {
         world.pod(left[0].3.slot, left[0].3.start_ns, &mut pod);
         while !left.is_empty() {
@@ -175,7 +184,7 @@ pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Ve
                 for spans in export.chunk_by(|left, right| left.1 == right.1) {
                     scope(group, spans[0].1, |scoped| {
                         for (.., span) in spans {
-                            scoped.message(2, |message| {
+                            scoped.long_message(2, |message| {
                                 span_fields(message, world, span, &mut scratch)
                             });
                         }
@@ -184,7 +193,6 @@ pub fn encode_spans(world: &World, spans: &[Span], request_records: usize) -> Ve
             });
         }
     }
-    requests.filled
 }
 
 fn span_fields(

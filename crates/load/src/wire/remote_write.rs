@@ -4,47 +4,64 @@ use hashbrown::HashMap;
 use prost::encoding::encode_varint;
 
 use super::protobuf::Fields;
-use super::{Batch, Request};
+use super::{Batch, Requests};
 use crate::data::{Random, SERIES_PER_POD, Scrape, World};
 
 /// Prometheus deals series to its shards by hash, so a request holds only part of each scrape.
 const MOST_SHARDS: usize = 16;
 
 pub trait Version: Default {
-    fn add<'a>(
+    /// Adds these series of a scrape.
+    fn add(
         &mut self,
-        labels: impl Iterator<Item = (&'static str, &'a str)>,
-        time_ms: i64,
-        value: f64,
+        body: &mut Vec<u8>,
+        world: &World,
+        scrape: &Scrape,
+        indexes: impl Iterator<Item = usize>,
     );
-    fn finish(self) -> Vec<u8>;
+    /// Completes the body, and is ready for another.
+    fn finish(&mut self, body: &mut Vec<u8>);
 }
 
-pub fn encode<V: Version>(world: &World, batch: &Batch) -> Vec<Request> {
-    let scrapes = batch.scrapes(world);
-    let shard_count = (scrapes.len() * SERIES_PER_POD)
-        .div_ceil(batch.request_records.max(1))
-        .clamp(1, MOST_SHARDS);
-    let mut shards: Vec<(V, usize)> = (0..shard_count).map(|_| Default::default()).collect();
-    let (mut requests, mut scrape) = (Vec::new(), Scrape::default());
-    let mut flush =
-        |(body, records): (V, usize)| requests.push(Request { body: body.finish(), records });
-    for (slot, number) in scrapes {
-        world.scrape(slot, number, &mut scrape);
-        // Dealing in a shuffled round keeps the shards equally full.
-        let first = Random::new(scrape.pod.seed).below(shard_count as u64) as usize;
-        for (index, &value) in scrape.values.iter().enumerate() {
-            let shard = &mut shards[(first + index) % shard_count];
-            shard.0.add(world.series_labels(&scrape.pod, index), scrape.time_ms, value);
-            shard.1 += 1;
-            // While there are enough shards, a series stays in one request, so they may be sent in any order.
-            if shard_count == MOST_SHARDS && shard.1 >= batch.request_records {
-                flush(std::mem::take(shard));
+/// Writes one shard after another, so that each body is still in the cache when it is compressed.
+pub fn encode<V: Version>(
+    world: &World,
+    batch: &Batch,
+    requests: &mut Requests,
+    scrapes: &mut Vec<Scrape>,
+) {
+    let numbers = batch.scrapes(world);
+    let shard_count =
+        (numbers.len() * SERIES_PER_POD).div_ceil(requests.limit).clamp(1, MOST_SHARDS);
+    scrapes.resize_with(scrapes.len().max(numbers.len()), Scrape::default);
+    let scrapes = &mut scrapes[..numbers.len()];
+    for ((slot, number), scrape) in numbers.into_iter().zip(&mut *scrapes) {
+        world.scrape(slot, number, scrape);
+    }
+    // While there are enough shards, a series stays in one request, so they may be sent in any order.
+    let limit = if shard_count == MOST_SHARDS { requests.limit } else { usize::MAX };
+    let mut version = V::default();
+    for shard in 0..shard_count {
+        for scrape in &*scrapes {
+            // Dealing in a shuffled round keeps the shards equally full.
+            let first = Random::new(scrape.pod.seed).below(shard_count as u64) as usize;
+            let mut indexes =
+                ((shard + shard_count - first) % shard_count..SERIES_PER_POD).step_by(shard_count);
+            while indexes.len() > 0 {
+                let count = indexes.len().min(limit - requests.records);
+                version.add(requests.body, world, scrape, indexes.by_ref().take(count));
+                requests.records += count;
+                if requests.records == limit {
+                    version.finish(requests.body);
+                    requests.flush();
+                }
             }
         }
+        if requests.records > 0 {
+            version.finish(requests.body);
+            requests.flush();
+        }
     }
-    shards.into_iter().filter(|(_, records)| *records > 0).for_each(flush);
-    requests
 }
 
 fn sample(series: &mut Vec<u8>, time_ms: i64, value: f64) {
@@ -56,70 +73,98 @@ fn sample(series: &mut Vec<u8>, time_ms: i64, value: f64) {
     });
 }
 
-#[derive(Default)]
-pub struct Version1(Vec<u8>);
-
-impl Version for Version1 {
-    fn add<'a>(
-        &mut self,
-        labels: impl Iterator<Item = (&'static str, &'a str)>,
-        time_ms: i64,
-        value: f64,
-    ) {
-        self.0.message(1, |series| {
-            labels.for_each(|(name, value)| {
-                series.message(1, |label| {
-                    label.bytes(1, name);
-                    label.bytes(2, value);
-                });
-            });
-            sample(series, time_ms, value);
+#[inline(always)]
+fn label(series: &mut Vec<u8>, name: &str, value: &str) {
+    if !value.is_empty() {
+        series.message(1, |label| {
+            label.bytes(1, name);
+            label.bytes(2, value);
         });
-    }
-
-    fn finish(self) -> Vec<u8> {
-        self.0
     }
 }
 
+/// The runs of a pod's labels that fall between those of its series, encoded once for each scrape.
+#[derive(Default)]
+pub struct Version1([Vec<u8>; 5]);
+
+impl Version for Version1 {
+    fn add(
+        &mut self,
+        body: &mut Vec<u8>,
+        world: &World,
+        scrape: &Scrape,
+        indexes: impl Iterator<Item = usize>,
+    ) {
+        let (pod, service) = (&scrape.pod, &world.services[scrape.pod.service]);
+        self.0.iter_mut().for_each(Vec::clear);
+        let [cluster, instance_job, namespace_node, pod_name, service_name] = &mut self.0;
+        label(cluster, "cluster", &pod.cluster);
+        label(instance_job, "instance", &pod.instance);
+        label(instance_job, "job", &service.job);
+        label(namespace_node, "namespace", &service.namespace);
+        label(namespace_node, "node", &pod.node);
+        label(pod_name, "pod", &pod.name);
+        label(service_name, "service", &service.name);
+        for index in indexes {
+            let own = world.series(pod.service, index);
+            body.long_message(1, |series| {
+                label(series, "__name__", own.name);
+                series.extend_from_slice(cluster);
+                label(series, "code", own.code);
+                series.extend_from_slice(instance_job);
+                label(series, "le", own.le);
+                label(series, "method", own.method);
+                series.extend_from_slice(namespace_node);
+                label(series, "operation", own.operation);
+                series.extend_from_slice(pod_name);
+                label(series, "route", own.route);
+                series.extend_from_slice(service_name);
+                sample(series, scrape.time_ms, scrape.values[index]);
+            });
+        }
+    }
+
+    fn finish(&mut self, _: &mut Vec<u8>) {}
+}
+
+/// The symbols go straight into the body, and the series after them.
+#[derive(Default)]
 pub struct Version2 {
     references: HashMap<String, u64>,
-    symbols: Vec<u8>,
     series: Vec<u8>,
 }
 
-impl Default for Version2 {
-    fn default() -> Self {
-        let mut symbols = Vec::new();
-        symbols.bytes(4, "");
-        Self { references: HashMap::new(), symbols, series: Vec::new() }
-    }
-}
-
 impl Version for Version2 {
-    fn add<'a>(
+    fn add(
         &mut self,
-        labels: impl Iterator<Item = (&'static str, &'a str)>,
-        time_ms: i64,
-        value: f64,
+        body: &mut Vec<u8>,
+        world: &World,
+        scrape: &Scrape,
+        indexes: impl Iterator<Item = usize>,
     ) {
-        self.series.message(5, |series| {
-            series.message(1, |references| {
-                for text in labels.flat_map(|(name, value)| [name, value]) {
-                    let next = self.references.len() as u64 + 1;
-                    let reference = self.references.entry_ref(text).or_insert_with(|| {
-                        self.symbols.bytes(4, text);
-                        next
-                    });
-                    encode_varint(*reference, references);
-                }
+        if body.is_empty() {
+            body.bytes(4, "");
+        }
+        for index in indexes {
+            self.series.message(5, |series| {
+                series.message(1, |references| {
+                    let labels = world.series_labels(&scrape.pod, index);
+                    for text in labels.flat_map(|(name, value)| [name, value]) {
+                        let next = self.references.len() as u64 + 1;
+                        let reference = self.references.entry_ref(text).or_insert_with(|| {
+                            body.bytes(4, text);
+                            next
+                        });
+                        encode_varint(*reference, references);
+                    }
+                });
+                sample(series, scrape.time_ms, scrape.values[index]);
             });
-            sample(series, time_ms, value);
-        });
+        }
     }
 
-    fn finish(mut self) -> Vec<u8> {
-        self.symbols.append(&mut self.series);
-        self.symbols
+    fn finish(&mut self, body: &mut Vec<u8>) {
+        body.append(&mut self.series);
+        self.references.clear();
     }
 }

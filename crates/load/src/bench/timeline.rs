@@ -1,0 +1,55 @@
+//! A run as CSV, one line a second, for plotting.
+
+use itertools::Itertools;
+
+use super::record::{Record, Second};
+use crate::data::{SECOND_NS, Signal};
+
+/// Without the time, which the caller knows.
+fn columns(second: &Second) -> [(&'static str, f64); 25] {
+    let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
+    let acknowledged =
+        |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
+    let (dashboards, generators) = (&second.dashboards, second.generators.values());
+    let most = |values: Vec<f64>| values.into_iter().fold(0.0, f64::max);
+    [
+        ("samples", acknowledged(Signal::Metrics)),
+        ("lines", acknowledged(Signal::Logs)),
+        ("spans", acknowledged(Signal::Traces)),
+        ("retries", flow.retries as f64),
+        ("dropped", flow.dropped as f64),
+        ("ack_p50_ms", flow.latencies.percentile_ms(50)),
+        ("ack_p99_ms", flow.latencies.percentile_ms(99)),
+        ("dashboards", dashboards.latencies.count() as f64),
+        ("dashboard_p99_ms", dashboards.latencies.percentile_ms(99)),
+        ("dashboards_failed", dashboards.failed.count() as f64),
+        ("dashboards_wrong", dashboards.wrong as f64),
+        ("nodes_up", most(generators.clone().map(|own| own.gateways as f64).collect())),
+        ("cores", nodes.cpu_s()),
+        ("memory_bytes", nodes.memory_bytes as f64),
+        ("nodes_writing", second.nodes.values().filter(|node| node.log_bytes > 0).count() as f64),
+        ("busiest_node_cores", most(second.nodes.values().map(|node| node.cpu_s()).collect())),
+        ("behind_s", second.behind_s()),
+        ("busiest_generator_cores", most(generators.map(|own| own.process.cpu_s()).collect())),
+        ("generator_delay_p99_ms", flow.own_delays.percentile_ms(99)),
+        ("sent_bytes", flow.sent_bytes as f64),
+        ("puts", stores.counts.put + stores.counts.list),
+        ("gets", stores.counts.get + stores.counts.head),
+        (
+            "busiest_store_cores",
+            most(second.stores.values().map(|store| store.process.cpu_s()).collect()),
+        ),
+        ("store_delay_p99_ms", stores.own_delays.percentile_ms(99)),
+        ("store_upload_p99_ms", stores.uploads.percentile_ms(99)),
+    ]
+}
+
+pub fn csv(record: &Record) -> String {
+    let names = columns(&Second::default()).iter().map(|(name, _)| name).join(",");
+    let start_s = record.run.data_ns.start / SECOND_NS;
+    let lines = record.seconds.iter().map(|(unix_s, second)| {
+        let values = columns(second).iter().map(|(_, value)| value).join(",");
+        format!("{unix_s},{values},{}\n", unix_s - start_s)
+    });
+    format!("unix_s,{names},second\n") + &lines.collect::<String>()
+}
