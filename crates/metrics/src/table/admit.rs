@@ -13,7 +13,7 @@ use crate::{
     codec::Value,
     histogram::Flat,
     identity::{family_of, pack_stored, signature},
-    part::{ParsedPart, Row, Sample},
+    part::{ParsedPart, PartSeries, Row, Sample},
     samples::{Gather, Millis, Samples, Wanted},
     segment::{Scan, Segment},
 };
@@ -231,6 +231,9 @@ impl State {
                     Sample::Float(value) => value.to_bits(),
                     Sample::Histogram(_) => UNKNOWN_BITS,
                 };
+                if entry.is_awaited() {
+                    self.registry.note_arrival(position);
+                }
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
                 out.record.sample(id, time_ms, sample);
                 match sample {
@@ -255,19 +258,19 @@ impl State {
     }
 
     /// Registers the series that a part introduces, as if each had its last sample just before
-    /// the database's first time. One that is over a limit is refused when its samples come.
-    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
+    /// the database's first time.
+    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, record: &mut RecordWriter) {
         let (before_ms, mut scratch) = (start_ms.saturating_sub(1), String::new());
-        let refusals = std::mem::take(&mut out.refusals);
         for &series in &part.introduced {
-            if let Some(position) = self.register(part, series, before_ms, &mut scratch, out) {
-                let entry = self.registry.map.at(position);
-                if entry.newest_ms == i64::MIN {
-                    entry.newest_ms = before_ms;
-                }
+            let tenant = self.registry.tenant_number(part.tenant);
+            if self.registry.map.find(part.series[series as usize].hash).is_none()
+                && self.registry.may_introduce(tenant, self.series_limit)
+                && let Some(position) =
+                    self.add(part, series, tenant, before_ms, &mut scratch, record)
+            {
+                self.registry.note_introduced(tenant, position, before_ms);
             }
         }
-        out.refusals = refusals;
     }
 
     /// Adds a series, or refuses a row of it.
@@ -285,7 +288,7 @@ impl State {
         if let Some(position) = self.registry.map.find(hash) {
             return Some(position);
         }
-        let (family, packed) = labels.expect("the survey found no series incomplete");
+        let (_, packed) = labels.expect("the survey found no series incomplete");
         let (tenant, limit) = (self.registry.tenant_number(part.tenant), self.series_limit);
         if !self.registry.has_room(tenant, limit, time_ms) {
             out.refusals.add(Reason::SeriesLimit, 1, || {
@@ -297,16 +300,32 @@ impl State {
             });
             return None;
         }
-        let Some(id) = self.registry.next_id(family) else {
+        let position = self.add(part, series, tenant, time_ms, stored, &mut out.record);
+        if position.is_none() {
             let cause = || "this range has run out of series ids: open a new epoch".to_owned();
             out.refusals.add(Reason::SeriesLimit, 1, cause);
-            return None;
-        };
+        }
+        position
+    }
+
+    /// Adds a series that came with labels, unless its family has no id left.
+    fn add(
+        &mut self,
+        part: &ParsedPart<'_>,
+        series: u32,
+        tenant: usize,
+        time_ms: i64,
+        stored: &mut String,
+        record: &mut RecordWriter,
+    ) -> Option<usize> {
+        let PartSeries { hash, labels, .. } = part.series[series as usize];
+        let (family, packed) = labels?;
+        let id = self.registry.next_id(family)?;
         stored.clear();
         pack_stored(stored, part.tenant, packed);
         self.registry.add(tenant, id, signature(stored), time_ms);
         let labels = Labels::from_packed(stored);
-        out.record.series(id, time_ms, &labels);
+        record.series(id, time_ms, &labels);
         self.labels.push(id, self.staged.next(), time_ms, labels);
         Some(self.registry.map.insert(hash, id, i64::MIN))
     }

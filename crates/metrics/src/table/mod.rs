@@ -280,7 +280,7 @@ impl Table for SampleTable {
                 let unread = findings.unread(&state.list, &survey.doubts);
                 if unread.is_empty() && survey.questions.is_empty() {
                     let mut admitted = state.admit(&part, survey, &findings);
-                    state.welcome(&part, bounds.time.start.millis(), &mut admitted);
+                    state.welcome(&part, bounds.time.start.millis(), &mut admitted.record);
                     let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
                     let State { introductions, registry, .. } = &mut *state;
                     let introduce =

@@ -38,6 +38,11 @@ impl Family {
         }
     }
 
+    /// Whether recovery met a sample of a series. If not, it may only have been introduced.
+    fn was_seen(&self, id: u64) -> bool {
+        self.find(id).and_then(|at| self.recovered_ms.get(at)).is_some_and(|&ms| ms > i64::MIN)
+    }
+
     /// Removes some members, given in order.
     fn remove(&mut self, ids: &[(u64, i64)]) {
         let mut gone = ids.iter().map(|&(id, _)| id as u32).peekable();
@@ -57,6 +62,7 @@ impl Family {
 #[derive(Default)]
 struct TenantUse {
     active: usize,
+    introduced: usize,
     /// Counting reads the whole map, so it is done at most once a flush.
     recounted: bool,
 }
@@ -149,6 +155,12 @@ impl Registry {
         let entry = *self.map.at(position);
         if entry.newest_ms == RECOVERED {
             self.map.at(position).newest_ms = self.newest_of(&entry);
+            let family = &self.families[&family_of(entry.id)];
+            if !entry.is_awaited() && !family.was_seen(entry.id) {
+                self.map.at(position).set_awaited(true);
+                let active = &mut self.tenants[family.tenant].active;
+                *active = active.saturating_sub(1);
+            }
         }
         self.map.at(position).newest_ms
     }
@@ -206,15 +218,45 @@ impl Registry {
     /// Whether a tenant may add a series whose first sample has this time.
     pub fn has_room(&mut self, tenant: usize, limit: usize, time_ms: i64) -> bool {
         if self.tenants[tenant].active >= limit && !self.tenants[tenant].recounted {
-            let active = self.map.entries().filter(|entry| {
+            let (mut map, mut active) = (std::mem::take(&mut self.map), 0);
+            for entry in map.entries_mut() {
+                let family = &self.families[&family_of(entry.id)];
+                if family.tenant != tenant {
+                    continue;
+                }
+                if entry.newest_ms == RECOVERED && !family.was_seen(entry.id) {
+                    entry.set_awaited(true);
+                }
                 // A series that is being added has no time yet.
-                (self.newest_of(entry) > time_ms.saturating_sub(ACTIVE_MS)
-                    || entry.newest_ms == i64::MIN)
-                    && self.families[&family_of(entry.id)].tenant == tenant
-            });
-            self.tenants[tenant] = TenantUse { active: active.count(), recounted: true };
+                let is_recent = self.newest_of(entry) > time_ms.saturating_sub(ACTIVE_MS)
+                    || entry.newest_ms == i64::MIN;
+                active += usize::from(is_recent && !entry.is_awaited());
+            }
+            self.map = map;
+            (self.tenants[tenant].active, self.tenants[tenant].recounted) = (active, true);
         }
         self.tenants[tenant].active < limit
+    }
+
+    /// Whether a tenant may be told of another series. These have a count of their own, since
+    /// one that never comes must not take the place of one that does.
+    pub fn may_introduce(&self, tenant: usize, limit: usize) -> bool {
+        self.tenants[tenant].introduced < limit
+    }
+
+    /// Takes a series that was just added out of the active ones, until [`Self::note_arrival`].
+    pub fn note_introduced(&mut self, tenant: usize, position: usize, newest_ms: i64) {
+        let entry = self.map.at(position);
+        entry.newest_ms = newest_ms;
+        entry.set_awaited(true);
+        self.tenants[tenant].active -= 1;
+        self.tenants[tenant].introduced += 1;
+    }
+
+    pub fn note_arrival(&mut self, position: usize) {
+        let entry = self.map.at(position);
+        entry.set_awaited(false);
+        self.tenants[self.families[&family_of(entry.id)].tenant].active += 1;
     }
 
     pub fn allow_recounts(&mut self) {

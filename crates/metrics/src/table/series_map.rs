@@ -18,7 +18,9 @@ const IN_USE: u128 = 1;
 const TOUCHED: u128 = 2;
 /// A gateway has been asked to tell the next epoch of the series.
 const INTRODUCED: u128 = 4;
-const FLAGS: u128 = IN_USE | TOUCHED | INTRODUCED;
+/// It may never have had a sample here, and counts toward no limit until its next.
+const AWAITED: u128 = 8;
+const FLAGS: u128 = IN_USE | TOUCHED | INTRODUCED | AWAITED;
 
 #[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C, packed(8))]
@@ -42,6 +44,15 @@ impl Entry {
     pub fn is_newest(&self, time_ms: i64, value: f64) -> bool {
         let bits = value.to_bits();
         time_ms == self.newest_ms && bits == self.newest_bits && bits != UNKNOWN_BITS
+    }
+
+    #[inline]
+    pub fn is_awaited(&self) -> bool {
+        self.tag & AWAITED != 0
+    }
+
+    pub fn set_awaited(&mut self, is_awaited: bool) {
+        self.tag = self.tag & !AWAITED | if is_awaited { AWAITED } else { 0 };
     }
 
     /// Returns true the first time.
@@ -91,6 +102,11 @@ impl SeriesMap {
 
     pub fn entries(&self) -> impl Iterator<Item = &Entry> {
         self.slots().iter().filter(|entry| entry.tag != 0)
+    }
+
+    pub fn entries_mut(&mut self) -> impl Iterator<Item = &mut Entry> {
+        let slots = bytemuck::cast_slice_mut::<_, Entry>(&mut self.memory);
+        slots.iter_mut().filter(|entry| entry.tag != 0)
     }
 
     /// Makes room for more entries. Positions stay valid until the next call.

@@ -5,15 +5,15 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use treering_core::{
-    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
-    Tenant, TimeRange,
+    Batch, Bounds, Engine, Error, FileList, Files, Key, KeyRange, KeySet, Outcome, Phase, Query,
+    Shard, Tenant, TimeRange,
 };
 use treering_metrics::{MetricsEngine, label_values};
 
 use crate::{
     batch,
     churn::{HOUR_MS, flush, scrape, store},
-    durability::Stepped,
+    durability::{Stepped, part},
     millis,
 };
 
@@ -131,4 +131,31 @@ async fn a_series_is_not_introduced_to_another_range() {
     let bounds = Bounds { keys: KeyRange::new(Key(0), Key(1)), ..epoch() };
     let outcome = database.table.write(introduction(0..3), bounds, &*database).await;
     assert!(matches!(outcome, Err(Error::Stale(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn an_introduced_series_counts_toward_the_limit_only_from_its_first_sample() {
+    let open = async |files: &Files, list: FileList| {
+        let engine = MetricsEngine { max_series_per_tenant: 10 };
+        let mut database = Stepped::open(files.clone(), list.clone()).await;
+        Arc::get_mut(&mut database).unwrap().table =
+            engine.open(files.clone(), list).await.unwrap();
+        database
+    };
+    for is_taken_over in [false, true] {
+        let files = Stepped::new().await.files.clone();
+        let mut database = open(&files, FileList::default()).await;
+        send(&database, introduction(0..12)).await;
+        if is_taken_over {
+            flush(&database, 1).await;
+            let list = database.list.lock().clone();
+            database = open(&files, list).await;
+        }
+        let unknown = send(&database, without_labels(0..12, START_MS, 1.0)).await.0.incomplete;
+        assert_eq!(unknown, [10, 11], "introductions have the same limit");
+        for (pods, refused) in [(20..23, 0), (0..5, 0), (23..27, 2)] {
+            let outcome = send(&database, part(&scrape(pods, START_MS, 1.0))).await.0;
+            assert_eq!(outcome.refusals.count(), refused);
+        }
+    }
 }
