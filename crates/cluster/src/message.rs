@@ -42,6 +42,8 @@ pub(crate) enum Request {
     Report,
     /// A whole message follows, for the member at `address`. Gives that member's reply.
     Relay { address: String },
+    /// From the coordinator: its owner is silent, and this node would be next. Gives `()`.
+    StandBy(DatabaseId),
 }
 
 /// A database under one lease.

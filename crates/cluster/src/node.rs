@@ -280,6 +280,10 @@ impl Parts {
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
             Request::Handoff(target) => reply(writer.hand_over(target).await),
+            Request::StandBy(database) => {
+                writer.stand_by(database);
+                reply(Ok(()))
+            }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
             Request::Compact(work) => reply(writer.compactor.try_here(work).await),
             Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(heartbeat)),

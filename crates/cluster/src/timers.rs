@@ -29,6 +29,8 @@ pub const HEARTBEAT_EVERY: Duration = millis(500);
 pub const HEARTBEAT_TIMEOUT: Duration = millis(700);
 /// A member that has not reached the coordinator for this long says so through the bucket.
 pub const PLEAD_AFTER: Duration = millis(1000);
+/// After two missed heartbeats, the nodes that would get a member's databases start to read them.
+pub const SUSPECT_AFTER: Duration = millis(1100);
 /// A member that has been silent for this long loses its leases.
 pub const LEASE: Duration = millis(2500);
 /// So does one that has not reached the bucket for this long.

@@ -32,8 +32,7 @@ struct Dealer<'a> {
 }
 
 /// Brings every holding up to date. `map` already has its new generation and members.
-pub(super) fn deal(map: &mut Map, roster: &mut Roster, now: Duration) {
-    let wake = std::mem::take(&mut roster.wake);
+pub(super) fn deal(map: &mut Map, roster: &Roster, now: Duration) {
     let takers = map.members.iter().filter(|(_, member)| member.roles.writer && !member.leaving);
     let takers = takers.map(|(&id, _)| id).filter(|&id| roster.is_well(id, now));
     let shares = takers.map(|id| (id, Share::default())).collect();
@@ -47,7 +46,7 @@ pub(super) fn deal(map: &mut Map, roster: &mut Roster, now: Duration) {
             let holding = match dealer.settle(map, database.id, database.holding) {
                 Holding::Dormant(dormant)
                     if is_live
-                        || wake.contains(&database.id)
+                        || roster.wake.contains(&database.id)
                         || dormant.expires.is_some_and(|expires| expires <= expired_below) =>
                 {
                     map.epochs[index].woken_from[range] = dormant.manifest_version;

@@ -3,6 +3,7 @@
 //! An election is only a compare-and-swap of the map. Two nodes that both believe they hold the
 //! office can do no harm, because each version is built on the one that it replaces.
 
+mod heirs;
 mod janitor;
 mod leases;
 mod roster;
@@ -118,7 +119,7 @@ impl Coordinator {
     }
 
     /// Writes the map until deposed. Returns whether it stood down instead.
-    async fn serve(&self, mut term: Term) -> Result<bool> {
+    async fn serve(self: &Arc<Self>, mut term: Term) -> Result<bool> {
         let cx = &self.cx;
         let in_office = cx.stop.child_token();
         let _ends_janitor = in_office.clone().drop_guard();
@@ -143,6 +144,7 @@ impl Coordinator {
             if term.base.map.generation == term.lease.token.0 {
                 tracing::info!("elected coordinator");
                 cx.count(|counters| counters.elections_won += 1);
+                cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
                 cx.spawn_until(&in_office, Lane::Background, janitor::keep_tidying(cx.clone()));
                 cx.spawn_until(&in_office, Lane::Background, spare::keep_a_spare(cx.clone()));
             }
@@ -184,6 +186,7 @@ impl Coordinator {
             let members = roster.majority_time(&map, now);
             time::advance(&mut map, time::Clocks { elapsed, store, members });
             leases::deal(&mut map, roster, now);
+            roster.wake.clear();
             let wanted = roster.total_load().div_ceil(config.writer_bytes_per_second.max(1));
             map.wanted_writers = wanted.clamp(1, crate::MAX_RANGES.into()) as u32;
         })?;

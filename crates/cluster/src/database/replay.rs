@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
+use tokio::sync::mpsc::{Sender, UnboundedReceiver, UnboundedSender};
 use treering_core::{DatabaseId, Error, Replay, Result, Table};
 
 use super::{
@@ -17,7 +17,6 @@ use crate::{
     bucket::{Bucket, Swap},
     context::Context,
     layout,
-    message::Target,
     packed::Packed,
     safeguard::{self, Safeguard},
 };
@@ -41,13 +40,14 @@ pub(super) struct Replayed {
     pub done_at: Duration,
 }
 
-/// Applies one signal's sections, in log order, once its table has loaded.
+/// Loads one signal's table, says so by dropping `loading`, and applies its sections in log order.
 pub(super) async fn fill(
     cx: Arc<Context>,
-    table: impl Future<Output = Result<Arc<dyn Table>>>,
+    (table, loading): (impl Future<Output = Result<Arc<dyn Table>>>, Sender<()>),
     mut sections: UnboundedReceiver<Section>,
 ) -> Result<Replayed> {
     let (table, loaded_at, mut bytes) = (table.await?, cx.now(), 0);
+    drop(loading);
     let prepare = |section| {
         let table = table.clone();
         cx.run(Lane::Tables, async move { prepare(table, section) })
@@ -76,7 +76,6 @@ fn prepare(table: Arc<dyn Table>, (path, records): Section) -> Result<(Path, Vec
     Ok((path, steps, bytes))
 }
 
-#[derive(Default)]
 pub(super) struct Read {
     /// The manifest's logs, each needed one with its end.
     pub logs: Vec<LogEntry>,
@@ -86,95 +85,126 @@ pub(super) struct Read {
     pub done_at: Duration,
 }
 
-/// Seals every earlier log, and sends each signal's unflushed records to its feed.
-pub(super) async fn read_logs(
-    cx: &Arc<Context>,
-    target: Target,
-    manifest: &Manifest,
-    feeds: Vec<UnboundedSender<Section>>,
-) -> Result<Read> {
-    let (id, fetcher) = (target.database, Arc::new(Fetcher::new(cx.data.clone())));
-    let (reader, mut read) = (Reader { cx, id, manifest, fetcher, feeds }, Read::default());
-    for mut log in manifest.logs.iter().copied() {
-        if let Some(first) = manifest.first_needed(log.token).filter(|_| log.token != target.token)
-        {
-            let end = reader.read(log, first, &mut read.bytes).await?;
-            read.slots += end.saturating_sub(first);
-            log.end = Some(end);
-        }
-        read.logs.push(log);
-    }
-    Ok(Read { done_at: cx.now(), ..read })
-}
-
-struct Reader<'a> {
-    cx: &'a Arc<Context>,
+/// Sends each signal's unflushed records to its feed, in log order.
+pub(super) struct Reader {
+    cx: Arc<Context>,
     id: DatabaseId,
-    manifest: &'a Manifest,
+    replay_from: [Position; 3],
     fetcher: Arc<Fetcher>,
     feeds: Vec<UnboundedSender<Section>>,
+    /// Every needed slot before this has been sent.
+    next: Position,
+    slots: u64,
+    bytes: u64,
 }
 
-impl Reader<'_> {
-    /// Reads a log from slot `next` on, sealing it if it has no end yet, and returns its end.
-    async fn read(&self, log: LogEntry, mut next: u64, bytes: &mut u64) -> Result<u64> {
-        let (id, token) = (self.id, log.token);
-        let mut seals = FIRST_SEALS;
-        while log.end.is_none_or(|end| next < end) {
-            let listed = list_slots(&self.cx.data, id, token, next).await?;
-            let past_listed = listed.sizes.last_key_value().map_or(next, |(last, _)| last + 1);
-            let stored_below = log.end.unwrap_or(listed.stored_below);
-            let read = |slot| {
-                let size = listed.sizes.get(&slot).copied();
-                self.read_or_seal(Position { token, slot }, size, slot < stored_below)
-            };
-            let slots = next..log.end.unwrap_or(past_listed + seals);
-            let mut slots = stream::iter(slots).map(read).buffered(SLOTS_AHEAD);
-            while let Some(found) = slots.try_next().await? {
-                let path = layout::slot(id, token, next);
-                let Some(found) = found else {
-                    let cause = "it is a seal, but the manifest says that the log goes on";
-                    return match log.end {
-                        None => Ok(next),
-                        Some(_) => Err(Error::Corrupt(cause.into()).in_object(path)),
-                    };
-                };
-                for (feed, records) in self.feeds.iter().zip(found).filter(|s| !s.1.is_empty()) {
-                    *bytes += records.iter().map(|record| weight(&record.bytes)).sum::<u64>();
-                    // A table that has stopped gives its own error.
-                    let _ = feed.send((path.clone(), records));
-                }
-                next += 1;
-            }
-            seals = (seals * 2).min(MOST_SEALS);
-        }
-        Ok(log.end.unwrap_or(next))
+impl Reader {
+    pub fn new(
+        cx: Arc<Context>,
+        id: DatabaseId,
+        manifest: &Manifest,
+        feeds: Vec<UnboundedSender<Section>>,
+    ) -> Self {
+        let replay_from = manifest.tables.each_ref().map(|table| table.replay_from);
+        let (fetcher, next) = (Arc::new(Fetcher::new(cx.data.clone())), manifest.replay_from());
+        Self { cx, id, replay_from, fetcher, feeds, next, slots: 0, bytes: 0 }
     }
 
-    /// The unflushed records in a slot, or `None` if it holds a seal, ours or another's.
-    fn read_or_seal(
-        &self,
-        at: Position,
-        listed_bytes: Option<u64>,
-        was_stored: bool,
-    ) -> impl Future<Output = Result<Option<Records<Packed>>>> + use<> {
-        let path = layout::slot(self.id, at.token, at.slot);
-        let wanted = self.manifest.tables.each_ref().map(|table| at >= table.replay_from);
-        let (cx, fetcher) = (self.cx.clone(), self.fetcher.clone());
-        self.cx.run(Lane::Tables, async move {
-            if was_stored || listed_bytes.is_some() {
-                return fetcher.fetch(&path, listed_bytes, wanted).await;
+    /// Reads up to the first free slot, and writes nothing. Any successor would replay the same
+    /// slots, as long as the replay points stay where they are.
+    pub async fn read_stored(&mut self, logs: &[LogEntry]) -> Result<()> {
+        for &log in logs {
+            if self.enter(log) {
+                self.read_listed(log, 0).await?;
             }
-            if !safeguard::holds(Safeguard::Seal) {
-                return Ok(None);
+            if log.end.is_none() {
+                break;
             }
-            match cx.data.swap(&path, None, slot::seal()).await? {
-                Swap::Done(_) => Ok(None),
-                Swap::Lost(found) => {
-                    slot::split(&found.bytes, wanted).map_err(|error| error.in_object(path))
+        }
+        Ok(())
+    }
+
+    /// Reads the rest, sealing each log that has no end yet, other than our `own`.
+    pub async fn finish(mut self, logs: &[LogEntry], own: Token) -> Result<Read> {
+        let mut logs = logs.to_vec();
+        for log in logs.iter_mut().filter(|log| log.token != own) {
+            if !self.enter(*log) {
+                continue;
+            }
+            let mut seals = FIRST_SEALS;
+            while !self.read_listed(*log, seals).await? {
+                seals = (seals * 2).min(MOST_SEALS);
+            }
+            log.end.get_or_insert(self.next.slot);
+        }
+        Ok(Read { logs, slots: self.slots, bytes: self.bytes, done_at: self.cx.now() })
+    }
+
+    /// Moves on to a log. Returns false if all of it is flushed or has been read.
+    fn enter(&mut self, log: LogEntry) -> bool {
+        self.next = self.next.max(Position { token: log.token, slot: 0 });
+        self.next.token == log.token
+    }
+
+    /// Lists the present log and reads on. If it has no end yet, seals its gaps and this many
+    /// slots after the last, or with no `seals` stops at the first gap. Returns whether it ended.
+    async fn read_listed(&mut self, log: LogEntry, seals: u64) -> Result<bool> {
+        let (id, Position { token, slot: first }) = (self.id, self.next);
+        if log.end.is_some_and(|end| first >= end) {
+            return Ok(true);
+        }
+        let listed = list_slots(&self.cx.data, id, token, first).await?;
+        let past_listed = listed.sizes.last_key_value().map_or(first, |(last, _)| last + 1);
+        let stored_below = log.end.unwrap_or(listed.stored_below);
+        let (cx, fetcher, replay_from) = (self.cx.clone(), self.fetcher.clone(), self.replay_from);
+        let is_stored = |slot: &u64| *slot < stored_below || listed.sizes.contains_key(slot);
+        let read = |slot| {
+            let (path, size) = (layout::slot(id, token, slot), listed.sizes.get(&slot).copied());
+            let wanted = replay_from.map(|from| Position { token, slot } >= from);
+            let (bucket, fetcher, is_stored) = (cx.data.clone(), fetcher.clone(), is_stored(&slot));
+            cx.run(Lane::Tables, async move {
+                match is_stored {
+                    true => fetcher.fetch(&path, size, wanted).await,
+                    false => seal(&bucket, &path, wanted).await,
                 }
+            })
+        };
+        let end = match log.end {
+            None if seals == 0 => (first..).find(|slot| !is_stored(slot)).unwrap_or(first),
+            end => end.unwrap_or(past_listed + seals),
+        };
+        let mut slots = stream::iter(first..end).map(read).buffered(SLOTS_AHEAD);
+        while let Some(found) = slots.try_next().await? {
+            let path = layout::slot(id, token, self.next.slot);
+            let Some(found) = found else {
+                let cause = "it is a seal, but the manifest says that the log goes on";
+                return match log.end {
+                    None => Ok(true),
+                    Some(_) => Err(Error::Corrupt(cause.into()).in_object(path)),
+                };
+            };
+            for (feed, records) in self.feeds.iter().zip(found).filter(|s| !s.1.is_empty()) {
+                self.bytes += records.iter().map(|record| weight(&record.bytes)).sum::<u64>();
+                // A table that has stopped gives its own error.
+                let _ = feed.send((path.clone(), records));
             }
-        })
+            self.next.slot += 1;
+            self.slots += 1;
+        }
+        Ok(log.end.is_some())
+    }
+}
+
+/// Gives `None` if the slot now holds a seal, ours or another's, and else its `wanted` records.
+async fn seal(bucket: &Bucket, path: &Path, wanted: [bool; 3]) -> Result<Option<Records<Packed>>> {
+    if !safeguard::holds(Safeguard::Seal) {
+        return Ok(None);
+    }
+    match bucket.swap(path, None, slot::seal()).await? {
+        Swap::Done(_) => Ok(None),
+        Swap::Lost(found) => {
+            slot::split(&found.bytes, wanted).map_err(|error| error.in_object(path))
+        }
     }
 }
 

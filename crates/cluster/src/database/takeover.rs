@@ -11,11 +11,11 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use tokio::sync::mpsc;
-use treering_core::{DatabaseId, Error, Result, Signal, Table};
+use treering_core::{DatabaseId, Error, FileList, Result, Signal, Table};
 
 use super::{
     manifest::{LogEntry, Manifest, Stored},
-    replay::{self, Replayed},
+    replay::{self, Reader, Replayed},
 };
 use crate::{
     Lane,
@@ -28,27 +28,56 @@ use crate::{
 
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
 
-type Loading = BoxFuture<'static, Result<Arc<dyn Table>>>;
-
-/// Tables over a manifest's files, which a successor can load while the owner still serves.
+/// Tables that are loading over a manifest's files, and will replay what their reader sends.
+///
+/// None of this writes to the bucket, so it may begin before the lease does. Dropping it stops it.
 pub(crate) struct Prepared {
     stored: Stored,
-    tables: [Loading; 3],
+    reader: BoxFuture<'static, Result<Reader>>,
+    tables: Vec<BoxFuture<'static, Result<Replayed>>>,
+    /// Closed once no table is loading.
+    loading: mpsc::Receiver<()>,
+    started_at: Duration,
 }
 
 impl Prepared {
-    /// Returns once the tables have begun to load.
     pub async fn start(cx: &Arc<Context>, id: DatabaseId) -> Result<Self> {
-        let stored = Stored::load(&cx.data, id).await?;
-        let tables = Signal::ALL.map(|signal| load_table(cx, id, signal, &stored.manifest));
-        Ok(Self { stored, tables })
+        Ok(Self::over(cx, id, Stored::load(&cx.data, id).await?))
     }
 
-    pub async fn loaded(mut self) -> Result<Self> {
-        for table in &mut self.tables {
-            *table = std::future::ready(Ok(table.as_mut().await?)).boxed();
+    fn over(cx: &Arc<Context>, id: DatabaseId, stored: Stored) -> Self {
+        let (mut feeds, mut tables, (is_loading, loading)) =
+            (Vec::new(), Vec::new(), mpsc::channel(1));
+        for (signal, entry) in Signal::ALL.into_iter().zip(&stored.manifest.tables) {
+            // Unbounded, so that the link works while a table loads. What waits here is packed,
+            // and so no larger than it will be in the table.
+            let (feed, sections) = mpsc::unbounded_channel();
+            let table =
+                (load_table(cx.clone(), id, signal, entry.files.clone()), is_loading.clone());
+            tables.push(cx.run(Lane::Tables, replay::fill(cx.clone(), table, sections)).boxed());
+            feeds.push(feed);
         }
-        Ok(self)
+        let reader = std::future::ready(Ok(Reader::new(cx.clone(), id, &stored.manifest, feeds)));
+        Self { stored, reader: reader.boxed(), tables, loading, started_at: cx.now() }
+    }
+
+    /// Starts to replay the slots that are stored now.
+    pub fn read_ahead(self, cx: &Context) -> Self {
+        let (reader, manifest) = (self.reader, self.stored.manifest.clone());
+        let read = async move {
+            let mut reader = reader.await?;
+            // A live owner may delete what it flushes. Any real fault is met again after the claim.
+            let _ = reader.read_stored(&manifest.logs).await;
+            Ok(reader)
+        };
+        Self { reader: cx.run(Lane::Tables, read).boxed(), ..self }
+    }
+
+    /// Waits for the tables, and then for the slots that a live owner has stored meanwhile.
+    pub async fn catch_up(mut self, cx: &Context) -> Result<Self> {
+        self.loading.recv().await;
+        let this = self.read_ahead(cx);
+        Ok(Self { reader: std::future::ready(Ok(this.reader.await?)).boxed(), ..this })
     }
 }
 
@@ -64,32 +93,23 @@ pub(crate) struct Recovered {
 impl Recovered {
     pub async fn new(cx: &Arc<Context>, target: Target, earlier: Option<Prepared>) -> Result<Self> {
         let (id, began) = (target.database, cx.now());
-        let Prepared { stored: known, tables } = match earlier {
+        let mut prepared = match earlier {
             Some(earlier) => earlier,
             None => Prepared::start(cx, id).await?,
         };
-        let loaded = known.manifest.clone();
-        let stored = claim_manifest(&cx.data, target, vouch_for(cx, id, known).await?).await?;
-        let (manifest, claimed_at) = (&stored.manifest, cx.now());
-
-        let (mut feeds, mut replays) = (Vec::new(), Vec::new());
-        for (signal, mut table) in Signal::ALL.into_iter().zip(tables) {
-            let index = signal as usize;
-            if loaded.tables[index].version != manifest.tables[index].version {
-                table = load_table(cx, id, signal, manifest);
-            }
-            // Unbounded, so that the link works while a table loads. What waits here is packed,
-            // and so no larger than it will be in the table.
-            let (feed, sections) = mpsc::unbounded_channel();
-            feeds.push(feed);
-            replays.push(cx.run(Lane::Tables, replay::fill(cx.clone(), table, sections)));
+        let known = vouch_for(cx, id, prepared.stored.clone()).await?;
+        let (stored, claimed_at) = (claim_manifest(&cx.data, target, known).await?, cx.now());
+        if prepared.stored.manifest.tables != stored.manifest.tables {
+            prepared = Prepared::over(cx, id, stored.clone());
         }
-        let read = replay::read_logs(cx, target, manifest, feeds);
-        let (read, tables) = futures::try_join!(read, try_join_all(replays))?;
+        let Prepared { reader, tables, started_at, .. } = prepared;
+        let read = async { reader.await?.finish(&stored.manifest.logs, target.token).await };
+        let (read, tables) = futures::try_join!(read, try_join_all(tables))?;
 
         let since = |moment: Duration| moment.saturating_sub(began);
         let table = |table: &Replayed| (since(table.loaded_at), since(table.done_at), table.bytes);
         let phases = Phases {
+            head_start: began.saturating_sub(started_at),
             claimed: since(claimed_at),
             fetched: (since(read.done_at), read.slots, read.bytes),
             tables: tables.iter().map(table).collect(),
@@ -101,6 +121,8 @@ impl Recovered {
 /// When each step of an opening ended, counted from its start.
 #[derive(Clone)]
 pub(crate) struct Phases {
+    /// How long before that the tables began to load.
+    head_start: Duration,
     claimed: Duration,
     /// With the slots and their packed bytes.
     fetched: (Duration, u64, u64),
@@ -112,6 +134,7 @@ impl fmt::Display for Phases {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (fetched, slots, bytes) = self.fetched;
         let (claimed, fetched, size) = (self.claimed.as_millis(), fetched.as_millis(), bytes >> 20);
+        write!(f, "head start {} ms; ", self.head_start.as_millis())?;
         write!(f, "claimed {claimed} ms; {slots} slots of {size} MiB fetched {fetched} ms")?;
         for (signal, (loaded, replayed, bytes)) in Signal::ALL.into_iter().zip(&self.tables) {
             let (loaded, replayed, size) = (loaded.as_millis(), replayed.as_millis(), bytes >> 20);
@@ -125,27 +148,29 @@ impl fmt::Display for Phases {
     }
 }
 
-/// Starts at once. Dropping the future stops it.
-fn load_table(cx: &Arc<Context>, id: DatabaseId, signal: Signal, manifest: &Manifest) -> Loading {
-    let list = manifest.tables[signal as usize].files.clone();
-    let (engine, files) = (cx.engine(signal).clone(), cx.files(id));
-    let load = async move {
-        loop {
-            match engine.open(files.clone(), list.clone()).await {
-                Err(Error::Unavailable(_)) => tokio::time::sleep(REOPEN_AFTER).await,
-                opened => return opened,
-            }
+async fn load_table(
+    cx: Arc<Context>,
+    id: DatabaseId,
+    signal: Signal,
+    list: FileList,
+) -> Result<Arc<dyn Table>> {
+    loop {
+        match cx.engine(signal).open(cx.files(id), list.clone()).await {
+            Err(Error::Unavailable(_)) => tokio::time::sleep(REOPEN_AFTER).await,
+            opened => return opened,
         }
-    };
-    cx.run(Lane::Tables, load).boxed()
+    }
 }
 
 /// Refuses a manifest that was lost or rolled back, by which a sweep would delete what is left.
 async fn vouch_for(cx: &Context, id: DatabaseId, mut known: Stored) -> Result<Stored> {
     let mut least_version = cx.view.map().woken_from(id);
     if known.version.is_none() && !cx.data.subfolders(&layout::database(id)).await?.is_empty() {
-        // Read again, because another owner may have begun since.
-        (known, least_version) = (Stored::load(&cx.data, id).await?, least_version.max(1));
+        least_version = least_version.max(1);
+    }
+    if known.manifest.version < least_version {
+        // Another owner may have written it since it was read.
+        known = Stored::load(&cx.data, id).await?;
     }
     if known.manifest.version >= least_version {
         return Ok(known);

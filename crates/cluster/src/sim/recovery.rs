@@ -31,6 +31,39 @@ fn writes_resume_within_7_s_of_a_writers_crash() {
 }
 
 #[test]
+fn writes_resume_within_7_s_of_a_crash_though_the_log_takes_3_s_to_read() {
+    let victim = |cluster: &Cluster| {
+        cluster.world.store.faults.lock().slot_transfer = seconds(3);
+        cluster.other_than_coordinator()
+    };
+    assert!(
+        worst_of("writer crash, slow log", async |seed| crash(seed, victim).await) <= seconds(7)
+    );
+}
+
+#[test]
+fn what_an_heir_read_during_a_false_alarm_hides_nothing_that_the_owner_did_next() {
+    for (seed, flush_bytes) in (0..SEEDS).zip([500, 1 << 30].into_iter().cycle()) {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, Config { flush_bytes, ..Config::new("") }).await;
+            let victim = cluster.other_than_coordinator();
+            cluster.clients.avoided.lock().insert(victim.machine);
+            let falter_and_crash = async {
+                sleep(seconds(10)).await;
+                victim.pause();
+                sleep(Duration::from_millis(1600)).await;
+                victim.resume();
+                sleep(seconds(1)).await;
+                victim.kill();
+                sleep(seconds(12)).await;
+            };
+            cluster.longest_wait(falter_and_crash).await;
+            cluster.audit(usize::from(victim.machine == 0)).await;
+        });
+    }
+}
+
+#[test]
 fn writes_resume_within_10_s_of_the_coordinators_crash() {
     let scenario = async |seed| crash(seed, |cluster| cluster.world.coordinator().unwrap()).await;
     assert!(worst_of("coordinator crash", scenario) <= seconds(10));

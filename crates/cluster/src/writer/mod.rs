@@ -2,6 +2,7 @@
 
 mod budget;
 mod inbox;
+mod standby;
 mod tenure;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -58,6 +59,7 @@ pub(crate) struct Writer {
     pub news: Notify,
     tenures: Mutex<Tenures>,
     openings: Semaphore,
+    standbys: standby::Standbys,
     inbox: inbox::Inbox,
 }
 
@@ -69,6 +71,7 @@ impl Writer {
             news: Notify::new(),
             tenures: Mutex::default(),
             openings: Semaphore::new(CONCURRENT_OPENINGS),
+            standbys: standby::Standbys::default(),
             inbox: inbox::Inbox::default(),
             cx,
         }

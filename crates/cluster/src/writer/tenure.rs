@@ -179,6 +179,9 @@ impl Tenure {
 
         let _turn = writer.openings.acquire().await;
         let began = cx.now();
+        if prepared.is_none() {
+            prepared = writer.standbys.take(target.database).await;
+        }
         let recovered = Recovered::new(cx, target, prepared).await?;
         let phases = recovered.phases.clone();
         let (budget, compactor) = (writer.budget.clone(), writer.compactor.clone());
@@ -204,7 +207,7 @@ impl Tenure {
             let address = map.address(member).ok_or_else(|| moved(self.target))?;
             let owner = Target { database, token };
             cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
-            let loaded = async { Prepared::start(cx, database).await?.loaded().await };
+            let loaded = async { Prepared::start(cx, database).await?.catch_up(cx).await };
             *prepared = Some(within(HANDOFF_STEP, "tables", loaded).await??);
             // The owner finishes its own wait first, and gateways wait from then on.
             let limit = GRANT_WAIT + Duration::from_secs(1);

@@ -1,0 +1,46 @@
+//! Databases that this node expects to be granted, because their owner has fallen silent.
+//!
+//! Their files and logs are read during what is left of the owner's lease. Nothing is written, so
+//! a false alarm costs only the reading.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use treering_core::{DatabaseId, Result};
+
+use super::Writer;
+use crate::{Lane, database::Prepared};
+
+/// Past the rest of a lease, a map write and a poll.
+const KEEP_FOR: Duration = Duration::from_secs(5);
+/// A writer's databases of two epochs, as around a cutover.
+const MOST_STANDBYS: usize = 2;
+
+#[derive(Default)]
+pub(super) struct Standbys(Mutex<BTreeMap<DatabaseId, BoxFuture<'static, Result<Prepared>>>>);
+
+impl Standbys {
+    pub async fn take(&self, id: DatabaseId) -> Option<Prepared> {
+        let standby = self.0.lock().remove(&id);
+        standby?.await.ok()
+    }
+}
+
+impl Writer {
+    pub fn stand_by(self: &Arc<Self>, id: DatabaseId) {
+        let mut standbys = self.standbys.0.lock();
+        if standbys.len() >= MOST_STANDBYS || standbys.contains_key(&id) || self.budget.is_tight() {
+            return;
+        }
+        tracing::info!(database = %id, "reading a silent writer's database");
+        let (cx, writer) = (self.cx.clone(), self.clone());
+        let prepare = async move { Ok(Prepared::start(&cx, id).await?.read_ahead(&cx)) };
+        standbys.insert(id, self.cx.run(Lane::Tables, prepare).boxed());
+        self.cx.spawn(Lane::Tables, async move {
+            tokio::time::sleep(KEEP_FOR).await;
+            // Freed after the lock is released.
+            let _unused = writer.standbys.0.lock().remove(&id);
+        });
+    }
+}
