@@ -119,7 +119,11 @@ impl Context {
         let own = self.loopback.get().filter(|_| address == self.config.address);
         let transport = own.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
         let unreachable = |error| Error::Stale(format!("cannot reach {address}: {error}"));
-        let reply = transport.call(address, chunks).await.map_err(unreachable)?;
+        let call = match request {
+            Request::Write(_) | Request::Await { .. } => transport.call_writer(address, chunks),
+            _ => transport.call(address, chunks),
+        };
+        let reply = call.await.map_err(unreachable)?;
         let (result, tail) = message::split::<Result<R>>(reply)?;
         Ok((result?, tail))
     }

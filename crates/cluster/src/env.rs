@@ -32,6 +32,11 @@ pub struct Env {
 pub trait Transport: Send + Sync + 'static {
     /// Sends the chunks as one body. The caller sets deadlines, by dropping the future.
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes>;
+
+    /// The same, for the steady flow of writes, which no other request may have to wait behind.
+    async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        self.call(address, request).await
+    }
 }
 
 pub trait Clock: Send + Sync + 'static {

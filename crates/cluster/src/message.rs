@@ -11,7 +11,7 @@ use treering_core::{
     DatabaseId, Error, FileList, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
 };
 
-use crate::{Counters, Dormant, Member, MemberId, Scaling, Token, Usage};
+use crate::{Counters, Dormant, Member, MemberId, Scaling, Token, Usage, packed::Packed};
 
 const VERSION: u8 = 1;
 const PREFIX_BYTES: usize = 5;
@@ -65,20 +65,38 @@ pub(crate) struct PartHead {
     pub is_compressed: bool,
 }
 
+impl PartHead {
+    pub fn new(target: Target, flow: (u64, Signal), newest: Timestamp, part: &Packed) -> Self {
+        let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
+        Self { target, signal: flow.1, tenant: flow.0, newest, length, is_compressed }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Written {
     /// By position in the request.
     pub outcomes: Vec<(u32, Result<Outcome>)>,
     /// Present while some parts are still under way.
     pub ticket: Option<u64>,
+    /// In a message's first reply. It travels in the tail, which version 0.1.0 leaves out.
+    #[serde(skip)]
+    pub receipt: Option<Receipt>,
+}
+
+/// What a gateway needs to time its messages by a writer's ticks.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    /// The writer's time of day when it had queued the message's parts for its log.
+    pub queued_at: Timestamp,
+    pub log_interval: Duration,
 }
 
 impl Written {
-    /// The bytes after a reply's head: each outcome's [`Outcome::introduce`], if any has some.
+    /// The bytes after a reply's head: the receipt, and each [`Outcome::introduce`].
     pub fn tail(&self) -> Bytes {
         let outcomes = self.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
         let rows: Vec<_> = outcomes.map(|outcome| &outcome.introduce).collect();
-        if rows.iter().all(|rows| rows.is_empty()) { Bytes::new() } else { wire::encode(&rows) }
+        wire::encode(&(self.receipt, rows))
     }
 
     pub fn with_tail(mut self, tail: &[u8]) -> Self {
@@ -86,9 +104,9 @@ impl Written {
             return self;
         }
         let outcomes = self.outcomes.iter_mut().filter_map(|(_, outcome)| outcome.as_mut().ok());
-        let rows = wire::decode::<Vec<_>>(tail).unwrap_or_default();
+        let (receipt, rows) = wire::decode::<(_, Vec<_>)>(tail).unwrap_or_default();
         outcomes.zip(rows).for_each(|(outcome, rows)| outcome.introduce = rows);
-        self
+        Self { receipt, ..self }
     }
 }
 

@@ -15,12 +15,18 @@ use zstd::{
 const LEVEL: i32 = 1;
 /// Rows this small are hashes and numbers, which are not worth the CPU.
 const TEXT_ROW_BYTES: usize = 64;
+/// Nor is a part this short, whatever it holds.
+const SHORT_TEXT_BYTES: usize = 512;
 const MAX_PLAIN_BYTES: u64 = 1 << 31;
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
         RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
     static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
+}
+
+pub(crate) fn is_text(plain: &[u8], rows: usize) -> bool {
+    plain.len() > (rows * TEXT_ROW_BYTES).max(SHORT_TEXT_BYTES)
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -42,11 +48,7 @@ impl Packed {
     }
 
     pub fn of_rows(plain: Bytes, rows: usize) -> Self {
-        if plain.len() > rows * TEXT_ROW_BYTES {
-            Self::compressed(&plain)
-        } else {
-            Self::plain(plain)
-        }
+        if is_text(&plain, rows) { Self::compressed(&plain) } else { Self::plain(plain) }
     }
 
     /// Zero if it is damaged, which [`Self::open`] then reports.

@@ -26,6 +26,14 @@ impl<T> Watched<T> {
         result
     }
 
+    /// Wakes the waiters only if `change` returns true, which it must if any could now go on.
+    pub fn update_quietly_unless(&self, change: impl FnOnce(&mut T) -> bool) {
+        let matters = change(&mut self.value.lock());
+        if matters {
+            self.changed.notify_waiters();
+        }
+    }
+
     /// Waits until `look` finds something.
     pub async fn find<R>(&self, mut look: impl FnMut(&T) -> Option<R>) -> R {
         loop {

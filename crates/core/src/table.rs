@@ -67,6 +67,12 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens a table over its committed files. The log is replayed into it next.
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
 
+    /// One part with the rows of several, in their order, if they can be joined. Each sender is
+    /// told the whole part's outcome, so this suits only a table whose [`Outcome`]s are empty.
+    fn join(&self, _parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        None
+    }
+
     /// The compactions that are due, most urgent first, with no input in two of them. Running
     /// them and asking again must end in none.
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;

@@ -29,6 +29,10 @@ impl Engine for LogEngine {
         Ok(Arc::new(LogTable::default()))
     }
 
+    fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        crate::part::join(parts)
+    }
+
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
         let groups = TIERS.plan(list, phase).into_iter();
         groups.map(|inputs| Job { inputs, detail: Bytes::new() }).collect()

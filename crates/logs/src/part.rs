@@ -53,6 +53,16 @@ impl PartWriter {
     }
 }
 
+/// One part with the sections of several, if all are one tenant's.
+pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a bytes::Bytes>) -> Option<bytes::Bytes> {
+    let parts = parts.map(|part| Part::parse(part)).collect::<Result<Vec<_>>>().ok()?;
+    let tenant = parts.first()?.tenant;
+    let bytes = parts.iter().map(|part| part.rest.len()).sum();
+    let mut joined = PartWriter::new(&Tenant::from_stored(tenant), bytes);
+    parts.iter().for_each(|part| joined.0.extend_from_slice(part.rest));
+    parts.iter().all(|part| part.tenant == tenant).then(|| joined.finish())
+}
+
 /// One section's entries.
 #[derive(Default)]
 pub(crate) struct EntryWriter {

@@ -53,6 +53,10 @@ impl Engine for SpanEngine {
         Ok(Arc::new(Head::default()))
     }
 
+    fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        crate::part::join(parts)
+    }
+
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
         let mut segments: Vec<_> = list.iter().filter(|file| file.kind == SEGMENT).collect();
         segments.sort_by_key(|file| std::cmp::Reverse(file.sequence));

@@ -83,6 +83,19 @@ pub(crate) fn encode<'a>(
     out.into()
 }
 
+/// One part with the rows of several, and each layout and origin once, if all are one tenant's.
+pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Bytes>) -> Option<Bytes> {
+    let (mut all, mut tenant) = (Rows::default(), None);
+    for part in parts {
+        let part = Part::open(part).ok()?;
+        if *tenant.get_or_insert(part.tenant) != part.tenant {
+            return None;
+        }
+        part.read_into(&mut all, |_, _| true).ok()?;
+    }
+    Some(encode(&Tenant::from_stored(tenant?), &all, all.rows.iter()))
+}
+
 /// A part whose front has been read. Keys and times come first, so checking them is cheap.
 pub(crate) struct Part<'a> {
     whole: &'a Bytes,

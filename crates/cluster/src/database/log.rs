@@ -109,13 +109,15 @@ impl Log for Appender<'_> {
             false => Packed::plain(record.clone()),
         };
         let (waiter, applied) = oneshot::channel();
-        self.database.queue.update(|queue| {
+        self.database.queue.update_quietly_unless(|queue| {
+            let was_empty = queue.bytes == 0;
             if !queue.closed {
                 queue.bytes += weight(&packed.bytes) as usize;
                 queue.packed[self.signal as usize].push(packed);
                 queue.records[self.signal as usize].push(record);
                 queue.waiters[self.signal as usize].push(waiter);
             }
+            was_empty || queue.bytes >= FULL_SLOT_BYTES
         });
         let target = self.database.target;
         applied.map(move |result| result.unwrap_or_else(|_| Err(super::moved(target)))).boxed()

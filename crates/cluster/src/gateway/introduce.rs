@@ -6,9 +6,8 @@ use std::collections::BTreeMap;
 
 use treering_core::{Batch, DatabaseId, Timestamp};
 
-use super::Gateway;
+use super::{Gateway, bundle::Parcel};
 use crate::{
-    Lane,
     message::{PartHead, Target},
     packed::Packed,
 };
@@ -33,23 +32,14 @@ impl Gateway {
         }
         for (range, rows) in by_range {
             let Some(lease) = next.holdings[range].leases().next() else { continue };
-            let Some((address, part)) = map.address(lease.member).zip(batch.introduce(&rows))
-            else {
-                continue;
-            };
-            let Packed { bytes, is_compressed } = Packed::of_rows(part, rows.len());
+            let Some(part) = batch.introduce(&rows) else { continue };
+            let part = Packed::of_rows(part, rows.len());
             let database = DatabaseId { epoch: next.id, range: range as u32 };
-            let head = PartHead {
-                target: Target { database, token: lease.token },
-                signal: batch.signal(),
-                tenant: batch.tenant().seed(),
-                newest: Timestamp::MIN,
-                length: bytes.len() as u64,
-                is_compressed,
-            };
-            let (outbox, address) = (self.outbox.clone(), address.to_owned());
-            let send = async move { drop(outbox.send(&address, head, bytes).await) };
-            self.cx.spawn(Lane::Ingest, send);
+            let target = Target { database, token: lease.token };
+            let flow = (batch.tenant().seed(), batch.signal());
+            let head = PartHead::new(target, flow, Timestamp::MIN, &part);
+            let parcel = Parcel { head, part: part.bytes, loose_rows: None, waiter: None };
+            self.outbox.post(&map, [(lease.member, parcel)]);
         }
     }
 }

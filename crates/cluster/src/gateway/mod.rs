@@ -1,20 +1,24 @@
 //! The gateway role: splits a batch by database, and sees each part through to its owner.
 
 mod brakes;
+mod bundle;
 mod introduce;
 mod outbox;
 mod route;
 mod sampler;
+mod tally;
+mod timetable;
 
 use std::{sync::Arc, time::Duration};
 
 use brakes::{Brakes, OFFER_AGAIN_AFTER};
-use bytes::Bytes;
-use futures::{TryStreamExt, stream::FuturesUnordered};
+use bundle::{LOOSE_BYTES, Parcel};
+use futures::{StreamExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
 use sampler::Sampler;
-use tokio::time::{Instant, timeout_at};
+use tally::Tally;
+use tokio::time::{Instant, sleep_until};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Refusals, Result, Signal, Tenant, Timestamp,
 };
@@ -25,7 +29,7 @@ use crate::{
     coordinator::HORIZON_STEP,
     database::moved,
     membership::Membership,
-    message::{PartHead, Sample},
+    message::{PartHead, Sample, Target},
     owners::Attempts,
     packed::Packed,
     timers::WRITE_DEADLINE,
@@ -38,9 +42,32 @@ const SURELY_PAST_HORIZON: Duration = HORIZON_STEP.saturating_mul(2);
 /// A part that is still refused this close to its deadline fails with the writer's own reason.
 const BRAKE_MARGIN: Duration = Duration::from_millis(500);
 
+/// One database's rows of a batch.
+struct Part {
+    database: DatabaseId,
+    rows: Vec<u32>,
+    oldest: Timestamp,
+    newest: Timestamp,
+    /// Left plain if it is small, for the outbox to join with others.
+    encoded: Packed,
+}
+
+impl Part {
+    fn new(batch: &dyn Batch, database: DatabaseId, rows: Vec<u32>) -> Self {
+        let places = batch.places();
+        let times = rows.iter().map(|&row| places[row as usize].1);
+        let (oldest, newest) =
+            times.fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
+        let encoded = match batch.encode(&rows, &[]) {
+            plain if plain.len() < LOOSE_BYTES => Packed::plain(plain),
+            plain => Packed::of_rows(plain, rows.len()),
+        };
+        Self { database, rows, oldest, newest, encoded }
+    }
+}
+
 pub(crate) struct Gateway {
     cx: Arc<Context>,
-    writer: Arc<Writer>,
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
@@ -50,8 +77,8 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
-        let outbox = Arc::new(Outbox::new(cx.clone()));
-        Self { outbox, cx, writer, membership, sampler, brakes: Brakes::default() }
+        let outbox = Outbox::start(cx.clone(), writer);
+        Self { outbox, cx, membership, sampler, brakes: Brakes::default() }
     }
 
     pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
@@ -63,25 +90,86 @@ impl Gateway {
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await?;
         let mut refusals = Refusals::default();
-        let parts = route::route(&map, batch.places(), &mut refusals).into_iter();
+        let routed = route::route(&map, batch.places(), &mut refusals).into_iter();
+        let parts: Vec<_> = routed.map(|(id, rows)| Part::new(batch, id, rows)).collect();
         // A lone part's refusal wastes nothing that another writer has stored.
         let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
-        let mut deliveries: FuturesUnordered<_> =
-            parts.map(|(database, rows)| self.deliver(batch, database, rows, patience)).collect();
-        loop {
-            match timeout_at(deadline, deliveries.try_next()).await {
-                Ok(Ok(Some(refused))) => refusals.merge(refused),
-                Ok(Ok(None)) => return Ok(refusals),
-                Ok(Err(error)) => return Err(error),
-                Err(_) => {
+        self.note_load(batch, &parts);
+
+        // Nearly every part is stored at its first attempt, and needs no future of its own.
+        let (tally, mut further) = (Arc::new(Tally::new(parts.len())), FuturesUnordered::new());
+        let targets = self.post(&map, batch, &parts, &tally);
+        let (mut is_counting, mut generation) = (true, map.generation);
+        let mut late = std::pin::pin!(sleep_until(deadline));
+        while is_counting || !further.is_empty() {
+            tokio::select! {
+                biased;
+                unusual = tally.next_unusual(), if is_counting => match unusual {
+                    Some((at, outcome)) => {
+                        let first = targets[at].map(|_| (map.clone(), outcome));
+                        further.push(self.deliver(batch, &parts[at], first, patience));
+                    }
+                    None => is_counting = false,
+                },
+                Some(refused) = further.next() => refusals.merge(refused?),
+                // A paused owner never answers.
+                newer = self.cx.view.until(move |map| map.generation > generation), if is_counting => {
+                    generation = newer.generation;
+                    for (at, target) in targets.iter().enumerate() {
+                        let lost = target.filter(|own| !newer.grants(own.database, own.token));
+                        lost.into_iter().for_each(|target| tally.settle(at, Err(moved(target))));
+                    }
+                }
+                () = &mut late => {
                     return Err(Error::Unavailable(format!(
                         "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
                          an owner is changing, or the object store is slow",
-                        deliveries.len()
+                        tally.awaited() + further.len()
                     )));
                 }
             }
         }
+        Ok(refusals)
+    }
+
+    fn note_load(&self, batch: &dyn Batch, parts: &[Part]) {
+        let (mut sampler, places, now) = (self.sampler.lock(), batch.places(), self.cx.now());
+        for Part { rows, encoded, .. } in parts {
+            let key = |position: usize| places[rows[position] as usize].0;
+            sampler.add(now, encoded.plain_length() as u64, rows.len(), key);
+        }
+    }
+
+    /// Posts each part whose database has a settled owner, and returns where each went. The
+    /// others count as unusual at once.
+    fn post(
+        &self,
+        map: &Map,
+        batch: &dyn Batch,
+        parts: &[Part],
+        tally: &Arc<Tally>,
+    ) -> Vec<Option<Target>> {
+        let (signal, tenant) = (batch.signal(), batch.tenant().seed());
+        let mut parcels = Vec::with_capacity(parts.len());
+        let target =
+            |(at, &Part { database, ref rows, newest, ref encoded, .. }): (usize, &Part)| {
+                let Some(Holding::Owned { lease, successor: None }) = map.holding(database) else {
+                    tally.settle(at, Err(Error::Stale(String::new())));
+                    return None;
+                };
+                let target = Target { database, token: lease.token };
+                let parcel = Parcel {
+                    head: PartHead::new(target, (tenant, signal), newest, encoded),
+                    part: encoded.bytes.clone(),
+                    loose_rows: (!encoded.is_compressed).then_some(rows.len()),
+                    waiter: Some((tally.clone(), at)),
+                };
+                parcels.push((lease.member, parcel));
+                Some(target)
+            };
+        let targets = parts.iter().enumerate().map(target).collect();
+        self.outbox.post(map, parcels);
+        targets
     }
 
     pub fn sample(&self, limit: u32) -> Vec<Sample> {
@@ -116,30 +204,27 @@ impl Gateway {
     }
 
     /// Sends one database's rows until they are durable. Routing is final: only the owner moves.
+    ///
+    /// `first` is the outcome of an attempt already made, and the map by which that was sent.
     async fn deliver(
         &self,
         batch: &dyn Batch,
-        database: DatabaseId,
-        mut rows: Vec<u32>,
+        &Part { database, ref rows, oldest, newest, ref encoded }: &Part,
+        first: Option<(Arc<Map>, Result<Outcome>)>,
         offer_until: Instant,
     ) -> Result<Refusals> {
         let (places, signal, tenant) = (batch.places(), batch.signal(), batch.tenant().seed());
         let time = |row: &u32| places[*row as usize].1;
-        let (oldest, newest) = rows
-            .iter()
-            .map(time)
-            .fold((Timestamp::MAX, Timestamp::MIN), |a, t| (a.0.min(t), a.1.max(t)));
         let encode = |rows: &[u32], complete: &[u32]| {
             Packed::of_rows(batch.encode(rows, complete), rows.len())
         };
-        let mut part = encode(&rows, &[]);
-        let key = |position: usize| places[rows[position] as usize].0;
-        self.sampler.lock().add(self.cx.now(), part.plain_length() as u64, rows.len(), key);
+        let (mut rows, mut part) = (rows.clone(), encoded.clone());
+        let (mut first_map, mut first_outcome) = first.unzip();
 
         let mut attempts = Attempts::new(&self.cx, database);
         let (mut refusals, mut complete) = (Refusals::default(), Vec::new());
         loop {
-            let map = self.cx.view.map();
+            let map = first_map.take().unwrap_or_else(|| self.cx.view.map());
             if oldest < map.floor && rows.iter().any(|row| time(row) < map.floor) {
                 let expired = rows.extract_if(.., |row| time(row) < map.floor);
                 expired.for_each(|row| route::refuse(&map, time(&row), &mut refusals));
@@ -152,10 +237,18 @@ impl Gateway {
             if let Some(Holding::Dormant(_)) = map.holding(database) {
                 self.membership.ask_to_wake(database);
             }
-            let send = |lease, target| {
-                let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
-                let head = PartHead { target, signal, tenant, newest, length, is_compressed };
-                self.send(&map, lease, head, part.bytes.clone())
+            let known = first_outcome.take();
+            if known.is_none() && !part.is_compressed {
+                part = Packed::of_rows(part.bytes, rows.len());
+            }
+            let send = async |lease: Lease, target| {
+                let head = PartHead::new(target, (tenant, signal), newest, &part);
+                match known {
+                    Some(outcome) => outcome,
+                    None => {
+                        self.outbox.send_soon(&map, lease.member, head, part.bytes.clone()).await
+                    }
+                }
             };
             let outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
@@ -187,13 +280,5 @@ impl Gateway {
             }
             part = encode(&rows, &complete);
         }
-    }
-
-    async fn send(&self, map: &Map, lease: Lease, head: PartHead, part: Bytes) -> Result<Outcome> {
-        if lease.member == self.cx.id {
-            return self.writer.write(head, part).await;
-        }
-        let address = map.address(lease.member).ok_or_else(|| moved(head.target))?;
-        self.outbox.send(address, head, part).await
     }
 }

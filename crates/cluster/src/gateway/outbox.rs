@@ -1,114 +1,216 @@
-//! Coalesces the parts bound for one writer, since every request has a part for nearly every one.
+//! Gathers the parts bound for each writer into few messages, since every request has a part for
+//! nearly every writer.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use treering_core::{Error, Outcome, Result};
+use tokio::{sync::Notify, time::timeout};
+use treering_core::{Error, Outcome, Result, Timestamp};
 
+use super::{
+    bundle::{Bundle, Parcel},
+    tally::Tally,
+    timetable::{Moment, Timetable},
+};
 use crate::{
-    Lane,
-    context::{Context, stopping, within},
+    Lane, Map, MemberId,
+    context::{Context, within},
+    database::moved,
     message::{PartHead, Request, Written},
     timers::WRITE_DEADLINE,
+    writer::Writer,
 };
 
-/// The pause between messages to one writer grows with the cluster, so that a gateway sends at
-/// most 2,000 a second until the pause would show in acknowledgments.
-const GAP_PER_MEMBER: Duration = Duration::from_micros(500);
-const MAX_GAP: Duration = Duration::from_millis(20);
-/// A message is cut here, unless one part alone is larger.
-const MESSAGE_BYTES: usize = 8 << 20;
-
-struct Parcel {
-    head: PartHead,
-    part: Bytes,
-    outcome: oneshot::Sender<Result<Outcome>>,
-}
+/// A message leaves at once when it is this full, or has its share of the bytes below.
+const FULL_MESSAGE_BYTES: usize = 128 << 10;
+/// The most that is held for all writers, and so has to be sent and checked just before a tick.
+const HELD_BYTES: usize = 2 << 20;
+/// A part that is not yet packed counts as this many times smaller, if it is text.
+const TEXT_SHRINKAGE: usize = 3;
+const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) struct Outbox {
     cx: Arc<Context>,
-    /// By address. An entry exists while a task is sending to it.
-    waiting: Mutex<BTreeMap<String, Vec<Parcel>>>,
+    own_writer: Arc<Writer>,
+    queues: Mutex<Queues>,
+    /// Notified when a message is due before `Queues::next_look`.
+    sooner: Notify,
+}
+
+#[derive(Default)]
+struct Queues {
+    by_writer: BTreeMap<MemberId, Queue>,
+    next_look: Option<Duration>,
+}
+
+#[derive(Default)]
+struct Queue {
+    address: Arc<str>,
+    timetable: Timetable,
+    parcels: Vec<Parcel>,
+    bytes: usize,
+    /// Set while there are parcels.
+    due_at: Option<Duration>,
+}
+
+struct Trip {
+    writer: MemberId,
+    address: Arc<str>,
+    began_at: Timestamp,
+}
+
+impl Queue {
+    fn take(&mut self, writer: MemberId, now: Moment) -> (Trip, Vec<Parcel>) {
+        (self.bytes, self.due_at) = (0, None);
+        self.timetable.note_sent(now.monotonic);
+        let trip = Trip { writer, address: self.address.clone(), began_at: now.wall };
+        (trip, std::mem::take(&mut self.parcels))
+    }
 }
 
 impl Outbox {
-    pub fn new(cx: Arc<Context>) -> Self {
-        Self { cx, waiting: Mutex::default() }
+    pub fn start(cx: Arc<Context>, own_writer: Arc<Writer>) -> Arc<Self> {
+        let (queues, sooner) = Default::default();
+        let outbox = Arc::new(Self { cx, own_writer, queues, sooner });
+        outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_sending());
+        outbox
     }
 
-    pub async fn send(
+    /// Sends a packed part that is on its second trip, or whose owner is changing.
+    pub async fn send_soon(
         self: &Arc<Self>,
-        address: &str,
+        map: &Map,
+        writer: MemberId,
         head: PartHead,
         part: Bytes,
     ) -> Result<Outcome> {
-        let (outcome, receiver) = oneshot::channel();
-        self.post(address, Parcel { head, part, outcome });
-        receiver.await.unwrap_or_else(|_| Err(stopping()))
+        let tally = Arc::new(Tally::new(1));
+        let parcel = Parcel { head, part, loose_rows: None, waiter: Some((tally.clone(), 0)) };
+        self.queue(map, [(writer, parcel)], true);
+        tally.next_unusual().await.map_or(Ok(Outcome::default()), |(_, outcome)| outcome)
     }
 
-    fn post(self: &Arc<Self>, address: &str, parcel: Parcel) {
-        let mut waiting = self.waiting.lock();
-        if let Some(parcels) = waiting.get_mut(address) {
-            return parcels.push(parcel);
-        }
-        waiting.insert(address.to_owned(), vec![parcel]);
-        self.cx.spawn(Lane::Ingest, self.clone().keep_sending(address.to_owned()));
+    /// Sends each parcel in time for its writer's next tick.
+    pub fn post(
+        self: &Arc<Self>,
+        map: &Map,
+        parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
+    ) {
+        self.queue(map, parcels, false);
     }
 
-    async fn keep_sending(self: Arc<Self>, address: String) {
-        while let Some(mut parcels) = self.take(&address) {
-            while !parcels.is_empty() {
-                let mut bytes = 0;
-                let fitting = parcels.iter().take_while(|parcel| {
-                    bytes += parcel.part.len();
-                    bytes <= MESSAGE_BYTES
-                });
-                let rest = parcels.split_off(fitting.count().max(1));
-                let message = std::mem::replace(&mut parcels, rest);
-                self.cx.spawn(Lane::Ingest, deliver(self.cx.clone(), address.clone(), message));
+    fn queue(
+        self: &Arc<Self>,
+        map: &Map,
+        parcels: impl IntoIterator<Item = (MemberId, Parcel)>,
+        is_urgent: bool,
+    ) {
+        let (members, mut ready) = (map.members.len(), Vec::new());
+        let full_bytes = FULL_MESSAGE_BYTES.min(HELD_BYTES / members.max(1));
+        let mut guard = self.queues.lock();
+        let (Queues { by_writer, next_look }, now) = (&mut *guard, self.now());
+        for (writer, parcel) in parcels {
+            let Some(address) = map.address(writer) else {
+                let outcome = Err(moved(parcel.head.target));
+                parcel.waiter.into_iter().for_each(|(tally, at)| tally.settle(at, outcome.clone()));
+                continue;
+            };
+            let new = || Queue { address: address.into(), ..Queue::default() };
+            let queue = by_writer.entry(writer).or_insert_with(new);
+            queue.bytes += weight(&parcel);
+            queue.parcels.push(parcel);
+            let departure = queue.timetable.departure(now, members, is_urgent);
+            let due_at = *queue.due_at.insert(departure.min(queue.due_at.unwrap_or(departure)));
+            if due_at <= now.monotonic || queue.bytes >= full_bytes {
+                ready.push(queue.take(writer, now));
+            } else if next_look.is_none_or(|next_look| due_at < next_look) {
+                *next_look = Some(due_at);
+                self.sooner.notify_one();
             }
-            let members = self.cx.view.map().members.len() as u32;
-            tokio::time::sleep((GAP_PER_MEMBER * members).min(MAX_GAP)).await;
+        }
+        drop(guard);
+        // Under heavy load most messages leave from here, which keeps packing off the sockets' lane.
+        let bundle = |(trip, parcels)| (trip, Bundle::new(&self.cx, parcels));
+        for (trip, bundle) in Vec::from_iter(ready.into_iter().map(bundle)) {
+            self.cx.spawn(Lane::Ingest, self.clone().deliver(trip, bundle));
         }
     }
 
-    fn take(&self, address: &str) -> Option<Vec<Parcel>> {
-        let mut waiting = self.waiting.lock();
-        let parcels = std::mem::take(waiting.get_mut(address)?);
-        if parcels.is_empty() {
-            waiting.remove(address);
-            return None;
+    async fn keep_sending(self: Arc<Self>) {
+        loop {
+            let next_look = self.send_due().unwrap_or(self.cx.now() + FORGET_AFTER);
+            let _ = timeout(next_look.saturating_sub(self.cx.now()), self.sooner.notified()).await;
         }
-        Some(parcels)
+    }
+
+    /// Returns when the next message is due.
+    fn send_due(self: &Arc<Self>) -> Option<Duration> {
+        let mut queues = self.queues.lock();
+        let now = self.now();
+        let long_ago = now.monotonic.saturating_sub(FORGET_AFTER);
+        queues.by_writer.retain(|&writer, queue| {
+            if queue.due_at.is_some_and(|due_at| due_at <= now.monotonic) {
+                let (outbox, (trip, parcels)) = (self.clone(), queue.take(writer, now));
+                self.cx.spawn(Lane::Ingest, async move {
+                    let bundle = Bundle::new(&outbox.cx, parcels);
+                    outbox.deliver(trip, bundle).await;
+                });
+            }
+            queue.due_at.is_some() || !queue.timetable.is_idle_since(long_ago)
+        });
+        queues.next_look = queues.by_writer.values().filter_map(|queue| queue.due_at).min();
+        queues.next_look
+    }
+
+    async fn deliver(self: Arc<Self>, trip: Trip, mut bundle: Bundle) {
+        let exchanges = async {
+            let heads = std::mem::take(&mut bundle.heads);
+            let mut written = self.write(&trip, heads, std::mem::take(&mut bundle.parts)).await?;
+            loop {
+                self.learn(&trip, &bundle, &written);
+                written.outcomes.iter().for_each(|(at, outcome)| bundle.settle(*at, outcome));
+                let Some(ticket) = written.ticket else { return Result::<()>::Ok(()) };
+                written = self.exchange(&trip, Request::Await { ticket }, Vec::new()).await?;
+            }
+        };
+        let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
+        let error = ended.err().unwrap_or_else(|| Error::Stale("a writer skipped a part".into()));
+        bundle.settle_rest(&Err(error));
+    }
+
+    async fn write(&self, trip: &Trip, heads: Vec<PartHead>, parts: Vec<Bytes>) -> Result<Written> {
+        if trip.writer == self.cx.id {
+            return self.own_writer.write_parts(heads.into_iter().zip(parts).collect()).await;
+        }
+        self.exchange(trip, Request::Write(heads), parts).await
+    }
+
+    async fn exchange(&self, trip: &Trip, request: Request, parts: Vec<Bytes>) -> Result<Written> {
+        let (written, tail) = self.cx.exchange::<Written>(&trip.address, &request, parts).await?;
+        Ok(written.with_tail(&tail))
+    }
+
+    fn learn(&self, trip: &Trip, bundle: &Bundle, written: &Written) {
+        let mut queues = self.queues.lock();
+        let Some(Queue { timetable, .. }) = queues.by_writer.get_mut(&trip.writer) else { return };
+        if let Some(receipt) = written.receipt {
+            timetable.note_receipt(trip.began_at, receipt);
+        }
+        for (_, outcome) in written.outcomes.iter().filter(|(at, _)| bundle.is_awaited(*at)) {
+            timetable.note_outcome(!outcome.as_ref().is_ok_and(|own| own.incomplete.is_empty()));
+        }
+    }
+
+    fn now(&self) -> Moment {
+        Moment { monotonic: self.cx.now(), wall: self.cx.env.clock.wall() }
     }
 }
 
-async fn deliver(cx: Arc<Context>, address: String, parcels: Vec<Parcel>) {
-    let mut request = Request::Write(parcels.iter().map(|parcel| parcel.head).collect());
-    let (mut parts, mut senders): (Vec<_>, Vec<_>) =
-        parcels.into_iter().map(|parcel| (parcel.part, Some(parcel.outcome))).unzip();
-    let exchanges = async {
-        loop {
-            let (written, tail) =
-                cx.exchange::<Written>(&address, &request, std::mem::take(&mut parts)).await?;
-            let written = written.with_tail(&tail);
-            for (position, outcome) in written.outcomes {
-                if let Some(sender) = senders.get_mut(position as usize).and_then(Option::take) {
-                    let _ = sender.send(outcome);
-                }
-            }
-            match written.ticket {
-                Some(ticket) => request = Request::Await { ticket },
-                None => return Result::<()>::Ok(()),
-            }
-        }
-    };
-    let ended = within(WRITE_DEADLINE, "a writer", exchanges).await.flatten();
-    let error = ended.err().unwrap_or_else(|| Error::Stale("a writer skipped a part".into()));
-    for sender in senders.into_iter().flatten() {
-        let _ = sender.send(Err(error.clone()));
+/// About what a parcel adds to its message.
+fn weight(Parcel { part, loose_rows, .. }: &Parcel) -> usize {
+    match loose_rows {
+        Some(rows) if crate::packed::is_text(part, *rows) => part.len() / TEXT_SHRINKAGE,
+        _ => part.len(),
     }
 }

@@ -123,6 +123,11 @@ impl Engine for ToyEngine {
         Ok(Arc::new(ToyTable::default()))
     }
 
+    fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        let rows = parts.flat_map(|part| wire::decode::<Vec<(Record, bool)>>(part).unwrap());
+        (self.0 != Signal::Metrics).then(|| wire::encode(&rows.collect::<Vec<_>>()))
+    }
+
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
         let job = |inputs: Vec<FileMeta>| Job { inputs, detail: Bytes::new() };
         if phase == Phase::Closed {

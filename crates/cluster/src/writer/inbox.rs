@@ -3,26 +3,36 @@
 //! A part that must be sent again is known at once, and one for a database that is opening may
 //! take seconds. So a reply holds the outcomes that are ready, and a ticket for the rest.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, task::Poll, time::Duration};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 use treering_core::{Error, Outcome, Result, Signal};
 
 use super::Writer;
 use crate::{
-    message::{PartHead, Written},
+    Lane,
+    context::within,
+    message::{PartHead, Receipt, Written},
     timers::WRITE_DEADLINE,
+    watched::Watched,
 };
 
 /// Parts in one slot finish together, give or take the scheduler.
 const GATHER_FOR: Duration = Duration::from_millis(3);
 
-type Pending = FuturesUnordered<BoxFuture<'static, (u32, Result<Outcome>)>>;
+/// What has become of one message, and is not yet in a reply.
+struct Progress {
+    receipt: Option<Receipt>,
+    outcomes: Vec<(u32, Result<Outcome>)>,
+    unfinished: usize,
+}
 
-/// The parts still under way, by ticket, with when each ticket was issued.
+type Pending = Arc<Watched<Progress>>;
+
+/// The messages still under way, by ticket, with when each ticket was issued.
 #[derive(Default)]
 pub(super) struct Inbox(Mutex<BTreeMap<u64, (Duration, Pending)>>);
 
@@ -32,20 +42,52 @@ impl Writer {
         heads: Vec<PartHead>,
         mut tail: Bytes,
     ) -> Result<Written> {
-        let (pending, is_mixed) = (Pending::new(), heads.len() > 1);
-        for (head, position) in heads.into_iter().zip(0..) {
+        let mut parts = Vec::with_capacity(heads.len());
+        for head in heads {
             if head.length > tail.len() as u64 {
                 return Err(Error::Unavailable("a write from another node is cut short".into()));
             }
             let mut part = tail.split_to(head.length as usize);
-            if is_mixed && head.signal != Signal::Metrics {
+            if !head.is_compressed && head.signal != Signal::Metrics {
                 // A table keeps lines and spans as they came, and a slice would keep the whole
                 // message alive until they are flushed.
                 part = Bytes::copy_from_slice(&part);
             }
-            let outcome = self.write(head, part);
-            pending.push(outcome.map(move |outcome| (position, outcome)).boxed());
+            parts.push((head, part));
         }
+        self.write_parts(parts).await
+    }
+
+    /// Writes the parts in one task, which runs to its end even if this future is dropped.
+    pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
+        let (unfinished, now) = (parts.len(), self.cx.now());
+        let write = |((head, part), position)| {
+            let outcome = self.write(head, part, now);
+            async move { (position, outcome.await) }
+        };
+        let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
+        let outcomes = Vec::with_capacity(unfinished);
+        let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
+        let (cx, progress) = (self.cx.clone(), pending.clone());
+        self.cx.spawn(Lane::Tables, async move {
+            let mut batches = writes.ready_chunks(unfinished.max(1));
+            // One poll takes each part as far as the log's queue, unless it has to wait.
+            let first = futures::poll!(batches.next());
+            let (queued_at, log_interval) = (cx.env.clock.wall(), cx.config.log_interval);
+            progress.update_quietly_unless(|progress| {
+                progress.receipt = Some(Receipt { queued_at, log_interval });
+                false
+            });
+            let mut batch =
+                if let Poll::Ready(batch) = first { batch } else { batches.next().await };
+            while let Some(finished) = batch {
+                progress.update(|progress| {
+                    progress.unfinished -= finished.len();
+                    progress.outcomes.extend(finished);
+                });
+                batch = batches.next().await;
+            }
+        });
         self.gather(pending).await
     }
 
@@ -54,19 +96,21 @@ impl Writer {
         self.gather(found.ok_or_else(|| Error::Stale("a write was forgotten".into()))?.1).await
     }
 
-    async fn gather(&self, mut pending: Pending) -> Result<Written> {
-        let first = crate::context::within(WRITE_DEADLINE, "the log", pending.next()).await?;
-        let (mut outcomes, until) = (Vec::from_iter(first), Instant::now() + GATHER_FOR);
-        while let Ok(Some(outcome)) = timeout_at(until, pending.next()).await {
-            outcomes.push(outcome);
-        }
+    async fn gather(&self, pending: Pending) -> Result<Written> {
+        let has_news =
+            |progress: &Progress| !progress.outcomes.is_empty() || progress.unfinished == 0;
+        within(WRITE_DEADLINE, "the log", pending.until(has_news)).await?;
+        let _ = timeout(GATHER_FOR, pending.until(|progress| progress.unfinished == 0)).await;
+        let (outcomes, receipt, unfinished) = pending.update(|progress| {
+            (std::mem::take(&mut progress.outcomes), progress.receipt.take(), progress.unfinished)
+        });
         // Random, so that a restarted process at the same address cannot mistake one.
-        let ticket = (!pending.is_empty()).then(|| self.cx.random());
+        let ticket = (unfinished > 0).then(|| self.cx.random());
         if let Some(ticket) = ticket {
             let (mut tickets, now) = (self.inbox.0.lock(), self.cx.now());
             tickets.retain(|_, (issued, _)| now < *issued + WRITE_DEADLINE);
             tickets.insert(ticket, (now, pending));
         }
-        Ok(Written { outcomes, ticket })
+        Ok(Written { outcomes, ticket, receipt })
     }
 }

@@ -9,15 +9,15 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub(crate) use budget::{Budget, Rate};
 use bytes::Bytes;
-use futures::{FutureExt, future::BoxFuture, future::join_all};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use tenure::Tenure;
-use tokio::sync::{Notify, Semaphore, oneshot};
+use tokio::sync::{Notify, Semaphore};
 use treering_core::{Bounds, Error, Outcome, Query, Result, Selection, Timestamp};
 
 use crate::{
     Lane, Map, Usage,
-    context::{Context, stopping, within},
+    context::{Context, within},
     database::{Compactor, moved},
     message::{LeaseReport, Listed, PartHead, Target},
     packed::Packed,
@@ -122,34 +122,29 @@ impl Writer {
         self.tenures.lock().by_target.values().cloned().collect()
     }
 
-    /// Starts a write, which runs to its end even if the returned future is dropped.
-    pub fn write(
+    /// Takes a part's share of the budget at once, and writes it when polled.
+    fn write(
         self: &Arc<Self>,
         head: PartHead,
         part: Bytes,
-    ) -> BoxFuture<'static, Result<Outcome>> {
+        arrived_at: Duration,
+    ) -> impl Future<Output = Result<Outcome>> + use<> {
         let part = Packed { bytes: part, is_compressed: head.is_compressed };
-        let admitted =
-            match self.budget.admit(head.signal, head.tenant, part.plain_length(), self.cx.now()) {
-                Ok(admitted) => admitted,
-                Err(error) => {
-                    self.cx.count(|counters| counters.overload_refusals += 1);
-                    return std::future::ready(Err(error)).boxed();
+        let admitted = self.budget.admit(head.signal, head.tenant, part.plain_length(), arrived_at);
+        // A refused part's bytes are freed now, since no budget covers them.
+        let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
+        async move {
+            let is_fresh = writer.cx.now() < arrived_at + MAX_QUEUE_TIME;
+            let refusal = match admitted {
+                Ok((admitted, part)) if is_fresh => {
+                    return writer.store(head, part, admitted.modesty).await;
                 }
+                Ok(_) => Error::Unavailable("overloaded: a writer's cores are busy".into()),
+                Err(error) => error,
             };
-        let (writer, (sender, outcome)) = (self.clone(), oneshot::channel());
-        let queued_at = self.cx.now();
-        self.cx.spawn(Lane::Tables, async move {
-            let outcome = if writer.cx.now() < queued_at + MAX_QUEUE_TIME {
-                writer.store(head, part, admitted.modesty).await
-            } else {
-                writer.cx.count(|counters| counters.overload_refusals += 1);
-                Err(Error::Unavailable("overloaded: a writer's cores are busy".into()))
-            };
-            let _ = sender.send(outcome);
-            drop(admitted);
-        });
-        outcome.map(|outcome| outcome.unwrap_or_else(|_| Err(stopping()))).boxed()
+            writer.cx.count(|counters| counters.overload_refusals += 1);
+            Err(refusal)
+        }
     }
 
     async fn store(

@@ -9,6 +9,7 @@ mod listener;
 mod memory;
 mod page;
 mod peers;
+mod pipe;
 mod placement;
 mod queries;
 mod results;

@@ -20,6 +20,7 @@ const RECORDED_ELSEWHERE: [(&str, &str); 15] = [
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
     ("treering_denied_requests_total", "Requests turned away for their credentials or tenant."),
+    ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that got a 5xx or no answer."),
     ("treering_query_task_retries_total", "Query tasks run here because their worker failed."),

@@ -1,0 +1,81 @@
+//! Turns the parcels that leave together into the parts of one message.
+//!
+//! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
+//! the small parts of one flow are joined first, where their signal can do that.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use treering_core::{Outcome, Result};
+
+use super::tally::Tally;
+use crate::{context::Context, message::PartHead, packed::Packed};
+
+/// A larger part gains little from company.
+pub(super) const LOOSE_BYTES: usize = 16 << 10;
+
+pub(super) struct Parcel {
+    pub head: PartHead,
+    pub part: Bytes,
+    /// Its number of rows, if it is not yet packed and may be joined with others.
+    pub loose_rows: Option<usize>,
+    pub waiter: Option<Waiter>,
+}
+
+/// A tally, and a part's number in it.
+pub(super) type Waiter = (Arc<Tally>, usize);
+
+#[derive(Default)]
+pub(super) struct Bundle {
+    pub heads: Vec<PartHead>,
+    pub parts: Vec<Bytes>,
+    /// By part.
+    waiters: Vec<Vec<Waiter>>,
+}
+
+impl Bundle {
+    pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
+        let flow = |Parcel { head, loose_rows, .. }: &Parcel| {
+            (head.signal, head.target, head.tenant, loose_rows.is_some())
+        };
+        parcels.sort_by_key(flow);
+        let mut bundle = Self::default();
+        for alike in parcels.chunk_by_mut(|a, b| flow(a) == flow(b)) {
+            let may_join = alike.len() > 1 && alike[0].loose_rows.is_some();
+            let mut parts = alike.iter().map(|parcel| &parcel.part);
+            match may_join.then(|| cx.engine(alike[0].head.signal).join(&mut parts)).flatten() {
+                Some(joined) => bundle.push(joined, alike),
+                None => {
+                    alike.chunks_mut(1).for_each(|one| bundle.push(one[0].part.clone(), one));
+                }
+            }
+        }
+        bundle
+    }
+
+    fn push(&mut self, part: Bytes, sources: &mut [Parcel]) {
+        let PartHead { target, signal, tenant, newest, is_compressed, .. } = sources[0].head;
+        let newest = sources.iter().fold(newest, |newest, parcel| newest.max(parcel.head.newest));
+        let packed = match sources.iter().map(|parcel| parcel.loose_rows).sum() {
+            Some(rows) => Packed::of_rows(part, rows),
+            None => Packed { bytes: part, is_compressed },
+        };
+        self.heads.push(PartHead::new(target, (tenant, signal), newest, &packed));
+        self.parts.push(packed.bytes);
+        self.waiters.push(sources.iter_mut().filter_map(|parcel| parcel.waiter.take()).collect());
+    }
+
+    pub fn is_awaited(&self, position: u32) -> bool {
+        self.waiters.get(position as usize).is_some_and(|waiters| !waiters.is_empty())
+    }
+
+    /// Only a part's first outcome counts.
+    pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>) {
+        let waiters = self.waiters.get_mut(position as usize).map(std::mem::take);
+        waiters.into_iter().flatten().for_each(|(tally, part)| tally.settle(part, outcome.clone()));
+    }
+
+    pub fn settle_rest(&mut self, outcome: &Result<Outcome>) {
+        (0..self.waiters.len() as u32).for_each(|position| self.settle(position, outcome));
+    }
+}
