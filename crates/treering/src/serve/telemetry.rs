@@ -15,7 +15,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The metrics that are recorded where their events happen, with their help.
 #[rustfmt::skip]
-const RECORDED_ELSEWHERE: [(&str, &str); 15] = [
+const RECORDED_ELSEWHERE: [(&str, &str); 16] = [
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
