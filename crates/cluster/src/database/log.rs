@@ -54,6 +54,7 @@ pub(super) struct Queue {
     bytes: usize,
     /// When each slot that is not yet stored left, and its size, oldest first.
     in_flight: VecDeque<(Duration, usize)>,
+    is_busy: bool,
     /// No record is ever taken again.
     pub closed: bool,
     /// It is closed, and every record that it took is durable and applied.
@@ -149,8 +150,8 @@ impl Database {
             self.queue.until(|queue| queue.bytes > 0 || queue.closed).await;
             let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
             let is_busy = carried.per_second(self.cx.now()) >= BUSY_BYTES_PER_SECOND;
-            let interval = self.cx.config.log_interval / if is_busy { 2 } else { 1 };
-            let _ = timeout(self.until_tick(interval), urgent).await;
+            self.queue.update(|queue| queue.is_busy = is_busy);
+            let _ = timeout(self.until_tick(), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
             let (records, packed, waiters) =
                 self.queue.update(|queue| queue.take_slot(self.cx.now()));
@@ -164,10 +165,14 @@ impl Database {
         Ok(())
     }
 
+    pub fn log_interval(&self) -> Duration {
+        self.cx.config.log_interval / if self.queue.read(|queue| queue.is_busy) { 2 } else { 1 }
+    }
+
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
-    fn until_tick(&self, interval: Duration) -> Duration {
-        let interval = nanos(interval).max(1);
+    fn until_tick(&self) -> Duration {
+        let interval = nanos(self.log_interval()).max(1);
         Duration::from_nanos((interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64)
     }
 

@@ -15,7 +15,7 @@ use super::Writer;
 use crate::{
     Lane,
     context::within,
-    message::{PartHead, Receipt, Written},
+    message::{PartHead, Receipt, Target, Written},
     timers::WRITE_DEADLINE,
     watched::Watched,
 };
@@ -61,6 +61,7 @@ impl Writer {
     /// Writes the parts in one task, which runs to its end even if this future is dropped.
     pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
         let (unfinished, now) = (parts.len(), self.cx.now());
+        let target = parts.first().map(|(head, _)| head.target);
         let write = |((head, part), position)| {
             let outcome = self.write(head, part, now);
             async move { (position, outcome.await) }
@@ -68,14 +69,14 @@ impl Writer {
         let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
         let outcomes = Vec::with_capacity(unfinished);
         let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
-        let (cx, progress) = (self.cx.clone(), pending.clone());
+        let (writer, progress) = (self.clone(), pending.clone());
         self.cx.spawn(Lane::Tables, async move {
             let mut batches = writes.ready_chunks(unfinished.max(1));
             // One poll takes each part as far as the log's queue, unless it has to wait.
             let first = futures::poll!(batches.next());
-            let (queued_at, log_interval) = (cx.env.clock.wall(), cx.config.log_interval);
+            let receipt = target.and_then(|target| writer.receipt(target));
             progress.update_quietly_unless(|progress| {
-                progress.receipt = Some(Receipt { queued_at, log_interval });
+                progress.receipt = receipt;
                 false
             });
             let mut batch =
@@ -89,6 +90,11 @@ impl Writer {
             }
         });
         self.gather(pending).await
+    }
+
+    fn receipt(&self, target: Target) -> Option<Receipt> {
+        let database = self.tenures.lock().by_target.get(&target)?.database()?;
+        Some(Receipt { queued_at: self.cx.env.clock.wall(), log_interval: database.log_interval() })
     }
 
     pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {
