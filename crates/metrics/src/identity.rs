@@ -114,14 +114,59 @@ pub fn stored_hash(stored: &str) -> u128 {
     xxh3_128(packed.as_bytes()) ^ xxh3_128(tenant.as_bytes())
 }
 
-/// A Bloom filter of the labels in a stored form. It is never stored.
-pub fn signature(stored: &str) -> u128 {
-    LabelsRef::from_packed(stored).fold(0, |bits, (name, value)| bits | label_bits(name, value))
+/// Stored filters are made from it, so it never changes.
+#[inline]
+pub fn label_hash(name: &str, value: &str) -> u64 {
+    xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()))
 }
 
-pub fn label_bits(name: &str, value: &str) -> u128 {
-    let hash = xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()));
-    (0..3).fold(0, |bits, probe| bits | 1 << (hash >> (7 * probe) & 127))
+pub fn label_hashes(stored: &str) -> impl Iterator<Item = u64> {
+    LabelsRef::from_packed(stored).map(|(name, value)| label_hash(name, value))
+}
+
+/// A label's bits in a signature, which is a Bloom filter of a series' labels. It is never stored.
+#[inline]
+pub fn signature_bits(label_hash: u64) -> u128 {
+    (0..3).fold(0, |bits, probe| bits | 1 << (label_hash >> (7 * probe) & 127))
+}
+
+/// The hashes of the labels that a matcher needs one of, if it names them.
+fn alternatives(matcher: &Matcher, most: usize) -> Option<Vec<u64>> {
+    let values = matcher.literals()?;
+    let is_list = matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
+        && values.len() <= most
+        && !values.contains(&"");
+    is_list.then(|| values.iter().map(|value| label_hash(matcher.name(), value)).collect())
+}
+
+/// The labels that a selector names, beside the metric name: a match has one from each list.
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+pub struct Named(Vec<Vec<u64>>);
+
+impl Named {
+    /// Longer lists pass most filters anyway, and are slow to test.
+    const MAX_ALTERNATIVES: usize = 128;
+
+    pub fn new(matchers: &[Matcher]) -> Self {
+        let others = matchers.iter().filter(|matcher| matcher.name() != METRIC_NAME);
+        Self(others.filter_map(|matcher| alternatives(matcher, Self::MAX_ALTERNATIVES)).collect())
+    }
+
+    pub fn label_count(&self) -> usize {
+        self.0.iter().map(Vec::len).sum()
+    }
+
+    /// Whether some series can hold a match, given a test for a label's hash among theirs.
+    #[inline]
+    pub fn may_match(&self, may_hold: impl Fn(u64) -> bool) -> bool {
+        self.0.iter().all(|list| list.iter().any(|&hash| may_hold(hash)))
+    }
+
+    /// The test for those series' signatures, which leaves out the labels that none of them has.
+    pub fn among(&self, may_hold: impl Fn(u64) -> bool) -> SignatureFilter {
+        let held = |list: &Vec<u64>| list.iter().copied().filter(|&hash| may_hold(hash)).collect();
+        SignatureFilter::of(0, self.0.iter().map(held))
+    }
 }
 
 /// What the signature of a matching series must hold: the required bits, and for each list, all
@@ -137,18 +182,16 @@ impl SignatureFilter {
     const MAX_ALTERNATIVES: usize = 16;
 
     pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {
-        let (mut required, mut lists) = (label_bits("", tenant.as_str()), Vec::new());
-        for matcher in matchers {
-            if matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
-                && let Some(values) = matcher.literals()
-                && values.len() <= Self::MAX_ALTERNATIVES
-                && !values.contains(&"")
-            {
-                let list: Vec<_> = values.iter().map(|v| label_bits(matcher.name(), v)).collect();
-                match list[..] {
-                    [only] => required |= only,
-                    _ => lists.push(list),
-                }
+        let lists = matchers.iter().filter_map(|own| alternatives(own, Self::MAX_ALTERNATIVES));
+        Self::of(signature_bits(label_hash("", tenant.as_str())), lists)
+    }
+
+    fn of(mut required: u128, hashes: impl Iterator<Item = Vec<u64>>) -> Self {
+        let mut lists = Vec::new();
+        for list in hashes {
+            match list[..] {
+                [only] => required |= signature_bits(only),
+                _ => lists.push(list.into_iter().map(signature_bits).collect()),
             }
         }
         Self { required, lists }

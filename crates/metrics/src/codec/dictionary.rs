@@ -216,10 +216,12 @@ impl Weigh for Dictionary {
 }
 
 impl Dictionary {
-    pub fn decode(block: &[u8]) -> Result<Self> {
-        let bad = || damaged("a bad dictionary");
-        let plain = inflate(block)?;
-        let mut cursor = Cursor(&plain);
+    /// A block's pairs, with none of its rows.
+    pub fn decode_pairs(block: &[u8]) -> Result<Self> {
+        Self::take_pairs(&mut Cursor(&inflate(block)?))
+    }
+
+    fn take_pairs(cursor: &mut Cursor<'_>) -> Result<Self> {
         let mut this = Self { row_starts: vec![0], pair_starts: vec![0], ..Self::default() };
         for _ in 0..cursor.count()? {
             let (name, mut values) = (cursor.text()?, Cursor(cursor.bytes()?));
@@ -230,6 +232,14 @@ impl Dictionary {
             }
             this.columns.push((name.to_owned(), first..this.pair_count() as u32));
         }
+        Ok(this)
+    }
+
+    pub fn decode(block: &[u8]) -> Result<Self> {
+        let bad = || damaged("a bad dictionary");
+        let plain = inflate(block)?;
+        let mut cursor = Cursor(&plain);
+        let mut this = Self::take_pairs(&mut cursor)?;
         // Each column's codes, its last pair, and its next unused pair.
         let mut readers = Vec::new();
         for (_, pairs) in &this.columns {

@@ -1,5 +1,7 @@
 //! One database as a query sees it: the segments that can hold its keys and times.
 
+use std::sync::Arc;
+
 use futures::future::try_join_all;
 use treering_core::{
     Charge, FileMeta, KeySet, Labels, Matcher, Query, Result, Shard, Signal, Snapshot, TimeRange,
@@ -10,10 +12,10 @@ use crate::{
     codec::{Value, cursor::Cursor},
     engine::KINDS,
     histogram::Flat,
-    identity::SignatureFilter,
+    identity::{Named, SignatureFilter, ids_of},
     life::Mark,
     samples::Millis,
-    segment::Segment,
+    segment::{Segment, sieve::Sieve},
     table::{Detail, Filter},
 };
 
@@ -38,9 +40,11 @@ impl Source {
             return Ok(Vec::new());
         }
         let signatures = SignatureFilter::new(shard.query.tenant(), matchers);
-        let filter = wire::encode(&Filter { signatures, detail });
+        let filter = wire::encode(&Filter { signatures, detail, named: Named::new(matchers) });
         let snapshots = shard.snapshots(Signal::Metrics, time, filter).await?;
-        let opens = snapshots.into_iter().map(|s| Self::open(s, &shard.query, &shard.keys, time));
+        let sieve = Sieve::new(ids_of(&shard.keys), matchers).map(Arc::new);
+        let open = |snapshot| Self::open(snapshot, &shard.query, &shard.keys, time, sieve.clone());
+        let opens = snapshots.into_iter().map(open);
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())
     }
 
@@ -49,6 +53,7 @@ impl Source {
         query: &Query,
         keys: &KeySet,
         time: TimeRange,
+        sieve: Option<Arc<Sieve>>,
     ) -> Result<Option<Self>> {
         let Snapshot { bounds, files, list, unflushed, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
@@ -67,7 +72,7 @@ impl Source {
             return Ok(None);
         }
         let (mut labels, mut floats, mut histograms) = futures::try_join!(
-            Segment::open_all::<Labels>(&files, wanted.iter().copied()),
+            Segment::open_sifted::<Labels>(&files, wanted.iter().copied(), sieve),
             Segment::open_all::<f64>(&files, wanted.iter().copied()),
             Segment::open_all::<Flat>(&files, wanted.iter().copied()),
         )?;

@@ -2,6 +2,7 @@
 //! a writer's unflushed data in a message. Queries, duplicate checks and compaction all read here.
 
 pub mod index;
+pub mod sieve;
 pub mod write;
 
 use std::{any::Any, sync::Arc};
@@ -9,7 +10,7 @@ use std::{any::Any, sync::Arc};
 use bytes::Bytes;
 use futures::{
     FutureExt, StreamExt, TryStreamExt,
-    future::{BoxFuture, try_join_all},
+    future::{self, BoxFuture, try_join_all},
     stream,
 };
 use treering_core::{Error, Extent, FileMeta, Files, Key, KeyRange, KeySet, Result, Weigh};
@@ -25,6 +26,7 @@ use crate::{
     samples::{Gather, Millis, Wanted},
 };
 use index::{Block, Index};
+use sieve::Sieve;
 
 const INLINE_INDEX: u8 = 0;
 const STORED_INDEX: u8 = 1;
@@ -52,23 +54,44 @@ impl Segment {
         files: &Files,
         list: impl IntoIterator<Item = &'a FileMeta>,
     ) -> BoxFuture<'static, Result<Vec<Self>>> {
+        Self::open_sifted::<V>(files, list, None)
+    }
+
+    /// The same, less the blocks that a sieve rules out.
+    pub fn open_sifted<'a, V: Value>(
+        files: &Files,
+        list: impl IntoIterator<Item = &'a FileMeta>,
+        sieve: Option<Arc<Sieve>>,
+    ) -> BoxFuture<'static, Result<Vec<Self>>> {
         let mut list: Vec<_> = list.into_iter().filter(|f| f.kind == V::KIND).cloned().collect();
         list.sort_by_key(|file| file.sequence);
-        let opens: Vec<_> = list.into_iter().map(|file| Self::open(files.clone(), file)).collect();
+        let open = |file| Self::open(files.clone(), file, sieve.clone());
+        let opens: Vec<_> = list.into_iter().map(open).collect();
         stream::iter(opens).buffered(PARALLEL_FETCHES).try_collect().boxed()
     }
 
-    async fn open(files: Files, file: FileMeta) -> Result<Self> {
+    async fn open(files: Files, file: FileMeta, sieve: Option<Arc<Sieve>>) -> Result<Self> {
         let blame = |error| files.blame(&file, error);
         let mut summary = Cursor(&file.summary);
         summary.varint().map_err(blame)?;
         let index = if summary.byte().map_err(blame)? == INLINE_INDEX {
-            Arc::new(Index::decode(&mut summary).map_err(blame)?)
+            let index = Index::decode(&mut summary).map_err(blame)?;
+            future::ok(Arc::new(index)).left_future()
         } else {
             let offset = summary.varint().map_err(blame)? as u32;
             let extent = Extent { offset, length: summary.varint().map_err(blame)? as u32 };
-            files.decoded(&file, extent, |block| Index::decode(&mut Cursor(&block))).await?
+            files.decoded(&file, extent, |block| Index::decode(&mut Cursor(&block))).right_future()
         };
+        let passed = match &sieve {
+            Some(sieve) => sieve.sift(&files, &file, summary).left_future(),
+            None => future::ok(None).right_future(),
+        };
+        let (mut index, passed) = futures::try_join!(index, passed)?;
+        if let Some(passed) = passed {
+            let blocks: Option<_> = passed.iter().map(|&at| index.0.get(at).copied()).collect();
+            let blocks = blocks.ok_or_else(|| blame(damaged("a filter of no block")))?;
+            index = Arc::new(Index(blocks));
+        }
         Ok(Self { index, origin: Origin::File(files, Box::new(file)) })
     }
 

@@ -5,6 +5,7 @@ use treering_core::{Extent, FileBuilder, FileMeta, FileWriter, Labels, Result, T
 use super::{
     INLINE_INDEX, STORED_INDEX,
     index::{Block, Index},
+    sieve::FilterWriter,
 };
 use crate::{
     codec::{Effort, Value, cursor::Put},
@@ -105,6 +106,7 @@ pub struct SegmentWriter<'a> {
     inline_index_bytes: usize,
     file: FileBuilder,
     index: Index,
+    filters: FilterWriter,
     records: u64,
     written: Vec<FileMeta>,
 }
@@ -116,13 +118,18 @@ impl<'a> SegmentWriter<'a> {
         effort: Effort,
         inline_index_bytes: usize,
     ) -> Self {
-        let (file, index, records, written) = Default::default();
-        Self { out, template, effort, inline_index_bytes, file, index, records, written }
+        let (file, index, filters, records, written) = Default::default();
+        Self { out, template, effort, inline_index_bytes, file, index, filters, records, written }
     }
 
     /// Adds series whose ids are above all so far.
     pub async fn push<V: Value>(&mut self, samples: &Samples<V>) -> Result<()> {
-        cut(samples, self.effort, &mut self.index, &mut |block| self.file.push(block));
+        cut(samples, self.effort, &mut self.index, &mut |block| {
+            if V::KIND == Labels::KIND {
+                self.filters.push(block);
+            }
+            self.file.push(block)
+        });
         self.records += samples.times.len() as u64;
         if self.file.size() >= FILE_BYTES {
             self.store().await?;
@@ -151,6 +158,7 @@ impl<'a> SegmentWriter<'a> {
             summary.put_varint(extent.offset.into());
             summary.put_varint(extent.length.into());
         }
+        std::mem::take(&mut self.filters).finish(&index, &mut file, &mut summary);
         let times = index.0.iter().map(|block| block.time.range());
         let mut meta = FileMeta {
             keys: whole_families(first.first_id, last.last_id),

@@ -12,7 +12,7 @@ use super::{State, past::Question, record::RecordWriter, series_map::UNKNOWN_BIT
 use crate::{
     codec::Value,
     histogram::Flat,
-    identity::{family_of, pack_stored, signature},
+    identity::{family_of, label_hashes, pack_stored},
     part::{ParsedPart, PartSeries, Row, Sample},
     samples::{Gather, Millis, Samples, Wanted},
     segment::{Scan, Segment},
@@ -323,7 +323,7 @@ impl State {
         let id = self.registry.next_id(family)?;
         stored.clear();
         pack_stored(stored, part.tenant, packed);
-        self.registry.add(tenant, id, signature(stored), time_ms);
+        self.registry.add(tenant, id, label_hashes(stored), time_ms);
         let labels = Labels::from_packed(stored);
         record.series(id, time_ms, &labels);
         self.labels.push(id, self.staged.next(), time_ms, labels);

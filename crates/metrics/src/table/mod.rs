@@ -10,6 +10,7 @@ mod record;
 mod recover;
 mod registry;
 mod series_map;
+mod stretches;
 
 use std::{
     mem,
@@ -33,7 +34,7 @@ use crate::{
     codec::{Effort, Value},
     engine::LIVE_INLINE_INDEX_BYTES,
     histogram::Flat,
-    identity::{SignatureFilter, ids_of},
+    identity::{Named, SignatureFilter, ids_of},
     life::Mark,
     part::{ParsedPart, Sample},
     samples::{Millis, Samples},
@@ -55,6 +56,15 @@ const ENCODE_ROWS: usize = 32 << 10;
 pub struct Filter {
     pub signatures: SignatureFilter,
     pub detail: Detail,
+    /// Version 0.1.0 neither sends nor reads this.
+    pub named: Named,
+}
+
+impl Filter {
+    fn decode(message: &[u8]) -> Result<Self> {
+        // The extra byte is an empty `named` where there is none, and is otherwise ignored.
+        wire::decode(&[message, &[0]].concat())
+    }
 }
 
 /// Which samples of the matching series a reader wants.
@@ -205,7 +215,7 @@ impl SampleTable {
             let picks = picked.entry(family).or_insert_with(|| {
                 let mut picks = Picks::default();
                 while let Some(members) = state.registry.family(family)
-                    && picks.add(members, &filter.signatures, most_series)
+                    && picks.add(members, filter, most_series)
                 {
                     MutexGuard::bump(&mut state);
                 }
@@ -361,7 +371,7 @@ impl Table for SampleTable {
     }
 
     fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        let (ids, filter) = (ids_of(&selection.keys), wire::decode(&selection.filter)?);
+        let (ids, filter) = (ids_of(&selection.keys), Filter::decode(&selection.filter)?);
         let (wanted, window) =
             ((&ids, &filter, self.durable(), usize::MAX), Millis::within(selection.time));
         let (mut out, picked) = ((Vec::new(), Charge::new(query)), &mut HashMap::default());

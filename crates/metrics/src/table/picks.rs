@@ -3,11 +3,13 @@
 //! Series get their ordinals in the order that they are first sent, and are sent in that order
 //! again. So rows come in streaks of consecutive ordinals, and one shift tests a whole streak.
 
+use std::ops::Range;
+
 use super::{
+    Filter,
     head::{Row, Rows},
     registry::Family,
 };
-use crate::identity::SignatureFilter;
 
 const WORD_BITS: u32 = u32::BITS;
 /// Shorter streaks than this on average are not worth their memory, once there are some.
@@ -33,18 +35,46 @@ pub struct Picks {
 impl Picks {
     /// Picks the newest members that may match, up to `most`, a turn's worth at a time. Members
     /// may come and go between turns. Returns whether any are left to look at.
-    pub fn add(&mut self, members: &Family, filter: &SignatureFilter, most: usize) -> bool {
+    pub fn add(&mut self, members: &Family, filter: &Filter, most: usize) -> bool {
         let ordinals = &members.ordinals;
-        let end = match self.lowest {
-            Some(lowest) => ordinals.partition_point(|&ordinal| ordinal < lowest),
-            None => {
-                self.words = vec![0; (ordinals.len() / 8).next_power_of_two()];
-                ordinals.len()
-            }
-        };
-        let start = end.saturating_sub(TURN_ROWS);
+        let mut lowest = *self.lowest.get_or_insert_with(|| {
+            self.words = vec![0; (ordinals.len() / 8).next_power_of_two()];
+            u32::MAX
+        });
+        let Filter { signatures, named, .. } = filter;
+        let (mut budget, mut stretches) =
+            (TURN_ROWS, members.stretches.as_ref().map(|all| all.below(lowest)));
+        while lowest > 0 && budget > 0 && self.count < most {
+            let turn = (members, most, &mut budget);
+            lowest = match stretches.as_mut().and_then(Iterator::next) {
+                None => self.add_among(turn, 0..lowest, |own| signatures.may_match(own)),
+                Some((stretch, may_hold)) if named.may_match(&may_hold) => {
+                    let narrow = named.among(may_hold);
+                    let passes = |own| narrow.may_match(own) && signatures.may_match(own);
+                    self.add_among(turn, stretch, passes)
+                }
+                Some((stretch, _)) => stretch.start,
+            };
+            budget = budget.saturating_sub(named.label_count());
+        }
+        self.lowest = Some(lowest);
+        self.is_dense = self.count * DENSE_ONE_IN >= ordinals.len();
+        lowest > 0 && self.count < most
+    }
+
+    /// Picks by signature among some ordinals, while the budget lasts. Returns how far down it came.
+    fn add_among(
+        &mut self,
+        (members, most, budget): (&Family, usize, &mut usize),
+        among: Range<u32>,
+        passes: impl Fn(u128) -> bool,
+    ) -> u32 {
+        let ordinals = &members.ordinals;
+        let [first, end] = [among.start, among.end].map(|at| ordinals.partition_point(|&n| n < at));
+        let start = first.max(end.saturating_sub(*budget));
+        *budget -= end - start;
         for (index, &signature) in members.signatures[start..end].iter().enumerate().rev() {
-            if filter.may_match(signature) {
+            if passes(signature) {
                 self.insert(ordinals[start + index]);
                 self.count += 1;
                 if self.count == most {
@@ -52,9 +82,7 @@ impl Picks {
                 }
             }
         }
-        self.lowest = ordinals.get(start).copied();
-        self.is_dense = self.count * DENSE_ONE_IN >= ordinals.len();
-        start > 0 && self.count < most
+        if start > first { ordinals[start] } else { among.start }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -190,7 +218,53 @@ impl Streaks {
 mod tests {
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
+    use treering_core::{MatchOp, Matcher, Tenant, wire};
+
     use super::*;
+    use crate::{
+        identity::{Named, SignatureFilter, label_hash},
+        table::{Detail, registry::Registry},
+    };
+
+    #[test]
+    fn a_large_family_yields_every_match_and_few_others_as_members_end() {
+        const JOBS: u32 = 2000;
+        let (mut registry, tenant) = (Registry::default(), Tenant::default());
+        let (number, job_of) = (registry.tenant_number(tenant.as_str()), |id| id / 24 % JOBS);
+        for id in 0..200_000u32 {
+            let (job, le, pod) =
+                (job_of(id).to_string(), (id % 24).to_string(), (id / 24).to_string());
+            let labels = [("", tenant.as_str()), ("job", &job), ("le", &le), ("pod", &pod)];
+            registry.add(number, id.into(), labels.iter().map(|(n, v)| label_hash(n, v)), 0);
+        }
+        for ended in [0..0, 500..60_000, 190_000..200_000] {
+            registry.forget(&mut ended.map(|id| (id, 0)).collect::<Vec<_>>());
+            let members = registry.family(0).unwrap();
+            for jobs in (0..JOBS).step_by(97).flat_map(|job| [job..job + 1, job..job + 100]) {
+                let listed: Vec<_> = jobs.clone().map(|job| job.to_string()).collect();
+                let matchers = [Matcher::new("job", MatchOp::Regex, listed.join("|")).unwrap()];
+                let (signatures, named) =
+                    (SignatureFilter::new(&tenant, &matchers), Named::new(&matchers));
+                let (filter, mut picks) =
+                    (Filter { signatures, detail: Detail::All, named }, Picks::default());
+                while picks.add(members, &filter, usize::MAX) {}
+                let wanted = members.ordinals.iter().filter(|&&id| jobs.contains(&job_of(id)));
+                assert!(wanted.clone().all(|&id| picks.contains(id)));
+                assert!(picks.count < 2 * wanted.count() + 1500, "{} for {jobs:?}", picks.count);
+            }
+        }
+    }
+
+    #[test]
+    fn a_filter_from_the_first_version_names_no_labels() {
+        let matchers = [Matcher::equal("job", "api")];
+        let old = (SignatureFilter::new(&Tenant::default(), &matchers), Detail::OneEach);
+        let filter = Filter::decode(&wire::encode(&old)).unwrap();
+        assert!(filter.detail == Detail::OneEach && filter.named.label_count() == 0);
+        let new = wire::encode(&Filter { named: Named::new(&matchers), ..filter });
+        assert_eq!(Filter::decode(&new).unwrap().named.label_count(), 1);
+        assert!(new.starts_with(&wire::encode(&old)));
+    }
 
     #[test]
     fn streaks_find_the_rows_that_a_plain_scan_does() {

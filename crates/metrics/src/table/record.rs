@@ -11,7 +11,7 @@ use crate::{
         quick::Predictor,
     },
     histogram::Flat,
-    identity::{signature, stored_hash},
+    identity::{label_hashes, stored_hash},
     part::Sample,
 };
 
@@ -80,6 +80,7 @@ impl RecordWriter {
 #[derive(Default)]
 pub struct Record {
     pub series: Vec<NewSeries>,
+    pub label_hashes: Vec<u64>,
     pub floats: Vec<(u64, i64, f64)>,
     pub histograms: Vec<(u64, i64, Flat)>,
 }
@@ -90,7 +91,8 @@ pub struct NewSeries {
     pub first_ms: i64,
     pub stored: Labels,
     pub hash: u128,
-    pub signature: u128,
+    /// Its share of [`Record::label_hashes`].
+    pub labels: std::ops::Range<usize>,
 }
 
 pub fn read(record: &[u8]) -> Result<Record> {
@@ -114,9 +116,11 @@ pub fn read(record: &[u8]) -> Result<Record> {
             END => return Ok(record),
             SERIES => {
                 let (first_ms, packed) = (cursor.signed()?, cursor.text()?);
-                let (hash, signature) = (stored_hash(packed), signature(packed));
+                let (hash, start) = (stored_hash(packed), record.label_hashes.len());
+                record.label_hashes.extend(label_hashes(packed));
+                let labels = start..record.label_hashes.len();
                 let stored = Labels::from_packed(packed);
-                record.series.push(NewSeries { id, first_ms, stored, hash, signature });
+                record.series.push(NewSeries { id, first_ms, stored, hash, labels });
             }
             FLOAT => {
                 let (time_ms, value) = predictor.take(&mut cursor)?;

@@ -18,7 +18,7 @@ use super::{
 use crate::{
     codec::{Value, damaged, dictionary::Dictionary},
     histogram::Flat,
-    identity::{label_bits, unpack_stored},
+    identity::{label_hash, unpack_stored},
     life::{Mark, Marks, holds_living},
     samples::{Gather, Millis, Wanted},
     segment::{Segment, index::Block},
@@ -117,22 +117,21 @@ async fn map_for(series: usize) -> Result<SeriesMap> {
     Ok(Arc::into_inner(map).expect("the tasks that shared it have ended"))
 }
 
-/// A block of labels, with its hashes worked out, and each row's signature.
-struct Decoded(Dictionary, Vec<u128>);
+/// A block of labels, with its rows' hashes worked out, and each pair's.
+struct Decoded(Dictionary, Vec<u64>);
 
 impl Decoded {
     fn new(block: &[u8]) -> Result<Self> {
         let dictionary = Dictionary::decode(block)?;
         let pairs = (0..dictionary.pair_count() as u32).map(|pair| dictionary.label(pair));
-        let bits: Vec<_> = pairs.map(|(name, value)| label_bits(name, value)).collect();
-        let signature = |row| dictionary.row(row).iter().fold(0, |all, &n| all | bits[n as usize]);
-        let signatures = (0..dictionary.hashes().len()).map(signature).collect();
-        Ok(Self(dictionary, signatures))
+        let label_hashes = pairs.map(|(name, value)| label_hash(name, value)).collect();
+        dictionary.hashes();
+        Ok(Self(dictionary, label_hashes))
     }
 
     /// Registers the series under the ids that they had.
     fn restore(&self, registry: &mut Registry, marks: &Marks) -> Result<()> {
-        let Self(dictionary, signatures) = self;
+        let Self(dictionary, label_hashes) = self;
         let (hashes, mut tenant) = (dictionary.hashes(), None);
         registry.map.reserve(hashes.len());
         registry.map.warm(hashes.iter().copied());
@@ -145,7 +144,8 @@ impl Decoded {
             let (_, number) = *tenant
                 .get_or_insert_with(|| (own, registry.tenant_number(dictionary.label(own).1)));
             let first_ms = marks.first_ms(id, dictionary.life(row).first);
-            if !registry.add(number, id, signatures[row], first_ms)
+            let labels = dictionary.row(row).iter().map(|&pair| label_hashes[pair as usize]);
+            if !registry.add(number, id, labels, first_ms)
                 || registry.map.find(hashes[row]).is_some()
             {
                 return Err(damaged("a series out of sequence"));
@@ -244,9 +244,10 @@ async fn note_recent<V: Value>(
 
 impl State {
     /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, Record { series, floats, histograms }: Record) -> Result<()> {
+    pub fn replay(&mut self, record: Record) -> Result<()> {
+        let Record { series, label_hashes, floats, histograms } = record;
         let number = self.staged.next();
-        self.replay_series(series)?;
+        self.replay_series(series, &label_hashes)?;
         // In loops of their own, the cache misses of these steps overlap.
         self.replay_times(&floats)?;
         self.replay_times(&histograms)?;
@@ -259,13 +260,13 @@ impl State {
         Ok(())
     }
 
-    fn replay_series(&mut self, series: Vec<NewSeries>) -> Result<()> {
+    fn replay_series(&mut self, series: Vec<NewSeries>, label_hashes: &[u64]) -> Result<()> {
         let (registry, number, mut ended) = (&mut self.registry, self.staged.next(), Vec::new());
         registry.map.reserve(series.len());
         registry.map.warm(series.iter().map(|series| series.hash));
-        for NewSeries { id, first_ms, stored, hash, signature } in series {
+        for NewSeries { id, first_ms, stored, hash, labels } in series {
             let tenant = registry.tenant_number(unpack_stored(stored.packed()).0);
-            if !registry.add(tenant, id, signature, first_ms) {
+            if !registry.add(tenant, id, label_hashes[labels].iter().copied(), first_ms) {
                 return Err(damaged("a series out of sequence"));
             }
             if let Some(position) = registry.map.find(hash) {

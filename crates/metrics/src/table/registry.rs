@@ -3,9 +3,12 @@
 
 use foldhash::HashMap;
 
-use super::series_map::{Entry, SeriesMap};
+use super::{
+    series_map::{Entry, SeriesMap},
+    stretches::Stretches,
+};
 use crate::{
-    identity::{family_of, series_id},
+    identity::{family_of, series_id, signature_bits},
     life::Tick,
 };
 
@@ -14,11 +17,16 @@ const ACTIVE_MS: i64 = 3_600_000;
 /// In place of a newest time: the series was recovered, and has not been written to since.
 pub const RECOVERED: i64 = i64::MAX;
 
+/// A smaller family has no stretches, since its signatures are soon read.
+const LARGE_FAMILY: usize = 1024;
+
 /// One family's series, as columns in order of ordinal.
 #[derive(Default)]
 pub struct Family {
     pub ordinals: Vec<u32>,
     pub signatures: Vec<u128>,
+    /// They begin where the family became large.
+    pub stretches: Option<Box<Stretches>>,
     /// No sample is earlier.
     firsts: Vec<Tick>,
     /// The newest time that recovery saw. May be shorter than the other columns.
@@ -56,6 +64,7 @@ impl Family {
         retain(&mut self.signatures, &kept);
         retain(&mut self.firsts, &kept);
         retain(&mut self.recovered_ms, &kept);
+        self.stretches.iter_mut().for_each(|stretches| stretches.retain(&self.ordinals));
     }
 }
 
@@ -105,13 +114,26 @@ impl Registry {
     }
 
     /// Adds a series to its family. Returns false if its id is not above the others'.
-    pub fn add(&mut self, tenant: usize, id: u64, signature: u128, first_ms: i64) -> bool {
+    pub fn add(
+        &mut self,
+        tenant: usize,
+        id: u64,
+        label_hashes: impl Iterator<Item = u64>,
+        first_ms: i64,
+    ) -> bool {
         let fresh = || Family { tenant, next_ordinal: self.free_ordinal, ..Family::default() };
         let members = self.families.entry(family_of(id)).or_insert_with(fresh);
         if members.ordinals.last().is_some_and(|&last| last >= id as u32) {
             return false;
         }
         members.ordinals.push(id as u32);
+        let mut signature = 0;
+        let label_hashes = label_hashes.inspect(|&hash| signature |= signature_bits(hash));
+        if members.ordinals.len() > LARGE_FAMILY || members.stretches.is_some() {
+            members.stretches.get_or_insert_default().add(id as u32, label_hashes);
+        } else {
+            label_hashes.for_each(drop);
+        }
         members.signatures.push(signature);
         members.firsts.push(Tick::of(first_ms));
         members.next_ordinal = members.next_ordinal.max((id as u32).saturating_add(1));
@@ -264,8 +286,8 @@ impl Registry {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        // Its row in a family, and the slack of the columns.
-        const SERIES_BYTES: usize = 32;
+        // Its row in a family, the slack of the columns, and its share of a stretch.
+        const SERIES_BYTES: usize = 34;
         let families = self.families.capacity() * size_of::<Family>();
         self.map.memory_bytes() + self.map.count() * SERIES_BYTES + families
     }

@@ -3,6 +3,7 @@
 mod churn;
 mod damage;
 mod durability;
+mod hot_names;
 mod introductions;
 mod model;
 mod reading;
