@@ -48,12 +48,14 @@ fn place(
     placed.collect()
 }
 
-/// A database's owner has its unflushed records, and the files that it wrote in its cache. Any
-/// other database goes by rendezvous hashing, so that it meets the same cache each time.
+/// A database's owner has its unflushed records, and the files that it wrote in its cache. If it
+/// is leaving, its successor's cache is the one worth filling. Any other database goes by rendezvous
+/// hashing, so that it meets the same cache each time.
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
     workers.iter().max_by_key(|&&(address, id)| {
         let score = xxh3_64_with_seed(address.as_bytes(), database.bounds.keys.first.0);
-        (database.holding.owner() == Some(id), score)
+        let holds = database.holding.leases().any(|lease| lease.member == id);
+        (database.holding.owner() == Some(id), holds, score)
     })
 }
 
@@ -96,6 +98,17 @@ mod tests {
         assert_eq!(chosen(&KeySet::all(), &WORKERS, 16), [0, 1, 2].repeat(6)[..16]);
         let named = KeySet::named(&Tenant::default(), "up");
         assert_eq!(chosen(&named, &WORKERS, 100), chosen(&named, &WORKERS, 0));
+    }
+
+    #[test]
+    fn the_shards_of_a_leaving_owner_go_to_its_successor() {
+        let lease = |member| Lease { member: MemberId(member), token: Token(1) };
+        for successor in 0..3 {
+            let holding = Holding::Owned { lease: lease(9), successor: Some(lease(successor)) };
+            let id = DatabaseId { epoch: 0, range: 0 };
+            let worker = usual_worker(&WORKERS, &Placement { id, bounds: Bounds::ALL, holding });
+            assert_eq!(worker.unwrap().1, MemberId(successor));
+        }
     }
 
     #[test]
