@@ -156,6 +156,8 @@ pub enum Trial {
     Outage,
     /// One node is restarted as a newer version, and an epoch is opened.
     Upgrade,
+    /// Two nodes cannot reach each other, and both reach the rest.
+    CutLink,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub enum Scenario {
     LongAbsence,
     /// One cutover follows another, every second one to a single range, with a fault at some of them
     Cutovers,
+    /// The link between two nodes is cut for 20 s, which clients must soon stop noticing
+    CutLinks,
     /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
     Upgrade,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
@@ -54,6 +56,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
             // The second lane rests longer, so that some faults strike alone and some overlap.
             tokio::try_join!(mixed(run, nemesis, end, 5), mixed(run, second, end, 25)).map(|_| ())
         }
+        Scenario::CutLinks => cut_links(nemesis, end).await,
         Scenario::Zombie => zombie(nemesis, end).await,
         Scenario::LateRecords => late_records(nemesis, end).await,
         Scenario::LongAbsence => long_absence(nemesis, end).await,
@@ -123,6 +126,20 @@ async fn cutovers(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     Ok(())
 }
 
+async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let history = nemesis.cluster.client.history.clone();
+    while Instant::now() < end {
+        sleep(seconds(10)).await;
+        let (fault, at_coordinator) = (Fault::CutFromOneNode, nemesis.random.random_ratio(1, 3));
+        let start_us = history.now_us();
+        nemesis
+            .strike(Strike { fault, moment: Moment::Any, at_coordinator, duration: seconds(20) })
+            .await?;
+        history.record(start_us, None, Event::Trial(Trial::CutLink));
+    }
+    Ok(())
+}
+
 /// A rolling upgrade as the manual describes it. Each mixture of versions meets a cutover and a crash of each version.
 async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
     let cluster = nemesis.cluster.clone();
@@ -138,6 +155,8 @@ async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
         client.scale(node, nemesis.random.random_range(4..=7)).await;
         sleep(seconds(25)).await;
         client.history.record(start_us, Some(node), Event::Trial(Trial::Upgrade));
+        // The trial's last requests must end before the crashes begin.
+        sleep(seconds(5)).await;
         for victim in [node, order[(index + 1) % order.len()]] {
             cluster.kill(victim);
             client.history.note(Some(victim), Event::Fault("SIGKILL".into()));
@@ -265,7 +284,7 @@ async fn recovery(mut nemesis: Nemesis) -> Result<()> {
                 let rules = faults.map(|fault| json!({"fault": fault, "probability": 0.026}));
                 cluster.trouble_store(&rules, seconds(60), nemesis.random.random()).await?;
             }
-            Upgrade => unreachable!("the list above has no upgrade"),
+            Upgrade | CutLink => unreachable!("these have scenarios of their own"),
             Outage => {
                 cluster.trouble_store(&[json!({"fault": "black_hole"})], seconds(60), 0).await?
             }

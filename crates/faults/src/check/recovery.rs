@@ -64,6 +64,18 @@ pub fn check(history: &[Entry], report: &mut Report) {
                     format!("{} errors, the first {:?}", stated.len(), stated.first()),
                 )
             }
+            Trial::CutLink => {
+                let is_refused = |request: &&Entry| {
+                    matches!(outcome(request).flatten(), Some(Failure::Status(..)))
+                };
+                let last_us = requests().filter(is_refused).map(|request| request.start_us).max();
+                let seconds =
+                    last_us.map_or(0.0, |last_us| (last_us - entry.start_us) as f64 / 1e6);
+                (
+                    seconds <= 10.0,
+                    format!("requests were refused for {seconds:.2} s, of 10 s allowed"),
+                )
+            }
             Trial::FailingStore => {
                 let seen = statuses(history).filter(|(other, _)| is_during(other));
                 let databases =

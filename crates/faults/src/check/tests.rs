@@ -326,6 +326,19 @@ fn a_slow_recovery_is_caught() {
 }
 
 #[test]
+fn errors_during_an_upgrade_or_long_after_a_link_is_cut_are_caught() {
+    let refuses_after = |trial, seconds: i64| {
+        let mut story = Story::new(Signal::Logs).then(Event::Trial(trial));
+        story.entries.last_mut().unwrap().end_us += 20_000_000;
+        let waited = (1..seconds).fold(story, |story, _| story.unanswered(&[B]));
+        waited.write(&[A], Err(Failure::Status(503, String::new())))
+    };
+    refuses_after(Trial::CutLink, 9).breaks(&[]);
+    refuses_after(Trial::CutLink, 11).breaks(&[SlowRecovery]);
+    refuses_after(Trial::Upgrade, 1).breaks(&[SlowRecovery]);
+}
+
+#[test]
 fn a_run_without_answers_proves_nothing() {
     let mut story = Story::new(Signal::Logs);
     story.entries.truncate(2);
