@@ -175,6 +175,8 @@ pub struct StoreUse {
     pub own_delays: Latencies,
     /// How long request bodies took to arrive.
     pub uploads: Latencies,
+    #[serde(default)]
+    pub refused_when_full: u64,
 }
 
 impl StoreUse {
@@ -184,6 +186,7 @@ impl StoreUse {
         (self.cores_available, self.latency_ms) = (other.cores_available, other.latency_ms);
         self.own_delays.add(&other.own_delays);
         self.uploads.add(&other.uploads);
+        self.refused_when_full += other.refused_when_full;
     }
 }
 
@@ -197,6 +200,7 @@ struct StoreEffort {
     latency_ms: (f64, f64),
     own_delay_micros: Latencies,
     upload_micros: Latencies,
+    refused_when_full: u64,
 }
 
 pub struct StoreMeter {
@@ -225,6 +229,7 @@ impl StoreMeter {
             latency_ms: effort.latency_ms,
             own_delays: effort.own_delay_micros,
             uploads: effort.upload_micros,
+            refused_when_full: effort.refused_when_full,
         })
     }
 
@@ -242,6 +247,7 @@ impl StoreMeter {
                 process: now.process.since(earlier.process),
                 own_delays: now.own_delays.since(&earlier.own_delays),
                 uploads: now.uploads.since(&earlier.uploads),
+                refused_when_full: now.refused_when_full.saturating_sub(earlier.refused_when_full),
                 ..now
             };
             Some((url.clone(), used))

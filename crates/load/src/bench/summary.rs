@@ -283,6 +283,8 @@ impl Stretch<'_> {
                 .zip(stores.clone())
                 .map(|(cores, store)| cores / store.cores_available.max(1) as f64),
         );
+        let delays_requests = all.own_delays.percentile_ms(99) > NOTICEABLE_DELAY_MS;
+        let was_full = all.refused_when_full > 0;
         let traffic =
             stores.clone().map(|store| store.counts.bytes_written.max(store.counts.bytes_read));
         let figures = json!({
@@ -292,7 +294,8 @@ impl Stretch<'_> {
             "largest_memory_mib": most(stores.map(|store| store.process.memory_bytes as f64)) / MIB,
             "own_delay_ms": all.own_delays.summary(),
             "upload_ms": all.uploads.summary(),
-            "is_a_limit": busy_share > SATURATED_SHARE || all.own_delays.percentile_ms(99) > NOTICEABLE_DELAY_MS,
+            "refused_when_full": was_full.then_some(all.refused_when_full),
+            "is_a_limit": busy_share > SATURATED_SHARE || delays_requests || was_full,
         });
         self.add(report, "store", figures);
     }
