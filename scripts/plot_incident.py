@@ -26,7 +26,7 @@ PANELS = (
     Panel(
         "acknowledged a second", "log", {"samples": "samples", "spans": "spans", "lines": "lines"}
     ),
-    Panel("nodes", "linear", {"nodes_up": "ready", "nodes_writing": "writing a log"}),
+    Panel("nodes", "linear", {"nodes_up": "ready", "nodes_writing": "taking writes"}),
     Panel(
         "ms, by the time due",
         "log",

@@ -8,7 +8,7 @@ use tokio::sync::Notify;
 
 use super::Bench;
 use super::meeting::Meeting;
-use super::meter::{ProcessMeter, StoreMeter, read_stores, stored_bytes};
+use super::meter::{ProcessMeter, StoreMeter, read_stores, read_writing_nodes, stored_bytes};
 use super::record::{Entry, Generator, Second, Stored};
 use crate::data::{SECOND_NS, Signal};
 use crate::send::{Plan, Sender};
@@ -96,7 +96,10 @@ impl Bench {
             done.notify_one();
             outcome
         };
-        tokio::try_join!(work, self.watch(&senders, meters, &done))?;
+        tokio::select! {
+            outcome = async { tokio::try_join!(work, self.watch(&senders, meters, &done)) } => drop(outcome?),
+            Err(error) = self.watch_writers() => return Err(error),
+        }
 
         if self.measures_cluster() && !(args.store_url.is_empty() && args.data_dir.is_empty()) {
             let bytes = stored_bytes(args, &self.client).await? - bytes_before;
@@ -184,6 +187,25 @@ impl Bench {
             }
         }
         Ok(())
+    }
+
+    /// A status asks every node, so only an incident, whose writers change, is worth it.
+    async fn watch_writers(&self) -> anyhow::Result<()> {
+        let args = &self.args;
+        if !(self.measures_cluster()
+            && args.incident.is_some()
+            && args.product == Product::Treering)
+        {
+            return Ok(());
+        }
+        loop {
+            let (url, unix_s) = (&self.pool(args.signals[0]).next().url, self.clock.second());
+            let writing_nodes = read_writing_nodes(url, &self.client).await;
+            self.record
+                .lock()
+                .add(Entry::Second(unix_s, Second { writing_nodes, ..Second::default() }))?;
+            self.clock.sleep_until((unix_s + 1) * SECOND_NS).await;
+        }
     }
 
     fn print_progress(&self, tick: u64, unix_s: i64) {

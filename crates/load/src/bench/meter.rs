@@ -23,6 +23,7 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_millis(800);
 
 /// A node that does not answer is taken to be paused, and to hold its memory, for this long.
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const STATS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a process used over some time.
@@ -31,8 +32,6 @@ pub struct ProcessUse {
     pub cpu_ms: u64,
     /// The most that was seen.
     pub memory_bytes: u64,
-    /// What a Treering node wrote to its databases' logs.
-    pub log_bytes: u64,
 }
 
 impl ProcessUse {
@@ -40,7 +39,6 @@ impl ProcessUse {
     pub fn add(&mut self, other: &Self) {
         self.cpu_ms += other.cpu_ms;
         self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
-        self.log_bytes += other.log_bytes;
     }
 
     pub fn cpu_s(&self) -> f64 {
@@ -48,11 +46,7 @@ impl ProcessUse {
     }
 
     fn since(self, earlier: Self) -> Self {
-        Self {
-            cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms),
-            log_bytes: self.log_bytes.saturating_sub(earlier.log_bytes),
-            ..self
-        }
+        Self { cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms), ..self }
     }
 }
 
@@ -62,7 +56,6 @@ impl<'a> std::iter::Sum<&'a Self> for ProcessUse {
         processes.fold(Self::default(), |sum, process| Self {
             cpu_ms: sum.cpu_ms + process.cpu_ms,
             memory_bytes: sum.memory_bytes + process.memory_bytes,
-            log_bytes: sum.log_bytes + process.log_bytes,
         })
     }
 }
@@ -100,7 +93,7 @@ impl ProcessMeter {
         let local = self.pids.iter().filter_map(|pid| {
             let process = self.system.process(*pid)?;
             let (cpu_ms, memory_bytes) = (process.accumulated_cpu_time(), process.memory());
-            let total = ProcessUse { cpu_ms, memory_bytes, log_bytes: 0 };
+            let total = ProcessUse { cpu_ms, memory_bytes };
             Some((
                 pid.to_string(),
                 Ok(Some(Reading { total, started_s: None, at: Instant::now() })),
@@ -156,11 +149,24 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
         total: ProcessUse {
             cpu_ms: (cpu_s * 1000.0).round() as u64,
             memory_bytes: memory_bytes as u64,
-            log_bytes: value("treering_log_bytes_total").unwrap_or(0.0) as u64,
         },
         started_s: value("process_start_time_seconds"),
         at: Instant::now(),
     }))
+}
+
+/// How many nodes take records in the epoch that is in force, by a Treering node's status. A node's log is no sign of
+/// that, because it also grows while the next epoch's series are introduced.
+pub async fn read_writing_nodes(url: &str, client: &reqwest::Client) -> Option<usize> {
+    let request = client.get(format!("{url}/admin/status")).timeout(STATUS_TIMEOUT);
+    let status: serde_json::Value = request.send().await.ok()?.json().await.ok()?;
+    let now_ns = status["time"].as_i64()?;
+    let has_begun = |epoch: &&serde_json::Value| epoch["start"].as_i64() <= Some(now_ns);
+    let databases =
+        status["epochs"].as_array()?.iter().rfind(has_begun)?["databases"].as_array()?;
+    let loaded =
+        databases.iter().filter(|one| one["usage"]["load_bytes_per_second"].as_u64() > Some(0));
+    Some(loaded.filter_map(|database| database["owner"].as_str()).unique().count())
 }
 
 /// What one `treering store` did over some time.
@@ -224,7 +230,7 @@ impl StoreMeter {
         let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
         Ok(StoreUse {
             counts: serde_json::from_value(stats)?,
-            process: ProcessUse { cpu_ms, memory_bytes, log_bytes: 0 },
+            process: ProcessUse { cpu_ms, memory_bytes },
             cores_available: effort.cores,
             latency_ms: effort.latency_ms,
             own_delays: effort.own_delay_micros,

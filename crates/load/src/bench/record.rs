@@ -48,6 +48,9 @@ pub struct Second {
     pub nodes: BTreeMap<String, ProcessUse>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub stores: BTreeMap<String, StoreUse>,
+    /// Not read in every second.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writing_nodes: Option<usize>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -67,6 +70,7 @@ impl Second {
             self.flows.entry(*signal).or_default().add(flow);
         }
         self.dashboards.add(&other.dashboards);
+        self.writing_nodes = other.writing_nodes.or(self.writing_nodes);
         for (part, more) in &other.generators {
             let generator = self.generators.entry(*part).or_default();
             generator.process.add(&more.process);

@@ -5,8 +5,8 @@ use itertools::Itertools;
 use super::record::{Record, Second};
 use crate::data::{SECOND_NS, Signal};
 
-/// Without the time, which the caller knows.
-fn columns(second: &Second) -> [(&'static str, f64); 25] {
+/// Those that need no other second.
+fn columns(second: &Second) -> [(&'static str, f64); 24] {
     let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
     let acknowledged =
         |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
@@ -27,7 +27,6 @@ fn columns(second: &Second) -> [(&'static str, f64); 25] {
         ("nodes_up", most(generators.clone().map(|own| own.gateways as f64).collect())),
         ("cores", nodes.cpu_s()),
         ("memory_bytes", nodes.memory_bytes as f64),
-        ("nodes_writing", second.nodes.values().filter(|node| node.log_bytes > 0).count() as f64),
         ("busiest_node_cores", most(second.nodes.values().map(|node| node.cpu_s()).collect())),
         ("behind_s", second.behind_s()),
         ("busiest_generator_cores", most(generators.map(|own| own.process.cpu_s()).collect())),
@@ -47,9 +46,11 @@ fn columns(second: &Second) -> [(&'static str, f64); 25] {
 pub fn csv(record: &Record) -> String {
     let names = columns(&Second::default()).iter().map(|(name, _)| name).join(",");
     let start_s = record.run.data_ns.start / SECOND_NS;
+    let mut writing = 0;
     let lines = record.seconds.iter().map(|(unix_s, second)| {
         let values = columns(second).iter().map(|(_, value)| value).join(",");
-        format!("{unix_s},{values},{}\n", unix_s - start_s)
+        writing = second.writing_nodes.unwrap_or(writing);
+        format!("{unix_s},{values},{writing},{}\n", unix_s - start_s)
     });
-    format!("unix_s,{names},second\n") + &lines.collect::<String>()
+    format!("unix_s,{names},nodes_writing,second\n") + &lines.collect::<String>()
 }
