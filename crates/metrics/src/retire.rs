@@ -45,7 +45,9 @@ pub async fn run(
     while let Some(samples) = merge.next().await? {
         let (mut still, mut gone) = (Samples::default(), Samples::default());
         for run in samples.runs() {
-            let last_ms = marks.ended_ms.get(&run.id).map(|&ms| Tick::of(ms).last_ms());
+            // The mark of a series that never had a sample may be earlier than its labels.
+            let last_ms = marks.ended_ms.get(&run.id);
+            let last_ms = last_ms.map(|&ms| Tick::of(ms.max(run.times[0])).last_ms());
             let side = if last_ms.is_some() { &mut gone } else { &mut still };
             for time_ms in [marks.first_ms(run.id, run.times[0])].into_iter().chain(last_ms) {
                 side.times.push(time_ms);
