@@ -98,7 +98,11 @@ async fn the_parts_records_add_up_to_the_whole_run_and_its_whole_audit() {
     }
     let reasons = all["verdict"]["not_because"].as_str().unwrap();
     assert!(reasons.contains("100.00% of acknowledgments") && reasons.contains("audit of lines"));
-    for (files, cause) in [([1, 2], "not every part"), ([1, 1], "part 1 is there twice")] {
+    for (files, cause) in [
+        ([1, 2], "not every part"),
+        ([2, 3], "part of the audit is missing"),
+        ([1, 1], "part 1 is there twice"),
+    ] {
         let (_, error) = bench(&format!("--report {}", files.map(file).join(" "))).await;
         assert!(error.contains(cause), "{error}");
     }
@@ -162,4 +166,24 @@ async fn a_node_counts_from_when_it_joins_and_stays_counted_when_it_leaves() {
         (&figures["use"]["cpu_seconds"], &figures["use"]["peak_memory_mib"]),
         (&433.0.into(), &3.0.into())
     );
+}
+
+#[tokio::test]
+async fn a_query_moves_on_from_a_gateway_that_freezes_and_says_so() {
+    let (good, _) = receiver(Duration::ZERO, accept).await;
+    let frozen = Arc::new(AtomicBool::new(false));
+    // It freezes on its first query.
+    let answer = async move |uri: axum::http::Uri| {
+        let is_query = uri.path() != "/ready";
+        if frozen.fetch_or(is_query, Relaxed) || is_query {
+            std::future::pending::<()>().await;
+        }
+    };
+    let freezes = serve(Router::new().route("/{*path}", get(answer))).await;
+    // At this scale there are no lines, so the good address's empty answers are right.
+    let flags = "--steps audit --signals logs --scale 1e-9 --start 2026-01-01T00:00:00Z";
+    let (figures, error) = bench(&format!("{flags} --url {freezes},{good}")).await;
+    let audit = &figures["audit of lines"];
+    assert_eq!((error.as_str(), &audit["right"]), ("", &51.into()));
+    assert!(audit["moved_on"].as_u64() >= Some(1) && audit["ms"]["max"].as_f64() >= Some(1000.0));
 }

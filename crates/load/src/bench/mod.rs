@@ -57,6 +57,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         if !record.is_sent() {
             report.faults.push("not every part's file shows that it sent everything".to_owned());
         }
+        let is_audited =
+            |signal| record.audits.get(signal).is_some_and(|(parts, _)| parts.are_all());
+        if !record.audits.is_empty() && !record.run.signals.iter().all(is_audited) {
+            report.faults.push("part of the audit is missing".to_owned());
+        }
         record.report_verdict(&mut report);
         record
     };

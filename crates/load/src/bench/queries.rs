@@ -30,6 +30,8 @@ pub struct Verdicts {
     /// Of those that failed, which are among the others too.
     pub failed: Latencies,
     pub wrong: u64,
+    #[serde(default)]
+    moved_on: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     first_failed: Option<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -41,7 +43,7 @@ impl From<(Duration, Verdict)> for Verdicts {
         let mut verdicts = Self::default();
         verdicts.latencies.record(latency);
         match verdict {
-            Verdict::Right => {}
+            Verdict::Right { moved_on } => verdicts.moved_on = moved_on.into(),
             Verdict::Failed(problem) => {
                 (verdicts.failed, verdicts.first_failed) =
                     (verdicts.latencies.clone(), Some(problem));
@@ -57,6 +59,7 @@ impl Verdicts {
         self.latencies.add(&other.latencies);
         self.failed.add(&other.failed);
         self.wrong += other.wrong;
+        self.moved_on += other.moved_on;
         self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
         self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
     }
@@ -70,6 +73,7 @@ impl Verdicts {
         let failed = self.failed.count();
         figures["ms"] = self.latencies.summary();
         figures["right"] = self.latencies.count().saturating_sub(failed + self.wrong).into();
+        figures["moved_on"] = (self.moved_on > 0).then_some(self.moved_on).into();
         for (kind, count, first) in
             [("failed", failed, &self.first_failed), ("wrong", self.wrong, &self.first_wrong)]
         {
@@ -183,7 +187,7 @@ impl Bench {
                         left.push(question);
                         continue;
                     }
-                    Verdict::Right => audit.found_exactly += question.counts,
+                    Verdict::Right { .. } => audit.found_exactly += question.counts,
                     _ => {}
                 }
                 audit.verdicts.add(&answer.into());

@@ -143,7 +143,10 @@ pub struct Question {
 }
 
 pub enum Verdict {
-    Right,
+    /// It moved on if an address took the query, and then died or fell silent.
+    Right {
+        moved_on: bool,
+    },
     /// The query got an error, which the promises allow during a fault.
     Failed(String),
     Wrong(String),
@@ -190,7 +193,8 @@ impl Question {
     pub async fn ask(&self, pool: &Pool) -> (Duration, Verdict) {
         static WRONG_ANSWERS: AtomicUsize = AtomicUsize::new(0);
         let (began, asked_at) = (Instant::now(), jiff::Timestamp::now());
-        let (url, reply) = self.fetch_anywhere(pool).await;
+        let mut moved_on = false;
+        let (url, reply) = self.fetch_anywhere(pool, &mut moved_on).await;
         let latency = began.elapsed();
         let describe = |error| {
             format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
@@ -202,7 +206,7 @@ impl Question {
         let (error, answer) = match self.format.parse(&body) {
             Err(error) => (error, None),
             Ok(answer) => match self.expected.check(&answer) {
-                Ok(()) => return (latency, Verdict::Right),
+                Ok(()) => return (latency, Verdict::Right { moved_on }),
                 Err(error) => (error, Some(answer)),
             },
         };
@@ -220,15 +224,23 @@ impl Question {
     }
 
     /// Moves on from an address that is dead or paused, as a load balancer does. Returns the last one that it tried.
-    async fn fetch_anywhere<'a>(&self, pool: &'a Pool) -> (&'a str, anyhow::Result<bytes::Bytes>) {
+    async fn fetch_anywhere<'a>(
+        &self,
+        pool: &'a Pool,
+        moved_on: &mut bool,
+    ) -> (&'a str, anyhow::Result<bytes::Bytes>) {
         let mut tries_left = pool.urls().count();
         loop {
             let member = pool.next();
             tries_left -= 1;
             let (error, is_gone) = match member.unless_silent(self.fetch(pool, &member.url)).await {
                 Some(Ok((status, body))) => return (&member.url, self.accept(status, body)),
-                None => (anyhow::anyhow!("{} stopped answering", member.url), true),
+                None => {
+                    *moved_on = true;
+                    (anyhow::anyhow!("{} stopped answering", member.url), true)
+                }
                 Some(Err(error)) => {
+                    *moved_on |= !error.is_connect();
                     let is_gone = error.is_connect() || pool.check(member).await.is_err();
                     (error.without_url().into(), is_gone)
                 }
