@@ -57,7 +57,8 @@ fn what_an_heir_read_during_a_false_alarm_hides_nothing_that_the_owner_did_next(
                 victim.kill();
                 sleep(seconds(12)).await;
             };
-            cluster.longest_wait(falter_and_crash).await;
+            assert!(cluster.longest_wait(falter_and_crash).await <= seconds(7), "seed {seed}");
+            assert_eq!(cluster.total(|counters| counters.databases_failed), 0, "seed {seed}");
             cluster.audit(usize::from(victim.machine == 0)).await;
         });
     }

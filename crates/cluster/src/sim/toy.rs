@@ -119,8 +119,8 @@ impl Engine for ToyEngine {
         self.0
     }
 
-    async fn open(&self, _: Files, _: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(ToyTable::default()))
+    async fn open(&self, _: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        Ok(Arc::new(ToyTable(Mutex::new(Head { list, ..Head::default() }))))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
@@ -149,11 +149,11 @@ impl Engine for ToyEngine {
     }
 }
 
-#[derive(Default)]
 struct ToyTable(Mutex<Head>);
 
 #[derive(Default)]
 struct Head {
+    list: FileList,
     known: BTreeSet<Key>,
     open: Vec<Record>,
     frozen: Vec<Record>,
@@ -196,10 +196,13 @@ impl Table for ToyTable {
         write_file(out, records, FileMeta { sequence, ..FileMeta::default() }).await
     }
 
-    fn committed(&self, _: FileList, flushed: bool) {
+    fn committed(&self, list: FileList, flushed: bool) {
+        let mut head = self.0.lock();
         if flushed {
-            self.0.lock().frozen.clear();
+            assert!(head.list[..] == list[..list.len() - 1], "the table knew every earlier file");
+            head.frozen.clear();
         }
+        head.list = list;
     }
 
     fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
