@@ -70,8 +70,12 @@ pub(crate) fn segments(id: DatabaseId) -> Path {
     database(id).join("segments")
 }
 
+pub(crate) fn logs(id: DatabaseId) -> Path {
+    database(id).join("log")
+}
+
 pub(crate) fn log(id: DatabaseId, token: Token) -> Path {
-    database(id).join("log").join(token.0.to_string())
+    logs(id).join(token.0.to_string())
 }
 
 /// Padded, so that a listing is in slot order.

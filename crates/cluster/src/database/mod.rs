@@ -18,7 +18,7 @@ pub(crate) use compaction::Compactor;
 use manifest::{Manifest, Stored};
 use parking_lot::Mutex;
 pub(crate) use replay::list_slots;
-pub(crate) use takeover::{Prepared, Recovered, explain};
+pub(crate) use takeover::{Prepared, Recovered, explain, lacks_a_log};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use treering_core::{Bounds, Error, Outcome, Phase, Query, Result, Selection, Signal, Table};

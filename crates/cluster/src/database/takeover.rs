@@ -18,7 +18,7 @@ use super::{
     replay::{self, Reader, Replayed},
 };
 use crate::{
-    Lane,
+    Lane, Token,
     bucket::{Bucket, Swap},
     context::Context,
     layout,
@@ -104,7 +104,11 @@ impl Recovered {
         }
         let Prepared { reader, tables, started_at, .. } = prepared;
         let read = async { reader.await?.finish(&stored.manifest.logs, target.token).await };
-        let (read, tables) = futures::try_join!(read, try_join_all(tables))?;
+        let checked = async {
+            let is_rolled_back = lacks_a_log(&cx.data, id, &stored.manifest).await?;
+            if is_rolled_back { Err(rolled_back(id)) } else { Ok(()) }
+        };
+        let (read, tables, ()) = futures::try_join!(read, try_join_all(tables), checked)?;
 
         let since = |moment: Duration| moment.saturating_sub(began);
         let table = |table: &Replayed| (since(table.loaded_at), since(table.done_at), table.bytes);
@@ -175,8 +179,25 @@ async fn vouch_for(cx: &Context, id: DatabaseId, mut known: Stored) -> Result<St
     if known.manifest.version >= least_version {
         return Ok(known);
     }
+    Err(rolled_back(id))
+}
+
+/// Whether a manifest was rolled back past a takeover. An owner that wrote anything is listed for
+/// good, and only later owners can begin after a claim.
+pub(crate) async fn lacks_a_log(
+    bucket: &Bucket,
+    id: DatabaseId,
+    manifest: &Manifest,
+) -> Result<bool> {
+    let folders = bucket.subfolders(&layout::logs(id)).await?;
+    let tokens = folders.iter().filter_map(|folder| folder.filename()?.parse().ok()).map(Token);
+    let mut earlier = tokens.filter(|&token| token < manifest.token);
+    Ok(earlier.any(|token| manifest.logs.iter().all(|log| log.token != token)))
+}
+
+fn rolled_back(id: DatabaseId) -> Error {
     let cause = "it is missing or out of date: restore its newest version";
-    Err(Error::Corrupt(cause.into()).in_object(layout::manifest(id)))
+    Error::Corrupt(cause.into()).in_object(layout::manifest(id))
 }
 
 /// Tells damage from being replaced, which both show at first as [`Error::Stale`].

@@ -14,7 +14,10 @@ use crate::{
     Engines, Holding, Map, Placement,
     bootstrap::PATIENCE,
     bucket::Bucket,
-    database::manifest::{Manifest, Stored},
+    database::{
+        lacks_a_log,
+        manifest::{Manifest, Stored},
+    },
     layout,
 };
 
@@ -135,7 +138,7 @@ impl Checker<'_> {
                     && !self.bucket.subfolders(&layout::database(id)).await?.is_empty()
             }
         };
-        if is_lost {
+        if is_lost || lacks_a_log(&self.bucket, id, manifest).await? {
             report
                 .problems
                 .push(format!("object {} is missing or out of date", layout::manifest(id)));

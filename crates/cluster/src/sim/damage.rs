@@ -60,6 +60,21 @@ fn a_lost_manifest_is_not_taken_for_a_new_database() {
 }
 
 #[test]
+fn a_manifest_from_before_a_takeover_does_not_hide_the_later_log() {
+    simulate(async {
+        let cluster = Cluster::start(29, 1, Config::new("")).await;
+        let world = &cluster.world;
+        cluster.send_now(Signal::Logs, 2).await;
+        let (_, older) = world.store.find("manifest").remove(0);
+        world.hosts()[0].kill();
+        world.boot(0);
+        sleep(seconds(15)).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        cluster.survives(world.store.find("manifest").remove(0), Some(older), 20).await;
+    });
+}
+
+#[test]
 fn a_lost_slot_is_not_taken_for_the_end_of_its_log() {
     simulate(async {
         let cluster = Cluster::start(21, 1, Config::new("")).await;

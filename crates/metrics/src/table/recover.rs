@@ -7,7 +7,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_core::{FileMeta, Files, Labels, Result};
+use treering_core::{Error, FileMeta, Files, Labels, Result};
 
 use super::{
     State,
@@ -41,12 +41,20 @@ const FAULT_IN_BYTES: usize = 16 << 20;
 /// Returns the series that have not ended, and the time of the newest sample.
 pub async fn registry(files: &Files, list: &[FileMeta]) -> Result<(Registry, i64)> {
     let (mut registry, recent) =
-        futures::try_join!(living_series(files, list), Recent::fetch(files, list))?;
-    registry.unread_ms = recent.unread_ms;
-    let window = after(recent.unread_ms);
-    note_recent::<f64>(recent.floats, window, &mut registry).await?;
-    note_recent::<Flat>(recent.histograms, window, &mut registry).await?;
-    Ok((registry, recent.now_ms))
+        futures::try_join!(living_series(files, list), Recent::fetch(files, list).map(Ok))?;
+    let samples = list.iter().filter(holds_samples);
+    let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
+    registry.unread_ms = match async { recent?.note(&mut registry).await }.await {
+        Ok(unread_ms) => unread_ms,
+        Err(error @ Error::Unavailable(_)) => return Err(error),
+        // Only speed rests on these files. Whatever needs a damaged one will name it.
+        Err(_) => now_ms,
+    };
+    Ok((registry, now_ms))
+}
+
+fn holds_samples(file: &&FileMeta) -> bool {
+    [f64::KIND, Flat::KIND].contains(&file.kind)
 }
 
 /// Starts `work` at once, on any thread of the caller's runtime.
@@ -161,14 +169,12 @@ type Fetched = Vec<(Segment, Vec<Bytes>)>;
 /// Every block of samples that reaches past `unread_ms`.
 struct Recent {
     unread_ms: i64,
-    now_ms: i64,
     floats: Fetched,
     histograms: Fetched,
 }
 
 impl Recent {
     async fn fetch(files: &Files, list: &[FileMeta]) -> Result<Self> {
-        let holds_samples = |file: &&FileMeta| [f64::KIND, Flat::KIND].contains(&file.kind);
         let mut newest: Vec<_> = list.iter().filter(holds_samples).collect();
         newest.sort_by_key(|file| Reverse(file.time.end));
         let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
@@ -181,7 +187,6 @@ impl Recent {
         let mut blocks: Vec<_> =
             floats.iter().chain(&histograms).flat_map(|s| &s.index.0).collect();
         blocks.sort_unstable_by_key(|block| Reverse(block.time.last));
-        let now_ms = blocks.first().map_or(i64::MIN, |block| block.time.last);
         let passed_ms = floats.last().map_or(i64::MIN, passed_ms);
         let unread_ms = unread_ms(&blocks, passed_ms).max(unopened).unwrap_or(i64::MIN);
 
@@ -195,7 +200,14 @@ impl Recent {
             try_join_all(floats.into_iter().map(fetch)),
             try_join_all(histograms.into_iter().map(fetch)),
         )?;
-        Ok(Self { unread_ms, now_ms, floats, histograms })
+        Ok(Self { unread_ms, floats, histograms })
+    }
+
+    /// Tells the registry each series' newest time, and returns `unread_ms`.
+    async fn note(self, registry: &mut Registry) -> Result<i64> {
+        note_recent::<f64>(self.floats, after(self.unread_ms), registry).await?;
+        note_recent::<Flat>(self.histograms, after(self.unread_ms), registry).await?;
+        Ok(self.unread_ms)
     }
 }
 

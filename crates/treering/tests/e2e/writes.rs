@@ -11,7 +11,7 @@ use prost::Message;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, get_json, now_millis, only_value},
+    harness::{Cluster, HTTP, counter, eventually, get_json, now_millis, only_value},
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
@@ -198,4 +198,18 @@ fn grpc_takes_25_mib_and_refuses_more_than_the_limit_with_a_final_code() {
     const RESOURCE_EXHAUSTED: &str = "8";
     assert_eq!([export(33, true), export(33, false)], [RESOURCE_EXHAUSTED; 2]);
     assert_eq!(count_lines(cluster.url(0), r#"{service_name="unknown_service"}"#), 100.0);
+}
+
+#[test]
+fn new_series_take_little_of_the_log() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let one = |n: u64| {
+        let (name, pod) = (format!("m{}", n % 50), format!("{:x>200}", n / 50));
+        series(&[("__name__", &name), ("pod", &pod)], &[(now, 1.0)])
+    };
+    let reply = remote_write(url, (0..1000).map(one).collect()).send().unwrap();
+    assert!(reply.status().is_success());
+    let logged = || Some(counter(url, "treering_log_bytes_total")).filter(|&bytes| bytes > 0);
+    assert!(eventually("the log's bytes are counted", logged) < 40 * 1000);
 }
