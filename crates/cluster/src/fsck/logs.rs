@@ -9,7 +9,7 @@ use futures::{StreamExt, future::try_join_all, stream};
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Table};
 
-use super::{Checker, FsckReport, PARALLEL_OBJECTS};
+use super::{Checker, FsckReport};
 use crate::{
     database::{
         list_slots,
@@ -18,6 +18,9 @@ use crate::{
     },
     layout,
 };
+
+/// Logs are read one at a time, so each needs more requests in flight than a list of files.
+const PARALLEL_SLOTS: usize = 32;
 
 /// By signal, the tables that have been given a record.
 type Tables = [Option<Arc<dyn Table>>; 3];
@@ -64,7 +67,7 @@ impl Logs<'_> {
             (None, None) => BTreeSet::new(),
         };
         let read = |slot| async move { (slot, self.read(log, slot).await) };
-        let mut reads = stream::iter(slots).map(read).buffered(PARALLEL_OBJECTS);
+        let mut reads = stream::iter(slots).map(read).buffered(PARALLEL_SLOTS);
         // Slots past a gap or a seal were never acknowledged.
         let mut next = first_needed;
         while let Some((slot, found)) = reads.next().await {
