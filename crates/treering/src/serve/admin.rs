@@ -1,9 +1,6 @@
 //! The operator's endpoints: readiness, metrics, status, scaling and checks.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering},
-};
+use std::sync::Arc;
 
 use axum::{
     Json, Router,
@@ -23,18 +20,13 @@ pub struct Admin {
     env: Env,
     pool: Arc<MemoryPool>,
     telemetry: Telemetry,
-    draining: AtomicBool,
 }
 
 type Shared = State<Arc<Admin>>;
 
 impl Admin {
     pub fn new(node: Node, env: Env, pool: Arc<MemoryPool>, telemetry: Telemetry) -> Arc<Self> {
-        Arc::new(Self { node, env, pool, telemetry, draining: AtomicBool::new(false) })
-    }
-
-    pub fn start_draining(&self) {
-        self.draining.store(true, Ordering::Relaxed);
+        Arc::new(Self { node, env, pool, telemetry })
     }
 
     /// The routes that probes and scrapers call without credentials.
@@ -57,12 +49,10 @@ impl Admin {
 }
 
 async fn ready(State(admin): Shared) -> Response {
-    let reason = match admin.node.ready() {
-        _ if admin.draining.load(Ordering::Relaxed) => "this node is stopping".into(),
-        Ok(()) => return "ready\n".into_response(),
-        Err(error) => error.to_string(),
-    };
-    (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")).into_response()
+    match admin.node.ready() {
+        Ok(()) => "ready\n".into_response(),
+        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")).into_response(),
+    }
 }
 
 async fn metrics(State(admin): Shared) -> String {

@@ -113,7 +113,6 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let leave = async {
         stop.await;
         tracing::info!("handing over and stopping");
-        admin.start_draining();
         node.shutdown().await;
     };
     listener.serve(routes, leave).await
