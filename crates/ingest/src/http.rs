@@ -85,7 +85,7 @@ async fn loki_push(
     let outer = match Encoding::named(text(&headers, header::CONTENT_ENCODING)) {
         // Loki's "deflate" has no zlib wrapper, and its protobuf is snappy with or without saying so.
         Some(Encoding::Zlib) => Encoding::RawDeflate,
-        Some(Encoding::Snappy) if media_type(&headers) != JSON => Encoding::Identity,
+        Some(Encoding::Snappy) => Encoding::Identity,
         Some(encoding) => encoding,
         None => return unsupported(&headers, header::CONTENT_ENCODING),
     };

@@ -22,7 +22,7 @@ const RECORDED_ELSEWHERE: [(&str, &str); 16] = [
     ("treering_denied_requests_total", "Requests turned away for their credentials or tenant."),
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
-    ("treering_store_failures_total", "Requests to the object store that got a 5xx or no answer."),
+    ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
     ("treering_query_task_retries_total", "Query tasks run here because their worker failed."),
     ("treering_result_cache_hits_total", "Query tasks answered from a remembered result."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),

@@ -1,23 +1,57 @@
 //! A copy of a bucket, under the same name in another store, while the original's nodes run.
 
-use std::{process::Command, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
+
+use tempfile::TempDir;
 
 use crate::{
-    harness::{Cluster, get_json, now_millis, treering},
+    harness::{
+        Cluster, Running, TREERING, await_ready, eventually, free_ports, get_json, now_millis,
+        treering,
+    },
     senders::{count_all_signals, write_all_signals},
 };
+
+fn copy_store(cluster: &Cluster) -> TempDir {
+    // The map is replaced each second, which fails a copy now and then.
+    eventually("a copy", || {
+        let (dir, mut copy) = (tempfile::tempdir().unwrap(), Command::new("cp"));
+        copy.arg("-r").arg(cluster.dir.path().join("store")).arg(dir.path());
+        copy.output().unwrap().status.success().then_some(dir)
+    })
+}
+
+#[test]
+fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
+    let original = Cluster::start(2, &[]);
+    write_all_signals(original.url(0), 0..200, now_millis() - 1000);
+    let (dir, address) = (copy_store(&original), format!("127.0.0.1:{}", free_ports(1)));
+    let store = dir.path().join("store");
+    let log_of = |database: &str| {
+        let logs = store.join(format!("treering/dev/db/{database}/log"));
+        fs::read_dir(logs).unwrap().next().unwrap().unwrap().path()
+    };
+    let replaced = log_of("0-1");
+    fs::remove_dir_all(&replaced).unwrap();
+    fs::rename(log_of("0-0"), replaced).unwrap();
+
+    let mut serve = Command::new(TREERING);
+    let _store = Running::start(serve.args(["store", "--listen", &address, "--dir"]).arg(store));
+    await_ready(&format!("http://{address}/_stats"));
+    let mut fsck = Command::new(TREERING);
+    fsck.args(["fsck", "--store", "s3://treering/dev"]).env_clear().envs(&original.nodes[0].env);
+    let said = fsck.env("AWS_ENDPOINT", format!("http://{address}")).output().unwrap().stdout;
+    let said = String::from_utf8(said).unwrap();
+    for signal in ["metrics", "logs", "traces"] {
+        assert!(said.contains(&format!("problem: {signal} in the log of database 0-1")), "{said}");
+    }
+}
 
 #[test]
 fn nodes_on_a_copy_form_a_cluster_of_their_own_and_leave_the_original_alone() {
     let (original, now) = (Cluster::start(2, &[]), now_millis() - 1000);
     write_all_signals(original.url(0), 0..50, now);
-    let dir = tempfile::tempdir().unwrap();
-    // The map is replaced each second, which fails a copy now and then.
-    crate::harness::eventually("a copy", || {
-        let mut copy = Command::new("cp");
-        copy.arg("-r").arg(original.dir.path().join("store")).arg(dir.path());
-        copy.output().unwrap().status.success().then_some(())
-    });
+    let dir = copy_store(&original);
 
     let members = |url: &str| -> Vec<String> {
         let status = get_json(url, "/admin/status", &[]);

@@ -124,6 +124,7 @@ fn a_bad_body_gets_a_message_that_names_the_cause() {
     let (protobuf, json) = ("application/x-protobuf", "application/json");
     for ((status, text), expected, cause) in [
         (send("/api/v1/write", protobuf, "snappy", b"\x05plain text".into()), 400, "Snappy"),
+        (send("/api/v1/write", json, "", b"{}".into()), 415, "application/json"),
         (send("/api/v1/write", protobuf, "br", b"x".into()), 415, "\"br\""),
         (
             send("/api/v1/write", "application/x-protobuf;proto=v3", "snappy", vec![]),
