@@ -9,6 +9,7 @@ processors:
   batch: {send_batch_size: 8192, send_batch_max_size: 16384}
 
 exporters:
+  # Newer Collectors ask for the name otlp_http, which older ones do not know.
   otlphttp:
     endpoint: http://treering:9400
     compression: zstd

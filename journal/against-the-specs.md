@@ -1,0 +1,88 @@
+# Against the specifications
+
+The tests showed that Treering agrees with its own store and its own load generator, which were written from the same reading
+of the protocols. So the code was read again beside what it relies on, and then run with other people's programs.
+
+Read: the source of `object_store` 0.14.3 (retries, conditional PUTs, ranged GETs, listings and deletes for S3, GCS and Azure,
+and the S3 builder), OTLP's specification, remote write 2.0's, and Loki's push handler. Remote write 1.0 was checked only with
+real senders. What the clouds themselves do is taken from `object_store`'s comments and [damage.md](damage.md#the-stores), or
+where marked from memory, and no cloud was run.
+
+## Mismatches
+
+| Source | What it says | What Treering did | Now |
+| --- | --- | --- | --- |
+| `object_store` | `AWS_ENDPOINT_URL_S3` outranks every other endpoint | `treering dev` cleared the `AWS_*` variables for its nodes but not for itself, so it would have tried to create its map in the user's own store. `serve` did not allow a plain HTTP endpoint under that name. | `dev` reads none of them, and bypasses `HTTP_PROXY` |
+| `object_store` | A wrong region is a 301 without `Location`, reported with no status | Taken for no answer, and retried for ten minutes | Stops at once, and names `AWS_REGION` |
+| `object_store` | A range past the end is a generic error | A truncated file looked like an outage, for ever | After a failed read, one HEAD compares the size |
+| `object_store` | 429 is throttling, and 401 and 403 are refused credentials | Only 5xx counted as a failure, so the alert that names credentials could not fire | All but 304, 404, 409 and 412 count |
+| S3, from memory | With versioning suspended, a read may have a version id where the write had none | After a 409, the unchanged object would have looked like another's write | Ids are compared only if both are there |
+| OTLP | Every 4xx has a `Status` body | 401, 403 and 415 were plain text, and gRPC callers got an HTTP status with no reason | Each protocol's own form |
+| The Collector | Offers snappy over gRPC, and snappy streams over HTTP | Refused for good | Taken |
+| Remote write 2.0 | An unsupported type gets 415 | JSON got 400, for bad snappy | 415 |
+
+`tonic` has no snappy, and decompressed outside the memory budget. A unary call is a five-byte header and one message, so that
+header is now read here, and the message takes the same way as an HTTP body. That removed a codec and the translation of one
+status. It also removed, unnoticed at first, the feature by which `tonic` had turned on `flate2`'s vector code for the whole
+binary. The workspace now asks for it.
+
+## Agreements
+
+- Conditional writes: 409, 412 and 404 on `If-Match`, and a resend after a 5xx, all end in a read back. GCS compares the
+  generation, and Azure answers a create with 409 or 412; `object_store` maps both.
+- A listing is not a snapshot. Takeover uses it only as a hint, and reads or seals every slot by name.
+- Azure's listing offset is inclusive, and S3 Express has none. `object_store` hides both.
+- Files are under 4 GiB and slots far smaller, so one PUT always does.
+- OTLP: retryable codes, `Retry-After`, partial success, empty requests, hex ids and unknown fields in JSON, 413, and
+  RESOURCE_EXHAUSTED without `RetryInfo`. A connection may have 4,096 streams.
+- Loki: raw deflate, snappy with or without its header, and `snappy` on JSON meaning nothing. Making that last one decompress was
+  tried and taken back, since Loki takes such a body plain.
+
+## Left as it is
+
+- `rejected_data_points` counts samples, and a histogram point is several. The `Written` headers take a histogram that its owner
+  refuses off the samples first. Exact counts would need refusals by row, in the messages between nodes.
+- Remote write with any type but JSON is read as protobuf, so that a sender with a careless header keeps working.
+- UNAVAILABLE has no `RetryInfo`, which is optional.
+- Payloads are not signed, so only TLS protects a PUT on its way. Damage is found when the object is read.
+- If all three attempts at a slot vanish, the log waits 10 s. One simulated run in 60, at 10% failures, had a wait of 10.7 s,
+  probably for this reason. A shorter limit would cancel PUTs when a store is merely slow.
+
+## Real programs
+
+[docs/compatibility.md](../docs/compatibility.md#clients) has the runs. No package of Grafana, the Collector or Alloy was to be
+had, so the Collector and the data sources' back ends were built from their sources, each with a small `main`. The Prometheus
+data source was built without its SQL schema feature, and both it and Loki's with stand-ins for the scope types.
+
+They found one difference: Prometheus has a table of native buckets' bounds, which differs from `exp2` in the last digit.
+
+On Azurite 3.37, three nodes ran for 100 s under the outside check, with a kill, a 15 s pause, a restart and two new epochs.
+Every promise held, and `fsck` was clean.
+
+## A copy of the bucket
+
+A node on a copy has the original's secret and members. Adding the endpoint to the proof between nodes is simplest, but two
+nodes may rightly reach one bucket by different names, and no upgrade could roll. An object that the peer must read back needs a
+new message, which an older node cannot answer. The map already shows it: a copy's stands still until its first election, while
+the original's members run ahead. So a member is called only once it is seen to follow this bucket's generations.
+
+The first version delayed every join by up to a second, and nodes that started together no longer shared the databases. A map on
+which nothing is owned is now trusted at once. Left open: a copy made in those first seconds, and one whose original stalls
+until the copy has caught up.
+
+## A cut link
+
+A gateway that cannot reach one healthy writer fails nearly every request. Failing `/ready` is the usual cure, but it must not
+take every gateway out when the writer is the one at fault, and a Kubernetes Service leaves open connections where they are,
+so their senders would go on failing. The gateway must in any case learn that another member reaches the writer. Knowing that,
+it can simply call through that member. In the simulation, with all clients on the cut gateway, no request failed and the longest
+wait was 3.2 s in 20 seeds.
+
+Heartbeats are never relayed, so leases and elections are as they were. Left open: a writer whose heartbeats get out, but
+which no member can reach, keeps its databases.
+
+## Records in logs
+
+Only an engine can read a log record, and a second decoder for `fsck` would repeat three formats. So `fsck` replays the log and
+flushes it into memory, and verifies the result like any file. Metrics need their label files beside it. If a running owner
+deletes a slot meanwhile, that database's log gets only its checksums checked.
