@@ -15,14 +15,19 @@ use crate::remote_write;
 use crate::send::{exchange, refusals};
 
 /// The series that last are cohort 0. The others' cohort is their epoch's id plus one.
-pub const LASTING: u64 = 0;
+const LASTING: u64 = 0;
 const SCRAPE_SECONDS: i64 = 2;
 pub const SCRAPES_PER_SECOND: f64 = 1.0 / SCRAPE_SECONDS as f64;
 const HEAVY_STEPS: i64 = 60;
 
-/// Each series' cohort and number. The number is its value, and decides its part.
-pub fn members(size: u32, cohort: u64) -> impl Iterator<Item = (u64, u32)> {
-    (1..=size).map(move |number| (if number <= size / 2 { LASTING } else { cohort }, number))
+/// The cohort of a series while this one is current. A series' number is its value, and decides its part.
+pub fn cohort_of(number: u32, size: u32, current: u64) -> u64 {
+    if number <= size / 2 { LASTING } else { current }
+}
+
+/// Most series have one name, which makes it a hot one.
+fn name(number: u32) -> String {
+    format!("crowd{}", (number % 11).min(2))
 }
 
 fn tenant(client: &Client) -> String {
@@ -37,10 +42,10 @@ pub async fn scrape(client: &Client, size: u32, mut random: StdRng) {
     let Some(cohort) = epoch.filter(|_| time < status.horizon).map(|epoch| epoch.id + 1) else {
         return;
     };
-    let series = members(size, cohort).map(|(cohort, number)| {
+    let series = (1..=size).map(|number| {
         let labels = [
-            ("__name__", format!("crowd{}", number % 3)),
-            ("cohort", cohort.to_string()),
+            ("__name__", name(number)),
+            ("cohort", cohort_of(number, size, cohort).to_string()),
             ("number", number.to_string()),
             ("part", (number % PARTS).to_string()),
         ];
@@ -62,7 +67,7 @@ pub async fn scrape(client: &Client, size: u32, mut random: StdRng) {
 }
 
 /// Asks about the last seconds, or about those on one or both sides of a recent or coming cutover.
-pub async fn browse(client: &Client, mut random: StdRng) {
+pub async fn browse(client: &Client, size: u32, mut random: StdRng) {
     let status = client.status();
     let cutover = status.epochs.iter().rev().take(3).choose(&mut random).and_then(|it| it.start);
     let around = match cutover.filter(|_| random.random()) {
@@ -71,7 +76,18 @@ pub async fn browse(client: &Client, mut random: StdRng) {
     };
     let (before, after) =
         *[(0, 1), (0, 6), (6, 0), (6, 6), (30, 30)].choose(&mut random).unwrap_or(&(1, 1));
-    let question = [Question::Sums, Question::Series, Question::Cohorts][random.random_range(0..3)];
+    let cohort =
+        status.epochs.iter().rev().take(3).choose(&mut random).map_or(LASTING, |it| it.id + 1);
+    let one = Question::OneSum(random.random_range(1..=size));
+    let questions = [
+        Question::Sums,
+        Question::Series,
+        Question::Cohorts,
+        Question::CohortSums(cohort),
+        one,
+        one,
+    ];
+    let question = questions[random.random_range(0..questions.len())];
     ask(client, client.pick_node(&mut random), question, around - before, around + after).await;
 }
 
@@ -99,14 +115,21 @@ pub async fn audit(client: &Client, node: usize, started_ms: i64) {
 /// Asks about the seconds after `first`, up to `last`. Whether the node answered.
 async fn ask(client: &Client, node: usize, question: Question, first: i64, last: i64) -> bool {
     let step = if question == Question::HeavySums { SCRAPE_SECONDS } else { last - first };
-    let range = |function| format!(r#"{function}_over_time({{__name__=~"crowd."}}[{step}s])"#);
+    let matchers = match question {
+        Question::CohortSums(cohort) => format!(r#"__name__=~"crowd.",cohort="{cohort}""#),
+        Question::OneSum(number) => format!(r#"__name__="{}",number="{number}""#, name(number)),
+        _ => r#"__name__=~"crowd.""#.into(),
+    };
+    let range = |function| format!("{function}_over_time({{{matchers}}}[{step}s])");
     let stepped = |text: String| {
         let times = [("start", first + step), ("end", last), ("step", step)];
         let times = times.map(|(name, value)| (name, value.to_string()));
         ("query_range", [&[("query", text)], &times[..]].concat())
     };
     let (path, parameters) = match question {
-        Question::Sums => stepped(format!("sum by (cohort, part) ({})", range("sum"))),
+        Question::Sums | Question::CohortSums(_) | Question::OneSum(_) => {
+            stepped(format!("sum by (cohort, part) ({})", range("sum")))
+        }
         Question::HeavySums => stepped(format!(
             "sum by (cohort, part) ({} + on (cohort, number) group_left 0 * {})",
             range("sum"),

@@ -101,6 +101,9 @@ pub enum Question {
     Sums,
     /// The same, by a query so large that a node may refuse it.
     HeavySums,
+    /// The sums of one cohort, and of the series with one number. Both lean on the filters that prune labels.
+    CohortSums(u64),
+    OneSum(u32),
     /// How many series have a sample.
     Series,
     /// The values of the label `cohort`, each as part 0 with a total of 1.

@@ -121,8 +121,8 @@ impl Workload {
             this.repeat(crowd::SCRAPES_PER_SECOND, &mut seeds, move |this, random| async move {
                 crowd::scrape(&this.client, load.crowd, random).await
             });
-            this.repeat(2.0, &mut seeds, |this, random| async move {
-                crowd::browse(&this.client, random).await
+            this.repeat(4.0, &mut seeds, move |this, random| async move {
+                crowd::browse(&this.client, load.crowd, random).await
             });
         }
         for _ in 0..load.heavy_readers {

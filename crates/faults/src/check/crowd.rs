@@ -4,11 +4,12 @@
 use std::collections::BTreeMap;
 
 use super::{Report, Violation};
-use crate::crowd::members;
+use crate::crowd::cohort_of;
 use crate::history::{Census, Entry, Event, Failure, PARTS, Question};
 
 struct Scrape {
     cohort: u64,
+    size: u32,
     sent_us: i64,
     acknowledged_us: i64,
 }
@@ -18,8 +19,9 @@ type Groups = BTreeMap<(u64, u32), (u64, u64)>;
 
 fn groups(size: u32, cohort: u64) -> Groups {
     let mut groups = Groups::new();
-    for (cohort, number) in members(size, cohort) {
-        let (count, sum) = groups.entry((cohort, number % PARTS)).or_default();
+    for number in 1..=size {
+        let (count, sum) =
+            groups.entry((cohort_of(number, size, cohort), number % PARTS)).or_default();
         (*count, *sum) = (*count + 1, *sum + u64::from(number));
     }
     groups
@@ -33,7 +35,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
             continue;
         }
         cohorts.entry(cohort).or_insert_with(|| groups(size, cohort));
-        let new = Scrape { cohort, sent_us: entry.start_us, acknowledged_us: i64::MAX };
+        let new = Scrape { cohort, size, sent_us: entry.start_us, acknowledged_us: i64::MAX };
         let scrape = scrapes.entry(time_ms).or_insert(new);
         match reply {
             Ok((0, _)) => scrape.acknowledged_us = entry.end_us,
@@ -80,12 +82,24 @@ fn judge<'a>(
         bounds.entry((cohort, part)).or_default()[1] += total;
     }
     for (scrape, groups) in covered {
-        for (&(cohort, part), &(count, sum)) in groups {
+        let selected: Groups = match question {
+            Question::CohortSums(cohort) => groups
+                .range((cohort, 0)..(cohort, PARTS))
+                .map(|(group, it)| (*group, *it))
+                .collect(),
+            Question::OneSum(number) => [(
+                (cohort_of(number, scrape.size, scrape.cohort), number % PARTS),
+                (1, number.into()),
+            )]
+            .into(),
+            _ => groups.clone(),
+        };
+        for ((cohort, part), (count, sum)) in selected {
             let part = if question == Question::Cohorts { 0 } else { part };
             let include = |bound: &mut u64| match question {
-                Question::Sums | Question::HeavySums => *bound += sum,
                 Question::Series => *bound = count,
                 Question::Cohorts => *bound = 1,
+                _ => *bound += sum,
             };
             let [least, _, most] = bounds.entry((cohort, part)).or_default();
             if scrape.acknowledged_us < entry.start_us {

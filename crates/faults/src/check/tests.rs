@@ -217,6 +217,9 @@ fn the_crowd_is_stored_whole_and_counted_exactly() {
     story().census(Sums, &[(0, 1, 2), (7, 2, 4)]).breaks(&[]);
     story().census(Sums, &[(0, 1, 2), (7, 2, 2)]).breaks(&[WrongTotal]);
     story().census(HeavySums, &[(0, 1, 3), (7, 2, 4)]).breaks(&[WrongTotal]);
+    story().census(CohortSums(7), &[(7, 2, 4)]).census(OneSum(1), &[(0, 1, 2)]).breaks(&[]);
+    story().census(CohortSums(7), &[]).breaks(&[WrongTotal]);
+    story().census(OneSum(2), &[]).breaks(&[WrongTotal]);
     story().census(Series, &[(0, 1, 1), (7, 2, 1)]).breaks(&[]);
     story().census(Series, &[(0, 1, 2), (7, 2, 1)]).breaks(&[WrongTotal]);
     story().census(Cohorts, &[(0, 0, 1), (7, 0, 1)]).breaks(&[]);
