@@ -39,7 +39,7 @@ connections, and a run has 6 threads and takes under 0.2 of a core. Recovery is 
 
 ## Can it fail?
 
-Fifteen tests doctor a history, and require exactly the expected kinds of violation. Two real set-ups were also broken on
+Nineteen tests doctor a history, and require exactly the expected kinds of violation. Two real set-ups were also broken on
 purpose, under `observe`:
 
 | Set-up | Reported |
@@ -47,7 +47,18 @@ purpose, under `observe`:
 | Two separate clusters given as one, for 20 s | 189 `Lost`, 125 `Stale`, 164 `WrongTotal`, and five other kinds |
 | The bucket put back to a copy from 10 s of writes earlier | 221 `Lost`, 75 `WrongTotal`, 36 `MapWentBack`, and four other kinds |
 
-The product's safeguards were not removed under this checker. The simulation and the models do that.
+Six mistakes were then planted in the product, one at a time, each under 70 s of `mixed` (seeds 20040 to 20045):
+
+| Mistake | Reported |
+| --- | --- |
+| Look-ups name every registered series | 184 `PhantomLookUp` |
+| Replay skips its first slot | 5 `Lost`, 279 `Stuck`, and four other kinds, by the time the run was stopped |
+| A gateway leaves one part out of those that it joins | 805 `Lost`, 354 `WrongTotal`, and two other kinds |
+| A gateway acknowledges lines as it sends them | 770 `Lost`, 260 `Stale`, and two other kinds |
+| The result cache ignores unflushed records | 56 `Stale`, 47 `WrongTotal`, and two other kinds |
+| The result cache ignores the list of files | 1 `WrongTotal`. It needs a late record and its flush between two askings, so a short run could miss it. |
+
+The protocol's safeguards are removed under the simulation and the models, not here.
 
 ## What it found
 
@@ -70,8 +81,36 @@ The write and read paths then gained shortcuts that the workload could not reach
 | Reads of a large metric | Ballast had its own tenant, and so lay apart from the recorded series. | A quarter of the sample ballast now lies within one recorded metric. Its own values are not checked. |
 | Histograms, remote write 2.0, OTLP logs | They were not sent. | Each attempt draws a protocol, so a record's identity must be the same in all. |
 
-Refusals for a writer's memory were seen at `--ballast 150000` (seed 5071), among exact answers. Nothing here loads the
-queriers' memory, so these runs say nothing of the PromQL limit in `docs/overload.md`.
+Refusals for a writer's memory were seen at `--ballast 150000` (seed 5071), among exact answers.
+
+## Series without samples, tails and upgrades
+
+Series came to be registered in the next epoch before a cutover. A check whose 48 series never stop cannot see a series
+that is announced and never written, so three things were added.
+
+| Addition | Why this way |
+| --- | --- |
+| Series whose label changes every 20 s of sample time | The label is a function of the record's time, so the ledger needs no new state, and a retry lands in the same series. Look-ups now have an upper bound as well as a lower one. |
+| A crowd that exactly fills the series limit | A record for each of 30,000 series would swamp the history. A scrape is one entry, and sums by cohort and part bound it. Half the crowd is named after its epoch, which the sender knows for certain below the horizon. |
+| A rolling upgrade with crashes in each mixture | A plain rolling restart flushes before it hands over, so neither version would read the other's log. |
+
+A tail has no end, and may stall for a minute in a fault, so no deadline says when a line is owed. But its last look began
+after the lines of its earlier looks were sent. That makes a whole tail one listing with a known start, which the ledger
+already judges. A tail that answers pings but sends nothing for 140 s is `Stuck`.
+
+These found two faults, both in the announcing of series:
+
+| Seed | Fault | Fix |
+| --- | --- | --- |
+| 20011 | Announced series that never got a sample held the tenant's limit. All 15,000 of their replacements were refused for good, at every cutover to one range. | They count from their first sample. |
+| 20010, 20103 | A node of 0.1.0 took over announced series, and ended them before they began. No answer was wrong, but `fsck` called the labels' file damaged. | Compaction clamps such a life, and `fsck` compares labels' times at their stored precision. |
+
+The check was wrong once. It killed a node as soon as an upgrade's trial ended, and blamed the upgrade for requests that
+were still in flight. It now waits 5 s, and counts the same requests.
+
+Two reports came from the set-up. At a load average of 200, queries passed their 8 s time-out before and during an upgrade
+(seed 20103). And on 1 GiB nodes a sum over a crowd of 400,000 is past `--query-memory` (seed 20046, on 0.1.0), so heavy runs
+use 200,000.
 
 ## The last runs
 
