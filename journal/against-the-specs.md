@@ -78,8 +78,12 @@ so their senders would go on failing. The gateway must in any case learn that an
 it can simply call through that member. In the simulation, with all clients on the cut gateway, no request failed and the longest
 wait was 3.2 s in 20 seeds.
 
-Heartbeats are never relayed, so leases and elections are as they were. Left open: a writer whose heartbeats get out, but
-which no member can reach, keeps its databases.
+Heartbeats are never relayed, so leases and elections are as they were.
+
+That leaves a writer whose heartbeats get out but which nobody can call, as with a wrong `--advertise`. The coordinator could
+expel it, but a coordinator whose own calls fail would expel everyone. So the writer tests itself through the relays, and leaves
+as at a shutdown. It is the one that can name the fix, too. If packets vanish, this takes up to 25 s in the simulation, of which 10
+are the handoff's time limit. A pair of nodes, one of them the coordinator, is covered only if the other is the one at fault.
 
 ## Records in logs
 

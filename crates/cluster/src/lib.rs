@@ -27,6 +27,7 @@ mod node;
 mod owners;
 mod packed;
 mod patient;
+mod reachability;
 mod reader;
 mod report;
 mod safeguard;

@@ -31,8 +31,8 @@ use crate::{
 const EXPIRED_BY_GENERATIONS: u64 = 30;
 /// Longer than a write waits for its log, so that a healthy member is seldom probed.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
-const RELAYS_TRIED: usize = 3;
-const PING: Request = Request::Hint { generation: 0 };
+pub(crate) const RELAYS_TRIED: usize = 3;
+pub(crate) const PING: Request = Request::Hint { generation: 0 };
 
 pub(crate) struct Links {
     first_map: Arc<Map>,
@@ -118,7 +118,7 @@ impl Context {
         }
     }
 
-    async fn exchange_through<R: DeserializeOwned>(
+    pub async fn exchange_through<R: DeserializeOwned>(
         &self,
         relay: &str,
         address: &str,

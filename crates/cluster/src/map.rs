@@ -36,7 +36,7 @@ pub struct Token(pub u64);
 pub struct Member {
     pub address: String,
     pub roles: Roles,
-    /// It is shutting down, and should be given no new work.
+    /// It is shutting down or cannot be called, and should be given no new work.
     pub leaving: bool,
 }
 

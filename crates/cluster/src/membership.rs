@@ -19,6 +19,7 @@ use crate::{
     context::Context,
     layout,
     message::{Heartbeat, Request},
+    reachability::Reachability,
     timers::{HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, PLEAD_AFTER},
     writer::Writer,
 };
@@ -29,6 +30,7 @@ const HEARTBEAT_GAP: Duration = Duration::from_millis(20);
 pub(crate) struct Membership {
     cx: Arc<Context>,
     writer: Arc<Writer>,
+    pub reachability: Reachability,
     is_leaving: AtomicBool,
     is_gone: AtomicBool,
     wake: Mutex<BTreeSet<DatabaseId>>,
@@ -38,8 +40,16 @@ pub(crate) struct Membership {
 
 impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
-        let (is_leaving, is_gone, wake) = Default::default();
-        Self { answered_at: Mutex::new(cx.now()), cx, writer, is_leaving, is_gone, wake }
+        let (reachability, is_leaving, is_gone, wake) = Default::default();
+        Self {
+            answered_at: Mutex::new(cx.now()),
+            cx,
+            writer,
+            reachability,
+            is_leaving,
+            is_gone,
+            wake,
+        }
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
@@ -71,7 +81,7 @@ impl Membership {
     }
 
     pub fn heartbeat(&self) -> Heartbeat {
-        let (cx, leaving) = (&self.cx, self.is_leaving());
+        let (cx, leaving) = (&self.cx, self.is_leaving() || self.reachability.is_lost());
         Heartbeat {
             from: cx.id,
             sent_at: cx.now(),

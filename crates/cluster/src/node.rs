@@ -124,6 +124,8 @@ impl Node {
         });
         cx.spawn(Lane::Control, cx.clone().prove_members());
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
+        let (tester, tested) = (membership.clone(), cx.clone());
+        cx.spawn(Lane::Control, async move { tester.reachability.keep_testing(&tested).await });
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
@@ -135,6 +137,7 @@ impl Node {
 
     /// Answers another node's request. Errors travel inside the reply.
     pub async fn handle(&self, request: Bytes) -> Bytes {
+        self.0.membership.reachability.note_call();
         self.0.handle(request).await
     }
 
@@ -183,6 +186,8 @@ impl Node {
         };
         let obstacle = if self.0.membership.is_leaving() {
             "it is shutting down"
+        } else if self.0.membership.reachability.is_lost() {
+            "no other node can call it: check --advertise, and any firewall"
         } else if cx.view.age() > STORE_LEASE {
             "it cannot read the map from the object store"
         } else if !map.members.contains_key(&cx.id) {

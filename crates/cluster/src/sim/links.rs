@@ -1,4 +1,4 @@
-//! Links that are cut between two healthy members.
+//! Links that are cut between healthy members.
 
 use tokio::time::sleep;
 
@@ -50,4 +50,25 @@ fn a_node_that_starts_cut_off_from_one_member_becomes_ready() {
         }
         world.elapsed() - began
     });
+}
+
+#[test]
+fn a_writer_that_nobody_can_call_gives_up_its_databases_until_somebody_can() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 3 + seed as usize % 3, Config::new("")).await;
+        let (world, [victim, other]) = (&cluster.world, two_others(&cluster));
+        cluster.clients.avoided.lock().insert(victim);
+        world.firewalled.lock().insert(victim);
+        let wait = cluster.longest_wait(sleep(seconds(40))).await;
+        cluster.audit(other).await;
+        let node = cluster.node(victim);
+        assert!(node.ready().is_err_and(|error| error.to_string().contains("--advertise")));
+        assert_eq!((node.counters().databases_owned, cluster.node(other).ready()), (0, Ok(())));
+
+        world.firewalled.lock().clear();
+        sleep(seconds(15)).await;
+        assert_eq!((node.counters().databases_owned, node.ready()), (1, Ok(())));
+        wait
+    };
+    assert!(worst_of("a writer takes no calls", scenario) <= seconds(30));
 }

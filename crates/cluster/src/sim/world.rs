@@ -46,6 +46,8 @@ pub struct World {
     hosts: Mutex<Vec<Arc<Host>>>,
     /// Pairs of machines, from and to, between which packets vanish.
     pub cuts: Mutex<BTreeSet<(usize, usize)>>,
+    /// Machines to which requests vanish, although their own are answered.
+    pub firewalled: Mutex<BTreeSet<usize>>,
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
     violations: Mutex<Vec<String>>,
@@ -134,10 +136,20 @@ impl Clock for Host {
 
 impl World {
     pub fn new(seed: u64, config: Config, latency_millis: Range<u64>) -> Arc<Self> {
-        let (hosts, cuts, straggler_rate, violations) = Default::default();
+        let (hosts, cuts, firewalled, straggler_rate, violations) = Default::default();
         let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
         let store = Store::new(latency_millis);
-        Arc::new(Self { began, random, config, store, hosts, cuts, straggler_rate, violations })
+        Arc::new(Self {
+            began,
+            random,
+            config,
+            store,
+            hosts,
+            cuts,
+            firewalled,
+            straggler_rate,
+            violations,
+        })
     }
 
     pub fn elapsed(&self) -> Duration {
@@ -272,6 +284,9 @@ impl Transport for Link {
         let exchange = async move {
             world.travel(from, world.host_at(&address).machine).await;
             let host = world.host_at(&address);
+            if world.firewalled.lock().contains(&host.machine) {
+                pending().await
+            }
             let node = host.node()?;
             let reply = host.run(async move { node.handle(request.concat().into()).await }).await;
             world.travel(host.machine, from).await;

@@ -119,7 +119,7 @@ fn readings(node: &Counters) -> impl Iterator<Item = (&'static str, f64, &'stati
         ("treering_writer_overloads_total", node.overload_refusals, "Parts of writes turned away because this writer's memory was full."),
         ("treering_log_slots_total", node.log_slots, "Log objects stored."),
         ("treering_log_bytes_total", node.log_bytes, "Bytes stored in logs."),
-        ("treering_log_hedges_total", node.hedges, "Slow log PUTs that were sent a second time."),
+        ("treering_log_hedges_total", node.hedges, "Slow requests to the store, mostly log PUTs, that were sent a second time."),
         ("treering_store_retries_total", node.store_retries, "Failed reads and writes of logs and manifests that were tried again."),
         ("treering_flushes_total", node.flushes, "Flushes of a table to files."),
         ("treering_flush_failures_total", node.flush_failures, "Flushes that failed. Their records stay in the log."),

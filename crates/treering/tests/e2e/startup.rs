@@ -10,7 +10,10 @@ use std::{
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, HTTP, Running, TREERING, await_ready, free_ports};
+use crate::{
+    harness::{Cluster, HTTP, Running, TREERING, await_ready, eventually, free_ports, now_millis},
+    senders::{count_all_signals, write_all_signals},
+};
 
 #[test]
 fn a_starting_node_waits_out_throttling_and_dropped_connections() {
@@ -69,4 +72,20 @@ fn a_bucket_in_another_region_stops_a_node_at_once_with_the_fix() {
     let said = serve.env("AWS_ENDPOINT_URL_S3", endpoint).output().unwrap().stderr;
     let said = String::from_utf8(said).unwrap();
     assert!(said.starts_with("error: ") && said.contains("another region"), "{said}");
+}
+
+#[test]
+fn a_node_with_a_wrong_address_says_so_and_the_cluster_works() {
+    let (cluster, port) = (Cluster::start(1, &[]), free_ports(2));
+    let (url, now) = (cluster.url(0), now_millis());
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://treering/dev", "--listen", &format!("127.0.0.1:{port}")]);
+    serve.args(["--advertise", &format!("127.0.0.1:{}", port + 1)]);
+    let _lost = Running::start(serve.envs(&cluster.nodes[0].env));
+    eventually("the reason", || {
+        let said = HTTP.get(format!("http://127.0.0.1:{port}/ready")).send().ok()?.text().ok()?;
+        said.contains("--advertise").then_some(())
+    });
+    write_all_signals(url, 0..50, now);
+    assert_eq!(count_all_signals(url, now), [50; 3]);
 }
