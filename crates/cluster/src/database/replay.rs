@@ -25,6 +25,7 @@ use crate::{
 const SLOTS_AHEAD: usize = 2048;
 /// Enough to keep a few cores busy.
 const SECTIONS_AHEAD: usize = 4;
+const LONGEST_TURN: Duration = Duration::from_millis(100);
 /// Seals tried past the last listed slot. Doubled whenever a live writer fills them all first.
 const FIRST_SEALS: u64 = 4;
 const MOST_SEALS: u64 = 64;
@@ -48,6 +49,7 @@ pub(super) async fn fill(
 ) -> Result<Replayed> {
     let (table, loaded_at, mut bytes) = (table.await?, cx.now(), 0);
     drop(loading);
+    let mut turn_began = loaded_at;
     let prepare = |section| {
         let table = table.clone();
         cx.run(Lane::Tables, async move { prepare(table, section) })
@@ -57,8 +59,12 @@ pub(super) async fn fill(
     while let Some((path, steps, section_bytes)) = sections.try_next().await? {
         steps.into_iter().try_for_each(|step| step()).map_err(|error| error.in_object(path))?;
         bytes += section_bytes;
-        // Sections that were prepared ahead need no wait, and other tables share these threads.
-        tokio::task::yield_now().await;
+        // Other tables share these threads. But a thread that is given up runs the section that it
+        // was last handed, so yielding after each would prepare them all in turn on this one.
+        if cx.now() >= turn_began + LONGEST_TURN {
+            tokio::task::yield_now().await;
+            turn_began = cx.now();
+        }
     }
     drop(sections);
     Ok(Replayed { table, bytes, loaded_at, done_at: cx.now() })

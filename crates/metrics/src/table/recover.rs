@@ -7,6 +7,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use tokio::sync::mpsc;
 use treering_core::{Error, FileMeta, Files, Labels, Result};
 
 use super::{
@@ -96,16 +97,29 @@ async fn living_series(files: &Files, list: &[FileMeta]) -> Result<Registry> {
 
     let mut registry = Registry::default();
     marks.ended_ms.iter().for_each(|(&id, &newest_ms)| registry.note_end(id, newest_ms));
-    let mut next;
-    (next, registry.map) = futures::try_join!(
-        blocks.try_next(),
-        map_for(series.saturating_sub(marks.ended_ms.len()))
-    )?;
-    while let Some((segment, block)) = next {
-        block.restore(&mut registry, &marks).map_err(|error| segment.blame(error))?;
+    // The map takes as long as the families, and needs nothing of them.
+    let (to_map, mut registered) = mpsc::channel::<(Arc<Segment>, Decoded)>(PARALLEL_DECODES);
+    let marks = Arc::new(marks);
+    let map = spawn({
+        let marks = marks.clone();
+        async move {
+            let mut map = map_for(series.saturating_sub(marks.ended_ms.len())).await?;
+            while let Some((segment, block)) = registered.recv().await {
+                block.add_to_map(&mut map, &marks).map_err(|error| segment.blame(error))?;
+                tokio::task::consume_budget().await;
+            }
+            Ok(map)
+        }
+    });
+    while let Some((segment, block)) = blocks.try_next().await? {
+        block.add_to_families(&mut registry, &marks).map_err(|error| segment.blame(error))?;
+        if to_map.send((segment, block)).await.is_err() {
+            break;
+        }
         tokio::task::consume_budget().await;
-        next = blocks.try_next().await?;
     }
+    drop(to_map);
+    registry.map = map.await?;
     Ok(registry)
 }
 
@@ -137,28 +151,37 @@ impl Decoded {
         Ok(Self(dictionary, label_hashes))
     }
 
+    /// The rows and ids of the series that have not ended.
+    fn living(&self, marks: &Marks) -> impl Iterator<Item = (usize, u64)> {
+        self.0.ids.iter().copied().enumerate().filter(|(_, id)| !marks.ended_ms.contains_key(id))
+    }
+
     /// Registers the series under the ids that they had.
-    fn restore(&self, registry: &mut Registry, marks: &Marks) -> Result<()> {
-        let Self(dictionary, label_hashes) = self;
-        let (hashes, mut tenant) = (dictionary.hashes(), None);
-        registry.map.reserve(hashes.len());
-        registry.map.warm(hashes.iter().copied());
-        for (row, &id) in dictionary.ids.iter().enumerate() {
-            if marks.ended_ms.contains_key(&id) {
-                continue;
-            }
+    fn add_to_families(&self, registry: &mut Registry, marks: &Marks) -> Result<()> {
+        let (Self(dictionary, label_hashes), mut tenant) = (self, None);
+        for (row, id) in self.living(marks) {
             let own = dictionary.row(row)[0];
             tenant.take_if(|(pair, _)| *pair != own);
             let (_, number) = *tenant
                 .get_or_insert_with(|| (own, registry.tenant_number(dictionary.label(own).1)));
             let first_ms = marks.first_ms(id, dictionary.life(row).first);
             let labels = dictionary.row(row).iter().map(|&pair| label_hashes[pair as usize]);
-            if !registry.add(number, id, labels, first_ms)
-                || registry.map.find(hashes[row]).is_some()
-            {
+            if !registry.add(number, id, labels, first_ms) {
                 return Err(damaged("a series out of sequence"));
             }
-            registry.map.insert_untouched(hashes[row], id, RECOVERED);
+        }
+        Ok(())
+    }
+
+    fn add_to_map(&self, map: &mut SeriesMap, marks: &Marks) -> Result<()> {
+        let hashes = self.0.hashes();
+        map.reserve(hashes.len());
+        map.warm(hashes.iter().copied());
+        for (row, id) in self.living(marks) {
+            if map.find(hashes[row]).is_some() {
+                return Err(damaged("a series out of sequence"));
+            }
+            map.insert_untouched(hashes[row], id, RECOVERED);
         }
         Ok(())
     }
