@@ -36,14 +36,14 @@ coordinator deals the map as if the writer were lost, and tells the heir. A plan
 | 1.1M series, 1/16, all new 10 s earlier | kill, version 0.1.0 | 5.0 s | 10.0 s |
 | | kill, two runs | 0.5 and 4.7 s | 5.9 and 14.7 s |
 | 1.1M series, 1/16 | pause, two runs | 4.0 and 6.5 s | senders wait on the paused gateway |
-| | pause, after the change below | 0.9 s | the same |
+| | pause, two runs after the change below | 0.4 and 0.9 s | the same |
 | 1.5M series, 1/12 | kill, version 0.1.0 | 8.9 s | 18.8 s |
 | | kill | 1.9 s | 8.7 s, counting the cold start |
 | | planned handoff | 0.5 s | 3.1 s |
 
 The replay yielded after every slot, which by the scheduler's rules leaves the slot that it had just handed out to the same thread.
-It now yields every 100 ms. How much of the last gain is due to that is not known: in that run the threads waited for a core for
-one to three times as long as they ran, and the slow runs were not measured so.
+It now yields every 100 ms. How much of the last gain is due to that is not known: in those runs the threads waited for a core for
+one to four times as long as they ran, and the slow runs were not measured so.
 
 With no head start, as at a restart, 4.5M series open in 4.5 to 7 s, of which 3 to 5 s are the labels and recent samples.
 
