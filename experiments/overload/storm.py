@@ -22,7 +22,8 @@ parser.add_argument("binary")
 parser.add_argument("--port", type=int, default=21000)
 parser.add_argument("--nodes", type=int, default=2)
 parser.add_argument("--cores", default="0,1")
-parser.add_argument("--seconds", type=int, default=30, help="the window, after 5 s of warm-up")
+parser.add_argument("--seconds", type=int, default=30, help="the window, after the warm-up")
+parser.add_argument("--warm-up", type=int, default=5)
 parser.add_argument("--bench", action="append", required=True)
 parser.add_argument("--fault", choices=["outage", "kill"], help="strikes after the window")
 parser.add_argument("--drain", action="store_true", help="wait for the benchmarks' reports")
@@ -62,7 +63,7 @@ def keep_querying(url: str, path: str, parameters: dict[str, str]) -> None:
 with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
     benches = [rig.bench(flags) for flags in args.bench]
     try:
-        time.sleep(5)
+        time.sleep(args.warm_up)
         for number in range(args.queriers):
             asked = (rig.nodes[0].url, *HEAVY[number % args.kinds])
             Thread(target=keep_querying, args=asked, daemon=True).start()

@@ -3,12 +3,19 @@
 
 use std::{
     any::{Any, TypeId},
-    sync::{Arc, OnceLock},
+    collections::VecDeque,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 use quick_cache::{Weighter, sync};
+use tokio::time::Instant;
 
 use crate::{Extent, Result, files::Fetcher};
 
@@ -16,6 +23,8 @@ const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
 /// Few, because no entry can be larger than its shard.
 const SHARDS: usize = 4;
+/// A node that goes on writing keeps a file of its own this long, unless a query reads it.
+const UNREAD_FILES_STAY: Duration = Duration::from_secs(120);
 
 /// The memory that a cached value holds.
 pub trait Weigh: Send + Sync + 'static {
@@ -32,6 +41,18 @@ pub trait Disk: Send + Sync + 'static {
     fn put(&self, key: u128, block: &[u8]);
 
     async fn clear(&self);
+}
+
+/// A file just as this node stored it.
+pub(crate) struct WholeFile {
+    pub bytes: Bytes,
+    pub was_queried: AtomicBool,
+}
+
+impl Weigh for WholeFile {
+    fn weight_bytes(&self) -> usize {
+        self.bytes.len()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +103,8 @@ struct Tiers {
     memory: sync::Cache<Slot, Entry, ByBytes>,
     disk: OnceLock<Arc<dyn Disk>>,
     fetcher: Arc<Fetcher>,
+    /// The whole files that are still on trial, oldest first.
+    written: Mutex<VecDeque<(Instant, u128)>>,
 }
 
 impl Cache {
@@ -94,7 +117,8 @@ impl Cache {
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
         let memory = sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self(Arc::new(Tiers { memory, disk: OnceLock::new(), fetcher: Arc::default() }))
+        let (disk, fetcher, written) = Default::default();
+        Self(Arc::new(Tiers { memory, disk, fetcher, written }))
     }
 
     /// Adds the second tier, once. It comes late because it must know which cluster this is.
@@ -105,6 +129,25 @@ impl Cache {
     /// Evicts what no longer fits.
     pub fn resize(&self, capacity_bytes: u64) {
         self.0.memory.set_capacity(capacity_bytes);
+    }
+
+    /// Evicts the files that this node wrote over `age` ago, if no query has read them. Otherwise
+    /// they would fill the cache of a node that nobody asks.
+    pub fn drop_unread(&self, age: Duration) {
+        let mut written = self.0.written.lock();
+        while let Some((_, file)) = written.pop_front_if(|(at, _)| at.elapsed() > age) {
+            let whole = self.get::<WholeFile>(file, Extent::default());
+            if whole.is_some_and(|whole| !whole.was_queried.load(Ordering::Relaxed)) {
+                self.remove::<WholeFile>(file, Extent::default());
+            }
+        }
+    }
+
+    pub(crate) fn keep_written(&self, file: u128, bytes: Bytes) {
+        self.drop_unread(UNREAD_FILES_STAY);
+        self.0.written.lock().push_back((Instant::now(), file));
+        let whole = WholeFile { bytes, was_queried: false.into() };
+        self.insert(file, Extent::default(), Arc::new(whole));
     }
 
     pub fn used_bytes(&self) -> u64 {

@@ -22,6 +22,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
     Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh,
+    cache::WholeFile,
     file::{CHECKSUM_BYTES, open_block, strip_checksum},
 };
 
@@ -32,17 +33,8 @@ const PARALLEL_REQUESTS: usize = 16;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
 
-/// A file just as it was stored.
-struct WholeFile(Bytes);
-
 /// A block that has been verified.
 struct Block(Bytes);
-
-impl Weigh for WholeFile {
-    fn weight_bytes(&self) -> usize {
-        self.0.len()
-    }
-}
 
 impl Weigh for Block {
     fn weight_bytes(&self) -> usize {
@@ -208,8 +200,11 @@ impl Files {
         }
         self.count(|stats| stats.blocks_read += extents.len() as u64);
         if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {
+            if self.query.is_some() {
+                whole.was_queried.store(true, Ordering::Relaxed);
+            }
             // These bytes have never left the process.
-            let cut = |&extent| cut(&whole.0, 0, extent).map(strip_checksum);
+            let cut = |&extent| cut(&whole.bytes, 0, extent).map(strip_checksum);
             let blocks = extents.iter().map(cut).collect::<Result<_>>();
             return blocks.map_err(|error| self.blame(file, error));
         }
@@ -373,7 +368,7 @@ impl FileWriter {
         };
         let files = &self.files;
         files.store.put(&files.path(&meta), bytes.clone().into()).await?;
-        files.cache.insert(files.identity(&meta), Extent::default(), Arc::new(WholeFile(bytes)));
+        files.cache.keep_written(files.identity(&meta), bytes);
         Ok(meta)
     }
 }

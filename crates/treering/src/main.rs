@@ -1,5 +1,6 @@
 //! The `treering` command: a node, a local cluster, and the tools that talk to them.
 
+mod allocator;
 mod bucket;
 mod client;
 mod dev;
@@ -12,9 +13,6 @@ use std::{io::IsTerminal, process::ExitCode};
 use clap::{Parser, Subcommand, ValueEnum};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tracing_subscriber::EnvFilter;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const FIRST_STEPS: &str = "First steps:
   treering dev --demo                    a local cluster with data, at http://127.0.0.1:9400

@@ -154,3 +154,26 @@ async fn a_file_that_is_cut_short_anywhere_is_named_as_damaged() {
         assert!(matches!(&error, Error::Corrupt(why) if why.contains("db/1-0-0")), "{error:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_written_file_stays_in_memory_only_if_a_query_reads_it() {
+    let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
+    let (out, query) = (files.writer("own".into()), Query::default());
+    let put = async || {
+        let mut builder = FileBuilder::default();
+        let extent = builder.push(b"block");
+        (out.put(builder, FileMeta::default()).await.unwrap(), extent)
+    };
+    let requests_after = async |(file, extent): &(FileMeta, Extent)| {
+        files.for_query(&query).block(file, *extent).await.unwrap();
+        query.stats().requests
+    };
+    let (queried, compacted) = (put().await, put().await);
+    assert_eq!(requests_after(&queried).await, 0);
+    files.passing().block(&compacted.0, compacted.1).await.unwrap();
+
+    tokio::time::sleep(Duration::from_secs(121)).await;
+    let fresh = put().await;
+    assert_eq!([requests_after(&queried).await, requests_after(&fresh).await], [0, 0]);
+    assert_eq!(requests_after(&compacted).await, 1);
+}

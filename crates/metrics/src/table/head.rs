@@ -197,11 +197,8 @@ impl<V: Value> Head<V> {
         self.frozen_times = mem::replace(&mut self.times, later).into();
         self.families.retain(|_, family| {
             let end = family.active.partition_point(|row| row.stamp < stamps);
-            // The next flush will be about as large, and growing would copy the rows.
-            let mut later = Vec::with_capacity(end * 9 / 8);
-            later.extend(
-                family.active.drain(end..).map(|row| Row { stamp: row.stamp - stamps, ..row }),
-            );
+            let later = family.active.drain(end..);
+            let later = later.map(|row| Row { stamp: row.stamp - stamps, ..row }).collect();
             let frozen = mem::replace(&mut family.active, later);
             family.frozen = (end > 0).then(|| Arc::new(frozen));
             (family.chains, family.streaks) = (None, None);
@@ -221,8 +218,21 @@ impl<V: Value> Head<V> {
 
     pub fn drop_frozen(&mut self) {
         self.moves += 1;
+        let is_busy = !self.times.is_empty();
         self.families.retain(|_, family| {
-            (family.frozen, family.chains) = (None, None);
+            family.chains = None;
+            // The next flush will be about as large, so the rows to come take the same memory.
+            if let Some(mut rows) = family.frozen.take().and_then(Arc::into_inner)
+                && is_busy
+            {
+                let flushed = rows.len();
+                rows.clear();
+                if rows.capacity() > flushed * 3 / 2 {
+                    rows = Vec::with_capacity(flushed * 9 / 8);
+                }
+                rows.append(&mut family.active);
+                family.active = rows;
+            }
             if let Some(streaks) = &mut family.streaks {
                 streaks[0] = Streaks::default();
             }

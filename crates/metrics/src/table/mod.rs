@@ -359,8 +359,8 @@ impl Table for SampleTable {
         let mut state = self.state.lock();
         state.list = list;
         if flushed {
-            // Freed after the lock is released.
-            let frozen = (state.labels.frozen(), state.floats.frozen(), state.histograms.frozen());
+            // Freed after the lock is released. Floats have nothing to free, and their room is reused.
+            let frozen = (state.labels.frozen(), state.histograms.frozen());
             state.labels.drop_frozen();
             state.floats.drop_frozen();
             state.histograms.drop_frozen();

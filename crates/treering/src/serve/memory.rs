@@ -11,16 +11,16 @@ use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::runtime::Handle;
 use treering_core::Cache;
 
-use super::{args::Budget, threads::Threads};
+use super::{args::Budget, slack::Slack, threads::Threads};
+use crate::allocator;
 
 /// Resident memory is measured more often as the headroom shrinks, between these two.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
-/// The headroom for each millisecond of a pause: several times what a node can fill in one.
-const BYTES_PER_PAUSED_MS: u64 = 32 << 20;
-/// Pages that are given back must be faulted in again, so it is done only this often.
-const COLLECT_EVERY: Duration = Duration::from_millis(250);
-const SMALLEST_PURGE_KIB: std::ffi::c_long = 64;
+/// The headroom for each millisecond of a pause and each core: about twice what it can fill.
+const BYTES_PER_PAUSED_MS: u64 = 2 << 20;
+/// How long a node that has stopped writing keeps files of its own that no query has read.
+const UNREAD_FILES_STAY: Duration = Duration::from_secs(600);
 /// The headroom is what is left below this much of the limit. The rest is for work that has
 /// already begun, and for the kernel's socket buffers, which a cgroup counts too.
 const USABLE_PERCENT: u64 = 85;
@@ -60,7 +60,7 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()> {
     let (total, cache_bytes, headroom) = (budget.total, budget.cache, budget.headroom.clone());
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
-    let runtimes = threads.handles();
+    let (runtimes, cores) = (threads.handles(), threads.queries.metrics().num_workers() as u64);
     let pid = sysinfo::get_current_pid().map_err(io::Error::other)?;
     let mut system = System::new();
     let mut resident_bytes = move || {
@@ -68,37 +68,36 @@ pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()>
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, kind);
         system.process(pid).map_or(0, sysinfo::Process::memory)
     };
+    allocator::keep_free_pages();
+    allocator::allow_requested_huge_pages();
     let watch = move || {
-        let mut collected_at = Instant::now();
+        let (started, mut slack) = (Instant::now(), Slack::new(total));
         loop {
-            let resident = resident_bytes();
-            if resident > comfortable && collected_at.elapsed() > COLLECT_EVERY {
-                collected_at = Instant::now();
+            let (resident, live) = (resident_bytes(), allocator::live_bytes());
+            headroom.set(usable.saturating_sub(resident));
+            if slack.should_give_back(started.elapsed(), resident, live, resident > comfortable) {
                 give_back_free_pages(&runtimes);
             }
-            headroom.set(usable.saturating_sub(resident));
-            let affordable = (cache.used_bytes() + comfortable).saturating_sub(resident);
+            let affordable = (cache.used_bytes() + comfortable).saturating_sub(slack.needed(live));
             cache.resize(affordable.clamp(cache_bytes / 4, cache_bytes));
+            cache.drop_unread(UNREAD_FILES_STAY);
             metrics::gauge!("treering_memory_headroom_bytes").set(headroom.bytes() as f64);
-            let pause = Duration::from_millis(headroom.bytes() / BYTES_PER_PAUSED_MS);
+            metrics::gauge!("treering_memory_allocated_bytes").set(live as f64);
+            let pause = Duration::from_millis(headroom.bytes() / BYTES_PER_PAUSED_MS / cores);
             thread::sleep(pause.clamp(SHORTEST_PAUSE, LONGEST_PAUSE));
         }
     };
     thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
 }
 
-/// Only a page's own thread learns that others have freed its blocks, so an idle thread would keep
-/// a storm's pages for ever.
 fn give_back_free_pages(runtimes: &[Handle]) {
-    // One touch would bring a whole huge page back, and the kernel would refill the others.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::thread::disable_transparent_huge_pages(true);
-    // The default keeps any huge page that is partly in use.
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALLEST_PURGE_KIB);
+    allocator::give_back();
+    // Only a page's own thread learns that others have freed its blocks, so an idle thread would
+    // keep a storm's pages for ever.
     for runtime in runtimes {
         for _ in 0..runtime.metrics().num_workers() {
             runtime.spawn(async {
-                mimalloc::collect(true);
+                allocator::give_back();
                 // Holds this thread, so that the next task wakes another.
                 thread::sleep(Duration::from_millis(1));
             });

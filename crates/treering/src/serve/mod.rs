@@ -14,6 +14,7 @@ mod placement;
 mod queries;
 mod results;
 mod scatter;
+mod slack;
 mod telemetry;
 mod threads;
 
