@@ -25,12 +25,14 @@ with cluster(args.binary, args.port, 1, dev_flags=args.dev_flags) as rig:
     try:
         started = time.monotonic()
         resident: list[int] = []
-        first = None
+        allocated, first = [0.0], None
         while bench.poll() is None:
             time.sleep(TICK)
             if time.monotonic() - started > args.warm_up:
                 first = first or (time.monotonic(), node.page_faults(), node.cpu_seconds())
                 resident.append(node.resident_mib())
+                if len(resident) % 10 == 0:
+                    allocated.append(node.metrics().get("treering_memory_allocated_bytes", 0))
         print(bench.communicate()[0])
         assert first, "the benchmark ended within the warm-up"
         seconds = time.monotonic() - first[0]
@@ -39,11 +41,12 @@ with cluster(args.binary, args.port, 1, dev_flags=args.dev_flags) as rig:
         print(
             f"MiB: mean {statistics.mean(resident):.0f}, most {max(resident)},",
             f"with the warm-up {node.peak_mib()}, risen {risen / seconds:.1f}/s;",
+            f"allocated at most {max(allocated) / (1 << 20):.0f};",
             f"faults {(node.page_faults() - first[1]) / seconds:.0f}/s;",
             f"cores {(node.cpu_seconds() - first[2]) / seconds:.3f}",
         )
         print("every 5 s:", resident[:: round(5 / TICK)])
-        print({name: value for name, value in node.metrics().items() if "memory" in name})
+        print("allocated:", [int(size) >> 20 for size in allocated[1::10]])
         for _ in range(args.idle // 10):
             time.sleep(10)
             print("idle", node.resident_mib(), flush=True)
