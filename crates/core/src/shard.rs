@@ -54,7 +54,8 @@ impl dyn Backend {
     ) -> Result<Vec<T>> {
         let replies = self.scatter(query, scope, wire::encode(task)).await?;
         query.charge(DECODED_PER_REPLY_BYTE * replies.iter().map(Bytes::len).sum::<usize>())?;
-        replies.into_iter().map(|reply| wire::decode(&reply)).collect()
+        let decode = |reply: Bytes| query.charge(0).and_then(|()| wire::decode(&reply));
+        replies.into_iter().map(decode).collect()
     }
 }
 

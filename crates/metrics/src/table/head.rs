@@ -127,6 +127,10 @@ impl<V: Value> Head<V> {
         }
         let empty = || Family { active: Vec::new(), frozen: None, chains: None, streaks: None };
         let rows = &mut self.families.entry(family_of(id)).or_insert_with(empty).active;
+        if rows.len() == rows.capacity() {
+            // Doubling would leave a third of the writer's largest store unused.
+            rows.reserve_exact(rows.len() / 4 + 4);
+        }
         rows.push(Row { ordinal: id as u32, stamp: self.times.len() as u32 - 1, value });
     }
 

@@ -6,7 +6,7 @@ use axum::{Json, extract::Path, response::IntoResponse};
 use itertools::Itertools;
 use serde_json::json;
 use treering_core::{Error, Result};
-use treering_eval::http::Params;
+use treering_eval::http::{Params, json_reply};
 
 use super::{Reply, optional_time_range, search::tag_field, usage};
 use crate::{
@@ -109,6 +109,8 @@ pub async fn values_v2(querier: Querier, Path(path): Path<String>, params: Param
         };
         json!({ "type": kind, "value": value.to_string() })
     };
-    let values = values(&querier, field, &params).await?.iter().map(typed).collect_vec();
-    Ok(Json(json!({ "tagValues": values, "metrics": usage(&querier) })).into_response())
+    // One at a time, since a value takes a kilobyte as a tree.
+    let mut body = String::from("{\"tagValues\":");
+    super::push_array(&mut body, values(&querier, field, &params).await?.iter().map(typed));
+    Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
 }

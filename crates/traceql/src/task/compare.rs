@@ -79,9 +79,15 @@ impl Counter {
             for (field, source, is_crowded) in &self.fields {
                 let prefix = vec![field.clone(), Datum::Text(side.into())];
                 let count = |by, rows: &[Row]| {
-                    Grouper { by, operand: None, buckets: false, steps: self.steps }
-                        .tally(frame, rows)
-                        .groups
+                    let grouper = Grouper { by, operand: None, buckets: false, steps: self.steps };
+                    let mut values = Tally::default();
+                    for (key, step, cell) in grouper.tally(frame, rows) {
+                        values.add(key, [(step, cell)]);
+                        if values.groups.len() > MAX_COUNTED_VALUES {
+                            break;
+                        }
+                    }
+                    values.groups
                 };
                 let has_value = |&row: &Row| !frame.value(*source, frame.at(row)).is_nil();
                 let rows: Vec<_> = rows.iter().copied().filter(has_value).collect();
@@ -139,7 +145,8 @@ impl Fold<Tally> for Bounded {
             }
             true
         });
-        self.total.add(part)
+        crowded.extend(part.crowded);
+        self.total.tally.merge(part.groups, &mut self.total.held)
     }
 }
 

@@ -6,7 +6,7 @@ use itertools::Itertools;
 
 use super::{
     metrics::Steps,
-    tally::{Cell, Exemplar, Tally},
+    tally::{Cell, Entry, Exemplar},
 };
 use crate::{
     engine::{Frame, Row, Source},
@@ -70,7 +70,7 @@ impl Numbers {
 }
 
 impl Grouper {
-    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Tally {
+    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Vec<Entry> {
         let (spans, mut measured, mut values, mut buckets) = (frame.spans, vec![], vec![], vec![]);
         if let Some(source) = self.operand {
             for &row in rows {
@@ -116,13 +116,12 @@ impl Grouper {
                     std::cmp::min_by_key(cell.exemplar, exemplar(index), Exemplar::rank);
             }
         }
-        let mut tally = Tally::default();
-        for (first, cell) in firsts.into_iter().zip(cells) {
+        let entry = |(first, cell): (usize, Cell)| {
             let labels = self.by.iter().map(|&by| frame.value(by, frame.at(rows[first])).into());
             let bucket = buckets.get(first).copied().map(Datum::FloatBits);
-            tally.add(labels.chain(bucket).collect_vec(), [(step(rows[first]), cell)]);
-        }
-        tally
+            (labels.chain(bucket).collect_vec(), step(rows[first]), cell)
+        };
+        firsts.into_iter().zip(cells).map(entry).collect()
     }
 }
 

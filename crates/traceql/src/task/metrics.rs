@@ -11,7 +11,7 @@ use treering_eval::{ABSENT, Grid, Grouping, Order, is_absent, top_k};
 use super::{
     Querier, Task, compare,
     grouper::Grouper,
-    tally::{Cells, Exemplar, Tally},
+    tally::{Cells, Entry, Exemplar, Listed, Tally},
 };
 use crate::{
     engine::{Fold, Frame, Program, Row, scan, trace_keys},
@@ -89,9 +89,10 @@ pub struct Total {
     pub held: Charge,
 }
 
-impl Fold<Tally> for Total {
-    fn add(&mut self, part: Tally) -> Result<()> {
-        self.tally.merge(part, &mut self.held)
+impl Fold<Vec<Entry>> for Total {
+    fn add(&mut self, part: Vec<Entry>) -> Result<()> {
+        let groups = part.into_iter().map(|(key, step, cell)| (key, [(step, cell)]));
+        self.tally.merge(groups, &mut self.held)
     }
 }
 
@@ -147,9 +148,12 @@ impl Querier {
     ) -> Result<Vec<Series>> {
         let keys = trace_keys(self.query.tenant(), &pipeline);
         let task = Task::Measure(Measure { pipeline, metrics: metrics.clone(), steps });
-        let parts: Vec<Tally> = self.scatter(keys, steps.time, task).await?;
+        let parts: Vec<Listed> = self.scatter(keys, steps.time, task).await?;
         let mut total = Total { tally: Tally::default(), held: Charge::new(&self.query) };
-        parts.into_iter().try_for_each(|part| total.add(part))?;
+        for (groups, crowded) in parts {
+            total.tally.crowded.extend(crowded);
+            total.tally.merge(groups, &mut total.held)?;
+        }
         let mut writer = SeriesWriter { grid: steps.grid, series: Vec::new(), querier: self };
         match &metrics.function {
             Function::Compare { top, .. } => compare::write(&mut writer, total.tally, *top)?,

@@ -60,6 +60,13 @@ impl Cell {
     }
 }
 
+/// A group's key, a step and its cell. A fifth of the size of a tally's group, so it is the form of
+/// results that no query has counted yet.
+pub type Entry = (Vec<Datum>, usize, Cell);
+
+/// A [`Tally`] as it is encoded, for the same reason.
+pub type Listed = (Vec<(Vec<Datum>, Vec<(usize, Cell)>)>, BTreeSet<Datum>);
+
 /// By step.
 pub type Cells = BTreeMap<usize, Cell>;
 
@@ -67,7 +74,7 @@ pub type Cells = BTreeMap<usize, Cell>;
 const CELL_BYTES: usize = 2 * size_of::<(usize, Cell)>();
 const GROUP_BYTES: usize = 6 * CELL_BYTES;
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Serialize)]
 pub struct Tally {
     pub groups: HashMap<Vec<Datum>, Cells>,
     /// For `compare`: the fields that have too many values to count each.
@@ -93,8 +100,11 @@ impl Tally {
         bytes + (own.len() - steps_before) * CELL_BYTES
     }
 
-    pub fn merge(&mut self, other: Self, held: &mut Charge) -> Result<()> {
-        self.crowded.extend(other.crowded);
-        other.groups.into_iter().try_for_each(|(key, cells)| held.add(self.add(key, cells)))
+    pub fn merge(
+        &mut self,
+        groups: impl IntoIterator<Item = (Vec<Datum>, impl IntoIterator<Item = (usize, Cell)>)>,
+        held: &mut Charge,
+    ) -> Result<()> {
+        groups.into_iter().try_for_each(|(key, cells)| held.add(self.add(key, cells)))
     }
 }

@@ -17,7 +17,7 @@ use treering_traces::TraceId;
 
 use super::{Criteria, is_text, json_tags, model, service_required, texts};
 use crate::{
-    api::{search::duration_bounds, trace_id},
+    api::{push_array, search::duration_bounds, trace_id},
     syntax::{Field, Intrinsic},
     task::Querier,
 };
@@ -44,10 +44,9 @@ impl IntoResponse for Failure {
 type Reply = Result<Response, Failure>;
 
 fn listing(items: impl IntoIterator<Item = impl Into<JsonValue>>) -> Reply {
-    let data: Vec<JsonValue> = items.into_iter().map(Into::into).collect();
-    let body =
-        json!({ "total": data.len(), "data": data, "limit": 0, "offset": 0, "errors": null });
-    Ok(Json(body).into_response())
+    let (mut body, mut total) = (String::from("{\"data\":"), 0);
+    push_array(&mut body, items.into_iter().map(Into::into).inspect(|_| total += 1));
+    Ok(json_reply(format!("{body},\"total\":{total},\"limit\":0,\"offset\":0,\"errors\":null}}")))
 }
 
 pub async fn services(querier: Querier) -> Reply {

@@ -61,7 +61,9 @@ pub async fn operations(querier: Querier, params: Params) -> Reply {
         .into_iter()
         .map(|(name, kind)| (name, if kind.is_empty() { "internal" } else { kind }));
     let operations = named.unique().map(|(name, kind)| json!({ "name": name, "spanKind": kind }));
-    Ok(Json(json!({ "operations": operations.collect_vec() })).into_response())
+    let mut body = String::from("{\"operations\":");
+    crate::api::push_array(&mut body, operations);
+    Ok(json_reply(body + "}"))
 }
 
 async fn traces(querier: &Querier, ids: &[TraceId]) -> Reply {
