@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::System;
 use tokio::runtime::Handle;
 use treering_core::Cache;
 
@@ -16,7 +16,7 @@ use crate::allocator;
 
 /// Resident memory is measured more often as the headroom shrinks, between these two.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(4);
-const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// The headroom for each millisecond of a pause and each core: about twice what it can fill.
 const BYTES_PER_PAUSED_MS: u64 = 2 << 20;
 /// How long a node that has stopped writing keeps files of its own that no query has read.
@@ -61,13 +61,7 @@ pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()>
     let (total, cache_bytes, headroom) = (budget.total, budget.cache, budget.headroom.clone());
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
     let (runtimes, cores) = (threads.handles(), threads.queries.metrics().num_workers() as u64);
-    let pid = sysinfo::get_current_pid().map_err(io::Error::other)?;
-    let mut system = System::new();
-    let mut resident_bytes = move || {
-        let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, kind);
-        system.process(pid).map_or(0, sysinfo::Process::memory)
-    };
+    let resident_bytes = || memory_stats::memory_stats().map_or(0, |own| own.physical_mem as u64);
     allocator::keep_free_pages();
     allocator::allow_requested_huge_pages();
     let watch = move || {
