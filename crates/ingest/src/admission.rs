@@ -25,6 +25,11 @@ const LARGEST_REQUEST_BUDGETS: usize = 3;
 const STANDING_QUEUE: Duration = Duration::from_millis(250);
 /// A request that has waited this long is refused, so that work is done for senders that still wait.
 const MAX_QUEUE_TIME: Duration = Duration::from_secs(1);
+/// This many small requests share one turn. Each turn passes between two runtimes and back, which
+/// takes longer than decoding them does.
+const TURN_SHARES: u32 = 32;
+/// A request takes one share for each this many bytes that it, or its flow's last few, came to.
+const SHARE_BYTES: usize = 8 << 10;
 /// A tenant may send this many seconds' worth of its rate at once.
 const BURST_SECS: f64 = 10.0;
 /// Rate buckets that are full again are dropped once there are this many.
@@ -55,6 +60,8 @@ struct Share {
     bytes: usize,
     turns: Arc<Semaphore>,
     last_wait: Duration,
+    /// What its next request is taken to need, since a small body can hold much.
+    turn_shares: u32,
 }
 
 struct Spent {
@@ -97,7 +104,8 @@ impl Admission {
         let share = held.by_flow.entry(flow.clone()).or_insert_with(|| Share {
             requests: 0,
             bytes: 0,
-            turns: Arc::new(Semaphore::new(self.turns)),
+            turns: Arc::new(Semaphore::new(self.turns * TURN_SHARES as usize)),
+            turn_shares: TURN_SHARES,
             last_wait: Duration::ZERO,
         });
         share.requests += 1;
@@ -136,6 +144,10 @@ impl Spent {
     fn left(&self, rate: f64, now: Instant) -> f64 {
         (self.records - (now - self.at).as_secs_f64() * rate).max(0.0)
     }
+}
+
+fn turn_shares(bytes: usize) -> u32 {
+    bytes.div_ceil(SHARE_BYTES).clamp(1, TURN_SHARES as usize) as u32
 }
 
 fn cores_busy() -> Error {
@@ -186,8 +198,13 @@ impl Permit {
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.
     pub async fn take_turn(&mut self) -> Result<()> {
         let (held, queued) = (&self.admission.held, Instant::now());
-        let turns = held.lock().share(&self.flow).turns.clone();
-        let turn = tokio::time::timeout(MAX_QUEUE_TIME, turns.acquire_owned()).await;
+        let (turns, usual) = {
+            let mut held = held.lock();
+            let share = held.share(&self.flow);
+            (share.turns.clone(), share.turn_shares)
+        };
+        let turn = turns.acquire_many_owned(usual.max(turn_shares(self.bytes)));
+        let turn = tokio::time::timeout(MAX_QUEUE_TIME, turn).await;
         held.lock().share(&self.flow).last_wait = queued.elapsed();
         self.turn = Some(turn.ok().and_then(Result::ok).ok_or_else(cores_busy)?);
         Ok(())
@@ -197,9 +214,13 @@ impl Permit {
     /// rate. The work is done by now, so it is the next request that is refused.
     pub fn decoded(&mut self, bytes: usize, records: usize, now: Instant) {
         self.turn = None;
+        let mut held = self.admission.held.lock();
+        let usual = &mut held.share(&self.flow).turn_shares;
+        *usual = turn_shares(bytes.max(self.bytes)).max(*usual / 2);
         if !self.is_large {
-            self.admission.held.lock().replace(&self.flow, self.bytes, bytes);
+            held.replace(&self.flow, self.bytes, bytes);
         }
+        drop(held);
         self.bytes = bytes;
 
         let (rate, mut buckets) = (self.admission.records_per_sec, self.admission.spent.lock());
@@ -220,6 +241,10 @@ impl Drop for Permit {
             held.replace(&self.flow, self.bytes, 0);
         }
         let share = held.share(&self.flow);
+        if self.turn.is_some() {
+            // It failed in decoding, at any cost.
+            share.turn_shares = TURN_SHARES;
+        }
         share.requests -= 1;
         if share.requests == 0 {
             held.by_flow.remove(&self.flow);
@@ -285,6 +310,21 @@ mod tests {
         assert_eq!(permit(&admission, "b", Signal::Logs).take_turn().now_or_never(), Some(Ok(())));
         storm[0].decoded(0, 0, Instant::now());
         permit(&admission, "a", Signal::Logs).grow(1).unwrap();
+    }
+
+    #[tokio::test]
+    async fn small_requests_share_turns_until_one_proves_large() {
+        let admission = Admission::new(1 << 30, Headroom::default(), 1, 100);
+        let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
+        let turn = || {
+            let mut permit = permit(&admission, "a", Signal::Logs);
+            permit.take_turn().now_or_never().map(|_| permit)
+        };
+        (0..6).for_each(|_| turn().unwrap().decoded(1000, 1, Instant::now()));
+        let mut running: Vec<_> = std::iter::from_fn(turn).collect();
+        assert_eq!(running.len(), 2 * TURN_SHARES as usize);
+        running.iter_mut().for_each(|permit| permit.decoded(1 << 20, 1, Instant::now()));
+        assert_eq!(std::iter::from_fn(turn).collect::<Vec<_>>().len(), 2);
     }
 
     #[test]

@@ -28,8 +28,9 @@ pub(crate) type Refused = (Reason, String);
 pub(crate) struct Samples<'a> {
     context: &'a Context<'a>,
     batch: SampleBatch,
-    exemplars: LogBatchBuilder,
-    metadata: LogBatchBuilder,
+    /// Both are made at first use, which few requests come to.
+    exemplars: Option<LogBatchBuilder>,
+    metadata: Option<LogBatchBuilder>,
     described: HashSet<u64>,
     new_metadata: Vec<u64>,
     refusals: Refusals,
@@ -41,13 +42,11 @@ pub(crate) struct Samples<'a> {
 
 impl<'a> Samples<'a> {
     pub fn new(context: &'a Context<'a>) -> Self {
-        let mut metadata = LogBatchBuilder::new(&context.tenant.annex(annex::METADATA));
-        metadata.stream(Metadata::stream().iter());
         Self {
             context,
             batch: SampleBatch::new(context.tenant),
-            exemplars: LogBatchBuilder::new(&context.tenant.annex(annex::EXEMPLARS)),
-            metadata,
+            exemplars: None,
+            metadata: None,
             described: HashSet::default(),
             new_metadata: Vec::new(),
             refusals: Refusals::default(),
@@ -131,12 +130,10 @@ impl<'a> Samples<'a> {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
             let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
             let (stream, line) = (exemplar.stream(), exemplar.line());
-            self.exemplars.stream(stream.iter());
-            self.exemplars.push(
-                Timestamp::from_millis(millis),
-                line.packed(),
-                LabelsRef::default(),
-            );
+            let new = || LogBatchBuilder::new(&self.context.tenant.annex(annex::EXEMPLARS));
+            let lines = self.exemplars.get_or_insert_with(new);
+            lines.stream(stream.iter());
+            lines.push(Timestamp::from_millis(millis), line.packed(), LabelsRef::default());
             self.counts.exemplars += 1;
             self.expanded_bytes += stream.packed().len() + line.packed().len();
         }
@@ -155,7 +152,12 @@ impl<'a> Samples<'a> {
         let hash = FixedState::default().hash_one((tenant, period, metadata));
         if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {
             let line = metadata.line();
-            self.metadata.push(*now, line.packed(), LabelsRef::default());
+            let lines = self.metadata.get_or_insert_with(|| {
+                let mut lines = LogBatchBuilder::new(&tenant.annex(annex::METADATA));
+                lines.stream(Metadata::stream().iter());
+                lines
+            });
+            lines.push(*now, line.packed(), LabelsRef::default());
             self.new_metadata.push(hash);
             self.expand(line.packed().len() + METADATA_ENTRY_BYTES)?;
         }
@@ -175,9 +177,8 @@ impl<'a> Samples<'a> {
     pub fn finish(self) -> Decoded {
         let shared = |lines: LogBatchBuilder| Arc::new(lines.finish()) as Arc<dyn Batch>;
         Decoded {
-            exemplars: (self.counts.exemplars > 0).then(|| shared(self.exemplars)),
-            metadata: (!self.new_metadata.is_empty())
-                .then(|| (shared(self.metadata), self.new_metadata)),
+            exemplars: self.exemplars.map(shared),
+            metadata: self.metadata.map(|lines| (shared(lines), self.new_metadata)),
             counts: self.counts,
             ..Decoded::new(self.batch, self.refusals, self.expanded_bytes)
         }

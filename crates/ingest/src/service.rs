@@ -4,7 +4,7 @@ use std::{cell::RefCell, sync::Arc, time::Instant};
 
 use axum::Router;
 use bytes::Bytes;
-use metrics::{counter, histogram};
+use metrics::{Counter, Histogram, counter, histogram};
 use tokio::runtime::Handle;
 use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 
@@ -46,6 +46,8 @@ pub struct Ingest {
     pub(crate) config: Config,
     admission: Arc<Admission>,
     seen_metadata: SeenMetadata,
+    /// By signal, since looking them up would show in the cost of a small request.
+    meters: [(Counter, Histogram); 3],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -74,7 +76,11 @@ impl Ingest {
             config.tenant_records_per_sec,
         );
         let seen_metadata = SeenMetadata::new(METADATA_ENTRIES);
-        let ingest = Arc::new(Self { sink, config, admission, seen_metadata });
+        let meters = Signal::ALL.map(Signal::as_str).map(|signal| {
+            let records = counter!("treering_records_total", "signal" => signal);
+            (records, histogram!("treering_write_duration_seconds", "signal" => signal))
+        });
+        let ingest = Arc::new(Self { sink, config, admission, seen_metadata, meters });
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
@@ -129,14 +135,14 @@ impl Ingest {
         counts.exemplars = counts.exemplars.saturating_sub(of_exemplars.count());
         refusals.merge(of_records);
         refusals.merge(of_exemplars);
-        counter!("treering_records_total", "signal" => signal)
-            .increment((rows as u64).saturating_sub(refused));
+        let (stored, duration) = &self.meters[permit.signal() as usize];
+        stored.increment((rows as u64).saturating_sub(refused));
         for refusal in refusals.iter() {
             let reason = refusal.reason.as_str();
             counter!("treering_refused_records_total", "signal" => signal, "reason" => reason)
                 .increment(refusal.count);
         }
-        histogram!("treering_write_duration_seconds", "signal" => signal).record(started.elapsed());
+        duration.record(started.elapsed());
         Ok(Stored { refusals, counts })
     }
 
