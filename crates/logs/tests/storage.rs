@@ -194,3 +194,20 @@ async fn a_file_of_a_newer_version_is_named_and_never_skipped() {
         assert!(matches!(&error, Error::Newer(what) if what.contains("0-0/")), "{error}");
     }
 }
+
+#[test]
+fn joined_parts_hold_the_same_sections_unless_they_are_damaged_or_of_two_tenants() {
+    let of_tenant = |tenant: &Tenant| {
+        let mut builder = LogBatchBuilder::new(tenant);
+        for service in ["cart", "mail", "shop"] {
+            builder.stream(Labels::from_pairs([(SERVICE_NAME, service)]).iter());
+            (0..2).for_each(|_| builder.push(Timestamp(7), "twice", LabelsRef::default()));
+        }
+        builder.finish()
+    };
+    let (own, other) = (of_tenant(&Tenant::default()), of_tenant(&Tenant::from_stored("other")));
+    let join = |first: Bytes| LogEngine.join(&mut [first, own.encode(&[2, 3, 4, 5], &[])].iter());
+    assert_eq!(join(own.encode(&[0, 1], &[])), Some(own.encode(&[0, 1, 2, 3, 4, 5], &[])));
+    assert_eq!(join(other.encode(&[0, 1], &[])), None);
+    assert_eq!(join(own.encode(&[0, 1], &[]).slice(..4)), None);
+}

@@ -17,6 +17,7 @@ const LEADS: [Duration; 3] =
 /// acknowledgments.
 const GAP_PER_MEMBER: Duration = Duration::from_micros(500);
 const MAX_GAP: Duration = Duration::from_millis(20);
+const GRAINS_PER_GAP: u32 = 4;
 const REMEMBERED_LAGS: usize = 7;
 /// While more than this share of the last parts came back for a second trip, none is held.
 const USUAL_RETURNS: f32 = 0.1;
@@ -45,14 +46,17 @@ impl Timetable {
     /// When a part that is ready now should leave, on the monotonic clock.
     pub fn departure(&self, now: Moment, members: usize, is_urgent: bool) -> Duration {
         let Some(last_sent) = self.last_sent else { return now.monotonic };
-        let rested_at = last_sent + (GAP_PER_MEMBER * members as u32).min(MAX_GAP);
-        let soonest = rested_at.max(now.monotonic);
+        let gap = (GAP_PER_MEMBER * members as u32).min(MAX_GAP);
+        let soonest = (last_sent + gap).max(now.monotonic);
         // After a whole tick without a message, company is unlikely.
         let interval = self.interval.filter(|&interval| now.monotonic < last_sent + interval);
         let may_hold = !is_urgent && self.returned_share <= USUAL_RETURNS;
         let Some(interval) = interval.filter(|_| may_hold) else { return soonest };
-        let rest = nanos(soonest - now.monotonic);
-        let arrival = now.wall.0.wrapping_add(self.median_lag_nanos).wrapping_add(rest);
+        // Writers that are about as far share a departure, and so one wake-up of this node.
+        let grain = nanos(gap / GRAINS_PER_GAP).max(1);
+        let lag =
+            self.median_lag_nanos.wrapping_add(grain / 2).div_euclid(grain).wrapping_mul(grain);
+        let arrival = now.wall.0.wrapping_add(lag).wrapping_add(nanos(soonest - now.monotonic));
         let wait = |lead| arrival.wrapping_add(nanos(lead)).wrapping_neg();
         let waits = LEADS.map(|lead| wait(lead).rem_euclid(nanos(interval).max(1)) as u64);
         soonest + Duration::from_nanos(waits.into_iter().min().unwrap_or_default())

@@ -50,6 +50,7 @@ pub struct World {
     pub firewalled: Mutex<BTreeSet<usize>>,
     /// The chance that a message is held up for seconds.
     pub straggler_rate: Mutex<f64>,
+    pub write_messages: Mutex<u64>,
     violations: Mutex<Vec<String>>,
 }
 
@@ -136,7 +137,8 @@ impl Clock for Host {
 
 impl World {
     pub fn new(seed: u64, config: Config, latency_millis: Range<u64>) -> Arc<Self> {
-        let (hosts, cuts, firewalled, straggler_rate, violations) = Default::default();
+        let (hosts, cuts, firewalled, straggler_rate, write_messages, violations) =
+            Default::default();
         let (began, random) = (Instant::now(), Mutex::new(StdRng::seed_from_u64(seed)));
         let store = Store::new(latency_millis);
         Arc::new(Self {
@@ -148,6 +150,7 @@ impl World {
             cuts,
             firewalled,
             straggler_rate,
+            write_messages,
             violations,
         })
     }
@@ -276,6 +279,11 @@ struct Link {
 
 #[async_trait]
 impl Transport for Link {
+    async fn call_writer(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
+        *self.world.write_messages.lock() += 1;
+        self.call(address, request).await
+    }
+
     async fn call(&self, address: &str, request: Vec<Bytes>) -> Result<Bytes> {
         let (world, from, address) = (self.world.clone(), self.from, address.to_owned());
         let (mut sender, reply) = oneshot::channel();

@@ -5,8 +5,8 @@ use opentelemetry_proto::tonic::{
     trace::v1::Span,
 };
 use prost::{Message, encoding};
-use treering_core::{Error, Reason, Tenant};
-use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, SpanBatch};
+use treering_core::{Batch, Engine, Error, Reason, Tenant};
+use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, SpanBatch, SpanEngine};
 
 use crate::support::*;
 
@@ -90,4 +90,26 @@ async fn a_span_is_the_same_whatever_its_field_order_and_spelled_out_defaults() 
     assert!(send(&local, &Tenant::default(), request_of(&reordered.concat())).await.is_empty());
     let found = split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0));
     assert_eq!(found.iter().map(Single::span).collect::<Vec<_>>(), [&plain]);
+}
+
+#[test]
+fn joined_parts_are_the_part_of_one_request_unless_they_are_damaged_or_of_two_tenants() {
+    let spans = Vec::from_iter((1..=12).map(|id: u64| {
+        let attributes = vec![text(&format!("key{}", id % 3), "value")];
+        Single::new(
+            &format!("service{}", id % 4),
+            Span { attributes, ..span(id / 2 + 1, id, START) },
+        )
+    }));
+    let part = |tenant: &str, spans: &[Single]| {
+        let (batch, _) =
+            SpanBatch::decode(Tenant::from_stored(tenant), request(spans).into()).unwrap();
+        batch.encode(&Vec::from_iter(0..spans.len() as u32), &[])
+    };
+    let last = part("own", &spans[5..]);
+    let join = |first| SpanEngine::default().join(&mut [first, last.clone()].iter());
+    let first = part("own", &spans[..5]);
+    assert_eq!(join(first.clone()), Some(part("own", &spans)));
+    assert_eq!(join(part("other", &spans[..5])), None);
+    (0..first.len()).for_each(|length| assert_eq!(join(first.slice(..length)), None));
 }
