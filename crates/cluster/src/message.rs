@@ -44,6 +44,8 @@ pub(crate) enum Request {
     Relay { address: String },
     /// From the coordinator: its owner is silent, and this node would be next. Gives `()`.
     StandBy(DatabaseId),
+    /// From a successor: take no more writes, but answer reads until `Handoff`. Gives `()`.
+    Drain(Target),
 }
 
 /// A database under one lease.

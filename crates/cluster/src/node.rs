@@ -284,6 +284,7 @@ impl Parts {
                 pool.count_until_sent(reply_with_tail(read))
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
+            Request::Drain(target) => reply(writer.drain(target).await),
             Request::Handoff(target) => reply(writer.hand_over(target).await),
             Request::StandBy(database) => {
                 writer.stand_by(database);

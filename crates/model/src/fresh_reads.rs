@@ -29,6 +29,8 @@ enum Safeguard {
     /// An owner finishes its own wait before it lets a successor skip one.
     WaitBeforeHandoff,
     StopAtHandoff,
+    /// A successor that has opened the database serves only once the owner has stopped.
+    ServeAfterStop,
     StopAtRelease,
 }
 
@@ -54,6 +56,8 @@ enum Stage {
     Unaware,
     /// A successor, and the token that it asks to stop.
     Following(u8),
+    /// One that has opened the database while that token still answers reads.
+    OpenedBeside(u8),
     Opening,
     Serving,
     HandedOver,
@@ -169,10 +173,11 @@ impl FreshReads {
             tenure.fresh_ticks = FRESH_TICKS;
         }
         match tenure.stage {
-            Stage::Unaware | Stage::Following(_) if owner == token => {
+            Stage::Unaware | Stage::Following(_) | Stage::OpenedBeside(_) if owner == token => {
                 let ticks = FRESH_TICKS - u8::from(!self.holds(Safeguard::FullWait));
                 tenure.wait_ticks = if self.holds(Safeguard::Wait) { ticks } else { 0 };
-                tenure.stage = Stage::Opening;
+                let is_open = matches!(tenure.stage, Stage::OpenedBeside(_));
+                tenure.stage = if is_open { Stage::Serving } else { Stage::Opening };
             }
             Stage::Unaware if successor != Some(token) => {}
             Stage::Unaware | Stage::Following(_) => tenure.stage = Stage::Following(owner),
@@ -183,6 +188,7 @@ impl FreshReads {
     fn serves(&self, tenure: Tenure) -> bool {
         match tenure.stage {
             Stage::HandedOver => !self.holds(Safeguard::StopAtHandoff),
+            Stage::OpenedBeside(_) => !self.holds(Safeguard::ServeAfterStop),
             Stage::Released(_) => !self.holds(Safeguard::StopAtRelease),
             stage => stage == Stage::Serving,
         }
@@ -194,8 +200,9 @@ impl FreshReads {
         match (step, tenure.stage) {
             (Step::Poll(_), _) => self.poll(tenure, token, state.holding),
             (Step::Stop(_), Stage::Serving)
-                if tenures.iter().any(|other| other.stage == Stage::Following(token))
-                    && (tenure.wait_ticks == 0 || !self.holds(Safeguard::WaitBeforeHandoff)) =>
+                if tenures.iter().any(|other| {
+                    [Stage::Following(token), Stage::OpenedBeside(token)].contains(&other.stage)
+                }) && (tenure.wait_ticks == 0 || !self.holds(Safeguard::WaitBeforeHandoff)) =>
             {
                 tenure.stage = Stage::HandedOver;
             }
@@ -204,6 +211,17 @@ impl FreshReads {
             {
                 tenure.stage = Stage::Opening;
             }
+            (Step::HearStopped(_), Stage::OpenedBeside(owner))
+                if tenures[owner as usize].stage == Stage::HandedOver =>
+            {
+                tenure.stage = Stage::Serving;
+            }
+            // `Drain` only spares writes a retry, so safety must hold without it.
+            (Step::Open(_), Stage::Following(owner)) if state.fence < Some(token) => {
+                (state.fence, tenure.head, tenure.stage) =
+                    (Some(token), state.stored, Stage::OpenedBeside(owner));
+            }
+            (Step::Acknowledge(_), Stage::OpenedBeside(_)) if !self.serves(*tenure) => return None,
             (Step::Open(_), Stage::Opening) if state.fence < Some(token) => {
                 (state.fence, tenure.head, tenure.stage) =
                     (Some(token), state.stored, Stage::Serving);
@@ -382,9 +400,16 @@ fn answers_are_as_complete_if_the_owner_checks_before_its_snapshot() {
 #[test]
 fn each_safeguard_of_reads_is_needed() {
     use Safeguard::*;
-    for safeguard in
-        [Wait, FullWait, OwnerCheck, QuerierCheck, WaitBeforeHandoff, StopAtHandoff, StopAtRelease]
-    {
+    for safeguard in [
+        Wait,
+        FullWait,
+        OwnerCheck,
+        QuerierCheck,
+        WaitBeforeHandoff,
+        StopAtHandoff,
+        ServeAfterStop,
+        StopAtRelease,
+    ] {
         refute(safeguard, FreshReads { removed: Some(safeguard) }, COMPLETE);
     }
 }

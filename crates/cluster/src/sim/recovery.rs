@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
+use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 
-use super::{chaos::hurried, simulate, world::Host};
+use super::{chaos::hurried, clients::selection, simulate, world::Host};
 use crate::Config;
 
 use super::cluster::{Cluster, DAY, SEEDS, seconds, worst_of};
@@ -97,6 +98,42 @@ fn a_rolling_restart_gives_no_error_and_no_wait_over_2_s() {
         wait
     };
     assert!(worst_of("rolling restart", scenario) <= seconds(2));
+}
+
+#[test]
+fn reads_do_not_wait_for_a_planned_handoff() {
+    let scenario = async |seed| {
+        let cluster = Cluster::start(seed, 4, Config::new("")).await;
+        let leaver = cluster.other_than_coordinator();
+        cluster.clients.avoided.lock().insert(leaver.machine);
+        let reader =
+            cluster.world.hosts().into_iter().find(|h| h.machine != leaver.machine).unwrap();
+        let mut longest = Duration::ZERO;
+        let keep_reading = async {
+            loop {
+                let (node, began) = (reader.node().unwrap(), cluster.world.elapsed());
+                let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
+                let read = async move { node.snapshots(&Query::default(), all).await };
+                reader.run(read).await.unwrap().unwrap();
+                longest = longest.max(cluster.world.elapsed() - began);
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let leave = async {
+            sleep(seconds(10)).await;
+            let node = leaver.node().unwrap();
+            tokio::select! {
+                biased;
+                _ = leaver.run(async move { node.shutdown().await }) => {}
+                () = keep_reading => {}
+            }
+        };
+        cluster.longest_wait(leave).await;
+        assert!(cluster.total(|counters| counters.handoffs) > 0);
+        longest
+    };
+    // Opening a database takes three of the store's round trips, of 110 ms on average.
+    assert!(worst_of("reads in a handoff", scenario) < Duration::from_millis(100));
 }
 
 #[test]

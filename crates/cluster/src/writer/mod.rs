@@ -199,7 +199,7 @@ impl Writer {
     ) -> Result<(Listed, Bytes)> {
         let read = async {
             let tenure = self.tenure(target).await?;
-            let (database, signal) = (tenure.serving().await?.database, selection.signal);
+            let (database, signal) = (tenure.readable().await?, selection.signal);
             let snapshot =
                 self.cx.run(Lane::Queries, async move { database.read(&selection, &query) });
             let (unflushed, manifest) = snapshot.await?;
@@ -207,7 +207,7 @@ impl Writer {
             if !self.cx.view.fresh().await.grants(target.database, target.token) {
                 return Err(moved(target));
             }
-            tenure.serving().await?;
+            tenure.readable().await?;
             let table = &manifest.tables[signal as usize];
             let files = (known_version != Some(table.version)).then(|| table.files.clone());
             Ok((Listed { version: table.version, files }, unflushed))
@@ -220,6 +220,10 @@ impl Writer {
         let database = tenure.serving().await?.database;
         let prepared = tenure.stop.run_until_cancelled(database.prepare_handoff());
         prepared.await.ok_or_else(|| moved(target))
+    }
+
+    pub async fn drain(self: &Arc<Self>, target: Target) -> Result<()> {
+        self.tenure(target).await?.drain(self).await
     }
 
     pub async fn hand_over(self: &Arc<Self>, target: Target) -> Result<()> {

@@ -8,11 +8,11 @@ use treering_core::{Error, Result};
 use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
-    context::within,
+    context::{Context, within},
     database::{Database, Prepared, Recovered, explain, moved},
     message::{Progress, Request, Target},
     safeguard::{self, Safeguard},
-    timers::{GRANT_WAIT, HANDOFF_STEP},
+    timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP},
     watched::Watched,
 };
 
@@ -31,11 +31,23 @@ enum Stage {
     Opening,
     Stuck,
     Serving(Serving),
+    /// No write is ever taken again. Reads are, since the successor has yet to ask for their end.
+    Drained(Arc<Database>),
     /// No read or write is ever taken again. Until the last is settled, progress is unchanged.
     Ended {
         error: Error,
         progress: Progress,
     },
+}
+
+/// How far a successor has brought the owner that it follows.
+enum OldOwner {
+    /// It takes no writes, but answers reads while the successor opens the database.
+    Reading {
+        address: String,
+        owner: Target,
+    },
+    Stopped,
 }
 
 pub(super) struct Tenure {
@@ -54,9 +66,19 @@ impl Tenure {
         let look = |stage: &Stage| match stage {
             Stage::Opening | Stage::Stuck => None,
             Stage::Serving(serving) => Some(Ok(serving.clone())),
+            Stage::Drained(_) => Some(Err(moved(self.target))),
             Stage::Ended { error, .. } => Some(Err(error.clone())),
         };
         self.stage.find(look).await
+    }
+
+    /// Like [`Self::serving`], for reads.
+    pub async fn readable(&self) -> Result<Arc<Database>> {
+        let serving = self.serving().await;
+        self.stage.read(|stage| match stage {
+            Stage::Drained(database) => Ok(database.clone()),
+            _ => serving.map(|serving| serving.database),
+        })
     }
 
     pub fn database(&self) -> Option<Arc<Database>> {
@@ -70,7 +92,7 @@ impl Tenure {
         self.stage.read(|stage| match stage {
             Stage::Opening => Progress::Opening,
             Stage::Stuck => Progress::Stuck,
-            Stage::Serving(_) => Progress::Serving,
+            Stage::Serving(_) | Stage::Drained(_) => Progress::Serving,
             Stage::Ended { progress, .. } => *progress,
         })
     }
@@ -81,7 +103,7 @@ impl Tenure {
             let database = match stage {
                 Stage::Ended { .. } => return None,
                 Stage::Serving(serving) => Some(serving.database.clone()),
-                Stage::Opening | Stage::Stuck => None,
+                Stage::Opening | Stage::Stuck | Stage::Drained(_) => None,
             };
             *stage = Stage::Ended { error, progress: Progress::Opening };
             database
@@ -102,18 +124,34 @@ impl Tenure {
         self.stop.cancel();
     }
 
-    /// Stops, for a successor that may then acknowledge at once.
-    pub async fn hand_over(&self, writer: &Writer) -> Result<()> {
-        if self.progress() == Progress::HandedOver {
+    /// Stops writes, for a successor that may then open the database.
+    pub async fn drain(&self, writer: &Writer) -> Result<()> {
+        if self.stage.read(|stage| matches!(stage, Stage::Drained(_))) {
             return Ok(());
         }
-        let Serving { acknowledges_from, .. } = self.serving().await?;
+        let Serving { database, acknowledges_from } = self.serving().await?;
         writer.cx.sleep_until(acknowledges_from).await;
-        let database = self.end(moved(self.target)).ok_or_else(|| moved(self.target))?;
+        self.stage.update(|stage| {
+            if matches!(stage, Stage::Serving(_)) {
+                *stage = Stage::Drained(database.clone());
+            }
+        });
         // Only to spare clients a retry: the successor's seal decides what is in the log.
         let _ = tokio::time::timeout(Duration::from_millis(500), database.drain()).await;
-        self.report(Progress::HandedOver);
+        if !self.stage.read(|stage| matches!(stage, Stage::Drained(_))) {
+            return Err(moved(self.target));
+        }
         self.stop.cancel();
+        Ok(())
+    }
+
+    /// Stops reads too, for a successor that may then acknowledge at once.
+    pub async fn hand_over(&self, writer: &Writer) -> Result<()> {
+        if self.progress() != Progress::HandedOver {
+            self.drain(writer).await?;
+            self.end(moved(self.target));
+            self.report(Progress::HandedOver);
+        }
         Ok(())
     }
 
@@ -163,21 +201,16 @@ impl Tenure {
 
     async fn open(&self, writer: &Writer) -> Result<Serving> {
         let (cx, target) = (&writer.cx, self.target);
-        let (mut prepared, mut acknowledges_from) = (None, Duration::ZERO);
-        let owner = async {
-            let is_owner = |holding| matches!(holding, Some(Holding::Owned { lease, .. }) if lease.token == target.token);
-            cx.view.until(|map| is_owner(map.holding(target.database))).await;
+        let mut prepared = None;
+        let mut old_owner =
+            self.unless_made_owner(writer, self.follow_owner(cx, &mut prepared)).await;
+        let grant_wait = || match safeguard::holds(Safeguard::Wait) {
+            true => cx.now() + GRANT_WAIT,
+            false => Duration::ZERO,
         };
-        let is_direct = tokio::select! {
-            biased;
-            () = owner => false,
-            () = self.follow_owner(writer, &mut prepared) => true,
-        };
-        if !is_direct && safeguard::holds(Safeguard::Wait) {
-            acknowledges_from = cx.now() + GRANT_WAIT;
-        }
+        let mut acknowledges_from = if old_owner.is_some() { Duration::ZERO } else { grant_wait() };
 
-        let _turn = writer.openings.acquire().await;
+        let turn = writer.openings.acquire().await;
         let began = cx.now();
         if prepared.is_none() {
             prepared = writer.standbys.take(target.database).await;
@@ -188,6 +221,16 @@ impl Tenure {
         let stop = self.stop.child_token();
         let database =
             Database::open(cx.clone(), budget, compactor, target, recovered, stop).await?;
+        drop(turn);
+        if let Some(OldOwner::Reading { address, owner }) = old_owner {
+            let request = Request::Handoff(owner);
+            let stop = cx.call::<()>(&address, &request, CALL_TIMEOUT);
+            old_owner = self.unless_made_owner(writer, stop).await.map(|()| OldOwner::Stopped);
+            if old_owner.is_none() {
+                acknowledges_from = grant_wait();
+            }
+        }
+        let is_direct = old_owner.is_some();
         let (token, took_ms) = (target.token.0, (cx.now() - began).as_millis() as u64);
         tracing::info!(database = %target.database, token, is_direct, took_ms, %phases, "opened");
         cx.count(|counters| {
@@ -196,24 +239,48 @@ impl Tenure {
         Ok(Serving { database, acknowledges_from })
     }
 
-    /// Takes over from an owner that is still serving. If that fails, asks to be made the owner
-    /// anyway, and never returns.
-    async fn follow_owner(&self, writer: &Writer, prepared: &mut Option<Prepared>) {
-        let (cx, database) = (&writer.cx, self.target.database);
-        let handoff = async {
-            let map = cx.view.map();
-            let lease = map.holding(database).and_then(|holding| holding.leases().next());
-            let Lease { member, token } = lease.ok_or_else(|| moved(self.target))?;
-            let address = map.address(member).ok_or_else(|| moved(self.target))?;
-            let owner = Target { database, token };
-            cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
-            let loaded = async { Prepared::start(cx, database).await?.catch_up(cx).await };
-            *prepared = Some(within(HANDOFF_STEP, "tables", loaded).await??);
-            // The owner finishes its own wait first, and gateways wait from then on.
-            let limit = GRANT_WAIT + Duration::from_secs(1);
-            cx.call::<()>(address, &Request::Handoff(owner), limit).await
-        };
-        if let Err(error) = handoff.await {
+    /// Prepares to take over from an owner that is still serving, and then stops its writes.
+    async fn follow_owner(
+        &self,
+        cx: &Arc<Context>,
+        prepared: &mut Option<Prepared>,
+    ) -> Result<OldOwner> {
+        let (map, database) = (cx.view.map(), self.target.database);
+        let lease = map.holding(database).and_then(|holding| holding.leases().next());
+        let Lease { member, token } = lease.ok_or_else(|| moved(self.target))?;
+        let address = map.address(member).ok_or_else(|| moved(self.target))?;
+        let owner = Target { database, token };
+        cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
+        let loaded = async { Prepared::start(cx, database).await?.catch_up(cx).await };
+        *prepared = Some(within(HANDOFF_STEP, "tables", loaded).await??);
+        // The owner finishes its own wait first, and gateways wait from then on.
+        let limit = GRANT_WAIT + Duration::from_secs(1);
+        match cx.call::<()>(address, &Request::Drain(owner), limit).await {
+            Ok(()) => Ok(OldOwner::Reading { address: address.to_owned(), owner }),
+            // Version 0.1.0 cannot read that request, and stops reads and writes together.
+            Err(Error::Unavailable(_)) => {
+                cx.call::<()>(address, &Request::Handoff(owner), limit).await?;
+                Ok(OldOwner::Stopped)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Runs a step of a handoff, or gives `None` once the map names this token as the owner. If
+    /// the step fails, asks for that.
+    async fn unless_made_owner<T>(
+        &self,
+        writer: &Writer,
+        step: impl Future<Output = Result<T>>,
+    ) -> Option<T> {
+        let Target { database, token } = self.target;
+        let is_owner =
+            |holding| matches!(holding, Some(Holding::Owned { lease, .. }) if lease.token == token);
+        let step = async {
+            let error = match step.await {
+                Ok(outcome) => return outcome,
+                Err(error) => error,
+            };
             tracing::warn!(%database, %error, "a handoff failed, so the database is taken by force");
             self.stage.update(|stage| {
                 if matches!(stage, Stage::Opening) {
@@ -222,6 +289,11 @@ impl Tenure {
             });
             writer.news.notify_one();
             std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            _ = writer.cx.view.until(|map| is_owner(map.holding(database))) => None,
+            outcome = step => Some(outcome),
         }
     }
 }
