@@ -131,6 +131,13 @@ pub enum Wanted<'a> {
 impl Wanted<'_> {
     pub const ALL: Self = Self::Between(0, u64::MAX);
 
+    pub fn first_id(self) -> Option<u64> {
+        match self {
+            Self::Between(first, _) => Some(first),
+            Self::Listed(list) => list.first().map(|entry| entry.0),
+        }
+    }
+
     /// The part that lies between two ids, if there is any.
     pub fn clip(self, first: u64, last: u64) -> Option<Self> {
         match self {

@@ -201,6 +201,8 @@ pub struct Dictionary {
     /// Every pair in packed form.
     text: String,
     pair_starts: Vec<usize>,
+    /// The rows from each pair's first use to its last.
+    pair_rows: Vec<Range<u32>>,
     columns: Vec<(String, Range<u32>)>,
     /// Each row's first tick, and its last if it has ended.
     lives: Vec<(Tick, Tick)>,
@@ -210,7 +212,8 @@ pub struct Dictionary {
 impl Weigh for Dictionary {
     fn weight_bytes(&self) -> usize {
         // An id, a life and a hash for each row.
-        let words = 4 * self.ids.capacity() + self.pair_starts.capacity() + 8 * self.columns.len();
+        let words =
+            4 * self.ids.capacity() + 2 * self.pair_starts.capacity() + 8 * self.columns.len();
         8 * words + 4 * (self.pairs.capacity() + self.row_starts.capacity()) + self.text.capacity()
     }
 }
@@ -258,7 +261,8 @@ impl Dictionary {
         let (rows, mut id) = (cursor.count()?, 0u64);
         this.ids.reserve(rows);
         this.row_starts.reserve(rows);
-        for _ in 0..rows {
+        this.pair_rows = vec![0..0; this.pair_count()];
+        for row in 0..rows as u32 {
             id = id.checked_add(cursor.varint()?).ok_or_else(bad)?;
             this.ids.push(id);
             for &column in shapes.get(cursor.varint()? as usize).ok_or_else(bad)? {
@@ -271,6 +275,8 @@ impl Dictionary {
                     return Err(bad());
                 }
                 this.pairs.push(*last);
+                let used = &mut this.pair_rows[*last as usize];
+                *used = if used.end == 0 { row } else { used.start }..row + 1;
             }
             this.row_starts.push(this.pairs.len() as u32);
         }
@@ -329,11 +335,11 @@ impl Dictionary {
         // The pairs of which a row must have one, from the test that leaves least of its column.
         let (mut rare, mut rare_share) = (None, MAX_RARE_SHARE);
         let mut apply = |pairs: Range<u32>, test: &dyn Fn(&str) -> bool| {
-            let (absent_passes, mut passing) = (test(""), None::<Range<u32>>);
+            let (absent_passes, mut passing) = (test(""), Vec::new());
             for pair in pairs.clone() {
                 let passes = test(self.label(pair).1);
                 if passes {
-                    passing.get_or_insert(pair..pair).end = pair + 1;
+                    passing.push(pair);
                 }
                 if passes != absent_passes {
                     let score = &mut scores[pair as usize];
@@ -341,7 +347,9 @@ impl Dictionary {
                 }
             }
             needed += i64::from(!absent_passes);
-            let Some(passing) = passing else { return absent_passes };
+            if passing.is_empty() {
+                return absent_passes;
+            }
             let share = passing.len() as f32 / pairs.len() as f32;
             if !absent_passes && share < rare_share {
                 (rare, rare_share) = (Some(passing), share);
@@ -354,7 +362,7 @@ impl Dictionary {
         {
             return Vec::new();
         }
-        let mut rows = Vec::new();
+        let (mut rows, rare) = (Vec::new(), rare.map(|pairs| self.stretches_of(pairs)));
         for range in ids.ranges() {
             let start = self.ids.partition_point(|&id| id < range.first.0);
             let end = self.ids.partition_point(|&id| id <= range.last.0);
@@ -363,7 +371,12 @@ impl Dictionary {
                 rows.extend(candidates.filter(|&row| score(row) == needed).map(|row| row as u32));
             };
             match &rare {
-                Some(rare) => self.rows_near(start..end, rare).for_each(test),
+                Some(rare) => (rare.iter())
+                    .map(|(rows, pairs)| {
+                        (start.max(rows.start as usize)..end.min(rows.end as usize), pairs)
+                    })
+                    .flat_map(|(rows, pairs)| self.rows_near(rows, pairs))
+                    .for_each(test),
                 None => test(start..end),
             }
         }
@@ -372,6 +385,24 @@ impl Dictionary {
             life.last == i64::MAX || life.overlaps(time)
         });
         rows
+    }
+
+    /// Disjoint, rising ranges of rows with every use of some pairs, each with a range that covers
+    /// the pairs used in it. A pod's series lie together, so the ranges are short.
+    fn stretches_of(&self, mut pairs: Vec<u32>) -> Vec<(Range<u32>, Range<u32>)> {
+        let hull = |a: &Range<u32>, b: Range<u32>| a.start.min(b.start)..a.end.max(b.end);
+        pairs.sort_by_key(|&pair| self.pair_rows[pair as usize].start);
+        let mut stretches = Vec::<(Range<u32>, Range<u32>)>::new();
+        for pair in pairs {
+            let rows = self.pair_rows[pair as usize].clone();
+            match stretches.last_mut() {
+                Some(last) if rows.start < last.0.end => {
+                    *last = (hull(&last.0, rows), hull(&last.1, pair..pair + 1));
+                }
+                _ => stretches.push((rows, pair..pair + 1)),
+            }
+        }
+        stretches
     }
 
     /// The runs of some rows in which one of `pairs` is used. The search ignores where rows end,

@@ -4,7 +4,7 @@ pub mod cursor;
 pub mod dictionary;
 pub mod histograms;
 pub mod packed;
-mod plain;
+pub mod plain;
 pub mod quick;
 mod sequence;
 mod streams;

@@ -9,7 +9,6 @@ use foldhash::{HashMap, HashMapExt};
 use treering_core::{Result, Weigh};
 
 use super::{
-    Effort,
     cursor::Cursor,
     damaged,
     plain::whole,
@@ -167,10 +166,6 @@ impl Weigh for Opened {
 }
 
 impl Opened {
-    pub fn suits(block: &[u8]) -> bool {
-        block.first() == Some(&(Effort::Packed as u8))
-    }
-
     pub fn new(block: &[u8]) -> Result<Self> {
         // A slice could keep a whole file alive.
         let block = Bytes::copy_from_slice(block);

@@ -4,18 +4,20 @@
 //! integers are steps of one width, so that a series is read, or skipped, with no branch for each
 //! sample. Neighbours that were scraped together share their times.
 
-use treering_core::Result;
+use treering_core::{Result, Weigh};
 
 use super::{
     cursor::{Cursor, Put, width_of},
     damaged,
 };
-use crate::samples::{Gather, Run, Wanted};
+use crate::samples::{Gather, Millis, Run, Wanted};
 
 const NEW_TIMES: u8 = 0x80;
 /// In place of a width: the floats' bits follow.
 const BITS: u8 = 0x0f;
 const MAX_SAMPLES: u64 = 1 << 20;
+/// A landmark then takes a tenth of the bytes that it leads to, or less.
+const LANDMARK_SERIES: usize = 32;
 /// Adding this to a smaller number leaves the nearest integer in the low bits of the sum, which
 /// the compiler can do for several numbers at once, unlike a cast.
 const ROUNDER: f64 = (3u64 << 51) as f64;
@@ -121,17 +123,32 @@ pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
     }
 }
 
-pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
-    let (mut id, mut times) = (0u64, Steps::default());
-    while !block.0.is_empty() && !wanted.ends_before(id) {
-        id = id.wrapping_add(block.varint()?);
+/// A place between two series.
+#[derive(Clone, Copy)]
+struct Reader<'a> {
+    rest: Cursor<'a>,
+    /// Of the series before.
+    id: u64,
+    times: Steps<'a>,
+}
+
+impl<'a> Reader<'a> {
+    fn new(rest: Cursor<'a>) -> Self {
+        Self { rest, id: 0, times: Steps::default() }
+    }
+
+    /// Passes one series, and adds it to `out` if it is wanted.
+    #[inline(always)]
+    fn step(&mut self, wanted: &mut Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
+        let Self { rest: block, id, times } = self;
+        *id = id.wrapping_add(block.varint()?);
         let head = block.byte()?;
         if head & NEW_TIMES != 0 {
             let (width, count) = (block.byte()?, block.varint()?.min(MAX_SAMPLES) as usize);
             let first = times.first.wrapping_add(block.signed()?);
-            times = Steps::take(&mut block, first, count, width)?;
+            *times = Steps::take(block, first, count, width)?;
         }
-        let slot = wanted.slot(id);
+        let slot = wanted.slot(*id);
         if head & !NEW_TIMES == BITS && times.count > 0 {
             let bits = block.take(8 * times.count)?.as_chunks().0;
             if slot.is_some() {
@@ -139,7 +156,7 @@ pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f6
             }
         } else {
             let first = block.signed()?;
-            let integers = Steps::take(&mut block, first, times.count, head & !NEW_TIMES)?;
+            let integers = Steps::take(block, first, times.count, head & !NEW_TIMES)?;
             if slot.is_some() {
                 integers.append(&mut out.values, |integer| integer as f64);
             }
@@ -148,6 +165,87 @@ pub fn decode(mut block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f6
             times.append(&mut out.times, |time_ms| time_ms);
             out.close(slot);
         }
+        Ok(())
+    }
+}
+
+pub fn decode(block: Cursor<'_>, mut wanted: Wanted<'_>, out: &mut Gather<f64>) -> Result<()> {
+    let mut reader = Reader::new(block);
+    while !reader.rest.0.is_empty() && !wanted.ends_before(reader.id) {
+        reader.step(&mut wanted, out)?;
     }
     Ok(())
+}
+
+/// A [`Reader`] without its block.
+struct Landmark {
+    id: u64,
+    offset: u32,
+    first_ms: i64,
+    count: u32,
+    width: u8,
+    steps_offset: u32,
+}
+
+/// Places to start from in a stored block, for readers that want few of its series.
+pub struct Landmarks(Vec<Landmark>);
+
+impl Weigh for Landmarks {
+    fn weight_bytes(&self) -> usize {
+        self.0.capacity() * size_of::<Landmark>()
+    }
+}
+
+impl Landmarks {
+    /// `block` begins with the byte that names its encoding.
+    pub fn new(block: &[u8]) -> Result<Self> {
+        let (mut reader, mut marks) = (Reader::new(Cursor(block)), Vec::new());
+        reader.rest.byte()?;
+        let (mut none, mut out) = (Wanted::Listed(&[]), Gather::new(Millis::ALL));
+        let offset_of = |part: &[u8]| (part.as_ptr().addr() - block.as_ptr().addr()) as u32;
+        for passed in 1.. {
+            if reader.rest.0.is_empty() {
+                break;
+            }
+            reader.step(&mut none, &mut out)?;
+            if passed % LANDMARK_SERIES == 0 {
+                let Reader { rest, id, times: Steps { first, count, width, bytes } } = reader;
+                let (offset, steps_offset) = (offset_of(rest.0), offset_of(bytes));
+                marks.push(Landmark {
+                    id,
+                    offset,
+                    first_ms: first,
+                    count: count as u32,
+                    width,
+                    steps_offset,
+                });
+            }
+        }
+        marks.shrink_to_fit();
+        Ok(Self(marks))
+    }
+
+    /// Reads the listed series of the block that they were made from.
+    pub fn read(&self, block: &[u8], list: &[(u64, u64)], out: &mut Gather<f64>) -> Result<()> {
+        let from = |offset: u32| Cursor(block.get(offset as usize..).unwrap_or_default());
+        let (mut reader, mut marks, mut wanted) =
+            (Reader::new(from(1)), &self.0[..], Wanted::Listed(list));
+        for &(id, _) in list {
+            if marks.first().is_some_and(|mark| mark.id < id) {
+                let passed;
+                (passed, marks) = marks.split_at(marks.partition_point(|mark| mark.id < id));
+                if let Some(mark) = passed.last().filter(|mark| mark.id > reader.id) {
+                    let (first, count) = (mark.first_ms, mark.count as usize);
+                    let times =
+                        Steps::take(&mut from(mark.steps_offset), first, count, mark.width)?;
+                    reader = Reader { rest: from(mark.offset), id: mark.id, times };
+                }
+            }
+            // Before the first series the reader's id is 0, which is also an id.
+            while !reader.rest.0.is_empty() && (reader.id < id || reader.times.count == 0) {
+                reader.step(&mut wanted, out)?;
+            }
+        }
+        Ok(())
+    }
 }

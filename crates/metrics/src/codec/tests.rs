@@ -82,6 +82,39 @@ fn floats_round_trip_and_survive_damage() {
 }
 
 #[test]
+fn landmarks_lead_to_the_series_that_a_whole_pass_finds() {
+    let mut random = StdRng::seed_from_u64(4);
+    for _ in 0..200 {
+        let (mut samples, mut id) = (Samples::default(), random.random_range(0..2));
+        for _ in 0..random.random_range(1..400) {
+            let (scrape, style) = (id / 7, random.random_range(0..64));
+            for tick in 0..=scrape % 4 {
+                samples.times.push((scrape + tick * scrape) as i64);
+                samples.values.push(number(&mut random, style));
+            }
+            samples.close(id);
+            id += random.random_range(1..3);
+        }
+        let mut block = Vec::new();
+        f64::encode(&samples.runs().collect::<Vec<_>>(), Effort::Quick, &mut block);
+        let one_in = random.random_range(1..100);
+        let list: Vec<_> =
+            (0..id + 9).filter(|_| random.random_ratio(1, one_in)).zip(0..).collect();
+        let [mut whole, mut sparse] = [(); 2].map(|()| Gather::new(Millis::ALL));
+        f64::decode(&block, Wanted::Listed(&list), &mut whole).unwrap();
+        plain::Landmarks::new(&block).unwrap().read(&block, &list, &mut sparse).unwrap();
+        let (whole, sparse) = (whole.finish(), sparse.finish());
+        assert_eq!((&whole.ids, &whole.times), (&sparse.ids, &sparse.times));
+        assert!(whole.values.iter().zip(&sparse.values).all(|(a, b)| a.same(b)));
+
+        let at = random.random_range(0..block.len());
+        block[at] = random.random();
+        let mut out = Gather::new(Millis::ALL);
+        let _ = plain::Landmarks::new(&block).and_then(|own| own.read(&block, &list, &mut out));
+    }
+}
+
+#[test]
 fn histograms_round_trip_and_survive_damage() {
     let mut random = StdRng::seed_from_u64(2);
     for _ in 0..150 {

@@ -65,10 +65,4 @@ impl Index {
         }
         Ok(Self(blocks))
     }
-
-    /// The blocks that may hold an id from `first` to `last`.
-    pub fn between(&self, first: u64, last: u64) -> &[Block] {
-        let blocks = &self.0[self.0.partition_point(|block| block.last_id < first)..];
-        &blocks[..blocks.partition_point(|block| block.first_id <= last)]
-    }
 }

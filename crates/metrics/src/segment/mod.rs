@@ -17,11 +17,12 @@ use treering_core::{Error, Extent, FileMeta, Files, Key, KeyRange, KeySet, Resul
 
 use crate::{
     codec::{
-        Value,
+        Effort, Value,
         cursor::Cursor,
         damaged,
         dictionary::{Dictionary, HashIndex},
         packed::Opened,
+        plain::Landmarks,
     },
     samples::{Gather, Millis, Wanted},
 };
@@ -34,7 +35,7 @@ const STORED_INDEX: u8 = 1;
 const FETCH_BYTES: u64 = 4 << 20;
 const PARALLEL_FETCHES: usize = 48;
 
-/// A scan of few series caches the packed blocks that it opens, at about four times their size,
+/// A scan of few series caches the blocks that it opens, packed ones at four times their size,
 /// unless it reads more than this. One retried request can touch a block of every family.
 const MAX_OPENED_BYTES: u64 = 64 << 20;
 
@@ -114,13 +115,25 @@ impl Segment {
         wanted: Wanted<'a>,
         window: Millis,
     ) -> impl Iterator<Item = (&'a Block, Wanted<'a>)> {
-        let blocks = match wanted {
-            Wanted::Between(first, last) => self.index.between(first, last),
-            Wanted::Listed([]) => &[],
-            Wanted::Listed(list) => self.index.between(list[0].0, list[list.len() - 1].0),
-        };
-        (blocks.iter().filter(move |block| block.time.overlaps(window)))
-            .filter_map(move |block| Some((block, wanted.clip(block.first_id, block.last_id)?)))
+        let (mut blocks, mut rest) = (&self.index.0[..], Some(wanted));
+        std::iter::from_fn(move || {
+            loop {
+                // A hot name has thousands of blocks, and one service is in few of them.
+                let next_id = rest?.first_id()?;
+                if blocks.first()?.last_id < next_id {
+                    blocks = &blocks[blocks.partition_point(|block| block.last_id < next_id)..];
+                }
+                let block = blocks.split_off_first()?;
+                if next_id < block.first_id {
+                    rest = rest?.clip(block.first_id, u64::MAX);
+                }
+                if block.time.overlaps(window)
+                    && let Some(own) = rest?.clip(block.first_id, block.last_id)
+                {
+                    return Some((block, own));
+                }
+            }
+        })
     }
 
     /// The blocks that may hold one of `ids` in `window`.
@@ -165,6 +178,31 @@ impl Segment {
 /// How many series a file has, counted once for each block that they are in.
 pub fn series_in(file: &FileMeta) -> u64 {
     Cursor(&file.summary).varint().unwrap_or(0)
+}
+
+/// Reads a few of a stored block's series, and caches what makes the next few quick to find.
+fn read_sparse(
+    place: (&Files, &FileMeta, Extent),
+    block: &[u8],
+    ids: &[(u64, u64)],
+    out: &mut Gather<f64>,
+) -> Result<()> {
+    fn cached<T: Weigh>(
+        (files, file, extent): (&Files, &FileMeta, Extent),
+        make: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let keep = |made| files.keep_derived(file, extent, 0, made);
+        files.derived(file, extent, 0).map_or_else(|| make().map(keep), Ok)
+    }
+    match block.first() {
+        Some(&byte) if byte == Effort::Quick as u8 => {
+            cached(place, || Landmarks::new(block))?.read(block, ids, out)
+        }
+        Some(&byte) if byte == Effort::Packed as u8 => {
+            cached(place, || Opened::new(block))?.read(Wanted::Listed(ids), out)
+        }
+        _ => f64::decode(block, Wanted::Listed(ids), out),
+    }
 }
 
 /// Blocks of one segment that are fetched together.
@@ -222,18 +260,13 @@ impl<'a> Scan<'a> {
             let blocks = replies.try_next().await?.expect("each request has a reply");
             out.window = fetch.window;
             for (bytes, &(block, wanted)) in blocks.iter().zip(&fetch.wanted) {
-                let is_sparse =
-                    matches!(wanted, Wanted::Listed(ids) if 2 * ids.len() < block.series as usize);
-                let decoded = if is_sparse
+                let decoded = if let Wanted::Listed(ids) = wanted
+                    && 2 * ids.len() < block.series as usize
                     && keeps_opened
-                    && Opened::suits(bytes)
                     && let Origin::File(files, file) = &fetch.segment.origin
                     && let Some(out) = (out as &mut (dyn Any + Send)).downcast_mut::<Gather<f64>>()
                 {
-                    let open = |opened| files.keep_derived(file, block.extent, 0, opened);
-                    (files.derived(file, block.extent, 0))
-                        .map_or_else(|| Opened::new(bytes).map(open), Ok)
-                        .and_then(|opened| opened.read(wanted, out))
+                    read_sparse((files, file, block.extent), bytes, ids, out)
                 } else {
                     V::decode(bytes, wanted, out)
                 };
