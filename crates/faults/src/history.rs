@@ -161,6 +161,8 @@ pub enum Trial {
     Upgrade,
     /// Two nodes cannot reach each other, and both reach the rest.
     CutLink,
+    /// No node can call this one, and its own calls arrive.
+    Uncallable,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ pub enum Scenario {
     LongAbsence,
     /// One cutover follows another, every second one to a single range, with a fault at some of them
     Cutovers,
-    /// The link between two nodes is cut for 20 s, which clients must soon stop noticing
+    /// The link between two nodes is cut, or nobody can call one of them. Clients must soon stop noticing
     CutLinks,
     /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
     Upgrade,
@@ -128,14 +128,14 @@ async fn cutovers(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
 
 async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
     let history = nemesis.cluster.client.history.clone();
-    while Instant::now() < end {
+    let link = (Fault::CutFromOneNode, seconds(20), Trial::CutLink);
+    let uncallable = (Fault::CannotBeCalled, seconds(45), Trial::Uncallable);
+    let rounds = [link, uncallable, link].into_iter().cycle();
+    for (fault, duration, trial) in rounds.take_while(|_| Instant::now() < end) {
         sleep(seconds(10)).await;
-        let (fault, at_coordinator) = (Fault::CutFromOneNode, nemesis.random.random_ratio(1, 3));
-        let start_us = history.now_us();
-        nemesis
-            .strike(Strike { fault, moment: Moment::Any, at_coordinator, duration: seconds(20) })
-            .await?;
-        history.record(start_us, None, Event::Trial(Trial::CutLink));
+        let (start_us, at_coordinator) = (history.now_us(), nemesis.random.random_ratio(1, 3));
+        nemesis.strike(Strike { fault, moment: Moment::Any, at_coordinator, duration }).await?;
+        history.record(start_us, None, Event::Trial(trial));
     }
     Ok(())
 }
@@ -284,7 +284,7 @@ async fn recovery(mut nemesis: Nemesis) -> Result<()> {
                 let rules = faults.map(|fault| json!({"fault": fault, "probability": 0.026}));
                 cluster.trouble_store(&rules, seconds(60), nemesis.random.random()).await?;
             }
-            Upgrade | CutLink => unreachable!("these have scenarios of their own"),
+            Upgrade | CutLink | Uncallable => unreachable!("these have scenarios of their own"),
             Outage => {
                 cluster.trouble_store(&[json!({"fault": "black_hole"})], seconds(60), 0).await?
             }

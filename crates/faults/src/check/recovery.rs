@@ -64,7 +64,8 @@ pub fn check(history: &[Entry], report: &mut Report) {
                     format!("{} errors, the first {:?}", stated.len(), stated.first()),
                 )
             }
-            Trial::CutLink => {
+            Trial::CutLink | Trial::Uncallable => {
+                let limit = if trial == Trial::CutLink { 10.0 } else { 30.0 };
                 let is_refused = |request: &&Entry| {
                     matches!(outcome(request).flatten(), Some(Failure::Status(..)))
                 };
@@ -72,8 +73,8 @@ pub fn check(history: &[Entry], report: &mut Report) {
                 let seconds =
                     last_us.map_or(0.0, |last_us| (last_us - entry.start_us) as f64 / 1e6);
                 (
-                    seconds <= 10.0,
-                    format!("requests were refused for {seconds:.2} s, of 10 s allowed"),
+                    seconds <= limit,
+                    format!("requests were refused for {seconds:.2} s, of {limit} s allowed"),
                 )
             }
             Trial::FailingStore => {
