@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -164,7 +164,9 @@ impl Connection {
                 return Ok(());
             }
             let caller = *self.caller.get_or_try_init(|| self.find_caller()).await?;
-            let Some(cut) = cuts.iter().find(|cut| Some(cut.caller) == caller) else {
+            // A call that was given up before the survey has no holder, and may be one that is cut.
+            let caller = caller.context("the caller has hung up")?;
+            let Some(cut) = cuts.iter().find(|cut| cut.caller == caller) else {
                 return Ok(());
             };
             anyhow::ensure!(!cut.resets, "reset");
