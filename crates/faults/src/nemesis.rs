@@ -54,6 +54,8 @@ pub enum Moment {
     Deletion,
     /// A node has been killed, and another is sealing or replaying its logs.
     Takeover,
+    /// A node has just woken from a pause too short to cost its leases, in which others began to read its databases.
+    FalseAlarm,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -134,6 +136,14 @@ impl Nemesis {
                     .await?;
                 self.wait_ms(0..1500).await;
                 Some(successor)
+            }
+            Moment::FalseAlarm => {
+                let node = only.unwrap_or_else(|| self.any_node());
+                cluster.signal(node, Signal::STOP)?;
+                self.wait_ms(1200..2400).await;
+                cluster.signal(node, Signal::CONT);
+                self.wait_ms(0..4000).await;
+                Some(node)
             }
             Moment::Flush => {
                 self.sighting(|node, line| {
