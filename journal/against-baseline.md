@@ -100,7 +100,7 @@ has the highest CPU and the one dashboard over a second.
   Parts and log records are now compressed, which costs CPU and on loopback saves almost none. That is the likely cause, but
   no run had compression off, so its share is not known.
 - **PUTs, from 54.7 to 61.3 a second.** The log interval's default went from 250 to 200 ms ([why](log-interval.md)).
-- **`histogram_quantile` of 10k series, from 40 to 95 ms**, with overlapping ranges. Not explained.
+- **`histogram_quantile` of 10k series, from 40 to 95 ms**, with overlapping ranges. Since [traced and mended](queries-across-a-cutover.md).
 - **The audit's slowest queries**, by 30% for samples and 56% for spans, and **a rare token in one service**, from 2.9 to
   4.5 ms. These ranges do not overlap. Not explained.
 - **Dashboards' p99, from 61 to 149 ms.** It is the fourth slowest of 356, and the ranges overlap widely.
