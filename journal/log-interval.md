@@ -48,4 +48,4 @@ more.
   its labels would learn so only after its neighbours were durable, and then wait a second tick. So a reply carries
   what is ready and a ticket for the rest. There is no second message when all finish together.
 - The pause between a gateway's messages to one writer adds to every wait. It is 0.5 ms for each member, up to 20 ms,
-  and none after an idle moment.
+  and none after an idle moment. [all-to-all.md](all-to-all.md) has what replaced it.
