@@ -78,7 +78,8 @@ so their senders would go on failing. The gateway must in any case learn that an
 it can simply call through that member. In the simulation, with all clients on the cut gateway, no request failed and the longest
 wait was 3.2 s in 20 seeds.
 
-Heartbeats are never relayed, so leases and elections are as they were.
+Heartbeats are never relayed, so leases and elections are as they were. The outside check found what that missed: requests to
+wake a database travel in heartbeats, so they now go through other members when those fail.
 
 That leaves a writer whose heartbeats get out but which nobody can call, as with a wrong `--advertise`. The coordinator could
 expel it, but a coordinator whose own calls fail would expel everyone. So the writer tests itself through the relays, and leaves

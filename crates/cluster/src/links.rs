@@ -31,7 +31,7 @@ use crate::{
 const EXPIRED_BY_GENERATIONS: u64 = 30;
 /// Longer than a write waits for its log, so that a healthy member is seldom probed.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
-pub(crate) const RELAYS_TRIED: usize = 3;
+const RELAYS_TRIED: usize = 3;
 pub(crate) const PING: Request = Request::Hint { generation: 0 };
 
 pub(crate) struct Links {
@@ -84,9 +84,24 @@ impl Context {
         self.links.ways.until(|ways| !ways.unproven.contains(address)).await;
         if let Request::Heartbeat(_) = request {
             // A lease must not depend on a third node.
-            return self.exchange_directly(address, request, tail).await;
+            return self.exchange_and_note(address, request, tail).await;
         }
         self.exchange_by_best_way(address, request, tail).await
+    }
+
+    /// Calls directly, and has the address probed if no reply comes.
+    async fn exchange_and_note<R: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+        tail: impl IntoIterator<Item = Bytes>,
+    ) -> Result<(R, Bytes)> {
+        self.links.unanswered.lock().entry(address.to_owned()).or_insert(self.now());
+        let reply = self.exchange_directly(address, request, tail).await;
+        if reply.is_ok() {
+            self.links.unanswered.lock().remove(address);
+        }
+        reply
     }
 
     async fn exchange_by_best_way<R: DeserializeOwned>(
@@ -95,18 +110,13 @@ impl Context {
         request: &Request,
         tail: impl IntoIterator<Item = Bytes>,
     ) -> Result<(R, Bytes)> {
-        let Links { ways, unanswered, .. } = &self.links;
+        let ways = &self.links.ways;
         let relay = ways.read(|ways| ways.detours.get(address).cloned());
         let exchange = async {
-            if let Some(relay) = &relay {
-                return self.exchange_through(relay, address, request, tail).await;
+            match &relay {
+                Some(relay) => self.exchange_through(relay, address, request, tail).await,
+                None => self.exchange_and_note(address, request, tail).await,
             }
-            unanswered.lock().entry(address.to_owned()).or_insert(self.now());
-            let reply = self.exchange_directly(address, request, tail).await;
-            if reply.is_ok() {
-                unanswered.lock().remove(address);
-            }
-            reply
         };
         // A call on a cut link would hang until its caller's deadline.
         let rerouted =
@@ -218,6 +228,17 @@ impl Context {
         }
     }
 
+    /// A few members, drawn at random, that might pass something on to `address`.
+    pub fn go_betweens<'a>(&self, map: &'a Map, address: &str) -> Vec<&'a String> {
+        let members = map.members.values().filter(|member| !member.leaving);
+        let mut others: Vec<_> = members.map(|member| &member.address).collect();
+        others.retain(|&other| ![address, &self.config.address].contains(&other.as_str()));
+        others.retain(|other| self.links.is_direct(other));
+        others.sort_by_cached_key(|_| self.random());
+        others.truncate(RELAYS_TRIED);
+        others
+    }
+
     /// A member that reaches `address`, if this node does not.
     async fn find_relay(&self, map: &Map, address: &str) -> Option<String> {
         let links = &self.links;
@@ -231,13 +252,8 @@ impl Context {
         if !is_silent().await {
             return None;
         }
-        let members = map.members.values().filter(|member| !member.leaving);
-        let mut others: Vec<_> = members.map(|member| &member.address).collect();
-        others.retain(|&other| ![address, &self.config.address].contains(&other.as_str()));
-        others.retain(|other| links.is_direct(other));
         let current = links.ways.read(|ways| ways.detours.get(address).cloned());
-        others.sort_by_cached_key(|&other| (Some(other) != current.as_ref(), self.random()));
-        for relay in others.into_iter().take(RELAYS_TRIED) {
+        for relay in current.iter().chain(self.go_betweens(map, address)) {
             let ping = self.exchange_through::<()>(relay, address, &PING, None);
             if let Ok(Ok(_)) = timeout(HEARTBEAT_TIMEOUT, ping).await {
                 // A member that was only paused or busy has answered that, and now answers this.

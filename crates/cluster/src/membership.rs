@@ -20,7 +20,7 @@ use crate::{
     layout,
     message::{Heartbeat, Request},
     reachability::Reachability,
-    timers::{HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, PLEAD_AFTER},
+    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, PLEAD_AFTER},
     writer::Writer,
 };
 
@@ -53,9 +53,28 @@ impl Membership {
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
-        if self.wake.lock().insert(database) {
+        let (cx, map) = (&self.cx, self.cx.view.map());
+        if self.add_to_next_heartbeat(database)
+            && cx.now() >= self.answered_at() + PLEAD_AFTER
+            && let Some(coordinator) = map.coordinator.and_then(|lease| map.address(lease.member))
+        {
+            // This node's own heartbeats are not getting through.
+            for other in cx.go_betweens(&map, coordinator) {
+                let (caller, other) = (cx.clone(), other.clone());
+                cx.spawn(Lane::Control, async move {
+                    let _ = caller.call::<()>(&other, &Request::Wake(database), CALL_TIMEOUT).await;
+                });
+            }
+        }
+    }
+
+    /// Returns whether the database was not there already.
+    pub fn add_to_next_heartbeat(&self, database: DatabaseId) -> bool {
+        let is_new = self.wake.lock().insert(database);
+        if is_new {
             self.writer.news.notify_one();
         }
+        is_new
     }
 
     pub fn start_leaving(&self) {

@@ -46,6 +46,8 @@ pub(crate) enum Request {
     StandBy(DatabaseId),
     /// From a successor: take no more writes, but answer reads until `Handoff`. Gives `()`.
     Drain(Target),
+    /// From a gateway that cannot reach the coordinator: ask it to wake this. Gives `()`.
+    Wake(DatabaseId),
 }
 
 /// A database under one lease.

@@ -301,6 +301,10 @@ impl Parts {
             }
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),
+            Request::Wake(database) => {
+                self.membership.add_to_next_heartbeat(database);
+                reply(Ok(()))
+            }
             Request::Report => reply(Ok(self.report())),
             Request::Relay { address } => {
                 self.cx.relay(&address, tail).await.unwrap_or_else(|error| reply::<()>(Err(error)))

@@ -2,7 +2,7 @@
 //!
 //! Heartbeats only go out. Behind a firewall, or with a wrong address, a writer would keep
 //! databases that no gateway can write to. So a node that nobody has called for a while asks others
-//! to, and if they cannot, it gives up its work as if it were leaving, until a call arrives.
+//! to, and if they cannot, it gives up its work as if it were leaving, until they can.
 
 use std::{
     sync::atomic::{AtomicBool, Ordering},
@@ -15,7 +15,7 @@ use treering_core::Error;
 
 use crate::{
     context::Context,
-    links::{PING, RELAYS_TRIED},
+    links::PING,
     timers::{CALL_TIMEOUT, LEASE},
 };
 
@@ -38,19 +38,21 @@ impl Reachability {
     }
 
     pub fn is_lost(&self) -> bool {
-        self.is_lost.load(Ordering::Relaxed) && !self.was_called.load(Ordering::Relaxed)
+        self.is_lost.load(Ordering::Relaxed)
     }
 
     pub async fn keep_testing(&self, cx: &Context) {
         let mut failed_rounds = 0;
         loop {
             sleep(ROUND).await;
-            let has_failed = !self.was_called.load(Ordering::Relaxed) && others_fail(cx).await;
-            if self.was_called.load(Ordering::Relaxed) {
-                self.is_lost.store(false, Ordering::Relaxed);
-                self.was_called.store(false, Ordering::Relaxed);
+            // One stray call must not bring a lost node its databases back.
+            let is_due = self.is_lost() || !self.was_called.load(Ordering::Relaxed);
+            let got_through = if is_due { ask_to_be_called(cx).await } else { None };
+            let was_called = self.was_called.swap(false, Ordering::Relaxed);
+            if got_through == Some(true) || was_called && got_through.is_none() {
                 failed_rounds = 0;
-            } else if has_failed {
+                self.is_lost.store(false, Ordering::Relaxed);
+            } else if got_through == Some(false) && !was_called {
                 failed_rounds += 1;
                 if failed_rounds == FAILED_ROUNDS {
                     tracing::error!(address = cx.config.address, "no other node can call this one");
@@ -61,21 +63,21 @@ impl Reachability {
     }
 }
 
-/// Asks a few members to call this node. Tells whether one that answers has tried in vain.
-async fn others_fail(cx: &Context) -> bool {
-    let (map, own) = (cx.view.map(), &cx.config.address);
-    if !map.members.contains_key(&cx.id) {
-        return false;
-    }
-    let mut others: Vec<_> = map.members.values().map(|member| &member.address).collect();
-    others.retain(|&other| other != own && cx.links.is_direct(other));
-    others.sort_by_cached_key(|_| cx.random());
-    let fails = async |other: &String| {
-        let call_back = cx.exchange_through::<()>(other, own, &PING, None);
-        // Version 0.1.0 does not relay, and says so with another error.
-        matches!(timeout(CALL_TIMEOUT, call_back).await, Ok(Err(Error::Stale(_))) | Err(_))
-            && cx.call::<()>(other, &PING, CALL_TIMEOUT).await.is_ok()
+/// Asks a few members to call this node. Tells whether any got through, if any could be asked.
+async fn ask_to_be_called(cx: &Context) -> Option<bool> {
+    let map = cx.view.map();
+    map.members.get(&cx.id)?;
+    let ask = async |other: &String| {
+        let call_back = cx.exchange_through::<()>(other, &cx.config.address, &PING, None);
+        match timeout(CALL_TIMEOUT, call_back).await {
+            Ok(Ok(_)) => Some(true),
+            Ok(Err(Error::Stale(_))) | Err(_) => {
+                cx.call::<()>(other, &PING, CALL_TIMEOUT).await.ok().map(|()| false)
+            }
+            // Version 0.1.0 does not relay.
+            Ok(Err(_)) => None,
+        }
     };
-    let asks: Vec<_> = others.into_iter().take(RELAYS_TRIED).map(fails).collect();
-    join_all(asks).await.contains(&true)
+    let asks: Vec<_> = cx.go_betweens(&map, &cx.config.address).into_iter().map(ask).collect();
+    join_all(asks).await.into_iter().max().flatten()
 }

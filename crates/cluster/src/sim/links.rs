@@ -1,9 +1,13 @@
 //! Links that are cut between healthy members.
 
 use tokio::time::sleep;
+use treering_core::Signal;
 
-use super::cluster::{Cluster, seconds, worst_of};
-use crate::Config;
+use super::{
+    chaos::hurried,
+    cluster::{Cluster, DAY, seconds, worst_of},
+};
+use crate::{Config, Holding, Scaling, message};
 
 /// Two members that keep their leases, since neither is the coordinator.
 fn two_others(cluster: &Cluster) -> [usize; 2] {
@@ -65,10 +69,34 @@ fn a_writer_that_nobody_can_call_gives_up_its_databases_until_somebody_can() {
         assert!(node.ready().is_err_and(|error| error.to_string().contains("--advertise")));
         assert_eq!((node.counters().databases_owned, cluster.node(other).ready()), (0, Ok(())));
 
+        node.handle(message::head(&crate::links::PING)).await;
+        for _ in 0..20 {
+            sleep(seconds(1)).await;
+            assert!(node.ready().is_err(), "one stray call is not enough");
+        }
         world.firewalled.lock().clear();
         sleep(seconds(15)).await;
         assert_eq!((node.counters().databases_owned, node.ready()), (1, Ok(())));
         wait
     };
     assert!(worst_of("a writer takes no calls", scenario) <= seconds(30));
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_from_the_coordinator_can_wake_a_database() {
+    worst_of("waking through another member", async |seed| {
+        let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+        let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
+        cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
+        sleep(seconds(90)).await;
+        let holdings = world.store.map().unwrap().epochs[0].holdings.clone();
+        assert!(holdings.iter().all(|holding| matches!(holding, Holding::Dormant(_))));
+        let (coordinator, [a, _]) = (world.coordinator().unwrap().machine, two_others(&cluster));
+        world.cuts.lock().extend([(a, coordinator), (coordinator, a)]);
+        sleep(seconds(12)).await;
+        let (late, sent_at) = (clients.records(30, 64, began), world.elapsed());
+        let stored = clients.try_send(&world.hosts()[a], Signal::Logs, &late).await;
+        assert!(stored.is_ok(), "seed {seed}: {stored:?}");
+        world.elapsed() - sent_at
+    });
 }
