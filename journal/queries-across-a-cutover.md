@@ -50,7 +50,11 @@ to warm a third node first.
 | Warm: CPU | 23 ms | 11 ms |
 
 The price is in the third row: a worker that does not own the files now warms block by block, so a service that is new to it takes
-two rounds and not one. The slowest of the seven cold queries took 1.2 s with either version, for a reason that was not found.
+two rounds and not one.
+
+A large service is in every block, so no filter helps it: 1.2 s cold with either version in that run, and 870 ms in a quieter one,
+where 24 other services took 580 to 670 ms. Blocks of labels are therefore also fetched and decoded on several threads. A cold
+regular expression, which reads them all, went from 754 and 694 ms to 647 and 631, for a tenth more requests.
 
 | The small incident, 1,183 dashboards | 0.1.0 | Now |
 | --- | --- | --- |

@@ -13,6 +13,7 @@ use futures::{
     future::{self, BoxFuture, try_join_all},
     stream,
 };
+use tokio::task::JoinSet;
 use treering_core::{Error, Extent, FileMeta, Files, Key, KeyRange, KeySet, Result, Weigh};
 
 use crate::{
@@ -35,15 +36,20 @@ const STORED_INDEX: u8 = 1;
 const FETCH_BYTES: u64 = 4 << 20;
 const PARALLEL_FETCHES: usize = 48;
 
+/// The blocks of labels that one task fetches and decodes: a few megabytes, and 30 ms of work.
+const TASK_DICTIONARIES: usize = 64;
+
 /// A scan of few series caches the blocks that it opens, packed ones at four times their size,
 /// unless it reads more than this. One retried request can touch a block of every family.
 const MAX_OPENED_BYTES: u64 = 64 << 20;
 
+#[derive(Clone)]
 enum Origin {
     File(Files, Box<FileMeta>),
     Message(Bytes),
 }
 
+#[derive(Clone)]
 pub struct Segment {
     pub index: Arc<Index>,
     origin: Origin,
@@ -155,7 +161,20 @@ impl Segment {
     }
 
     pub async fn dictionaries(&self, extents: &[Extent]) -> Result<Vec<Arc<Dictionary>>> {
-        self.decoded(extents, Dictionary::decode).await
+        if extents.len() <= TASK_DICTIONARIES {
+            return self.decoded(extents, Dictionary::decode).await;
+        }
+        // A set aborts its tasks when the query is dropped.
+        let mut tasks = JoinSet::new();
+        for (rank, extents) in extents.chunks(TASK_DICTIONARIES).enumerate() {
+            let (segment, extents) = (self.clone(), extents.to_vec());
+            tasks.spawn(async move { (rank, segment.decoded(&extents, Dictionary::decode).await) });
+        }
+        let mut decoded = vec![Vec::new(); tasks.len()];
+        while let Some((rank, blocks)) = tasks.join_next().await.transpose()? {
+            decoded[rank] = blocks?;
+        }
+        Ok(decoded.concat())
     }
 
     pub async fn hash_indexes(&self, extents: &[Extent]) -> Result<Vec<Arc<HashIndex>>> {
