@@ -8,11 +8,11 @@
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
 
-use super::{State, past::Question, record::RecordWriter, series_map::UNKNOWN_BITS};
+use super::{State, newcomers::Newcomers, past::Question, series_map::UNKNOWN_BITS};
 use crate::{
     codec::Value,
     histogram::Flat,
-    identity::{family_of, label_hashes, pack_stored},
+    identity::family_of,
     part::{ParsedPart, PartSeries, Row, Sample},
     samples::{Gather, Millis, Samples, Wanted},
     segment::{Scan, Segment},
@@ -128,7 +128,7 @@ fn same(a: &Sample, b: &Sample) -> bool {
 
 /// A part's effect on the table.
 pub struct Admission {
-    pub record: RecordWriter,
+    pub made: Newcomers,
     pub refusals: Refusals,
     /// Some row was judged against a sample that may not be durable yet.
     pub met_unflushed: bool,
@@ -196,15 +196,13 @@ impl State {
         part: &ParsedPart<'_>,
         survey: Survey,
         findings: &Findings,
+        made: Newcomers,
     ) -> Admission {
-        let sent = part.series.iter().filter_map(|series| series.labels);
-        let record = RecordWriter::new(part.rows.len(), sent.map(|(_, text)| text.len()).sum());
         let met_unflushed = !survey.repeats.is_empty();
         let (refusals, positions) = Default::default();
-        let mut out = Admission { record, refusals, met_unflushed, positions };
+        let mut out = Admission { made, refusals, met_unflushed, positions };
         let mut repeats = survey.repeats.into_iter().peekable();
-        let (mut positions, mut doubts, mut scratch) =
-            (survey.positions, Vec::new(), String::new());
+        let (mut positions, mut doubts) = (survey.positions, Vec::new());
         let mut floats = Vec::with_capacity(part.rows.len());
         for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
             if repeats.next_if_eq(&row).is_some() {
@@ -220,7 +218,7 @@ impl State {
                 continue;
             }
             if position.is_none() {
-                *position = self.register(part, *series, time_ms, &mut scratch, &mut out);
+                *position = self.register(part, *series, time_ms, &mut out);
             }
             let Some(position) = *position else { continue };
             let entry = self.registry.map.at(position);
@@ -235,7 +233,7 @@ impl State {
                     self.registry.note_arrival(position);
                 }
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
-                out.record.sample(id, time_ms, sample);
+                out.made.record.sample(id, time_ms, sample);
                 match sample {
                     Sample::Float(value) => floats.push((id, time_ms, *value)),
                     histogram => self.push(id, time_ms, histogram.clone()),
@@ -259,14 +257,13 @@ impl State {
 
     /// Registers the series that a part introduces, as if each had its last sample just before
     /// the database's first time.
-    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, record: &mut RecordWriter) {
-        let (before_ms, mut scratch) = (start_ms.saturating_sub(1), String::new());
+    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, made: &mut Newcomers) {
+        let before_ms = start_ms.saturating_sub(1);
         for &series in &part.introduced {
             let tenant = self.registry.tenant_number(part.tenant);
             if self.registry.map.find(part.series[series as usize].hash).is_none()
                 && self.registry.may_introduce(tenant, self.series_limit)
-                && let Some(position) =
-                    self.add(part, series, tenant, before_ms, &mut scratch, record)
+                && let Some(position) = self.add(part, series, tenant, before_ms, made)
             {
                 self.registry.note_introduced(tenant, position, before_ms);
             }
@@ -279,7 +276,6 @@ impl State {
         part: &ParsedPart<'_>,
         series: u32,
         time_ms: i64,
-        stored: &mut String,
         out: &mut Admission,
     ) -> Option<usize> {
         let (hash, labels) =
@@ -300,7 +296,7 @@ impl State {
             });
             return None;
         }
-        let position = self.add(part, series, tenant, time_ms, stored, &mut out.record);
+        let position = self.add(part, series, tenant, time_ms, &mut out.made);
         if position.is_none() {
             let cause = || "this range has run out of series ids: open a new epoch".to_owned();
             out.refusals.add(Reason::SeriesLimit, 1, cause);
@@ -315,17 +311,13 @@ impl State {
         series: u32,
         tenant: usize,
         time_ms: i64,
-        stored: &mut String,
-        record: &mut RecordWriter,
+        made: &mut Newcomers,
     ) -> Option<usize> {
         let PartSeries { hash, labels, .. } = part.series[series as usize];
-        let (family, packed) = labels?;
-        let id = self.registry.next_id(family)?;
-        stored.clear();
-        pack_stored(stored, part.tenant, packed);
-        self.registry.add(tenant, id, label_hashes(stored), time_ms);
-        let labels = Labels::from_packed(stored);
-        record.series(id, time_ms, &labels);
+        let id = self.registry.next_id(labels?.0)?;
+        let (labels, label_hashes) = made.take(series)?;
+        self.registry.add(tenant, id, label_hashes.iter().copied(), time_ms);
+        made.record.series(id, time_ms, &labels);
         self.labels.push(id, self.staged.next(), time_ms, labels);
         Some(self.registry.map.insert(hash, id, i64::MIN))
     }
@@ -354,7 +346,7 @@ impl State {
                     Some(true) => {}
                     Some(false) => refuse_conflict(&mut out.refusals, time_ms, sample),
                     None => {
-                        out.record.sample(id, time_ms, sample);
+                        out.made.record.sample(id, time_ms, sample);
                         self.push(id, time_ms, sample.clone());
                         self.note_late(id, time_ms);
                         first = Some(sample);

@@ -4,6 +4,7 @@ mod admit;
 mod ending;
 mod head;
 mod introductions;
+mod newcomers;
 mod past;
 mod picks;
 mod record;
@@ -44,6 +45,7 @@ use admit::{Findings, Survey};
 use ending::Ending;
 use head::{Head, RecordNumber, Row, sort_into};
 use introductions::Introductions;
+use newcomers::Newcomers;
 use past::Pasts;
 use picks::Picks;
 use registry::Registry;
@@ -278,7 +280,7 @@ impl SampleTable {
 impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let part = ParsedPart::parse(&part, bounds)?;
-        let mut findings = Findings::default();
+        let (mut findings, made) = (Findings::default(), Newcomers::of(&part));
         let (outcome, appended) = loop {
             let (unread, survey) = {
                 let _appending = self.appending.lock();
@@ -289,8 +291,8 @@ impl Table for SampleTable {
                 }
                 let unread = findings.unread(&state.list, &survey.doubts);
                 if unread.is_empty() && survey.questions.is_empty() {
-                    let mut admitted = state.admit(&part, survey, &findings);
-                    state.welcome(&part, bounds.time.start.millis(), &mut admitted.record);
+                    let mut admitted = state.admit(&part, survey, &findings, made);
+                    state.welcome(&part, bounds.time.start.millis(), &mut admitted.made);
                     let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
                     let State { introductions, registry, .. } = &mut *state;
                     let introduce =
@@ -299,13 +301,13 @@ impl Table for SampleTable {
                     let outcome = Outcome { refusals, introduce, incomplete: Vec::new() };
                     // An empty record is how a repeat waits for its original.
                     let must_wait = admitted.met_unflushed && state.staged != self.durable();
-                    if admitted.record.is_empty() && !must_wait {
+                    if admitted.made.record.is_empty() && !must_wait {
                         break (outcome, None);
                     }
                     state.staged = state.staged.next();
                     self.staged.store(state.staged.0, Ordering::Release);
                     drop(state);
-                    break (outcome, Some(log.append(admitted.record.finish())));
+                    break (outcome, Some(log.append(admitted.made.record.finish())));
                 }
                 (unread, survey)
             };

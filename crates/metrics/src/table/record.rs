@@ -34,6 +34,11 @@ pub struct RecordWriter {
 impl RecordWriter {
     pub fn new(rows: usize, label_bytes: usize) -> Self {
         let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + label_bytes * 9 / 8 + 32);
+        if label_bytes > 0 {
+            // Touches its pages now, while no lock is held.
+            out.resize(out.capacity(), PLAIN);
+            std::hint::black_box(&mut out).clear();
+        }
         out.push(PLAIN);
         Self { out, predictor: Predictor::default() }
     }
