@@ -3,7 +3,11 @@
 //! Records queue until the next tick, and then go out as one slot while earlier slots may still
 //! be in flight. Slots are applied and acknowledged strictly in order.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -34,9 +38,13 @@ pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// takes no more of a signal, so that the backlog of an outage does not become one huge object.
 const FULL_SLOT_BYTES: usize = 8 << 20;
 
-/// A log that carries this much, as in a surge, ticks twice as often. Its slots' transfer would
-/// otherwise show in acknowledgments, and its PUTs for each byte stay few.
-const BUSY_BYTES_PER_SECOND: u64 = 12 << 20;
+/// An epoch's slots all leave at once, and a request waits for the slowest. So when its logs carry
+/// this much between them, as in a surge, they tick twice as often.
+const BUSY_BYTES_PER_SECOND: u64 = 144 << 20;
+/// A narrower epoch counts as this wide, since then each writer's own link is the limit.
+const LEAST_RANGES: usize = 12;
+/// A record that is yet to be compressed counts as this many times smaller.
+const USUAL_SHRINKAGE: usize = 4;
 
 /// Writes are refused while a slot has been in flight this long and this many bytes wait with
 /// it. Otherwise every write would outwait its sender, and the log would carry only retries.
@@ -45,12 +53,19 @@ const BEHIND_BYTES: usize = 32 << 20;
 
 type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
 
+struct Queued {
+    record: Bytes,
+    /// Filled by whoever first needs it, so that no table compresses while it holds a lock.
+    packed: Arc<OnceLock<Packed>>,
+    /// About what it will take in its slot.
+    bytes: usize,
+    waiter: oneshot::Sender<Result<Bytes>>,
+}
+
 #[derive(Default)]
 pub(super) struct Queue {
-    records: Records,
-    packed: Records<Packed>,
-    waiters: Waiters,
-    /// Of `packed`.
+    queued: Records<Queued>,
+    /// Of `queued`.
     bytes: usize,
     /// When each slot that is not yet stored left, and its size, oldest first.
     in_flight: VecDeque<(Duration, usize)>,
@@ -74,20 +89,17 @@ impl Queue {
     }
 
     /// Takes the next slot's records from the front.
-    fn take_slot(&mut self, now: Duration) -> (Records, Records<Packed>, Waiters) {
-        let (mut slot, waiting_bytes) =
-            (<(Records, Records<Packed>, Waiters)>::default(), self.bytes);
-        for (signal, records) in self.packed.iter_mut().enumerate() {
+    fn take_slot(&mut self, now: Duration) -> Records<Queued> {
+        let waiting_bytes = self.bytes;
+        let slot = self.queued.each_mut().map(|records| {
             let (mut count, mut bytes) = (0, 0);
             while count < records.len() && bytes < FULL_SLOT_BYTES {
-                bytes += weight(&records[count].bytes) as usize;
+                bytes += records[count].bytes;
                 count += 1;
             }
             self.bytes -= bytes;
-            slot.0[signal] = self.records[signal].drain(..count).collect();
-            slot.1[signal] = records.drain(..count).collect();
-            slot.2[signal] = self.waiters[signal].drain(..count).collect();
-        }
+            records.drain(..count).collect()
+        });
         self.in_flight.push_back((now, waiting_bytes - self.bytes));
         slot
     }
@@ -104,24 +116,31 @@ pub(super) struct Appender<'a> {
 
 impl Log for Appender<'_> {
     fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
-        let packed = match self.packed.is_compressed {
-            true if std::ptr::eq(&*record, &*self.part) => self.packed.clone(),
-            true => Packed::compressed(&record),
-            false => Packed::plain(record.clone()),
+        let ready = match self.packed.is_compressed {
+            true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
+            false => Some(Packed::plain(record.clone())),
         };
+        let bytes = match &ready {
+            Some(packed) => weight(&packed.bytes) as usize,
+            None => (weight(&record) as usize).div_ceil(USUAL_SHRINKAGE),
+        };
+        let packed = Arc::new(ready.map_or_else(OnceLock::new, OnceLock::from));
         let (waiter, applied) = oneshot::channel();
+        let queued = Queued { record: record.clone(), packed: packed.clone(), bytes, waiter };
         self.database.queue.update_quietly_unless(|queue| {
             let was_empty = queue.bytes == 0;
             if !queue.closed {
-                queue.bytes += weight(&packed.bytes) as usize;
-                queue.packed[self.signal as usize].push(packed);
-                queue.records[self.signal as usize].push(record);
-                queue.waiters[self.signal as usize].push(waiter);
+                queue.bytes += bytes;
+                queue.queued[self.signal as usize].push(queued);
             }
             was_empty || queue.bytes >= FULL_SLOT_BYTES
         });
         let target = self.database.target;
-        applied.map(move |result| result.unwrap_or_else(|_| Err(super::moved(target)))).boxed()
+        Box::pin(async move {
+            packed.get_or_init(|| Packed::compressed(&record));
+            drop((packed, record));
+            applied.await.unwrap_or_else(|_| Err(super::moved(target)))
+        })
     }
 }
 
@@ -145,18 +164,29 @@ impl Database {
     }
 
     async fn send_slots(self: Arc<Self>, flights: mpsc::Sender<Flight>) -> Result<()> {
-        let mut carried = Rate::default();
+        let (mut carried, map) = (Rate::<3>::default(), self.cx.view.map());
+        let epoch = map.epochs.iter().find(|epoch| epoch.id == self.target.database.epoch);
+        let ranges = epoch.map_or(0, |epoch| epoch.firsts.len()).max(LEAST_RANGES) as u64;
+        drop(map);
         for slot in 0.. {
             self.queue.until(|queue| queue.bytes > 0 || queue.closed).await;
             let urgent = self.queue.until(|queue| queue.bytes >= FULL_SLOT_BYTES || queue.closed);
-            let is_busy = carried.per_second(self.cx.now()) >= BUSY_BYTES_PER_SECOND;
+            let is_busy = carried.per_second(self.cx.now()) * ranges >= BUSY_BYTES_PER_SECOND;
             self.queue.update(|queue| queue.is_busy = is_busy);
             let _ = timeout(self.until_tick(), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
-            let (records, packed, waiters) =
-                self.queue.update(|queue| queue.take_slot(self.cx.now()));
-            if records.iter().all(Vec::is_empty) {
+            let queued = self.queue.update(|queue| queue.take_slot(self.cx.now()));
+            if queued.iter().all(Vec::is_empty) {
                 break;
+            }
+            let (mut records, mut packed, mut waiters) =
+                <(Records, Records<Packed>, Waiters)>::default();
+            for (signal, queued) in queued.into_iter().enumerate() {
+                for Queued { record, packed: cell, waiter, .. } in queued {
+                    packed[signal].push(cell.get_or_init(|| Packed::compressed(&record)).clone());
+                    records[signal].push(record);
+                    waiters[signal].push(waiter);
+                }
             }
             carried.add(packed.iter().flatten().map(|p| weight(&p.bytes)).sum(), self.cx.now());
             let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, packed));

@@ -7,7 +7,6 @@ use treering_core::{Error, Headroom, Result, Signal};
 
 /// A part on its way to the log is held as it came, as a record, and in the HTTP client.
 const PART_COPIES: u64 = 2;
-const RATE_MEMORY_SECONDS: f64 = 20.0;
 /// Tenants that have gone quiet are forgotten this often.
 const FORGET_EVERY: Duration = Duration::from_secs(60);
 
@@ -122,14 +121,14 @@ impl Drop for Admitted {
 
 /// A rate, averaged with exponential decay.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Rate {
+pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
     per_second: f64,
     at: Duration,
 }
 
-impl Rate {
+impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
     pub fn add(&mut self, amount: u64, now: Duration) {
-        self.per_second = self.decayed(now) + amount as f64 / RATE_MEMORY_SECONDS;
+        self.per_second = self.decayed(now) + amount as f64 / f64::from(MEMORY_SECONDS);
         self.at = now;
     }
 
@@ -138,7 +137,8 @@ impl Rate {
     }
 
     fn decayed(&self, now: Duration) -> f64 {
-        self.per_second * (-now.saturating_sub(self.at).as_secs_f64() / RATE_MEMORY_SECONDS).exp()
+        self.per_second
+            * (-now.saturating_sub(self.at).as_secs_f64() / f64::from(MEMORY_SECONDS)).exp()
     }
 }
 
