@@ -17,7 +17,7 @@ fn seconds(range: Range<i64>) -> Range<i64> {
 }
 
 fn world() -> World {
-    let surge = Some(Surge { ramp_ns: seconds(60..120), factor: 3 });
+    let surge = Some(Surge { ramp_ns: seconds(60..120), factor: 3, fall_ns: None });
     World::new(Spec { pod_lifetime_ns: 900 * SECOND_NS, surge, ..Spec::larkspur(0.001, START_NS) })
 }
 
@@ -43,6 +43,26 @@ fn rates_match_the_spec_and_triple_in_a_surge() {
             let ratio = records(&world, encoding, window) as f64 / 60.0 / rate / factor;
             assert!((0.9..1.1).contains(&ratio), "{encoding:?} at {factor}: {ratio}");
         }
+    }
+}
+
+#[test]
+fn a_fall_changes_nothing_before_it_and_leaves_only_the_usual_pods() {
+    let (lasting, mut spec) = (world(), world().spec);
+    spec.surge.as_mut().unwrap().fall_ns = Some(seconds(150..170));
+    let calming = World::new(spec.clone());
+    let usual = World::new(Spec { surge: None, ..spec });
+    for encoding in [Encoding::RemoteWrite1, Encoding::LokiPush, Encoding::OtlpTraces] {
+        let bodies = |world, window| -> Vec<_> {
+            encode(world, encoding, seconds(window)).into_iter().map(|sent| sent.body).collect()
+        };
+        assert!(bodies(&calming, 110..140) == bodies(&lasting, 110..140), "{encoding:?}");
+        assert!(bodies(&calming, 170..200) == bodies(&usual, 170..200), "{encoding:?}");
+        let falling = |world| records(world, encoding, 150..170);
+        let ratio = falling(&calming) as f64 / falling(&usual) as f64;
+        assert!((1.5..2.5).contains(&ratio), "{encoding:?}: {ratio}");
+        let parts = (150..170).map(|second| records(&calming, encoding, second..second + 1));
+        assert_eq!(parts.sum::<usize>(), falling(&calming), "{encoding:?}");
     }
 }
 

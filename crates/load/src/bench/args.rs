@@ -93,6 +93,9 @@ pub struct Args {
     /// The time that the incident takes to reach its peak
     #[arg(long, default_value = "2m", value_parser = humantime::parse_duration, help_heading = "Data")]
     pub ramp: Duration,
+    /// End the incident this long after the start. The load falls back to the usual over 20 s
+    #[arg(long, value_name = "AFTER", requires = "incident", value_parser = humantime::parse_duration, help_heading = "Data")]
+    pub calm_at: Option<Duration>,
     /// A pod's typical life [default: 4h; with --backfill, a quarter of the duration]
     #[arg(long, value_parser = humantime::parse_duration, help_heading = "Data")]
     pub pod_lifetime: Option<Duration>,
@@ -206,6 +209,7 @@ struct Cluster {
     nodes: Vec<Process>,
 }
 
+const FALL_NS: i64 = 20 * SECOND_NS;
 const LONGEST: Duration = Duration::from_secs(3650 * 86_400);
 
 impl Args {
@@ -217,12 +221,17 @@ impl Args {
             Some(self.duration),
             Some(self.ramp),
             self.incident,
+            self.calm_at,
             self.pod_lifetime,
             self.dashboard_lag,
         ];
         ensure!(
             times.into_iter().flatten().all(|time| time <= LONGEST),
             "no time may be longer than ten years"
+        );
+        ensure!(
+            self.calm_at.zip(self.incident).is_none_or(|(calm, surge)| calm >= surge + self.ramp),
+            "--calm-at must not be before the peak, which is at --incident plus --ramp"
         );
         ensure!(
             self.start
@@ -312,7 +321,9 @@ impl Args {
             self.pod_lifetime.map_or(spec.pod_lifetime_ns, |life| life.as_nanos() as i64);
         spec.surge = self.incident.map(|after| {
             let surge_ns = start_ns + after.as_nanos() as i64;
-            Surge { ramp_ns: surge_ns..surge_ns + self.ramp.as_nanos() as i64, factor: 3 }
+            let calm_ns = self.calm_at.map(|after| start_ns + after.as_nanos() as i64);
+            let fall_ns = calm_ns.map(|calm_ns| calm_ns..calm_ns + FALL_NS);
+            Surge { ramp_ns: surge_ns..surge_ns + self.ramp.as_nanos() as i64, factor: 3, fall_ns }
         });
         spec
     }
@@ -328,6 +339,7 @@ impl Args {
             signals: self.signals.clone(),
             scale: self.scale,
             surge: spec.surge.clone().map(|surge| (surge.ramp_ns, surge.factor)),
+            fall_ns: spec.surge.clone().and_then(|surge| surge.fall_ns),
             on_schedule: !self.flat_out,
             thinned: !self.backfill.is_empty(),
             dollars_per_gb: if on_disk { DOLLARS_PER_DISK_GB } else { DOLLARS_PER_BUCKET_GB },

@@ -23,6 +23,8 @@ pub struct Run {
     pub scale: f64,
     /// When the load grows, and to how many times the usual.
     pub surge: Option<(Range<i64>, usize)>,
+    /// When it falls back to the usual.
+    pub fall_ns: Option<Range<i64>>,
     pub on_schedule: bool,
     pub thinned: bool,
     pub dollars_per_gb: f64,

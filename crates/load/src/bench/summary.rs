@@ -300,14 +300,18 @@ impl Stretch<'_> {
         self.add(report, "store", figures);
     }
 
-    /// The share of Larkspur's series that were active by the end.
+    /// The share of Larkspur's series that were being sent at the busiest moment.
     fn peak_scale(&self) -> f64 {
         let run = &self.record.run;
         let end_ns = self.unix_s.end.saturating_mul(SECOND_NS).min(run.data_ns.end);
+        let start_ns = self.unix_s.start.saturating_mul(SECOND_NS).max(run.data_ns.start);
+        let along = |times_ns: &Range<i64>, time_ns: i64| {
+            let length_ns = (times_ns.end - times_ns.start).max(1);
+            ((time_ns - times_ns.start) as f64 / length_ns as f64).clamp(0.0, 1.0)
+        };
+        let fallen = run.fall_ns.as_ref().map_or(0.0, |fall_ns| along(fall_ns, start_ns));
         let growth = run.surge.as_ref().map_or(0.0, |(ramp_ns, factor)| {
-            let along =
-                (end_ns - ramp_ns.start) as f64 / (ramp_ns.end - ramp_ns.start).max(1) as f64;
-            along.clamp(0.0, 1.0) * (*factor as f64 - 1.0)
+            (along(ramp_ns, end_ns) - fallen) * (*factor as f64 - 1.0)
         });
         run.scale * (1.0 + growth)
     }

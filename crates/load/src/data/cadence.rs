@@ -8,16 +8,19 @@ use super::Random;
 #[derive(Clone, Copy, Debug)]
 pub struct Cadence {
     pub(super) start_ns: i64,
+    /// No record falls at or after this.
+    pub(super) end_ns: i64,
     pub(super) period_ns: i64,
     pub(super) random: Random,
 }
 
 impl Cadence {
-    pub(super) fn new(start_ns: i64, per_second: f64, random: Random) -> Self {
+    pub(super) fn new(life_ns: Range<i64>, per_second: f64, random: Random) -> Self {
+        let Range { start: start_ns, end: end_ns } = life_ns;
         // A rate of zero puts the first record decades ahead.
         let period_ns = (1e9 / per_second).clamp(1.0, 1e18) as i64;
         let start_ns = if per_second > 0.0 { start_ns } else { start_ns + period_ns };
-        Self { start_ns, period_ns, random }
+        Self { start_ns, end_ns, period_ns, random }
     }
 
     pub fn time_ns(&self, number: u64) -> i64 {
@@ -32,6 +35,7 @@ impl Cadence {
     }
 
     pub(super) fn count_before(&self, time_ns: i64) -> u64 {
+        let time_ns = time_ns.min(self.end_ns);
         let period = ((time_ns - self.start_ns).max(0) / self.period_ns) as u64;
         period + u64::from(self.time_ns(period) < time_ns)
     }

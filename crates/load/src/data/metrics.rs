@@ -156,7 +156,7 @@ impl World {
     fn first_scrape_ns(&self, slot: usize) -> i64 {
         let (interval_ns, pods) = (self.spec.scrape_interval_ns, self.spec.pods);
         let phase_ns = interval_ns / pods as i64 * (slot % pods) as i64;
-        let start_ns = self.slots[slot].start_ns;
+        let start_ns = self.slots[slot].life_ns.start;
         start_ns + (self.spec.start_ns + phase_ns - start_ns).rem_euclid(interval_ns)
     }
 
@@ -172,6 +172,7 @@ impl World {
     /// The numbers of a slot's scrapes in a window.
     pub fn scrapes(&self, slot: usize, window_ns: &Range<i64>) -> Range<u64> {
         let count_before = |time_ns: i64| {
+            let time_ns = time_ns.min(self.slots[slot].life_ns.end);
             let latest = ((time_ns - self.first_scrape_ns(slot)).max(0)
                 / self.spec.scrape_interval_ns) as u64;
             latest + u64::from(self.scrape_time_ms(slot, latest) * MILLISECOND_NS < time_ns)

@@ -100,8 +100,9 @@ impl Walk<'_> {
 
     fn choose_slot(&mut self, service: usize, time_ns: i64) -> usize {
         let slots = &self.world.services[service].slots;
-        let started = slots.partition_point(|&slot| self.world.slots[slot].start_ns <= time_ns);
-        self.connections.at(service as u64).at(self.random.below(2)).pick(&slots[..started])
+        let running =
+            slots.partition_point(|&slot| self.world.slots[slot].life_ns.contains(&time_ns));
+        self.connections.at(service as u64).at(self.random.below(2)).pick(&slots[..running])
     }
 
     /// Adds the span that serves `caller`'s request, and all below it. Returns that span.

@@ -28,10 +28,24 @@ pub struct Spec {
 }
 
 /// New pods and lanes join at an even pace, until there are `factor` times as many.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Surge {
     pub ramp_ns: Range<i64>,
     pub factor: usize,
+    /// When they leave again, at an even pace and the newest first.
+    pub fall_ns: Option<Range<i64>>,
+}
+
+/// Record files name their run by this text, so it leaves out a fall that there is not.
+impl std::fmt::Debug for Surge {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let mut text = formatter.debug_struct("Surge");
+        text.field("ramp_ns", &self.ramp_ns).field("factor", &self.factor);
+        if let Some(fall_ns) = &self.fall_ns {
+            text.field("fall_ns", fall_ns);
+        }
+        text.finish()
+    }
 }
 
 impl Spec {
@@ -49,15 +63,19 @@ impl Spec {
         }
     }
 
-    /// When each of the `usual` pods or lanes starts, and then each that the surge adds.
-    fn starts_ns(&self, usual: usize) -> impl Iterator<Item = i64> {
-        let surge = self.surge.iter().flat_map(move |Surge { ramp_ns, factor }| {
+    /// When each of the `usual` pods or lanes runs, and then each that the surge adds.
+    fn lives_ns(&self, usual: usize) -> impl Iterator<Item = Range<i64>> {
+        let surge = self.surge.iter().flat_map(move |Surge { ramp_ns, factor, fall_ns }| {
             let added = usual * factor.saturating_sub(1);
+            let along = move |times_ns: &Range<i64>, index: usize| {
+                times_ns.start + (times_ns.end - times_ns.start) / added as i64 * index as i64
+            };
             (0..added).map(move |index| {
-                ramp_ns.start + (ramp_ns.end - ramp_ns.start) / added as i64 * index as i64
+                let end_ns = fall_ns.as_ref().map(|fall_ns| along(fall_ns, added - index));
+                along(ramp_ns, index)..end_ns.unwrap_or(i64::MAX)
             })
         });
-        std::iter::repeat_n(self.start_ns, usual).chain(surge)
+        std::iter::repeat_n(self.start_ns..i64::MAX, usual).chain(surge)
     }
 }
 
@@ -66,7 +84,7 @@ pub struct Service {
     pub namespace: String,
     /// The `job` label, as OTLP's translation would make it.
     pub job: String,
-    /// The slots that run it, in the order in which they start.
+    /// The slots that run it, in the order in which they start. The last to start is the first to end.
     pub slots: Vec<usize>,
     pub(super) noun: &'static str,
     /// Method and path template.
@@ -118,7 +136,7 @@ impl Service {
 pub(super) struct Slot {
     pub service: usize,
     pub lines: Cadence,
-    pub start_ns: i64,
+    pub life_ns: Range<i64>,
 }
 
 pub(super) struct Lane {
@@ -178,11 +196,14 @@ impl World {
                 * self.random.at(4).at((slot % usual) as u64).spread(0.3)
         };
         let total: f64 = (0..usual).map(chattiness).sum();
-        let slots = self.spec.starts_ns(usual).enumerate().map(|(slot, start_ns)| {
+        let slots = self.spec.lives_ns(usual).enumerate().map(|(slot, life_ns)| {
             let rate = self.spec.lines_per_second * chattiness(slot) / total;
-            let lines =
-                Cadence::new(start_ns, rate, self.random.at(5).at(start_ns as u64).at(slot as u64));
-            Slot { service: service_of(slot), lines, start_ns }
+            let lines = Cadence::new(
+                life_ns.clone(),
+                rate,
+                self.random.at(5).at(life_ns.start as u64).at(slot as u64),
+            );
+            Slot { service: service_of(slot), lines, life_ns }
         });
         self.slots = slots.collect();
         for (index, slot) in self.slots.iter().enumerate() {
@@ -191,7 +212,7 @@ impl World {
     }
 
     fn add_lanes(&mut self) {
-        for (lane, start_ns) in self.spec.starts_ns(self.usual_lanes).enumerate() {
+        for (lane, life_ns) in self.spec.lives_ns(self.usual_lanes).enumerate() {
             let service = self
                 .random
                 .at(6)
@@ -200,9 +221,9 @@ impl World {
             self.lanes.push(Lane {
                 service,
                 traces: Cadence::new(
-                    start_ns,
+                    life_ns.clone(),
                     1.0,
-                    self.random.at(7).at(start_ns as u64).at(lane as u64),
+                    self.random.at(7).at(life_ns.start as u64).at(lane as u64),
                 ),
             });
             if lane < self.usual_lanes {
@@ -218,7 +239,7 @@ impl World {
             / spans.len() as f64
             / self.usual_lanes as f64;
         for Lane { traces, .. } in &mut self.lanes {
-            *traces = Cadence::new(traces.start_ns, rate, traces.random);
+            *traces = Cadence::new(traces.start_ns..traces.end_ns, rate, traces.random);
         }
     }
 
