@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, HTTP, eventually, now_millis, only_value},
-    senders::{deliver, loki_push, nanos, remote_write, series},
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
 const MEMORY: (&str, &str) = ("TREERING_MEMORY", "512MiB");
@@ -169,6 +169,11 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
             scope.spawn(move || {
                 write(part * SERIES / 10..(part + 1) * SERIES / 10, millis);
                 assert_eq!(deliver(push(url, "heavy", part, 40_000, millis)).0, 204);
+                for first in (part * 10_000..).step_by(2000).take(5) {
+                    let spans = (first..first + 2000).map(|trace| span("s", trace + 1, millis));
+                    let request = otlp_spans(url, spans.collect());
+                    assert_eq!(deliver(request.header("x-scope-orgid", "heavy")).0, 200);
+                }
             });
         }
     });
@@ -183,7 +188,17 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
         ("/api/v1/label/id/values", "match[]", all.to_owned()),
         ("/loki/api/v1/query_range", "query", format!(r#"{streams} | logfmt | a="b""#)),
         ("/loki/api/v1/query_range", "query", streams.to_owned()),
+        ("/api/metrics/query", "q", "{ } | count_over_time() by (trace:id)".to_owned()),
+        ("/api/v2/search/tag/trace:id/values", "q", "{ }".to_owned()),
     ];
+    // Each reply is far more than the kernel's buffers take.
+    let large = [("match[]", r#"{__name__=~"m[1-6]."}"#)];
+    let ask =
+        || HTTP.get(format!("{url}/api/v1/series")).query(&large).header("x-scope-orgid", "heavy");
+    assert_eq!(deliver(ask()).0, 200);
+    let unread = (0..40).map(|_| ask().send().unwrap());
+    drop(unread.take_while(|response| response.status() == 200).collect::<Vec<_>>());
+
     let until = Instant::now() + Duration::from_secs(12);
     thread::scope(|scope| {
         for (client, (path, name, text)) in heavy.iter().cycle().take(64).enumerate() {
