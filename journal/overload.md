@@ -52,7 +52,8 @@ With 64 clients looping queries over everything, a shared pool let none finish: 
 all failed. What they held uncounted used up the headroom, and writes waited up to 9.8 s. Now a task gives way first, and
 one that was short of memory runs again in its turn. Some now finish, but the longest write still took from
 2.2 to 14.7 s over four runs, and three of those passed the memory limit by up to 13%. Stopping tasks from a timer did not
-end that. It is PromQL: with only lines and spans the peak is 636 MiB, and with only samples 1,042.
+end that. It is PromQL: with only lines and spans the peak is 636 MiB, and with only samples 1,042. [resident-memory.md](resident-memory.md) has
+the causes, and the allocator settings that replaced the ones above.
 
 ## A wrong guess
 
