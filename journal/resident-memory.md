@@ -54,8 +54,8 @@ and about equal memory now that pages seldom go back. Small pages stay, because 
 
 ## Goodput of samples
 
-The earlier 82% compared runs made at different times. On the same cores at once, overload kept 94, 83, 84 and 90% of
-the peak rate for each CPU-second, in four runs. A profile puts most of the loss in the socket threads, at about 150 µs for each refusal, three
+The earlier 82% compared runs made at different times. On the same cores at once, overload kept 94, 83, 84, 90 and 83% of
+the peak rate for each CPU-second, in five runs. A profile puts most of the loss in the socket threads, at about 150 µs for each refusal, three
 quarters of it in the kernel: a refused body must still be received, and there are two or three refusals for each success.
 
 Delaying each refusal to 4 s cut their number by 58% for each CPU-second, and gained nothing (87% against 90%). Queueing requests
