@@ -187,3 +187,21 @@ async fn a_query_moves_on_from_a_gateway_that_freezes_and_says_so() {
     assert_eq!((error.as_str(), &audit["right"]), ("", &51.into()));
     assert!(audit["moved_on"].as_u64() >= Some(1) && audit["ms"]["max"].as_f64() >= Some(1000.0));
 }
+
+#[tokio::test]
+async fn the_audit_waits_out_a_busy_node_and_counts_each_repeat() {
+    let refusals = Arc::new(AtomicU64::new(0));
+    let answer = async move |uri: axum::http::Uri| {
+        let is_busy = uri.path().ends_with("/query") && refusals.fetch_add(1, Relaxed) < 3;
+        (if is_busy { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK }, "{}")
+    };
+    let url = serve(Router::new().route("/{*path}", get(answer))).await;
+    // At this scale there are no lines, so empty answers are right.
+    let flags = "--steps audit --signals logs --scale 1e-9 --start 2026-01-01T00:00:00Z";
+    let (figures, error) = bench(&format!("{flags} --url {url}")).await;
+    let audit = &figures["audit of lines"];
+    assert_eq!(
+        (error.as_str(), &audit["right"], &audit["asked_again"]),
+        ("", &51.into(), &3.into())
+    );
+}

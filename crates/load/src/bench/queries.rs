@@ -1,7 +1,7 @@
 //! Asks the checked questions: dashboards while data is sent, then the audit and the timed suite.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::StreamExt;
@@ -19,10 +19,15 @@ use super::report::Report;
 use crate::check::{self, Ask, DASHBOARD, Question, SUITE, Scope, Verdict};
 use crate::data::{Random, SECOND_NS, Signal, now_ns};
 use crate::send::{Latencies, Sender};
+use crate::target::Pool;
 
 const DASHBOARD_WINDOW_NS: i64 = 300 * SECOND_NS;
 const AUDIT_QUERIES_PER_ADDRESS: usize = 2;
 const FEWEST_AUDIT_QUERIES: usize = 4;
+const BACK_OFF_S: [u64; 6] = [1, 2, 4, 8, 16, 32];
+/// A query that runs out of time gets a 503 too, and is not worth many tries.
+const PATIENCE: Duration = Duration::from_secs(100);
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Verdicts {
@@ -88,6 +93,25 @@ impl Verdicts {
 
 async fn prepare(mut scope: Scope, ask: Ask) -> Question {
     spawn_blocking(move || ask(&mut scope)).await.expect("preparing a question cannot fail")
+}
+
+/// Asks again after each pause while the answer is a 503. Returns the last answer, and how often it asked again.
+async fn ask_patiently(
+    question: &Question,
+    pool: &Pool,
+    pauses_s: &[u64],
+) -> ((Duration, Verdict), u64) {
+    let began = Instant::now();
+    let (mut answer, mut repeats) = (question.ask(pool).await, 0);
+    for &pause_s in pauses_s {
+        let is_busy = matches!(&answer.1, Verdict::Failed(problem) if problem.starts_with("503"));
+        if !is_busy || began.elapsed() > PATIENCE {
+            break;
+        }
+        tokio::time::sleep(Duration::from_secs(pause_s)).await;
+        (answer, repeats) = (question.ask(pool).await, repeats + 1);
+    }
+    (answer, repeats)
 }
 
 impl Bench {
@@ -173,18 +197,51 @@ impl Bench {
         let in_flight = self.args.audit_in_flight.map_or(usual, |count| count as usize);
         let expected = questions.iter().map(|question| question.counts).sum();
         let (mut audit, mut left) = (Audit { expected, ..Audit::default() }, questions);
+        let (began, mut to_ask) = (Instant::now(), left.len());
+        let say = |audit: &Audit, to_ask| {
+            eprintln!(
+                "audit of {}: {} of {to_ask} queries done, {} of {expected} found, {} asked again, {:.0} s",
+                signal.records(),
+                audit.verdicts.latencies.count(),
+                audit.found_exactly,
+                audit.asked_again,
+                began.elapsed().as_secs_f64()
+            );
+        };
+        let mut progress = tokio::time::interval(PROGRESS_EVERY);
         // A busy node may refuse a query, so those that fail get a second turn, alone. A wrong answer never does.
-        for (in_flight, is_last_turn) in [(in_flight.div_ceil(parts), false), (1, true)] {
+        // One that fails again is replaced by its pieces, if it has any, and they get the same two turns.
+        let turns = [(in_flight.div_ceil(parts), false), (1, true)];
+        for (in_flight, is_second_turn) in turns.repeat(2) {
             let asked = std::mem::take(&mut left).into_iter().map(|question| {
                 let pool = pool.clone();
-                tokio::spawn(async move { (question.ask(&pool).await, question) })
+                let pauses_s = if is_second_turn { &BACK_OFF_S[..] } else { &[] };
+                tokio::spawn(
+                    async move { (ask_patiently(&question, &pool, pauses_s).await, question) },
+                )
             });
             let mut answers = futures::stream::iter(asked).buffer_unordered(in_flight);
-            while let Some((answer, question)) = answers.next().await.transpose()? {
-                match answer.1 {
-                    Verdict::Failed(_) if !is_last_turn => {
+            loop {
+                let next = tokio::select! {
+                    next = answers.next() => next.transpose()?,
+                    _ = progress.tick() => {
+                        say(&audit, to_ask);
+                        continue;
+                    }
+                };
+                let Some(((answer, repeats), question)) = next else { break };
+                audit.asked_again += repeats;
+                match &answer.1 {
+                    Verdict::Failed(_) if !is_second_turn => {
                         audit.asked_again += 1;
                         left.push(question);
+                        continue;
+                    }
+                    Verdict::Failed(problem) if !question.pieces.is_empty() => {
+                        eprintln!("asking in {} pieces after: {problem}", question.pieces.len());
+                        audit.asked_in_pieces += 1;
+                        to_ask += question.pieces.len() - 1;
+                        left.extend(question.pieces);
                         continue;
                     }
                     Verdict::Right { .. } => audit.found_exactly += question.counts,

@@ -119,6 +119,8 @@ pub struct Audit {
     pub found_exactly: u64,
     /// Queries that got an error while many were in flight.
     pub asked_again: u64,
+    #[serde(default)]
+    pub asked_in_pieces: u64,
     pub seconds: f64,
     pub verdicts: Verdicts,
 }
@@ -258,6 +260,7 @@ impl Record {
                 sum.expected += audit.expected;
                 sum.found_exactly += audit.found_exactly;
                 sum.asked_again += audit.asked_again;
+                sum.asked_in_pieces += audit.asked_in_pieces;
                 sum.seconds = sum.seconds.max(audit.seconds);
                 sum.verdicts.add(&audit.verdicts);
             }

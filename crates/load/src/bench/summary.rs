@@ -129,6 +129,7 @@ impl Record {
             "expected": audit.expected,
             "found_exactly": audit.found_exactly,
             "asked_again": (audit.asked_again > 0).then_some(audit.asked_again),
+            "asked_in_pieces": (audit.asked_in_pieces > 0).then_some(audit.asked_in_pieces),
             "parts": (parts.of > 1).then(|| format!("{} of {}", parts.numbers.len(), parts.of)),
             "seconds": audit.seconds,
         });

@@ -1,5 +1,6 @@
 //! PromQL questions. They select by `job` and `instance`, which remote write and OTLP give alike.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -20,6 +21,8 @@ const LAST_DIGITS: f64 = 1e-13;
 const SAMPLES_PER_COUNT: usize = 20_000_000;
 /// And at most this many series, unless one service has more even in one bucket of a histogram.
 const SERIES_PER_COUNT: usize = 280_000;
+/// Treering streams a count, so only its time limit bounds the samples.
+const SAMPLES_PER_WHOLE_COUNT: usize = 1_000_000_000;
 
 /// A function of one series over a window: it gets the series' samples, as milliseconds and values, and those of them in it.
 type OverTime = fn(&[(i64, f64)], Range<usize>, Range<i64>) -> Option<f64>;
@@ -394,39 +397,80 @@ struct Counted {
 pub fn count_all(scope: &Scope, part: Part) -> Vec<Question> {
     let world = &scope.world;
     let metrics = (0..SERIES_PER_POD).into_group_map_by(|&index| world.series(0, index).name);
-    let mut counts = Vec::new();
-    for indexes in metrics.into_values().sorted() {
-        let everyone = 0..world.services.len();
-        let has_one_name =
-            everyone.clone().map(|service| world.series(service, indexes[0]).name).all_equal();
-        let groups = match has_one_name && world.slot_count() * indexes.len() <= SERIES_PER_COUNT {
-            true => vec![everyone],
-            false => scope.service_groups(SERIES_PER_COUNT / indexes.len()),
+    // The largest come first, so that none of them runs alone at the end.
+    let metrics =
+        metrics.into_values().sorted_by_key(|indexes| (Reverse(indexes.len()), indexes[0]));
+    if scope.product != Product::Treering {
+        let counts = metrics.flat_map(|indexes| in_pieces(scope, &indexes));
+        return count_each(scope, part.share(counts).collect());
+    }
+    // Treering stores a name's series together, so each piece of a metric would read all of its blocks again.
+    let wholes = metrics.flat_map(|indexes| {
+        let scrapes = (SAMPLES_PER_WHOLE_COUNT / (world.slot_count() * indexes.len())) as i64;
+        let slices = scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns));
+        slices.map(move |slice_ns| (indexes.clone(), slice_ns))
+    });
+    let ask = |(indexes, slice_ns): (Vec<usize>, Range<i64>)| {
+        let whole = Counted { services: 0..world.services.len(), indexes, le: None, slice_ns };
+        let pieces = Some(smaller(scope, &whole)).filter(|pieces| pieces.len() > 1);
+        Question { pieces: count_each(scope, pieces.unwrap_or_default()), ..count(scope, whole) }
+    };
+    part.share(wholes).collect_vec().into_par_iter().map(ask).collect()
+}
+
+/// Pieces for a node with little memory. Each reads the name's blocks again, so a histogram is cut only by bucket.
+fn smaller(scope: &Scope, Counted { services, indexes, slice_ns, .. }: &Counted) -> Vec<Counted> {
+    let bucket = |&index: &usize| {
+        BUCKET_BOUNDS.into_iter().find(|bound| *bound == scope.world.series(0, index).le)
+    };
+    if bucket(&indexes[0]).is_none() {
+        let window_ns = slice_ns.start + SECOND_NS..slice_ns.end;
+        return in_pieces(&Scope { window_ns, ..scope.clone() }, indexes);
+    }
+    let buckets = indexes.iter().copied().into_group_map_by(bucket).into_iter();
+    let piece = |(le, indexes)| Counted {
+        services: services.clone(),
+        indexes,
+        le,
+        slice_ns: slice_ns.clone(),
+    };
+    buckets.map(piece).collect()
+}
+
+/// Cuts one metric by services, bucket and time, to fit every product's default limits.
+fn in_pieces(scope: &Scope, indexes: &[usize]) -> Vec<Counted> {
+    let (world, mut counts) = (&scope.world, Vec::new());
+    let everyone = 0..world.services.len();
+    let has_one_name =
+        everyone.clone().map(|service| world.series(service, indexes[0]).name).all_equal();
+    let groups = match has_one_name && world.slot_count() * indexes.len() <= SERIES_PER_COUNT {
+        true => vec![everyone],
+        false => scope.service_groups(SERIES_PER_COUNT / indexes.len()),
+    };
+    for services in groups {
+        let pods: usize =
+            world.services[services.clone()].iter().map(|service| service.slots.len()).sum();
+        let by_bucket = pods * indexes.len() > SERIES_PER_COUNT;
+        let bucket = |&index: &usize| {
+            BUCKET_BOUNDS.into_iter().find(|bound| by_bucket && *bound == world.series(0, index).le)
         };
-        for services in groups {
-            let pods: usize =
-                world.services[services.clone()].iter().map(|service| service.slots.len()).sum();
-            let by_bucket = pods * indexes.len() > SERIES_PER_COUNT;
-            let bucket = |&index: &usize| {
-                BUCKET_BOUNDS
-                    .into_iter()
-                    .find(|bound| by_bucket && *bound == world.series(0, index).le)
-            };
-            for (le, indexes) in
-                indexes.iter().copied().into_group_map_by(bucket).into_iter().sorted()
-            {
-                let scrapes = (SAMPLES_PER_COUNT / (pods * indexes.len())) as i64;
-                let slices = scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns));
-                counts.extend(slices.map(|slice_ns| Counted {
-                    services: services.clone(),
-                    indexes: indexes.clone(),
-                    le,
-                    slice_ns,
-                }));
-            }
+        for (le, indexes) in indexes.iter().copied().into_group_map_by(bucket).into_iter().sorted()
+        {
+            let scrapes = (SAMPLES_PER_COUNT / (pods * indexes.len())) as i64;
+            let slices = scope.slices(scrapes.saturating_mul(world.spec.scrape_interval_ns));
+            counts.extend(slices.map(|slice_ns| Counted {
+                services: services.clone(),
+                indexes: indexes.clone(),
+                le,
+                slice_ns,
+            }));
         }
     }
-    part.share(counts).collect_vec().into_par_iter().map(|counted| count(scope, counted)).collect()
+    counts
+}
+
+fn count_each(scope: &Scope, counts: Vec<Counted>) -> Vec<Question> {
+    counts.into_par_iter().map(|counted| count(scope, counted)).collect()
 }
 
 fn count(scope: &Scope, Counted { services, indexes, le, slice_ns }: Counted) -> Question {
@@ -457,4 +501,39 @@ fn count(scope: &Scope, Counted { services, indexes, le, slice_ns }: Counted) ->
     let query = format!("sum by (job) (count_over_time({{{matchers}}}[{range}s]))");
     let parameters = vec![("query", query), ("time", seconds(slice_ns.end))];
     api(scope, "query", parameters, Format::Points(&["job"]), expected).counting()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::data::{Random, Spec, World};
+    use crate::send::Protocol;
+
+    #[test]
+    fn whole_counts_their_pieces_and_a_peers_counts_each_cover_every_sample() {
+        let window_ns = 1_800_000_000 * SECOND_NS..1_800_020_000 * SECOND_NS;
+        let world = std::sync::Arc::new(World::new(Spec::larkspur(0.05, window_ns.start)));
+        let scrapes = (0..world.slot_count()).map(|slot| world.scrapes(slot, &window_ns).end);
+        let samples = scrapes.sum::<u64>() * SERIES_PER_POD as u64;
+        let of = |product| {
+            let scope = Scope {
+                world: world.clone(),
+                product,
+                protocol: Protocol::RemoteWrite1,
+                window_ns: window_ns.clone(),
+                data_end_ns: window_ns.end,
+                random: Random::new(1),
+            };
+            (1..=2).flat_map(|number| count_all(&scope, Part { number, of: 2 })).collect_vec()
+        };
+        let total = |questions: &[Question]| questions.iter().map(|one| one.counts).sum::<u64>();
+        let (wholes, peers) = (of(Product::Treering), of(Product::Grafana));
+        assert_eq!((total(&wholes), total(&peers)), (samples, samples));
+        // There are 71 metrics, and the request buckets need two slices.
+        assert_eq!(wholes.len(), 72);
+        assert_eq!(wholes[0].pieces.len(), BUCKET_BOUNDS.len());
+        for whole in wholes.iter().filter(|whole| !whole.pieces.is_empty()) {
+            assert_eq!(total(&whole.pieces), whole.counts);
+        }
+    }
 }

@@ -138,6 +138,8 @@ pub struct Question {
     expected: Expected,
     /// How many records it counts, if it is part of an audit.
     pub counts: u64,
+    /// Smaller questions that together count the same, for a node that refuses this one.
+    pub pieces: Vec<Question>,
     /// Off by default, so that a repeated query is run again.
     pub allows_result_cache: bool,
 }
@@ -165,6 +167,7 @@ impl Question {
             format,
             expected,
             counts: 0,
+            pieces: Vec::new(),
             allows_result_cache: false,
         }
     }
