@@ -6,6 +6,7 @@ python3 resident.py target/release/treering --bench '--signals metrics --scale 0
 import argparse
 import statistics
 import time
+from itertools import pairwise
 
 from rig import cluster
 
@@ -37,7 +38,7 @@ with cluster(args.binary, args.port, 1, dev_flags=args.dev_flags) as rig:
         assert first, "the benchmark ended within the warm-up"
         seconds = time.monotonic() - first[0]
         # A huge page is one fault, so the rises are the fairer count of freshly touched memory.
-        risen = sum(max(0, after - before) for before, after in zip(resident, resident[1:]))
+        risen = sum(max(0, after - before) for before, after in pairwise(resident))
         print(
             f"MiB: mean {statistics.mean(resident):.0f}, most {max(resident)},",
             f"with the warm-up {node.peak_mib()}, risen {risen / seconds:.1f}/s;",
