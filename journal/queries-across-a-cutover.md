@@ -83,6 +83,37 @@ that had passed in error. That cost follows how much is unflushed. 0.1.0 counts 
 and ended the run with 340 MiB in files against the baseline's 447. So the slowdown is probably the second cause above, met at
 another point of the flush cycle. No run changed that alone.
 
+## Two dashboards that stayed slow on separate machines
+
+With 9 and then 36 writers, one of the five dashboards took 350 to 800 GETs and up to 2.3 s after the cutover, and hardly warmed.
+Another rose from 30 ms to 500-900 ms with few GETs. The records do not name the panels. But early in the run two of every five
+seconds have no query, and those are the metrics', whose window opens last. So the first is `histogram_quantile`, and the second
+a trace by id. The guesses had been the other way round.
+
+**The quantile.** Pods that join during a ramp get ids in the order of their arrival, so a service lies in dozens of places of
+every file. Requests span gaps of up to 256 KiB, and the blocks in those gaps, which are other services', were thrown away. The next
+query fetched them again. They are now verified and kept, while the cache is under three quarters full, so that they evict nothing.
+
+One node with 8.1M series, tripled over 40 s, and 48 different services in turn from an empty cache. One run each, with equal answers:
+
+| | Before | **Gaps kept** | Kept, 32 KiB gaps | Kept, 1 MiB gaps |
+| --- | --- | --- | --- | --- |
+| Queries 2 to 8, each | 132 GETs, 18.5 MB | **26, 3.8 MB** | 199, 7.7 MB | 19, 8.3 MB |
+| All 48 | 1,382 GETs, 301 MB | **373, 186 MB** | 2,669, 158 MB | 279, 242 MB |
+| Wholly cold, median of 15 | 198 GETs, 68 MB, 629 ms | **198, 68 MB, 634 ms** | 481, 35 MB, 629 ms | |
+
+So a worker warms several times sooner, but its first queries cost what they did, and a full cache gains nothing. Gaps among
+blocks of labels are still thrown away.
+
+Keeping narrow metric queries on the old epoch's owners for a few minutes was built too
+([the patch](../experiments/stay-with-old-owners/placement.patch)). With 3 to 12 nodes and 3.2M series it lost: p99 526 ms against
+404, and 24 GETs a second against 17. The new owners were warm in 15 s, whereas the old ones met every new flush cold.
+
+**The trace by id** fetches and decodes the whole dictionary of its segment, which grows with the pods and services, since every
+database sees them all. With 200k pods a cold look-up read 5.7 MB and took 50 ms with no delay in the store, mostly in
+`Dictionary::decode`. The index, the directory and the dictionary are also three dependent rounds. That this makes up the
+500-900 ms is likely but was not shown. It is not fixed: the cure is a dictionary that can be read in pieces, which is a new format.
+
 ## Wrong guesses
 
 - **Dependent rounds, from slices read eight at a time.** A slice never cuts a family, so a hot name is one round and one long decode.

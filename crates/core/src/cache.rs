@@ -154,6 +154,11 @@ impl Cache {
         self.0.memory.weight()
     }
 
+    /// Whether something that may never be wanted can be added without evicting anything.
+    pub(crate) fn has_room(&self) -> bool {
+        self.0.memory.weight() < self.0.memory.capacity() / 4 * 3
+    }
+
     pub fn clear_memory(&self) {
         self.0.memory.clear();
     }

@@ -33,6 +33,9 @@ const PARALLEL_REQUESTS: usize = 16;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
 
+/// Lists the blocks that lie wholly in a range of a file.
+pub type BlocksWithin<'a> = &'a (dyn Fn(Range<u64>) -> Vec<Extent> + Sync);
+
 /// A block that has been verified.
 struct Block(Bytes);
 
@@ -85,7 +88,18 @@ impl Files {
 
     /// Reads blocks, in as few requests as is worthwhile, and returns them in the order given.
     pub async fn blocks(&self, file: &FileMeta, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        self.read(file, extents, self.fills_cache).await
+        self.read(file, extents, self.fills_cache, &|_| Vec::new()).await
+    }
+
+    /// Like [`Self::blocks`], but while the cache has room it also keeps the blocks that a request
+    /// brings between those wanted. Otherwise scattered reads fetch the same gaps over and over.
+    pub async fn blocks_and_gaps(
+        &self,
+        file: &FileMeta,
+        extents: &[Extent],
+        blocks_within: BlocksWithin<'_>,
+    ) -> Result<Vec<Bytes>> {
+        self.read(file, extents, self.fills_cache, blocks_within).await
     }
 
     /// Reads a block and decodes it once, however many callers ask at the same time.
@@ -97,7 +111,7 @@ impl Files {
     ) -> Result<Arc<T>> {
         let identity = self.identity(file);
         let load = async {
-            let block = self.read(file, &[extent], false).await?.remove(0);
+            let block = self.read(file, &[extent], false, &|_| Vec::new()).await?.remove(0);
             decode(block).map_err(|error| self.blame(file, error))
         };
         if self.fills_cache {
@@ -121,7 +135,7 @@ impl Files {
         let mut values: Vec<_> = extents.iter().map(|&e| self.cache.get(identity, e)).collect();
         let missing: Vec<_> = (0..extents.len()).filter(|&i| values[i].is_none()).collect();
         let wanted: Vec<_> = missing.iter().map(|&index| extents[index]).collect();
-        let blocks = self.read(file, &wanted, false).await?;
+        let blocks = self.read(file, &wanted, false, &|_| Vec::new()).await?;
         for (index, block) in missing.into_iter().zip(blocks) {
             // A reader that shared the GET may have decoded it already.
             values[index] = self.cache.get(identity, extents[index]);
@@ -187,7 +201,13 @@ impl Files {
 
     /// Takes each block from memory, the disk or the store. Those from the last two are left in
     /// memory only if `keeps`.
-    async fn read(&self, file: &FileMeta, extents: &[Extent], keeps: bool) -> Result<Vec<Bytes>> {
+    async fn read(
+        &self,
+        file: &FileMeta,
+        extents: &[Extent],
+        keeps: bool,
+        blocks_within: BlocksWithin<'_>,
+    ) -> Result<Vec<Bytes>> {
         self.check_memory()?;
         let identity = self.identity(file);
         // The store would refuse such a range with an error that looks transient.
@@ -237,6 +257,20 @@ impl Files {
             })
             .buffer_unordered(PARALLEL_REQUESTS);
         while let Some((start, bytes, members)) = replies.try_next().await? {
+            if keeps && self.cache.has_room() {
+                let gaps = members
+                    .windows(2)
+                    .map(|pair| extents[pair[0]].range().end..extents[pair[1]].range().start);
+                for extent in gaps.filter(|gap| !gap.is_empty()).flat_map(blocks_within) {
+                    // Damage is for whoever wants the block to report.
+                    if self.cache.get::<Block>(identity, extent).is_none()
+                        && let Ok(block) = cut(&bytes, start, extent).and_then(open_block)
+                    {
+                        let block = Block(Bytes::copy_from_slice(&block));
+                        self.cache.insert(identity, extent, Arc::new(block));
+                    }
+                }
+            }
             for index in members {
                 let (extent, blame) = (extents[index], |error| self.blame(file, error));
                 let stored = cut(&bytes, start, extent).map_err(blame)?;

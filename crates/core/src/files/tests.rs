@@ -177,3 +177,22 @@ async fn a_written_file_stays_in_memory_only_if_a_query_reads_it() {
     assert_eq!([requests_after(&queried).await, requests_after(&fresh).await], [0, 0]);
     assert_eq!(requests_after(&compacted).await, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn blocks_between_those_wanted_are_kept_if_sound_and_while_there_is_room() {
+    let stored = store("a", None).await;
+    let Stored { files, query, file, extents, blocks } = &stored;
+    let misplaced = Extent { length: extents[1].length - 1, ..extents[1] };
+    let (ends, within) = ([extents[0], extents[3]], |_| vec![misplaced, extents[1], extents[2]]);
+    let read = files.blocks_and_gaps(file, &ends, &within).await.unwrap();
+    assert_eq!(read, [blocks[0].clone(), blocks[3].clone()]);
+    stored.check(0..4).await;
+    assert_eq!(query.stats().requests, 1);
+    assert!(matches!(files.block(file, misplaced).await, Err(Error::Corrupt(_))));
+
+    files.cache.clear_memory();
+    let ballast = Arc::new(Block(vec![0; 8 << 10].into()));
+    (0..1000).for_each(|object| files.cache.insert(object, Extent::default(), ballast.clone()));
+    files.blocks_and_gaps(file, &ends, &within).await.unwrap();
+    assert!(files.cache.get::<Block>(files.identity(file), extents[1]).is_none());
+}

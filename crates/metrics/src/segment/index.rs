@@ -1,5 +1,7 @@
 //! A segment's list of blocks.
 
+use std::ops::Range;
+
 use treering_core::{Extent, Result, Weigh};
 
 use crate::{
@@ -32,6 +34,13 @@ impl Weigh for Index {
 }
 
 impl Index {
+    /// The blocks that lie wholly in a range of the file.
+    pub fn within(&self, bytes: Range<u64>) -> Vec<Extent> {
+        let first = self.0.partition_point(|block| block.extent.range().start < bytes.start);
+        let extents = self.0[first..].iter().map(|block| block.extent);
+        extents.take_while(|extent| extent.range().end <= bytes.end).collect()
+    }
+
     /// The blocks must lie end to end.
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.put_varint(self.0.len() as u64);

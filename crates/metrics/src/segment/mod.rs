@@ -152,7 +152,9 @@ impl Segment {
 
     pub async fn fetch(&self, extents: &[Extent]) -> Result<Vec<Bytes>> {
         match &self.origin {
-            Origin::File(files, file) => files.blocks(file, extents).await,
+            Origin::File(files, file) => {
+                files.blocks_and_gaps(file, extents, &|gap| self.index.within(gap)).await
+            }
             Origin::Message(bytes) => (extents.iter().map(|extent| extent.range()))
                 .map(|range| bytes.get(range.start as usize..range.end as usize))
                 .map(|block| Ok(bytes.slice_ref(block.ok_or_else(|| damaged("a bad extent"))?)))
