@@ -114,7 +114,7 @@ use 200,000.
 
 ## The last runs
 
-The checker found nothing in 34 runs (seeds 5000 to 5103) while the last changes landed, nor in those below. None was
+The checker found nothing in 34 runs (seeds 5000 to 5103) on the commits just before the first release, nor in those below. None was
 repeated or left out. Each injected faults for 4 minutes on `bcc6773`, and for 4 to 5 on `bb93c11`.
 
 | Scenario and flags | `bcc6773` | `bb93c11` |

@@ -76,7 +76,8 @@ pub struct Args {
     /// cluster [default: unchanged; at first 2m].
     #[arg(long, env = "TREERING_MAX_FUTURE", value_parser = parse_duration, help_heading = "Storage")]
     pub max_future: Option<Duration>,
-    /// The time between a database's log PUTs. Shorter acknowledges sooner and costs more.
+    /// The time between a database's log PUTs, halved while it is busy. Shorter acknowledges
+    /// sooner and costs more.
     #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
     pub log_interval: Duration,
     /// The longest that a record waits in the log before it is flushed to a file.
