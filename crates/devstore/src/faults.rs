@@ -198,11 +198,11 @@ impl Injector {
         Self { random: SmallRng::seed_from_u64(faults.seed), faults, usual_latency, allowances }
     }
 
-    /// Latency rules add up. Of the others, the first that strikes decides.
     pub fn latency(&self) -> Delay {
         self.faults.latency.unwrap_or(self.usual_latency)
     }
 
+    /// Latency rules add up. Of the others, the first that strikes decides.
     pub fn decide(&mut self, call: &Call) -> Fate {
         let latency = self.latency().draw(&mut self.random);
         let mut fate = Fate { latency, fault: None, lateness: Duration::ZERO };

@@ -63,14 +63,12 @@ impl fmt::Display for Bucket {
 impl Bucket {
     /// The same bucket, with these `AWS_*` variables in place of all of this process's own.
     pub fn with_variables(self, variables: impl IntoIterator<Item = (String, String)>) -> Self {
-        let builder =
-            variables.into_iter().fold(AmazonS3Builder::new(), |builder, (name, value)| match name
-                .to_lowercase()
-                .parse()
-            {
-                Ok(key) => builder.with_config(key, value),
-                Err(_) => builder,
-            });
+        let mut builder = AmazonS3Builder::new();
+        for (name, value) in variables {
+            if let Ok(key) = name.to_lowercase().parse() {
+                builder = builder.with_config(key, value);
+            }
+        }
         Self { settings: Some(builder.into()), ..self }
     }
 
