@@ -1,15 +1,16 @@
 # Against the baseline
 
-The question was what the work since [the baseline](baseline.md) did to the main job. At half of Larkspur on one machine,
-acknowledgments are sooner, memory is lower and most searches are faster. **CPU is up 21% and PUTs are up 12%**, so this run
-shows no saving on the bill.
+The question was what the work since [the baseline](baseline.md) did to the main job, at half of Larkspur on one machine. It was
+asked twice. The first time, CPU was up 21% and PUTs 12%. The second time, **CPU was down 25% and memory 22%, and PUTs were still
+up 13%**. At the bill's prices these about cancel, so neither run shows a saving on the bill.
+[The last section](#against-the-first-release) compares one node with the first release, signal by signal.
 
 ## Method
 
 | | |
 | --- | --- |
 | Baseline | `7cc5bad0450b31e151f47e4e04c720d809b171a9`, tagged `baseline` |
-| Later | `0f3caac2e052568398d3abb8c26e80c3754645f6` |
+| Later | `0f3caac2e052568398d3abb8c26e80c3754645f6` in the first comparison, and `b4a9916` in the second |
 | Hardware | One virtual machine that ran nothing else: 32 AMD EPYC cores and 125 GiB, on a shared host |
 | Cluster | 12 nodes with default settings, the store at 20 to 200 ms, and the generator, all on loopback |
 | Load | 75 s: 9M series, 112.5M samples, 9.4M lines, about 15M spans, and 5 dashboard queries a second |
@@ -24,9 +25,11 @@ TMPDIR=/dev/shm BENCH=../candidate/target/release/treering ../candidate/scripts/
 ```
 
 The later binary sends and checks for both. The store keeps its objects in `/dev/shm`, since a baseline run leaves 14 GB.
-A run takes about 147 s.
+A run took about 147 s in the first comparison and 100 s in the second, whose audit asks fewer, larger questions.
 
-## Every run
+## The first comparison
+
+### Every run
 
 In all six, nothing was dropped, every audit was exact, and no query failed or was wrong.
 
@@ -94,7 +97,7 @@ The baseline's first run stalled: 561 requests were retried, with "did not ackno
 to blame. It is no evidence that the later commit stalls less. The later commit's third run waited longest for the host, and
 has the highest CPU and the one dashboard over a second.
 
-## What got worse
+### What got worse
 
 - **CPU, from 568 to 690 s**, or 7.6 to 9.2 cores. Each later run took at least 17% more than the baseline's two calm ones.
   Parts and log records are now compressed, which costs CPU and on loopback saves almost none. That is the likely cause, but
@@ -108,7 +111,7 @@ has the highest CPU and the one dashboard over a second.
 At the bill's prices, doubling the extra CPU for full Larkspur gives about $80 a month, and the extra PUTs about $85. The
 lower memory gives back about $10.
 
-## What got better
+### What got better
 
 - **Acknowledgment p99, from 460 to 410 ms**, which is just the 50 ms taken off the log interval. p50 fell by 25 ms.
 - **The log is 4.2 times smaller**, and so is what writers upload for it.
@@ -116,8 +119,131 @@ lower memory gives back about $10.
 - Log label values and trace tag values are 5 times as fast, trace search 2.7 times, the count of lines 2.3 times,
   `sum(rate)` of 1k series 1.6 times, and a rare token in all streams 1.4 times. None of these ranges overlap.
 
-## What this does not show
+### What this does not show
 
 Nothing settles in 75 s: the bucket is mostly log, so these are not stored bytes per record, and the CPU includes the
 registration of every series but little compaction. Loopback has no limit on bandwidth, which is what compression is for.
 There is no incident, no fault and no cold read.
+
+## The second comparison
+
+It had a fresh machine of the same kind, on which the baseline took 693 s of CPU where it had taken 568. So figures compare within
+one comparison only. In all six runs, nothing was dropped, every audit was exact, and no query failed or was wrong.
+
+| While sending | Baseline, runs 1, 2, 3 | Later, runs 1, 2, 3 | Ratio of medians |
+| --- | --- | --- | --- |
+| CPU of the nodes, s | 727.8, 642.2, 693.4 | 516.6, 520.1, 415.4 | 0.75 |
+| Peak memory of the nodes, MiB | 17139, 14749, 14746 | 11556, 12016, 11533 | 0.78 |
+| PUTs a second | 53.8, 56.1, 55.9 | 63.3, 63.4, 63.2 | 1.13 |
+| GETs a second | 11.9, 12.0, 11.9 | 12.1, 11.9, 11.9 | 1.00 |
+| Log in the bucket at the end, GB | 12.35, 12.45, 12.40 | 2.48, 2.33, 2.76 | 0.20 |
+| Everything in the bucket at the end, GB | 13.51, 13.75, 13.62 | 3.46, 3.41, 3.70 | 0.25 |
+| All writes: acknowledgment p50, ms | 350, 332, 334 | 315, 316, 310 | 0.94 |
+| All writes: p99 | 3940, 460, 461 | 426, 426, 419 | 0.92 |
+| All writes: slowest | 7050, 510, 518 | 601, 609, 598 | 1.16 |
+| Retries, all of samples | 290, 0, 0 | 0, 0, 0 |  |
+| Dashboards: p50, ms | 13.3, 8.3, 9.2 | 10.3, 9.9, 6.8 | 1.08 |
+| Dashboards: p99 | 268, 70, 88 | 43, 46, 40 | 0.48 |
+| Dashboards: slowest | 690, 144, 158 | 93, 92, 77 | 0.58 |
+| Dashboards asked, all right | 344, 357, 357 | 356, 356, 356 | 1.00 |
+
+| Query, p50 in ms | Baseline, runs 1, 2, 3 | Later, runs 1, 2, 3 | Ratio of medians |
+| --- | --- | --- | --- |
+| One metric of one service | 3.1, 2.2, 2.8 | 2.9, 3.4, 2.2 | 1.05 |
+| `sum(rate)` of 1k series | 57.5, 28.5, 44.5 | 11.2, 8.7, 6.6 | 0.20 |
+| `sum(rate)` of 100k series | 400.0, 466.0, 452.0 | 107.0, 84.8, 63.5 | 0.19 |
+| `histogram_quantile` of 10k series | 139.0, 139.0, 86.9 | 28.9, 32.3, 17.8 | 0.21 |
+| Metric label values | 7.2, 7.6, 8.2 | 9.6, 15.1, 8.2 | 1.27 |
+| Series of one service | 1.9, 3.0, 2.5 | 2.5, 3.7, 1.7 | 0.98 |
+| Rare token in one service | 4.2, 3.5, 3.3 | 5.4, 6.8, 2.2 | 1.56 |
+| Rare token in all streams | 54.9, 60.3, 55.2 | 49.2, 69.6, 40.0 | 0.89 |
+| Log search | 17.4, 15.3, 15.4 | 12.5, 24.8, 11.4 | 0.81 |
+| Count of lines by service | 206.0, 214.0, 195.0 | 125.0, 179.0, 69.5 | 0.61 |
+| Log label values | 109.0, 145.0, 114.0 | 31.8, 31.7, 26.5 | 0.28 |
+| Trace by id, present | 3.2, 5.8, 4.5 | 2.4, 6.4, 3.5 | 0.80 |
+| Trace by id, absent | 1.3, 2.2, 1.3 | 1.8, 2.0, 0.9 | 1.35 |
+| Trace search | 122.0, 40.2, 28.4 | 4.0, 3.9, 3.9 | 0.10 |
+| Trace tag values | 267.0, 112.0, 119.0 | 24.5, 21.5, 23.0 | 0.19 |
+| Audit of samples | 761, 446, 577 | 323, 335, 284 | 0.56 |
+| Audit of lines | 24.0, 19.4, 18.1 | 24.8, 24.5, 17.7 | 1.26 |
+| Audit of spans | 58.9, 78.3, 76.1 | 36.7, 45.2, 27.3 | 0.48 |
+| Audit of spans, slowest | 291, 310, 291 | 423, 396, 332 | 1.36 |
+
+| Conditions | Baseline, runs 1, 2, 3 | Later, runs 1, 2, 3 | Ratio of medians |
+| --- | --- | --- | --- |
+| Spans sent, millions | 14.68, 14.99, 14.85 | 15.02, 15.17, 14.96 | 1.01 |
+| CPU of the whole machine and run, s | 1140, 1017, 1091 | 839, 838, 683 | 0.77 |
+| Time that the machine's cores waited for their host, s | 4.6, 5.3, 15.7 | 10.8, 10.3, 0.6 | 1.94 |
+
+The baseline's first run stalled again, and again it was the first run on a fresh machine. The later commit's third run hardly
+waited for the host and is its fastest by a fifth, which shows how much the host matters. Its slowest run still took 19% less CPU
+than the baseline's fastest.
+
+Worse than the baseline:
+
+- **PUTs, from 55.9 to 63.3 a second.** The log interval is still the shorter one.
+- **The slowest acknowledgment, about 600 ms** against 510 to 520 in the baseline's calm runs. Not explained.
+- **The audit's slowest query of spans, by 36%**, with ranges that do not overlap, as in the first comparison. Not explained.
+- **A rare token in one service, from 3.5 to 5.4 ms**, as in the first comparison. Here the ranges overlap.
+- Metric label values, an absent trace id, the audit of lines, dashboards' p50 and one metric of one service have medians 5 to 35%
+  higher, with overlapping ranges.
+
+Better, with ranges that do not overlap: CPU, memory, acknowledgment p50 and p99, the log's size, dashboards' p99, both `sum(rate)`
+queries, `histogram_quantile`, trace search, the count of lines, log label values, trace tag values, and the median audit query of
+samples and spans.
+
+Scaled to Larkspur, the benchmark prices CPU at $344 a month against $464, memory at $74 against $95, and requests at $1,673 against
+$1,487. That is $2,091 against $2,046, before storage. Requests weigh double there, since it scales them with the load. If they
+follow the 12 writers, as the log's do, the sum is about $1,255 against $1,300. The first comparison's limits hold here too.
+
+## Against the first release
+
+One run had shown [12% more CPU on samples](resident-memory.md) than the first release, `1f2196f`. The suspects were the label
+filters, zstd in place of LZ4, the allocator, and gzip without SIMD. The likely cause is how the two binaries were
+compiled: development builds had link-time optimization off, and the release has it on.
+
+Three nodes ran at once on the same 8 cores, each with 1.5M series and 250,000 samples a second for 14 minutes
+(`--scale 0.0833 --duration 840s --signals metrics`). "Later" has the node code of `b4a9916`.
+
+| Build | CPU, s | Peak MiB |
+| --- | --- | --- |
+| The release | 227 | 1,904 |
+| Later, built as a release is | 209 | 1,608 |
+| Later, with `CARGO_PROFILE_RELEASE_LTO=off` | 236 | 1,623 |
+
+That is one run of each. In three flat-out runs, the build without it took 41.4, 42.7 and 44.7 s against 36.9, 37.6 and 39.8: 13 to 14%
+more both ways. Against the release it is only 4 to 6% worse here, not 12%, so that first run was not reproduced in full. Nothing was
+changed in the product. The lesson is to compare only binaries that were built alike.
+
+Then each signal ran alone, three times in turn on the release and the later commit, with one binary sending and checking for all:
+
+```sh
+BENCH=LATER taskset -c 16-23 scripts/steady TREERING PORT 1 \
+  --scale 0.02 --duration 720s --flat-out --signals ONE --settle 8m --repeats 3
+```
+
+The Victoria servers of [the performance page](../docs/performance.md#beside-the-peers) got the same load on the same 8 cores
+afterwards. The machine had other work, at a load average of 7 to 49 on 32 cores, highest during Victoria's third runs. Treering's runs
+started 20 s apart, so their sending overlapped a little and their settling a lot. CPU includes the flush and compaction.
+
+| Thousand records a CPU-second | Release, runs 1, 2, 3 | Later | Victoria | Later over release | Later over Victoria |
+| --- | --- | --- | --- | --- | --- |
+| Samples | 1158, 1222, 1166 | 1254, 1244, 1315 | 373, 365, 318 | 1.08 | 3.4 |
+| Lines | 166, 163, 145 | 195, 180, 171 | 71, 62, 54 | 1.10 | 2.9 |
+| Spans | 203, 213, 210 | 235, 214, 229 | 28, 26, 25 | 1.09 | 8.8 |
+
+Flat out, a node pushes back with 503s, and the generator retries. Both commits did so in every run of spans, and the release in two
+of samples. **On lines only the later commit did**, in two runs of three, with 879 and 2,676 retries for "flushes of logs are behind".
+Its third run took 8.7 s to send, against 6.6 for the release. Other work on the machine rose at that time; the cause was not traced.
+
+An earlier set had `--in-flight 16`, with Victoria's runs in between Treering's. The store's latency then sets Treering's pace, so that
+samples take 315 s to send, not 30, and nothing is retried:
+
+| Thousand records a CPU-second | Release, runs 1, 2, 3 | Later | Victoria | Later over release | Later over Victoria |
+| --- | --- | --- | --- | --- | --- |
+| Samples | 1105, 1071, 1045 | 1170, 1149, 1087 | 339, 363, 329 | 1.07 | 3.4 |
+| Lines | 143, 138, 136 | 151, 147, 144 | 63, 57, 62 | 1.06 | 2.4 |
+| Spans | 193, 196, 198 | 203, 203, 206 | 27, 25, 28 | 1.03 | 7.6 |
+
+In every run of both sets, nothing was dropped and the audit was exact. The later commit's median is ahead on every signal, though
+some ranges touch. Stored bytes a record are unchanged: 0.9, 24.3 and 23.5, against Victoria's 3.1, 54.2 and 80.8.

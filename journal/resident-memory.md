@@ -47,7 +47,7 @@ more CPU, in one run: too little to change allocators for.
   writes is cold.
 
 Over 14 minutes, resident memory now rises by 1.6 MiB a second against 5.8, counting every rise and no fall. That build used
-12% more CPU than version 0.1.0 beside it. It differs in much else, and the share of these changes was not measured.
+12% more CPU than version 0.1.0 beside it. Built like a release, it uses [8% less](against-baseline.md#against-the-first-release).
 
 A wrong guess: single runs suggested that small pages cost 10% more CPU. Three runs of each, at once, gave 0.524 cores against 0.516,
 and about equal memory now that pages seldom go back. Small pages stay, because they are what holds the limit when memory is short.
