@@ -40,8 +40,14 @@ impl Reader {
         Self { cx, writer, known: Mutex::default() }
     }
 
-    pub async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+    pub async fn snapshots(
+        &self,
+        query: &Query,
+        mut selection: Selection,
+    ) -> Result<Vec<Snapshot>> {
         let map = self.fresh_map().await?;
+        // An owner may send only some of the records that match, and none of those may be expired.
+        selection.time = selection.time.intersect(TimeRange::new(map.floor, Timestamp::MAX));
         self.forget_unowned(&map);
         let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
