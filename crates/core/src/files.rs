@@ -294,7 +294,12 @@ impl Files {
         let (identity, fetcher) = (self.identity(file), self.cache.fetcher());
         let mut flights = Vec::new();
         indexes.retain(|&index| {
-            let shared = fetcher.find(identity, &extents[index].range());
+            let wanted = extents[index].range();
+            let shared = fetcher.find(identity, &wanted).map(|joined| {
+                let (files, path, size) = (self.clone(), self.path(file), file.size);
+                let range = joined.start..wanted.end;
+                joined.or(async move { files.get(&path, size, range).await })
+            });
             shared.map(|flight| flights.push((flight, vec![index]))).is_none()
         });
         indexes.sort_unstable_by_key(|&index| extents[index].offset);

@@ -18,7 +18,7 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::Result;
+use crate::{Error, Result};
 
 /// The slowest transfer that is not taken for a delay.
 const BYTES_PER_MS: u64 = 30_000;
@@ -36,6 +36,20 @@ type Offer = (Range<u64>, WeakShared<Get>);
 pub(super) struct Flight {
     pub start: u64,
     pub bytes: Shared<Get>,
+}
+
+impl Flight {
+    /// Another reader's GET may have spent its patience in an outage that is over. So one who
+    /// joined it makes a request of its `own`, from the same start, before giving up.
+    pub(super) fn or(self, own: impl Future<Output = Result<Bytes>> + Send + 'static) -> Self {
+        let bytes = async move {
+            match self.bytes.await {
+                Err(Error::Unavailable(_)) => own.await,
+                joined => joined,
+            }
+        };
+        Self { start: self.start, bytes: bytes.boxed().shared() }
+    }
 }
 
 pub(crate) struct Fetcher {
@@ -162,6 +176,15 @@ mod tests {
     async fn a_store_that_is_slow_for_all_is_not_sent_everything_twice() {
         assert!(run(|draw| 20 + draw % 180).await.1 < 1010);
         assert!(run(|draw| 400 + draw % 400).await.1 < 1010);
+    }
+
+    #[tokio::test]
+    async fn one_who_joined_a_get_that_fails_makes_its_own() {
+        let fetcher = Arc::new(Fetcher::default());
+        let failing = fetcher.start(1, 0..10, || async { Err(Error::Unavailable("cut".into())) });
+        let joined = fetcher.find(1, &(2..4)).unwrap().or(async { Ok("own".into()) });
+        assert_eq!(joined.bytes.await, Ok("own".into()));
+        assert!(failing.bytes.await.is_err());
     }
 
     #[tokio::test]
