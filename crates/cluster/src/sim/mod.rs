@@ -88,6 +88,13 @@ fn the_promises_hold_under_random_faults() {
 }
 
 #[test]
+fn a_read_begun_after_a_cut_does_not_fail_with_a_get_begun_in_it() {
+    for seed in [307_253, 310_014] {
+        assert_eq!(first_failure(seed..seed + 1, None), None);
+    }
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     let [first, second] = [(); 2].map(|()| simulate(chaos::run(4)));
     assert!(first.checked_reads > 100 && first.counters.iter().any(|node| node.compactions > 0));

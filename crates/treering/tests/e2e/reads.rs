@@ -3,13 +3,14 @@
 use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     harness::{
-        Cluster, HTTP, await_ready, counter, eventually, now_millis, only_value, signal, treering,
+        Cluster, HTTP, await_ready, counter, eventually, get_json, now_millis, only_value, promql,
+        signal, treering,
     },
-    senders::{count_all_signals, write_all_signals},
+    senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
 };
 
 const RESULT_HITS: &str = "treering_result_cache_hits_total";
@@ -106,4 +107,22 @@ fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
         });
         assert!(counter(querier, "treering_query_task_retries_total") > 0);
     }
+}
+
+#[test]
+fn a_series_is_listed_after_its_first_unflushed_sample_has_expired() {
+    let cluster =
+        Cluster::start(1, &[("TREERING_RETENTION", "1h"), ("TREERING_FLUSH_INTERVAL", "1h")]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let samples = [(now - 3_600_000 + 15_000, 1.0), (now, 2.0)];
+    let ageing = series(&[("__name__", "ageing"), ("id", "a")], &samples);
+    assert_eq!(deliver(remote_write(url, vec![ageing])).0, 204);
+    eventually("the first sample to expire", || {
+        (only_value(&promql(url, "count_over_time(ageing[1d])", now)) == 1.0).then_some(())
+    });
+
+    let start = (now / 1000 - 86_400).to_string();
+    let list = |path| get_json(url, path, &[("match[]", "ageing"), ("start", &start)]);
+    assert_eq!(list("/api/v1/label/id/values")["data"], json!(["a"]));
+    assert_eq!(list("/api/v1/series")["data"], json!([{"__name__": "ageing", "id": "a"}]));
 }
