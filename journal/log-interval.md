@@ -42,6 +42,13 @@ The PUTs agree with the simulation. The medians are 20 to 60 ms higher, and the 
 the interval. Even on loopback, 250 ms leaves almost nothing under 500 ms, so real network hops need 200 ms, for $130
 more.
 
+## Twice as often in a surge
+
+On separate machines at three times the load, a 200 ms tick gave p50 510 ms on 12 logs, whose slots were 5 MB, and 390 ms on 36. At
+100 ms it was 323 ms on 12 and 320 on 48. Those are different runs, with other changes between them. A fixed 100 ms would cost
+Larkspur $780 a month, where a surge at that tick costs $9 an hour on 48 logs. So a log halves its tick while its epoch carries
+144 MiB a second, which is about 1.4 times Larkspur. A cluster that is always that large pays double, unless it sets a longer interval.
+
 ## Two things that would have spent the margin
 
 - A gateway sends many parts in one message. If the reply waited for all of them, a part that has to be sent again with
