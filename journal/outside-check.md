@@ -108,27 +108,49 @@ These found two faults, both in the announcing of series:
 The check was wrong once. It killed a node as soon as an upgrade's trial ended, and blamed the upgrade for requests that
 were still in flight. It now waits 5 s, and counts the same requests.
 
-Two reports came from the set-up. At a load average of 200, queries passed their 8 s time-out before and during an upgrade
-(seed 20103). And on 1 GiB nodes a sum over a crowd of 400,000 is past `--query-memory` (seed 20046, on 0.1.0), so heavy runs
-use 200,000.
+A relay was wrong too. It passed a call whose sender had hung up before it could be identified, and one such call kept a node
+that nobody could reach in service (seed 20033). Such calls are now dropped, and the node no longer trusts a stray call. The
+same run found that a gateway cut off from the coordinator could not wake a dormant database, since only heartbeats asked.
+
+Large crowds meet `--query-memory`, which is 204 MiB on these nodes: a sum needs over 1 KB a series. With 400,000 series, or
+with 200,000 on two queriers, the check reports the 422s as `WrongStatus`. This looked like a regression when 0.1.0 passed one
+such run (seed 20052), but it failed the next (20053), as the newer code failed 20050 and 20054. So the run with two queriers
+has 60,000. In both versions such a query, alone on a node, often gets a 503 that blames other queries instead of the 422.
 
 ## The last runs
 
-The checker found nothing in 34 runs (seeds 5000 to 5103) on the commits just before the first release, nor in those below. None was
-repeated or left out. Each injected faults for 4 minutes on `bcc6773`, and for 4 to 5 on `bb93c11`.
+Over 80 runs (seeds 20001 to 20157) followed the changes after the first release. Then the whole check ran on `2fdb921`, and
+found two faults whose code was already in 0.1.0:
 
-| Scenario and flags | `bcc6773` | `bb93c11` |
+| Seed | Fault | Fix |
 | --- | --- | --- |
-| `mixed` | 6010 to 6012 | 7010, and 7011 with `--rate 8` |
-| `mixed --split-roles --ballast 3000` | 6020 to 6022 | 7020 |
-| `mixed --nodes 6 --ballast 20000` | 6030 to 6032 | 7030 |
-| `churn --rate 8` | 6040 to 6042 | 7040 |
-| `churn --split-roles --ballast 2000` | 6050 to 6052 | 7050 |
-| `zombie --ballast 2000` | 6060, 6061 | 7060 |
-| `late-records --ballast 2000` | 6070 to 6072 | 7070 |
-| `long-absence` | 6080, 6081 | 7080 |
-| `recovery`, the first with `--ballast 5000` | 6000, 6001 | 7000, 7001 |
+| 21016 | A look-up of labels left out two series. Their owner sent one unflushed sample of each as proof, that sample had just passed retention, and the querier dropped it. | Owners are asked only for times above the floor. |
+| 307253 and 310014, of 20,000 in the simulation | A query begun after a cut had healed joined a GET begun during it, and shared its failure. | One who joined a GET that fails makes its own. |
 
-The checker asks each node for its status once a second. Since `bb93c11` that makes the node read the map, so maps are a
-little fresher under the checker than without it. The runs on `bcc6773` do not have that help, and their recovery was
-alike: 5.9 s at worst for a writer and for the coordinator.
+The first showed in one run of about a hundred, and a run aimed at it (seed 20060) missed it, so an end-to-end test now
+guards it. Everything was repeated on `817faba`, where simulation seeds 300,000 to 339,999 pass. Each run injected faults for 3
+to 7 minutes, but 22018 for 100 s. None is left out.
+
+| Scenario and flags | `2fdb921` | `817faba` |
+| --- | --- | --- |
+| `recovery`, the first with `--ballast 5000` | 21000, 21001 | 22000, 22001 |
+| `upgrade --ballast 2000 --crowd 30000` | 21002 | **22002 failed**, 22019 |
+| `upgrade --split-roles` | 21003 | 22003 |
+| `mixed`, plain and with `--split-roles --ballast 3000` | 21004, 21005 | 22004, 22005 |
+| `mixed --nodes 6 --ballast 20000 --crowd 30000` | 21006 | 22006 |
+| `cutovers --crowd 30000` | 21007 | 22007 |
+| `churn --rate 8`, and with `--split-roles --ballast 2000 --crowd 30000` | 21008, 21009 | 22008, 22009 |
+| `zombie` and `late-records`, with `--ballast 2000` | 21010, 21011 | 22010, 22011 |
+| `long-absence`, `cut-links` | 21012, 21013 | 22012, 22013 |
+| `cutovers --crowd 60000 --flush-interval 2m --split-roles` | 21014 | 22014 |
+| `mixed --flush-interval 2m --ballast 10000 --moments takeover,false-alarm,handoff` | 21015 | 22015 |
+| `mixed --rate 30 --nodes 3` | **21016 failed** | 21016, 22016, and 22018 with `--flush-interval 2m --faults throttling` |
+| `mixed --crowd 200000 --heavy-readers 64 --faults kill,pause,restart` | 21017 | 22017 |
+
+In 22002, queries timed out during two of the four upgrade steps, while eleven runs, the simulation and the test suite shared
+the machine. The median read took up to 8 s, and up to 4 s between the steps, while the median write stayed under 0.3 s. Query
+threads have the lowest priority, so they probably starved. Seed 20103 failed alike at a load average of 200, and 22019, run
+for comparison as the machine emptied, had no error. The cause is not proven, and the run counts as failed.
+
+The checker asks each node for its status once a second. That makes the node read the map, so maps are a little fresher under
+the checker than without it. The binaries of the runs on one machine were built without link-time optimisation.
