@@ -150,7 +150,15 @@ to 7 minutes, but 22018 for 100 s. None is left out.
 In 22002, queries timed out during two of the four upgrade steps, while eleven runs, the simulation and the test suite shared
 the machine. The median read took up to 8 s, and up to 4 s between the steps, while the median write stayed under 0.3 s. Query
 threads have the lowest priority, so they probably starved. Seed 20103 failed alike at a load average of 200, and 22019, run
-for comparison as the machine emptied, had no error. The cause is not proven, and the run counts as failed.
+for comparison as the machine emptied, had no error. The run counts as failed, and nothing has been changed for it.
+
+To test that cause, the same seed then ran twice at once, each on 8 cores of its own. Alone, it had no error, and the median read
+was mostly under 250 ms. Beside 20 busy loops of normal priority, the median read was 6 to 16 s for five minutes, and the run was
+stopped before its verdict. So other programs can starve a node's queries, whose niceness is meant only to favour its own writes.
+
+A review of the check's own changes found two that are weaker than what they replaced. The relays drop a call whose sender they
+cannot name while a cut lasts, where they should hold it and deliver it late. And the run of 200,000 series with `--split-roles`
+was cut to 60,000 after it met `--query-memory`, so it no longer shows whether this version answers as much as 0.1.0 in the same memory.
 
 The checker asks each node for its status once a second. That makes the node read the map, so maps are a little fresher under
 the checker than without it. The binaries of the runs on one machine were built without link-time optimisation.
