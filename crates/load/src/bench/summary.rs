@@ -251,12 +251,8 @@ impl Stretch<'_> {
         let (generators, delays) =
             (self.sending.generators.values(), self.sending.flow().own_delays);
         let cores = generators.clone().map(|own| own.process.cpu_s() / self.sending_s);
-        let busy_share = most(
-            cores
-                .clone()
-                .zip(generators.clone())
-                .map(|(cores, own)| cores / own.cores_available.max(1) as f64),
-        );
+        let busy_share =
+            busiest_share(cores.clone(), generators.clone().map(|own| own.cores_available));
         // Flat out, a batch is never early, so its whole making is delay.
         let delays_requests =
             self.record.run.on_schedule && delays.percentile_ms(99) > NOTICEABLE_DELAY_MS;
@@ -278,12 +274,8 @@ impl Stretch<'_> {
             return;
         }
         let cores = stores.clone().map(|store| store.process.cpu_s() / self.sending_s);
-        let busy_share = most(
-            cores
-                .clone()
-                .zip(stores.clone())
-                .map(|(cores, store)| cores / store.cores_available.max(1) as f64),
-        );
+        let busy_share =
+            busiest_share(cores.clone(), stores.clone().map(|store| store.cores_available));
         let delays_requests = all.own_delays.percentile_ms(99) > NOTICEABLE_DELAY_MS;
         let was_full = all.refused_when_full > 0;
         let traffic =
@@ -392,4 +384,9 @@ fn larkspur_seconds(sum: &Second, signals: &[Signal]) -> f64 {
 
 fn most(values: impl Iterator<Item = f64>) -> f64 {
     values.fold(0.0, f64::max)
+}
+
+/// The highest share of its own cores that any of some machines used.
+fn busiest_share(used: impl Iterator<Item = f64>, available: impl Iterator<Item = usize>) -> f64 {
+    most(used.zip(available).map(|(used, available)| used / available.max(1) as f64))
 }
