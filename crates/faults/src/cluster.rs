@@ -128,10 +128,10 @@ impl Cluster {
         ensure!(until(PATIENCE, answers).await, "the store did not start");
         for node in this.nodes() {
             let port = |port| node_port(store_port, node, port);
-            this.network
-                .relay(port(Port::FromNodes), port(Port::Listen), None, Callee::Node(node))
-                .await?;
-            this.network.relay(port(Port::ToStore), store_port, Some(node), Callee::Store).await?;
+            let bind = |kind| tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port(kind)));
+            let (from_nodes, to_store) = (bind(Port::FromNodes).await?, bind(Port::ToStore).await?);
+            this.network.relay(from_nodes, port(Port::Listen), None, Callee::Node(node))?;
+            this.network.relay(to_store, store_port, Some(node), Callee::Store)?;
         }
         Ok(this)
     }

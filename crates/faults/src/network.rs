@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::tcp::{ReadHalf, WriteHalf};
@@ -87,16 +87,15 @@ impl Network {
         self.store_requests.subscribe()
     }
 
-    /// Relays connections from `port` to `target_port`. `caller` is given where only one node uses the relay.
-    pub async fn relay(
+    /// Relays connections from `listener` to `target_port`. `caller` is given where only one node uses the relay.
+    pub fn relay(
         self: &Arc<Self>,
-        port: u16,
+        listener: TcpListener,
         target_port: u16,
         caller: Option<usize>,
         callee: Callee,
     ) -> Result<()> {
-        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port)).await?;
-        let network = self.clone();
+        let (network, port) = (self.clone(), listener.local_addr()?.port());
         tokio::spawn(async move {
             while let Ok((near, address)) = listener.accept().await {
                 let caller = OnceCell::new_with(caller.map(Some));
@@ -164,12 +163,13 @@ impl Connection {
                 return Ok(());
             }
             let caller = *self.caller.get_or_try_init(|| self.find_caller()).await?;
-            // A call that was given up before the survey has no holder, and may be one that is cut.
-            let caller = caller.context("the caller has hung up")?;
-            let Some(cut) = cuts.iter().find(|cut| cut.caller == caller) else {
-                return Ok(());
-            };
-            anyhow::ensure!(!cut.resets, "reset");
+            // A call that was given up before the survey has no holder. Any cut may be its own, so it waits them out.
+            if let Some(caller) = caller {
+                let Some(cut) = cuts.iter().find(|cut| cut.caller == caller) else {
+                    return Ok(());
+                };
+                anyhow::ensure!(!cut.resets, "reset");
+            }
             changes.changed().await?;
         }
     }
@@ -206,4 +206,31 @@ fn callers_by_ports(process_ids: &BTreeMap<usize, u32>) -> Result<BTreeMap<(u16,
         Some(((port(1)?, port(2)?), *holders.get(&socket)?))
     };
     Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().filter_map(caller).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_call_whose_sender_has_hung_up_is_held_and_delivered_once_the_cut_heals() {
+        for resets in [false, true] {
+            let listen = || TcpListener::bind((Ipv4Addr::LOCALHOST, 0));
+            let (relay, node) = (listen().await.unwrap(), listen().await.unwrap());
+            let (network, callee) = (Network::new(), Callee::Node(1));
+            let cuts = [Cut { caller: 0, callee, direction: Direction::Requests, resets }];
+            network.cut(&cuts);
+            let mut sender = TcpStream::connect(relay.local_addr().unwrap()).await.unwrap();
+            sender.write_all(b"late").await.unwrap();
+            drop(sender);
+            network.relay(relay, node.local_addr().unwrap().port(), None, callee).unwrap();
+
+            let (mut call, mut heard) = (node.accept().await.unwrap().0, String::new());
+            let early = tokio::time::timeout(SURVEY_INTERVAL * 4, call.read_u8()).await;
+            assert!(early.is_err(), "the call was passed or dropped during the cut: {early:?}");
+            network.heal(&cuts);
+            call.read_to_string(&mut heard).await.unwrap();
+            assert_eq!(heard, "late");
+        }
+    }
 }
