@@ -7,7 +7,7 @@ use std::{cmp::Reverse, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use tokio::sync::mpsc;
+use tokio::{sync::mpsc, task::spawn_blocking};
 use treering_core::{Error, FileMeta, Files, Labels, Result};
 
 use super::{
@@ -37,7 +37,6 @@ const MAX_BLOCK_SERIES: u32 = 32 << 10;
 const BLOCKS_AT_ONCE: usize = 64;
 const PARALLEL_LOADS: usize = 32;
 const PARALLEL_DECODES: usize = 16;
-const FAULT_IN_BYTES: usize = 16 << 20;
 
 /// Returns the series that have not ended, and the time of the newest sample.
 pub async fn registry(files: &Files, list: &[FileMeta]) -> Result<(Registry, i64)> {
@@ -103,7 +102,8 @@ async fn living_series(files: &Files, list: &[FileMeta]) -> Result<Registry> {
     let map = spawn({
         let marks = marks.clone();
         async move {
-            let mut map = map_for(series.saturating_sub(marks.ended_ms.len())).await?;
+            let living = series.saturating_sub(marks.ended_ms.len());
+            let mut map = spawn_blocking(move || SeriesMap::with_room(living)).await?;
             while let Some((segment, block)) = registered.recv().await {
                 block.add_to_map(&mut map, &marks).map_err(|error| segment.blame(error))?;
                 tokio::task::consume_budget().await;
@@ -121,22 +121,6 @@ async fn living_series(files: &Files, list: &[FileMeta]) -> Result<Registry> {
     drop(to_map);
     registry.map = map.await?;
     Ok(registry)
-}
-
-/// An empty map with room for this many series.
-async fn map_for(series: usize) -> Result<SeriesMap> {
-    let mut map = SeriesMap::default();
-    map.reserve(series);
-    let (parts, map) = (map.memory_bytes() / FAULT_IN_BYTES, Arc::new(map));
-    let fault_in = |part| {
-        let map = map.clone();
-        spawn(async move {
-            map.fault_in(part, parts);
-            Ok(())
-        })
-    };
-    try_join_all((0..parts).map(fault_in)).await?;
-    Ok(Arc::into_inner(map).expect("the tasks that shared it have ended"))
 }
 
 /// A block of labels, with its rows' hashes worked out, and each pair's.
@@ -306,7 +290,8 @@ impl State {
             }
             if let Some(position) = registry.map.find(hash) {
                 // That owner ended the series, but did not live to flush the mark.
-                ended.push((registry.map.at(position).id, registry.newest_ms(position)));
+                let old = *registry.map.at(position);
+                ended.push((old.id, registry.newest_of(&old)));
                 let entry = registry.map.at(position);
                 (entry.id, entry.newest_ms, entry.newest_bits) = (id, RECOVERED, UNKNOWN_BITS);
             } else {

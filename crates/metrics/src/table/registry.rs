@@ -46,9 +46,23 @@ impl Family {
         }
     }
 
-    /// Whether recovery met a sample of a series. If not, it may only have been introduced.
-    fn was_seen(&self, id: u64) -> bool {
-        self.find(id).and_then(|at| self.recovered_ms.get(at)).is_some_and(|&ms| ms > i64::MIN)
+    /// A time after which a recovered member has no sample, and whether recovery met one. If not,
+    /// the series may only have been introduced.
+    fn recovered(&self, id: u64, unread_ms: i64) -> (i64, bool) {
+        let Some(index) = self.find(id) else { return (unread_ms, false) };
+        let seen_ms = self.recovered_ms.get(index).copied().unwrap_or(i64::MIN);
+        // A series that was introduced must not end before it began.
+        (seen_ms.max(unread_ms).max(self.firsts[index].first_ms()), seen_ms > i64::MIN)
+    }
+
+    /// Gives a member's entry what recovery learnt, if it is still [`RECOVERED`]. This waits for
+    /// the entry's first use, since a pass over the map would lengthen every takeover.
+    fn resolve(&self, entry: &mut Entry, unread_ms: i64) {
+        if entry.newest_ms == RECOVERED {
+            let (newest_ms, was_seen) = self.recovered(entry.id, unread_ms);
+            entry.newest_ms = newest_ms;
+            entry.set_awaited(!was_seen);
+        }
     }
 
     /// Removes some members, given in order.
@@ -171,31 +185,26 @@ impl Registry {
         })
     }
 
-    /// The series at a position in the map has no sample after the time returned.
+    /// The series at a position in the map has no sample after the time returned. Replay must be
+    /// over.
     #[inline]
     pub fn newest_ms(&mut self, position: usize) -> i64 {
-        let entry = *self.map.at(position);
+        let entry = self.map.at(position);
         if entry.newest_ms == RECOVERED {
-            self.map.at(position).newest_ms = self.newest_of(&entry);
             let family = &self.families[&family_of(entry.id)];
-            if !entry.is_awaited() && !family.was_seen(entry.id) {
-                self.map.at(position).set_awaited(true);
-                let active = &mut self.tenants[family.tenant].active;
-                *active = active.saturating_sub(1);
-            }
+            family.resolve(entry, self.unread_ms);
+            let active = &mut self.tenants[family.tenant].active;
+            *active = active.saturating_sub(entry.is_awaited().into());
         }
-        self.map.at(position).newest_ms
+        entry.newest_ms
     }
 
-    fn newest_of(&self, entry: &Entry) -> i64 {
-        if entry.newest_ms != RECOVERED {
-            return entry.newest_ms;
+    /// The same for any entry and at any time, since it changes nothing.
+    pub fn newest_of(&self, entry: &Entry) -> i64 {
+        match entry.newest_ms {
+            RECOVERED => self.families[&family_of(entry.id)].recovered(entry.id, self.unread_ms).0,
+            newest_ms => newest_ms,
         }
-        let family = &self.families[&family_of(entry.id)];
-        let Some(index) = family.find(entry.id) else { return self.unread_ms };
-        let seen = family.recovered_ms.get(index).copied().unwrap_or(i64::MIN);
-        // A series that was introduced may have no sample, and must not end before it began.
-        seen.max(self.unread_ms).max(family.firsts[index].first_ms())
     }
 
     /// Forgets the series that are idle at `now_ms` and were not touched since the last sweep.
@@ -240,21 +249,18 @@ impl Registry {
     /// Whether a tenant may add a series whose first sample has this time.
     pub fn has_room(&mut self, tenant: usize, limit: usize, time_ms: i64) -> bool {
         if self.tenants[tenant].active >= limit && !self.tenants[tenant].recounted {
-            let (mut map, mut active) = (std::mem::take(&mut self.map), 0);
-            for entry in map.entries_mut() {
+            let mut active = 0;
+            for entry in self.map.entries_mut() {
                 let family = &self.families[&family_of(entry.id)];
                 if family.tenant != tenant {
                     continue;
                 }
-                if entry.newest_ms == RECOVERED && !family.was_seen(entry.id) {
-                    entry.set_awaited(true);
-                }
+                family.resolve(entry, self.unread_ms);
                 // A series that is being added has no time yet.
-                let is_recent = self.newest_of(entry) > time_ms.saturating_sub(ACTIVE_MS)
+                let is_recent = entry.newest_ms > time_ms.saturating_sub(ACTIVE_MS)
                     || entry.newest_ms == i64::MIN;
                 active += usize::from(is_recent && !entry.is_awaited());
             }
-            self.map = map;
             (self.tenants[tenant].active, self.tenants[tenant].recounted) = (active, true);
         }
         self.tenants[tenant].active < limit

@@ -9,9 +9,10 @@ use bytemuck::{Pod, Zeroable};
 use memmap2::MmapMut;
 
 const FIRST_CAPACITY: usize = 128;
-/// From this size on, the next table's memory is touched on another thread. Fresh pages can cost
-/// seconds a gigabyte on a virtual machine, and every write would wait for them.
+/// From this size on, a table's memory is touched beforehand, on other threads. Fresh pages can
+/// cost seconds a gigabyte on a virtual machine, and every write would wait for them.
 const LARGE_CAPACITY: usize = 128 << 10;
+const OPENING_THREADS: usize = 8;
 const PAGE_BYTES: usize = 4096;
 const IN_USE: u128 = 1;
 /// A write has named the series since the last sweep.
@@ -73,7 +74,7 @@ pub struct SeriesMap {
 
 impl Default for SeriesMap {
     fn default() -> Self {
-        Self { memory: allocate(FIRST_CAPACITY), next: None, length: 0 }
+        Self::with_room(0)
     }
 }
 
@@ -85,13 +86,33 @@ fn allocate(capacity: usize) -> MmapMut {
     memory
 }
 
-fn allocate_touched(capacity: usize) -> MmapMut {
+/// Has the kernel supply every page, which takes longer than filling the table does.
+fn allocate_touched(capacity: usize, threads: usize) -> MmapMut {
     let mut memory = allocate(capacity);
-    memory.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = std::hint::black_box(0));
+    let touch = |share: &mut [u8]| {
+        share.iter_mut().step_by(PAGE_BYTES).for_each(|byte| *byte = std::hint::black_box(0));
+    };
+    let share_bytes = memory.len().div_ceil(threads);
+    thread::scope(|scope| {
+        memory.chunks_mut(share_bytes).for_each(|share| _ = scope.spawn(move || touch(share)));
+    });
     memory
 }
 
+fn capacity_for(length: usize) -> usize {
+    (length * 4 / 3 + 1).next_power_of_two().max(FIRST_CAPACITY)
+}
+
 impl SeriesMap {
+    /// An empty map that is about to be given this many entries. It may take a second.
+    pub fn with_room(length: usize) -> Self {
+        let memory = match capacity_for(length) {
+            capacity @ LARGE_CAPACITY.. => allocate_touched(capacity, OPENING_THREADS),
+            capacity => allocate(capacity),
+        };
+        Self { memory, next: None, length: 0 }
+    }
+
     pub fn memory_bytes(&self) -> usize {
         self.memory.len() * if self.next.is_some() { 3 } else { 1 }
     }
@@ -112,26 +133,18 @@ impl SeriesMap {
     /// Makes room for more entries. Positions stay valid until the next call.
     pub fn reserve(&mut self, more: usize) {
         let (length, capacity) = (self.length + more, self.slots().len());
-        let needed = (length * 4 / 3 + 1).next_power_of_two();
+        let needed = capacity_for(length);
         if needed <= capacity && self.next.is_none() {
             return;
         }
         if capacity >= LARGE_CAPACITY && length < capacity / 8 * 7 {
-            let start = || thread::spawn(move || allocate_touched(2 * capacity));
+            let start = || thread::spawn(move || allocate_touched(2 * capacity, 1));
             if !self.next.get_or_insert_with(start).is_finished() {
                 return;
             }
         }
         let next = self.next.take().filter(|_| needed <= 2 * capacity);
         self.rebuild(next.map_or_else(|| allocate(needed), |next| next.join().expect("no panic")));
-    }
-
-    /// Has the kernel supply one of `parts` equal parts of the memory, which takes longer than
-    /// filling it does. Only a hint.
-    pub fn fault_in(&self, part: usize, parts: usize) {
-        let length = self.memory.len() / parts;
-        #[cfg(target_os = "linux")]
-        let _ = self.memory.advise_range(memmap2::Advice::PopulateWrite, part * length, length);
     }
 
     /// Removes the untouched entries that `has_ended` picks, and makes the rest untouched.
