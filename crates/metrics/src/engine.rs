@@ -15,7 +15,7 @@ use crate::{
     compact::merge,
     histogram::Flat,
     identity::{Hasher, family_of, unpack_stored},
-    life::{Mark, Marks, Tick, holds_ended, holds_living},
+    life::{Mark, Marks, holds_ended, holds_living},
     retire,
     samples::{Gather, Millis, Run, Wanted},
     segment::Segment,
@@ -148,12 +148,7 @@ async fn verify_kind<V: Value>(
                 let mut gather = Gather::new(Millis::ALL);
                 V::decode(&bytes, Wanted::ALL, &mut gather).map_err(|e| segment.blame(e))?;
                 let samples = gather.finish();
-                let mut time = block.time;
-                if V::KIND == Labels::KIND {
-                    // Their times are only as precise as a tick.
-                    time = time.include(Tick::of(time.first).first_ms());
-                    time = time.include(Tick::of(time.last).last_ms());
-                }
+                let time = V::rounded(block.time);
                 let sound = samples.runs().all(|run| {
                     (block.first_id..=block.last_id).contains(&run.id)
                         && run.times.iter().all(|&ms| time.contains(ms))

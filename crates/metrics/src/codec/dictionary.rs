@@ -51,6 +51,10 @@ impl Value for Labels {
         }
     }
 
+    fn rounded(span: Millis) -> Millis {
+        span.include(Tick::of(span.first).first_ms()).include(Tick::of(span.last).last_ms())
+    }
+
     fn same(&self, other: &Self) -> bool {
         self == other
     }

@@ -43,6 +43,11 @@ pub trait Value: Clone + Send + Sync + 'static {
         Millis { first: times[0], last: times[times.len() - 1] }
     }
 
+    /// What the times in a span may be when they are read back.
+    fn rounded(span: Millis) -> Millis {
+        span
+    }
+
     /// Equality bit for bit.
     fn same(&self, other: &Self) -> bool;
 
