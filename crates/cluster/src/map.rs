@@ -182,10 +182,19 @@ impl Map {
         TimeRange::new(self.floor, end)
     }
 
+    fn index_of(&self, epoch: u32) -> Option<usize> {
+        let index = epoch.checked_sub(self.epochs.first()?.id)? as usize;
+        (index < self.epochs.len()).then_some(index)
+    }
+
+    /// An epoch, unless it is yet to be planned or retention has dropped it.
+    pub(crate) fn epoch(&self, id: u32) -> Option<&Epoch> {
+        self.index_of(id).map(|index| &self.epochs[index])
+    }
+
     pub fn database(&self, id: DatabaseId) -> Option<Placement> {
-        let index = id.epoch.checked_sub(self.epochs.first()?.id)? as usize;
-        let range = id.range as usize;
-        (range < self.epochs.get(index)?.firsts.len()).then(|| self.placement(index, range))
+        let (index, range) = (self.index_of(id.epoch)?, id.range as usize);
+        (range < self.epochs[index].firsts.len()).then(|| self.placement(index, range))
     }
 
     /// Every database, oldest epoch first.
@@ -222,7 +231,7 @@ impl Map {
 
     /// A version that a database's manifest is known to have reached.
     pub(crate) fn woken_from(&self, id: DatabaseId) -> u64 {
-        let epoch = self.epochs.iter().find(|epoch| epoch.id == id.epoch);
+        let epoch = self.epoch(id.epoch);
         epoch.and_then(|epoch| epoch.woken_from.get(id.range as usize).copied()).unwrap_or(0)
     }
 

@@ -165,7 +165,7 @@ impl Database {
 
     async fn send_slots(self: Arc<Self>, flights: mpsc::Sender<Flight>) -> Result<()> {
         let (mut carried, map) = (Rate::<3>::default(), self.cx.view.map());
-        let epoch = map.epochs.iter().find(|epoch| epoch.id == self.target.database.epoch);
+        let epoch = map.epoch(self.target.database.epoch);
         let ranges = epoch.map_or(0, |epoch| epoch.firsts.len()).max(LEAST_RANGES) as u64;
         drop(map);
         for slot in 0.. {

@@ -2,11 +2,9 @@
 //!
 //! Nobody waits for an introduction or repeats one: a series that misses it is merely new later.
 
-use std::collections::BTreeMap;
-
 use treering_core::{Batch, DatabaseId, Timestamp};
 
-use super::{Gateway, bundle::Parcel};
+use super::{Gateway, bundle::Parcel, route::Split};
 use crate::{
     message::{PartHead, Target},
     packed::Packed,
@@ -25,16 +23,16 @@ impl Gateway {
             return;
         }
         let map = self.cx.view.map();
-        let Some(next) = map.epochs.iter().find(|epoch| epoch.id > database.epoch) else { return };
-        let mut by_range = BTreeMap::<usize, Vec<u32>>::new();
-        for row in rows {
-            by_range.entry(next.range_of(batch.places()[row as usize].0)).or_default().push(row);
-        }
-        for (range, rows) in by_range {
-            let Some(lease) = next.holdings[range].leases().next() else { continue };
+        let Some(next) = map.epoch(database.epoch + 1) else { return };
+        // One old range's rows go to a few new ones.
+        let mut split = Split::new(next, 0);
+        rows.for_each(|row| split.add(row, batch.places()[row as usize].0));
+        for (database, rows) in split.finish() {
+            let Some(lease) = next.holdings[database.range as usize].leases().next() else {
+                continue;
+            };
             let Some(part) = batch.introduce(&rows) else { continue };
             let part = Packed::of_rows(part, rows.len());
-            let database = DatabaseId { epoch: next.id, range: range as u32 };
             let target = Target { database, token: lease.token };
             let flow = (batch.tenant().seed(), batch.signal());
             let head = PartHead::new(target, flow, Timestamp::MIN, &part);

@@ -4,7 +4,33 @@ use std::collections::BTreeMap;
 
 use treering_core::{DatabaseId, Key, Reason, Refusals, Timestamp};
 
-use crate::Map;
+use crate::{Epoch, Map};
+
+/// Rows, dealt to the databases of one epoch.
+pub(super) struct Split<'a> {
+    epoch: &'a Epoch,
+    ranges: Vec<Vec<u32>>,
+}
+
+impl<'a> Split<'a> {
+    /// Makes room for `even_rows` rows whose keys are spread evenly.
+    pub fn new(epoch: &'a Epoch, even_rows: usize) -> Self {
+        let each = even_rows / epoch.firsts.len();
+        let ranges = epoch.firsts.iter().map(|_| Vec::with_capacity(each + each / 4)).collect();
+        Self { epoch, ranges }
+    }
+
+    #[inline]
+    pub fn add(&mut self, row: u32, key: Key) {
+        self.ranges[self.epoch.range_of(key)].push(row);
+    }
+
+    /// Each database that got rows, in key order.
+    pub fn finish(self) -> impl Iterator<Item = (DatabaseId, Vec<u32>)> {
+        let databases = (0..).map(|range| DatabaseId { epoch: self.epoch.id, range });
+        databases.zip(self.ranges).filter(|(_, rows)| !rows.is_empty())
+    }
+}
 
 /// Gives each database its rows. Rows outside [`Map::writable`] are refused, so the caller must
 /// first be sure that the horizon is not merely lagging.
@@ -14,7 +40,7 @@ pub(super) fn route(
     refusals: &mut Refusals,
 ) -> Vec<(DatabaseId, Vec<u32>)> {
     let writable = map.writable();
-    let mut by_epoch: BTreeMap<usize, Vec<Vec<u32>>> = BTreeMap::new();
+    let mut by_epoch = BTreeMap::new();
     let mut row = 0;
     while let Some(&(_, time)) = places.get(row) {
         let Some(index) = map.epoch_at(time).filter(|_| writable.contains(time)) else {
@@ -24,20 +50,13 @@ pub(super) fn route(
         };
         // Nearly every batch is a single run of rows in one epoch.
         let (epoch, times) = (&map.epochs[index], map.epoch_time(index).intersect(writable));
-        let ranges = by_epoch.entry(index).or_insert_with(|| {
-            let expected = (places.len() - row) / epoch.firsts.len();
-            epoch.firsts.iter().map(|_| Vec::with_capacity(expected + expected / 4)).collect()
-        });
+        let split = by_epoch.entry(index).or_insert_with(|| Split::new(epoch, places.len() - row));
         while let Some(&(key, _)) = places.get(row).filter(|place| times.contains(place.1)) {
-            ranges[epoch.range_of(key)].push(row as u32);
+            split.add(row as u32, key);
             row += 1;
         }
     }
-    let databases = by_epoch.into_iter().flat_map(|(index, ranges)| {
-        let epoch = map.epochs[index].id;
-        ranges.into_iter().zip(0..).map(move |(rows, range)| (DatabaseId { epoch, range }, rows))
-    });
-    databases.filter(|(_, rows)| !rows.is_empty()).collect()
+    by_epoch.into_values().flat_map(Split::finish).collect()
 }
 
 /// Refuses a record that is outside [`Map::writable`].
