@@ -48,7 +48,7 @@ struct Database {
 }
 
 impl Log for Database {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
         let mut log = self.log.lock();
         log.push(record.clone());
         Box::pin(future::ready(self.table.read().apply(record)))

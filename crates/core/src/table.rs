@@ -115,14 +115,13 @@ pub trait Table: Send + Sync + 'static {
     /// Runs to its end even if the client has gone.
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome>;
 
-    /// Makes a durable log record visible, live or in replay. What it returns goes to the
-    /// `write` that appended the record.
-    fn apply(&self, record: Bytes) -> Result<Bytes>;
+    /// Makes a durable log record visible, live or in replay.
+    fn apply(&self, record: Bytes) -> Result<()>;
 
     /// Applies an earlier owner's record in two steps. This one is taken for many records at once,
     /// on any thread. The steps that it returns are taken in log order, before any write.
     fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {
-        Ok(Box::new(move || self.apply(record).map(drop)))
+        Ok(Box::new(move || self.apply(record)))
     }
 
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
@@ -154,10 +153,9 @@ pub type Replay = Box<dyn FnOnce() -> Result<()> + Send>;
 
 /// A database's log, as one of its tables sees it.
 pub trait Log: Send + Sync {
-    /// Gives the record its place in the log before returning. The future yields the result of
-    /// [`Table::apply`] once the record and all before it are durable and applied. If it fails,
-    /// the table is never written again.
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>>;
+    /// Gives the record its place in the log before returning. The future ends once the record
+    /// and all before it are durable and applied. If it fails, the table is never written again.
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>>;
 }
 
 /// What became of a part.

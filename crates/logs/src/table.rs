@@ -67,14 +67,14 @@ impl Table for LogTable {
         Ok(Outcome::default())
     }
 
-    fn apply(&self, record: Bytes) -> Result<Bytes> {
+    fn apply(&self, record: Bytes) -> Result<()> {
         let places = Place::all_in(&record)?;
         let mut head = self.0.lock();
         head.open.push(record, places);
         if head.open.is_full() {
             head.close_chunk();
         }
-        Ok(Bytes::new())
+        Ok(())
     }
 
     fn freeze(&self) {

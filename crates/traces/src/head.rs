@@ -45,14 +45,14 @@ impl Table for Head {
         Ok(Outcome::default())
     }
 
-    fn apply(&self, record: Bytes) -> Result<Bytes> {
+    fn apply(&self, record: Bytes) -> Result<()> {
         let (part, open) = (Part::open(&record)?, &mut self.0.lock().open);
         // A chunk that a reader holds stays as it is.
         if !open.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::has_room) {
             open.push(Arc::default());
         }
         open.last_mut().and_then(Arc::get_mut).expect("no reader has it").push(&record, &part);
-        Ok(Bytes::new())
+        Ok(())
     }
 
     fn freeze(&self) {

@@ -51,15 +51,13 @@ const USUAL_SHRINKAGE: usize = 4;
 const BEHIND_AFTER: Duration = Duration::from_millis(1500);
 const BEHIND_BYTES: usize = 32 << 20;
 
-type Waiters = [Vec<oneshot::Sender<Result<Bytes>>>; 3];
-
 struct Queued {
     record: Bytes,
     /// Filled by whoever first needs it, so that no table compresses while it holds a lock.
     packed: Arc<OnceLock<Packed>>,
     /// About what it will take in its slot.
     bytes: usize,
-    waiter: oneshot::Sender<Result<Bytes>>,
+    waiter: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -115,7 +113,7 @@ pub(super) struct Appender<'a> {
 }
 
 impl Log for Appender<'_> {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
         let ready = match self.packed.is_compressed {
             true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
             false => Some(Packed::plain(record.clone())),
@@ -139,7 +137,7 @@ impl Log for Appender<'_> {
         Box::pin(async move {
             packed.get_or_init(|| Packed::compressed(&record));
             drop((packed, record));
-            applied.await.unwrap_or_else(|_| Err(super::moved(target)))
+            applied.await.map_err(|_| super::moved(target))
         })
     }
 }
@@ -152,7 +150,7 @@ pub(super) fn weight(record: &Bytes) -> u64 {
 struct Flight {
     slot: u64,
     records: Records,
-    waiters: Waiters,
+    waiters: Vec<oneshot::Sender<()>>,
     stored: BoxFuture<'static, Result<()>>,
 }
 
@@ -180,12 +178,12 @@ impl Database {
                 break;
             }
             let (mut records, mut packed, mut waiters) =
-                <(Records, Records<Packed>, Waiters)>::default();
+                <(Records, Records<Packed>, Vec<_>)>::default();
             for (signal, queued) in queued.into_iter().enumerate() {
                 for Queued { record, packed: cell, waiter, .. } in queued {
                     packed[signal].push(cell.get_or_init(|| Packed::compressed(&record)).clone());
                     records[signal].push(record);
-                    waiters[signal].push(waiter);
+                    waiters.push(waiter);
                 }
             }
             carried.add(packed.iter().flatten().map(|p| weight(&p.bytes)).sum(), self.cx.now());
@@ -235,22 +233,17 @@ impl Database {
     async fn land(self: Arc<Self>, flight: Flight) -> Result<()> {
         flight.stored.await?;
         self.queue.update(|queue| queue.in_flight.pop_front());
-        let results = self.apply(flight.records, flight.slot + 1)?;
-        for (waiter, result) in flight.waiters.into_iter().flatten().zip(results) {
-            let _ = waiter.send(Ok(result));
-        }
+        self.apply(flight.records, flight.slot + 1)?;
+        flight.waiters.into_iter().for_each(|waiter| _ = waiter.send(()));
         Ok(())
     }
 
     /// Makes one slot's records visible, and notes the slot of this token's log that comes next.
-    pub(super) fn apply(&self, records: Records, next_slot: u64) -> Result<Vec<Bytes>> {
+    pub(super) fn apply(&self, records: Records, next_slot: u64) -> Result<()> {
         let mut applied_below = self.applied_below.lock();
         let weights = records.each_ref().map(|records| records.iter().map(weight).sum::<u64>());
-        let mut results = Vec::with_capacity(records.iter().map(Vec::len).sum());
         for (table, records) in self.tables.iter().zip(records) {
-            for record in records {
-                results.push(table.apply(record)?);
-            }
+            records.into_iter().try_for_each(|record| table.apply(record))?;
         }
         *applied_below = next_slot;
         let now = self.cx.now();
@@ -263,6 +256,6 @@ impl Database {
         });
         drop(applied_below);
         self.measure_memory();
-        Ok(results)
+        Ok(())
     }
 }

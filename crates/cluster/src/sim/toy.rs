@@ -171,18 +171,20 @@ impl Table for ToyTable {
             }
         }
         if incomplete.is_empty() {
-            assert_eq!(log.append(part.clone()).await?, part, "apply's result goes to its write");
+            log.append(part).await?;
+            let known = &self.0.lock().known;
+            assert!(rows.iter().all(|row| known.contains(&row.0.key)), "a write waits for apply");
         }
         Ok(Outcome { incomplete, ..Outcome::default() })
     }
 
-    fn apply(&self, record: Bytes) -> Result<Bytes> {
+    fn apply(&self, record: Bytes) -> Result<()> {
         let mut head = self.0.lock();
         for (record, _) in wire::decode::<Vec<(Record, bool)>>(&record)? {
             head.known.insert(record.key);
             head.open.push(record);
         }
-        Ok(record)
+        Ok(())
     }
 
     fn freeze(&self) {

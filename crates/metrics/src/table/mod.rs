@@ -324,13 +324,13 @@ impl Table for SampleTable {
         Ok(outcome)
     }
 
-    fn apply(&self, record: Bytes) -> Result<Bytes> {
+    fn apply(&self, record: Bytes) -> Result<()> {
         let number = self.durable().next();
         if number.is_after(RecordNumber(self.staged.load(Ordering::Acquire))) {
             self.replay(record::read(&record)?)?;
         }
         self.durable.store(number.0, Ordering::Release);
-        Ok(Bytes::new())
+        Ok(())
     }
 
     fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {

@@ -119,7 +119,7 @@ async fn a_series_that_came_back_survives_a_crash_before_its_end_was_flushed() {
 
     let successor = Stepped::open(database.files.clone(), list).await;
     let table: &dyn Table = &*successor.table;
-    log.into_iter().for_each(|record| drop(table.apply(record).unwrap()));
+    log.into_iter().for_each(|record| table.apply(record).unwrap());
     for sequence in 2..4 {
         let conflict = crate::durability::part(&scrape(0..1, 0, 2.0));
         let outcome = table.write(conflict, treering_core::Bounds::ALL, &*successor).await;

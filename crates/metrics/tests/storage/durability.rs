@@ -19,12 +19,12 @@ pub struct Stepped {
     pub table: Arc<dyn Table>,
     pub files: Files,
     pub list: Mutex<FileList>,
-    pub waiting: Mutex<VecDeque<(Bytes, oneshot::Sender<Result<Bytes>>)>>,
+    pub waiting: Mutex<VecDeque<(Bytes, oneshot::Sender<Result<()>>)>>,
     bounds: Mutex<Bounds>,
 }
 
 impl Log for Stepped {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
         let (sender, receiver) = oneshot::channel();
         self.waiting.lock().push_back((record, sender));
         receiver.map(|reply| reply.unwrap_or(Err(Error::Unavailable("fenced".into())))).boxed()
