@@ -8,7 +8,8 @@ use anyhow::Result;
 use parking_lot::Mutex;
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use reqwest::RequestBuilder;
+use reqwest::header::{AUTHORIZATION, HeaderMap};
+use reqwest::{Certificate, RequestBuilder};
 use serde_json::json;
 
 use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
@@ -20,6 +21,7 @@ use crate::series::FIRST_PADDING_STREAM;
 pub const PATIENCE: Duration = Duration::from_secs(70);
 pub const BRIEF: Duration = Duration::from_secs(3);
 pub const TENANT_HEADER: &str = "X-Scope-OrgID";
+pub const TOKEN: &str = "the-checker-s-token";
 
 pub struct Client {
     pub history: Arc<Recorder>,
@@ -33,11 +35,21 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn new(history: Arc<Recorder>, urls: Vec<String>) -> Result<Self> {
-        let builder =
-            || reqwest::Client::builder().no_proxy().connect_timeout(BRIEF).timeout(PATIENCE);
+    /// With the nodes' certificate, it trusts that alone, and shows `TOKEN`.
+    pub fn new(
+        history: Arc<Recorder>,
+        urls: Vec<String>,
+        certificate: Option<Certificate>,
+    ) -> Result<Self> {
+        let token = certificate.as_ref().map(|_| format!("Bearer {TOKEN}").parse()).transpose()?;
+        let headers = HeaderMap::from_iter(token.map(|token| (AUTHORIZATION, token)));
+        let builder = || {
+            let builder = reqwest::Client::builder().no_proxy().connect_timeout(BRIEF);
+            let builder = builder.timeout(PATIENCE).default_headers(headers.clone());
+            builder.tls_certs_only(certificate.clone())
+        };
         Ok(Self {
-            http: builder().build()?,
+            http: builder().http1_only().build()?,
             // Pings end a connection to a machine that is gone, which every request would otherwise share for good.
             grpc: builder()
                 .http2_prior_knowledge()

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
-use crate::client::{Client, PATIENCE, until};
+use crate::client::{Client, PATIENCE, TOKEN, until};
 use crate::history::{Event, Recorder, Settings};
 use crate::network::{Callee, Network};
 
@@ -50,6 +50,25 @@ pub struct Layout {
     pub is_hurried: bool,
     /// Even nodes write and coordinate. Odd ones face the clients and compact.
     pub splits_roles: bool,
+    /// Nodes speak TLS, to each other too, and ask for credentials.
+    pub is_secure: bool,
+}
+
+impl Layout {
+    fn node_url(&self, port: u16) -> String {
+        if self.is_secure { format!("https://127.0.0.1:{port}") } else { url(port) }
+    }
+
+    /// Writes the files that secure nodes read, and returns their certificate.
+    fn write_secrets(&self) -> Result<reqwest::Certificate> {
+        let identity = rcgen::generate_simple_self_signed(["127.0.0.1".into()])?;
+        let rights = r#"rights = ["read", "write", "admin"]"#;
+        let credentials = format!("[[credential]]\ntoken = '{TOKEN}'\ntenants = ['*']\n{rights}\n");
+        std::fs::write(self.dir.join("credentials.toml"), credentials)?;
+        std::fs::write(self.dir.join("cert.pem"), identity.cert.pem())?;
+        std::fs::write(self.dir.join("key.pem"), identity.signing_key.serialize_pem())?;
+        Ok(reqwest::Certificate::from_der(identity.cert.der())?)
+    }
 }
 
 pub struct Cluster {
@@ -96,10 +115,12 @@ impl Cluster {
             blocks.find_map(|port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok());
         let reservation = reservation.context("no free block of ports")?;
         let store_port = reservation.local_addr()?.port() + 1;
-        let urls =
-            (0..layout.nodes).map(|node| url(node_port(store_port, node, Port::Listen))).collect();
+        let urls = (0..layout.nodes)
+            .map(|node| layout.node_url(node_port(store_port, node, Port::Listen)))
+            .collect();
+        let certificate = layout.is_secure.then(|| layout.write_secrets()).transpose()?;
         let this = Arc::new(Self {
-            client: Arc::new(Client::new(history, urls)?),
+            client: Arc::new(Client::new(history, urls, certificate)?),
             network: Network::new(),
             _reservation: reservation,
             store_port,
@@ -202,7 +223,8 @@ impl Cluster {
 
     /// The node that the map knows by this address.
     pub fn node_at(&self, address: &Option<String>) -> Option<usize> {
-        self.nodes().find(|node| address.as_deref() == Some(&url(self.advertised_port(*node))))
+        self.nodes()
+            .find(|node| *address == Some(self.layout.node_url(self.advertised_port(*node))))
     }
 
     pub fn coordinator(&self) -> Option<usize> {
@@ -238,6 +260,14 @@ impl Cluster {
             format!("--tenant-series={}", self.layout.series_limit),
         ]);
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
+        if self.layout.is_secure {
+            command.args([
+                "--tls-cert=../cert.pem",
+                "--tls-key=../key.pem",
+                "--tls-ca=../cert.pem",
+            ]);
+            command.arg("--credentials=../credentials.toml");
+        }
         if self.layout.splits_roles {
             let is_writer = node.is_multiple_of(2);
             command.arg(if is_writer {

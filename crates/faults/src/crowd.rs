@@ -49,9 +49,9 @@ pub async fn scrape(client: &Client, size: u32, mut random: StdRng) {
             ("number", number.to_string()),
             ("part", (number % PARTS).to_string()),
         ];
-        (labels.map(|(name, value)| (name.into(), value)).into(), number.into())
+        (labels.map(|(name, value)| (name.into(), value)).into(), number.into(), time_ms)
     });
-    let body = remote_write::floats(series, time_ms);
+    let body = remote_write::floats(series, false);
     for _ in 0..6 {
         let (node, start_us) = (client.pick_node(&mut random), client.history.now_us());
         let request = remote_write::request(&client.http, &client.urls[node], body.clone(), false);

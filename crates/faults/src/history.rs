@@ -118,6 +118,20 @@ pub struct Census {
     pub totals: Vec<(u64, u32, u64)>,
 }
 
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, clap::ValueEnum,
+)]
+pub enum Probe {
+    /// A series of numbers, NaNs and stale markers, written out of order
+    Staleness,
+    /// An HA pair whose first replica has gaps and stale markers, and whose second scrapes later
+    Failover,
+    /// OTLP deltas, counters, histograms, missing values and descriptions
+    Otlp,
+    /// A live tail of lines that are over 5 minutes late
+    LateTail,
+}
+
 /// The part of `GET /admin/status` that the promises speak of. Times are in nanoseconds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Status {
@@ -202,6 +216,13 @@ pub enum Event {
     Censuses {
         question: Question,
         reply: Result<Vec<Census>, Failure>,
+    },
+    /// A request with one right answer, and the facts that the reply stated. A write's facts are its refusals.
+    Probe {
+        probe: Probe,
+        request: String,
+        owed: Vec<String>,
+        reply: Result<Vec<String>, Failure>,
     },
     /// The most that a process has had resident, as the kernel counts it.
     PeakMemory(u64),

@@ -11,6 +11,7 @@ mod loki;
 mod nemesis;
 mod network;
 mod otlp;
+mod probe;
 mod query;
 mod remote_write;
 mod scenario;
@@ -64,6 +65,9 @@ pub struct Run {
     /// Make even nodes writers and coordinators, and odd ones gateways, queriers and compactors
     #[arg(long)]
     split_roles: bool,
+    /// Give the nodes TLS and a credentials file
+    #[arg(long)]
+    secure: bool,
     /// The nodes' --flush-interval, except in the recovery scenario. A longer one leaves more to replay
     #[arg(long, default_value = "3s")]
     flush_interval: humantime::Duration,
@@ -145,6 +149,7 @@ impl Run {
             settings: settings.clone(),
             is_hurried,
             splits_roles: self.split_roles,
+            is_secure: self.secure,
         };
         let cluster = Cluster::start(layout, history).await?;
         let outcome = self.exercise(&cluster, settings).await;
@@ -187,7 +192,7 @@ impl Run {
             _ => Pattern::Varied,
         };
         let workload =
-            Workload::start(client.clone(), settings, self.load, pattern, random.random());
+            Workload::start(client.clone(), settings, self.load.clone(), pattern, random.random());
         if nodes.len() == self.nodes {
             scenario::play(
                 self,
@@ -227,13 +232,18 @@ async fn ready_nodes(client: &Client, needs_all: bool) -> Vec<usize> {
 impl Observe {
     pub async fn run(&self) -> Result<Report> {
         let urls = self.urls.iter().map(|url| url.trim_end_matches('/').into()).collect();
-        let client = Arc::new(Client::new(new_history(&self.dir)?, urls)?);
+        let client = Arc::new(Client::new(new_history(&self.dir)?, urls, None)?);
         let (retention_ms, max_future_ms) =
             (self.retention.as_millis() as i64, self.max_future.as_millis() as i64);
         let settings = Settings { retention_ms, max_future_ms, memory_bytes: None };
         let mut random = StdRng::seed_from_u64(self.seed);
-        let workload =
-            Workload::start(client.clone(), settings, self.load, Pattern::Varied, random.random());
+        let workload = Workload::start(
+            client.clone(),
+            settings,
+            self.load.clone(),
+            Pattern::Varied,
+            random.random(),
+        );
         let scaling = async {
             loop {
                 tokio::time::sleep(self.scale_every.unwrap_or(Duration::MAX)).await;

@@ -22,7 +22,7 @@ use crate::series::{self, Labels, ZERO_THRESHOLD, is_histogram};
 /// A compression flag and a length.
 const GRPC_PREFIX_BYTES: usize = 5;
 
-fn attribute(key: &str, value: impl ToString) -> Value {
+pub fn attribute(key: &str, value: impl ToString) -> Value {
     json!({"key": key, "value": {"stringValue": value.to_string()}})
 }
 

@@ -136,16 +136,20 @@ pub fn body(signal: Signal, records: &[Record], is_v2: bool) -> Vec<u8> {
         Signal::Exemplars => records.iter().map(exemplar).collect(),
         _ => records.iter().flat_map(samples).collect(),
     };
+    encode(series, is_v2)
+}
+
+fn encode(series: Vec<Series>, is_v2: bool) -> Vec<u8> {
     snappy(&if is_v2 { with_symbols(series) } else { Request { series, ..Request::default() } })
 }
 
-/// A body of version 1.0 with one value for each series.
-pub fn floats(series: impl Iterator<Item = (Labels, f64)>, time_ms: i64) -> Vec<u8> {
-    let series = series.map(|(labels, value)| Series {
+/// A body of samples, each given with its value and time.
+pub fn floats(series: impl Iterator<Item = (Labels, f64, i64)>, is_v2: bool) -> Vec<u8> {
+    let series = series.map(|(labels, value, time_ms)| Series {
         sample: Some(Sample { value, time_ms }),
         ..labelled(labels)
     });
-    snappy(&Request { series: series.collect(), ..Request::default() })
+    encode(series.collect(), is_v2)
 }
 
 fn with_symbols(series: Vec<Series>) -> Request {

@@ -5,13 +5,16 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{SinkExt, StreamExt};
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_tungstenite::tungstenite::client::IntoClientRequest;
-use tokio_tungstenite::tungstenite::{Error, Message};
+use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::handshake::client::generate_key;
+use tokio_tungstenite::tungstenite::protocol::Role;
 use tokio_util::sync::CancellationToken;
 
 use crate::client::{BRIEF, Client, PATIENCE, TENANT_HEADER};
 use crate::history::{Event, Failure, Record, Scope, Selection, Signal};
 use crate::query::lines;
+
+pub type Socket = tokio_tungstenite::WebSocketStream<reqwest::Upgraded>;
 
 /// Long enough for a cutover or a takeover.
 const LIFE_MS: i64 = 30_000;
@@ -48,21 +51,9 @@ async fn listen(
     selection: Selection,
     looks: &mut Vec<Vec<Record>>,
 ) -> Result<()> {
-    let url = reqwest::Url::parse_with_params(
-        &format!("{}/loki/api/v1/tail", client.urls[node].replacen("http", "ws", 1)),
-        [
-            ("query", format!(r#"{{service_name="{service}"}}"#)),
-            ("start", format!("{}000001", selection.after_ms)),
-            ("limit", "100000".into()),
-        ],
-    )?;
-    let mut request = url.as_str().into_client_request()?;
-    request.headers_mut().insert(TENANT_HEADER, client.tenant.parse()?);
-    let mut socket = match timeout(BRIEF, tokio_tungstenite::connect_async(request)).await {
-        Ok(Ok((socket, _))) => socket,
-        Ok(Err(Error::Http(reply))) if reply.status() != 503 => anyhow::bail!("{reply:?}"),
-        _ => return Ok(()),
-    };
+    let service = service.to_string();
+    let socket = open(client, node, &client.tenant, &service, selection.after_ms);
+    let Some(mut socket) = socket.await? else { return Ok(()) };
     let life_end = Instant::now() + Duration::from_millis(LIFE_MS as u64);
     let (mut look, mut late_looks) = (Vec::new(), 0);
     while late_looks < 3 {
@@ -79,8 +70,7 @@ async fn listen(
             Ok(_) => break,
             // A tail whose looks fail closes after a minute. Only a node that is gone may stay silent.
             Err(_) => {
-                let _ = socket.send(Message::Ping(Default::default())).await;
-                if let Ok(Some(Ok(Message::Pong(_)))) = timeout(BRIEF, socket.next()).await {
+                if is_alive(&mut socket).await {
                     client.history.note(Some(node), Event::Stuck("a tail fell silent".into()));
                 }
                 break;
@@ -88,4 +78,37 @@ async fn listen(
         }
     }
     Ok(())
+}
+
+pub async fn is_alive(socket: &mut Socket) -> bool {
+    let _ = socket.send(Message::Ping(Default::default())).await;
+    matches!(timeout(BRIEF, socket.next()).await, Ok(Some(Ok(Message::Pong(_)))))
+}
+
+/// A tail of the service's lines after a time, unless the node is unavailable.
+pub async fn open(
+    client: &Client,
+    node: usize,
+    tenant: &str,
+    service: &str,
+    after_ms: i64,
+) -> Result<Option<Socket>> {
+    let request = (client.get(node, "/loki/api/v1/tail"))
+        .query(&[
+            ("query", format!(r#"{{service_name="{service}"}}"#)),
+            ("start", format!("{after_ms}000001")),
+            ("limit", "100000".into()),
+        ])
+        .header(TENANT_HEADER, tenant)
+        .header("connection", "upgrade")
+        .header("upgrade", "websocket")
+        .header("sec-websocket-version", "13")
+        .header("sec-websocket-key", generate_key());
+    let reply = match timeout(BRIEF, request.send()).await {
+        Ok(Ok(reply)) if reply.status() != 503 => reply,
+        _ => return Ok(None),
+    };
+    anyhow::ensure!(reply.status() == 101, "{reply:?}");
+    let Ok(connection) = reply.upgrade().await else { return Ok(None) };
+    Ok(Some(Socket::from_raw_socket(connection, Role::Client, None).await))
 }

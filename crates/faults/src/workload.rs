@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 
 use crate::client::{Client, PATIENCE, until};
-use crate::history::{Event, Record, SERVICES, STREAMS, Scope, Settings, Signal};
+use crate::history::{Event, Probe, Record, SERVICES, STREAMS, Scope, Settings, Signal};
+use crate::probe::Prober;
 use crate::query::{Form, Query};
 use crate::send::Protocol;
 use crate::series::{FIRST_PADDING_STREAM, replicas};
@@ -35,7 +36,7 @@ const LOOK_UPS: [Form; 3] = [Form::Series, Form::LabelValues, Form::LabelNames];
 const BALLAST_BATCH: u64 = 1000;
 const BALLAST_STREAMS: u64 = 20_000;
 
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Load {
     /// Recorded batches a second, for each signal. Each has up to 72 records, and is read back
     #[arg(long, default_value_t = 4)]
@@ -49,6 +50,9 @@ pub struct Load {
     /// Clients that ask one large query about the crowd after another
     #[arg(long, default_value_t = 0)]
     pub heavy_readers: u32,
+    /// Short exchanges with one right answer. One of each kind starts every 2 s
+    #[arg(long, value_enum, value_delimiter = ',')]
+    pub probes: Vec<Probe>,
 }
 
 /// Which records are sent.
@@ -66,6 +70,7 @@ pub struct Workload {
     client: Arc<Client>,
     settings: Settings,
     pattern: Pattern,
+    prober: Prober,
     started_ms: i64,
     next_id: AtomicU64,
     sent: [Mutex<Vec<Record>>; Signal::ALL.len()],
@@ -85,6 +90,7 @@ impl Workload {
         client.history.note(None, Event::Settings(settings.clone()));
         let this = Arc::new(Self {
             started_ms: client.history.now_ms(),
+            prober: Prober::new(client.clone(), settings.clone()),
             client,
             settings,
             pattern,
@@ -139,6 +145,14 @@ impl Workload {
                 &mut seeds,
                 move |this, _| async move { this.client.inspect(node).await },
             );
+        }
+        for probe in load.probes {
+            this.repeat(0.5, &mut seeds, move |this, random| async move {
+                this.prober.play(probe, random).await
+            });
+            this.repeat(1.0, &mut seeds, |this, random| async move {
+                this.prober.revisit(random).await
+            });
         }
         this
     }
@@ -504,6 +518,7 @@ impl Workload {
             }
         };
         futures::stream::iter(reads).for_each_concurrent(6, read).await;
+        self.prober.audit(&nodes).await;
         if let Some(&node) = nodes.last() {
             crowd::audit(&self.client, node, self.started_ms).await;
         }

@@ -2,6 +2,7 @@
 
 mod crowd;
 mod map;
+mod probes;
 mod records;
 mod recovery;
 mod service;
@@ -39,6 +40,8 @@ pub enum Violation {
     PartialLookUp,
     /// It names a series or stream that can have had no record in its range.
     PhantomLookUp,
+    /// A probe did not get its one right answer.
+    WrongAnswer,
     UndueRefusal,
     MissingRefusal,
     /// A failure that senders or dashboards would not retry, or an unreadable success.
@@ -105,6 +108,7 @@ pub fn check(history: &[Entry]) -> Result<Report> {
     let mut report = Report::default();
     records::check(history, settings, &mut report);
     crowd::check(history, &mut report);
+    probes::check(history, &mut report);
     map::check(history, settings, &mut report);
     service::check(history, settings, &mut report);
     recovery::check(history, &mut report);

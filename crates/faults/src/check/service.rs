@@ -16,6 +16,7 @@ pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
         Event::Write { reply, .. } | Event::Scrape { reply, .. } => Some(reply.as_ref().err()),
         Event::Censuses { reply, .. } => Some(reply.as_ref().err()),
         Event::Read { reply, .. } => Some(reply.as_ref().err()),
+        Event::Probe { reply, .. } => Some(reply.as_ref().err()),
         _ => None,
     }
 }
@@ -35,7 +36,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             Some(Failure::Status(422, _)) if is_heavy(entry) => {}
             Some(failure) => {
                 let request = match &entry.event {
-                    Event::Read { query, .. } => query,
+                    Event::Read { query, .. } | Event::Probe { request: query, .. } => query,
                     Event::Censuses { .. } => "a census",
                     _ => "a write",
                 };

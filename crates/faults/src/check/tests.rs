@@ -232,6 +232,25 @@ fn the_crowd_is_stored_whole_and_counted_exactly() {
 }
 
 #[test]
+fn a_probe_states_each_fact_that_it_owes_once_and_no_other() {
+    let facts = |facts: &[&str]| facts.iter().map(|fact| fact.to_string()).collect();
+    let probed = |reply| {
+        let (probe, owed) = (Probe::Staleness, facts(&["one", "two"]));
+        Story::new(Signal::Metrics).then(Event::Probe {
+            probe,
+            request: String::new(),
+            owed,
+            reply,
+        })
+    };
+    probed(Ok(facts(&["two", "one"]))).breaks(&[]);
+    probed(Ok(facts(&["one"]))).breaks(&[WrongAnswer]);
+    probed(Ok(facts(&["one", "two", "two"]))).breaks(&[WrongAnswer]);
+    probed(Ok(facts(&["one", "two", "three"]))).breaks(&[WrongAnswer]);
+    probed(Err(Failure::Status(500, String::new()))).breaks(&[WrongStatus, Vacuous]);
+}
+
+#[test]
 fn equal_lines_of_one_request_are_all_kept() {
     let line = Record { id: 16, ..A };
     let story = || Story::new(Signal::Logs).acked(&[line]).acked(&[line]);

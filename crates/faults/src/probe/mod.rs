@@ -1,0 +1,179 @@
+//! Short exchanges about what the ledger of records cannot express. Each has series of its own, and retries every write
+//! until it is acknowledged, so no write is in doubt and each query has exactly one right answer.
+
+mod late_tail;
+mod plan;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+use rand::prelude::*;
+use reqwest::RequestBuilder;
+use serde_json::Value;
+use tokio::time::sleep;
+
+use crate::client::{Client, PATIENCE, TENANT_HEADER, until};
+use crate::history::{Event, Failure, Probe, Settings};
+use crate::query::{items, seconds_to_ms};
+use crate::send::{exchange, refusals};
+use plan::{Plan, ROUNDS};
+
+/// Keeps a probe's times clear of retention and max-future.
+const MARGIN_MS: i64 = 6000;
+
+/// A path with its parameters, and the facts that its reply must state.
+#[derive(Clone)]
+struct Ask {
+    probe: Probe,
+    path: String,
+    owed: Vec<String>,
+}
+
+pub struct Prober {
+    client: Arc<Client>,
+    settings: Settings,
+    next_number: AtomicU64,
+    /// Queries whose answers can no longer change.
+    settled: Mutex<Vec<Ask>>,
+}
+
+impl Prober {
+    pub fn new(client: Arc<Client>, settings: Settings) -> Self {
+        Self { client, settings, next_number: AtomicU64::new(0), settled: Mutex::default() }
+    }
+
+    fn tenant(&self) -> String {
+        format!("{}-probes", self.client.tenant)
+    }
+
+    /// The time of a first round, such that the rounds straddle a cutover or end near the present.
+    fn choose_start_ms(&self, interval_ms: i64, random: &mut StdRng) -> i64 {
+        let (now_ms, status) = (self.client.history.now_ms(), self.client.status());
+        let newest =
+            status.epochs.iter().rev().take(if random.random_ratio(1, 10) { 8 } else { 2 });
+        let cutover = newest.filter_map(|epoch| epoch.start).choose(random);
+        let around_ms = cutover.filter(|_| random.random()).map_or(now_ms, |it| it / 1_000_000);
+        let earliest_ms = now_ms - self.settings.retention_ms / 2;
+        let latest_ms = now_ms + self.settings.max_future_ms - MARGIN_MS - ROUNDS * interval_ms;
+        let start_ms = around_ms - random.random_range(1..ROUNDS) * interval_ms;
+        start_ms.min(latest_ms).max(earliest_ms) / 1000 * 1000
+    }
+
+    pub async fn play(&self, probe: Probe, mut random: StdRng) {
+        let number = self.next_number.fetch_add(1, Ordering::Relaxed);
+        if probe == Probe::LateTail {
+            return late_tail::play(self, number, random).await;
+        }
+        // Rounds 40 s apart outlast PromQL's lookback.
+        let interval_ms = if random.random() { 1000 } else { 40_000 };
+        let start_ms = self.choose_start_ms(interval_ms, &mut random);
+        let plan = Plan::new(probe, number, start_ms, interval_ms, &mut random);
+        // One node is asked each time, so that a remembered result would show.
+        let regular = self.client.pick_node(&mut random);
+        for done in 1..=plan.writes() {
+            // The second is a repeat, as from a sender that missed an acknowledgment.
+            for write in [done - 1, random.random_range(0..done)] {
+                let request = |url: &str| plan.request(&self.client.http, url, write);
+                if !self.store(probe, request, &mut random).await {
+                    return;
+                }
+            }
+            let other = self.client.pick_node(&mut random);
+            let asks = plan.asks(done);
+            let asking =
+                asks.iter().flat_map(|ask| [regular, other].map(|node| self.ask(node, ask)));
+            futures::future::join_all(asking).await;
+            sleep(Duration::from_millis(random.random_range(0..3000))).await;
+        }
+        self.settled.lock().extend(plan.asks(plan.writes()));
+    }
+
+    /// Asks an earlier probe's query again, after whatever flushes, compactions and takeovers have come since.
+    pub async fn revisit(&self, mut random: StdRng) {
+        let Some(ask) = self.settled.lock().choose(&mut random).cloned() else { return };
+        self.ask(self.client.pick_node(&mut random), &ask).await;
+    }
+
+    pub async fn audit(&self, nodes: &[usize]) {
+        let asks = self.settled.lock().clone();
+        let ask = |(&node, ask)| async move {
+            if !until(PATIENCE, || self.ask(node, ask)).await {
+                let problem = format!("the audit got no answer to {}", ask.path);
+                self.client.history.note(Some(node), Event::Stuck(problem));
+            }
+        };
+        let asks = futures::stream::iter(nodes.iter().cycle().zip(&asks));
+        futures::StreamExt::for_each_concurrent(asks, 16, ask).await;
+    }
+
+    /// Sends a write to any node until one answers it. Whether one did.
+    async fn store(
+        &self,
+        probe: Probe,
+        request: impl Fn(&str) -> RequestBuilder,
+        random: &mut StdRng,
+    ) -> bool {
+        let attempt = |node: usize| {
+            let request = request(&self.client.urls[node]).header(TENANT_HEADER, self.tenant());
+            async move {
+                let start_us = self.client.history.now_us();
+                let reply = exchange(request.timeout(Duration::from_secs(10))).await;
+                let reasons = |(count, reason)| Vec::from_iter((count > 0).then_some(reason));
+                let reply = reply.and_then(refusals).map(reasons);
+                let write = Ask { probe, path: "a write".into(), owed: Vec::new() };
+                self.record(start_us, node, &write, reply)
+            }
+        };
+        let is_stored = until(3 * PATIENCE, || attempt(self.client.pick_node(random))).await;
+        if !is_stored {
+            self.client.history.note(None, Event::Stuck("a probe was never accepted".into()));
+        }
+        is_stored
+    }
+
+    /// Whether the node answered.
+    async fn ask(&self, node: usize, ask: &Ask) -> bool {
+        let start_us = self.client.history.now_us();
+        let request = self.client.get(node, &ask.path).header(TENANT_HEADER, self.tenant());
+        let reply = exchange(request).await.and_then(|(status, body)| match status {
+            200 => facts(&body).map_err(|error| Failure::Garbled(format!("{error:#}"))),
+            _ => Err(Failure::Status(status, body)),
+        });
+        self.record(start_us, node, ask, reply)
+    }
+
+    fn record(
+        &self,
+        start_us: i64,
+        node: usize,
+        ask: &Ask,
+        reply: Result<Vec<String>, Failure>,
+    ) -> bool {
+        let (is_answered, Ask { probe, path, owed }) = (reply.is_ok(), ask.clone());
+        let event = Event::Probe { probe, request: path, owed, reply };
+        self.client.history.record(start_us, Some(node), event);
+        is_answered
+    }
+}
+
+/// Each point or description in a reply of Prometheus's API.
+fn facts(body: &str) -> Result<Vec<String>> {
+    let reply: Value = serde_json::from_str(body)?;
+    let data = reply["data"].as_object().context("a reply with no data")?;
+    let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
+    let Some(result) = data.get("result") else {
+        let descriptions = data.values().flat_map(items);
+        return Ok(descriptions.map(|it| text(&it["type"]) + " " + &text(&it["help"])).collect());
+    };
+    let mut facts = Vec::new();
+    for series in items(result) {
+        let name = ["__name__", "le", "__replica__"].map(|label| text(&series["metric"][label]));
+        for point in items(&series["values"]) {
+            facts.push(plan::fact(&name.concat(), seconds_to_ms(&point[0])?, &text(&point[1])));
+        }
+    }
+    Ok(facts)
+}

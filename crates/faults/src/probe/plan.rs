@@ -1,0 +1,194 @@
+//! A probe of metrics: its writes, and what the documents say that queries return after each.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use reqwest::{Client, RequestBuilder};
+use serde_json::{Value, json};
+
+use super::Ask;
+use crate::history::Probe;
+use crate::otlp::attribute;
+use crate::remote_write;
+
+pub const ROUNDS: i64 = 8;
+const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
+const LOOKBACK_MS: i64 = 300_000;
+const NO_RECORDED_VALUE: u32 = 1;
+
+#[derive(Clone, Copy)]
+struct Scrape {
+    /// Empty, unless the series is an HA pair.
+    replica: &'static str,
+    round: i64,
+    /// `None` is a stale marker.
+    value: Option<f64>,
+}
+
+pub struct Plan {
+    probe: Probe,
+    name: String,
+    start_ms: i64,
+    interval_ms: i64,
+    /// How long after the first replica the second scrapes.
+    lag_ms: i64,
+    is_v2: bool,
+    writes: Vec<Vec<Scrape>>,
+}
+
+pub fn fact(series: &str, time_ms: i64, value: &str) -> String {
+    format!("{series} at {time_ms} is {value}")
+}
+
+impl Plan {
+    pub fn new(
+        probe: Probe,
+        number: u64,
+        start_ms: i64,
+        interval_ms: i64,
+        random: &mut StdRng,
+    ) -> Self {
+        let replica = if probe == Probe::Failover { "a" } else { "" };
+        let mut scrapes: Vec<_> = (0..ROUNDS)
+            .map(|round| {
+                let value = match random.random_range(0..8) {
+                    0 | 1 if round > 0 => None,
+                    2 if probe != Probe::Otlp => Some(f64::NAN),
+                    _ => Some((round + 1) as f64),
+                };
+                Scrape { replica, round, value }
+            })
+            .collect();
+        // Rounds come in any order, and two never come.
+        scrapes.shuffle(random);
+        let mut writes: Vec<_> = scrapes[2..].chunks(2).map(<[_]>::to_vec).collect();
+        if probe == Probe::Failover {
+            let scrape = |round| Scrape { replica: "b", round, value: Some((round + 101) as f64) };
+            writes.insert(random.random_range(0..=writes.len()), (0..ROUNDS).map(scrape).collect());
+        }
+        let lag_ms = random.random_range(0..3) * interval_ms / 5;
+        let (name, is_v2) = (format!("probe{number}"), random.random());
+        Self { probe, name, start_ms, interval_ms, lag_ms, is_v2, writes }
+    }
+
+    pub fn writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    fn time_ms(&self, scrape: &Scrape) -> i64 {
+        let lag_ms = if scrape.replica == "b" { self.lag_ms } else { 0 };
+        self.start_ms + scrape.round * self.interval_ms + lag_ms
+    }
+
+    pub fn request(&self, http: &Client, url: &str, write: usize) -> RequestBuilder {
+        let scrapes = self.writes[write].iter();
+        if self.probe == Probe::Otlp {
+            let metrics: Vec<_> = scrapes.flat_map(|scrape| self.otlp(scrape)).collect();
+            let document = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
+            return http.post(format!("{url}/v1/metrics")).json(&document);
+        }
+        let samples = scrapes.map(|scrape| {
+            let labels =
+                [("__name__", &*self.name), ("__replica__", scrape.replica), ("probe", &self.name)];
+            let labels = labels.iter().filter(|label| !label.1.is_empty());
+            let labels = labels.map(|&(name, value)| (name.into(), value.into())).collect();
+            (labels, scrape.value.unwrap_or(STALE), self.time_ms(scrape))
+        });
+        remote_write::request(http, url, remote_write::floats(samples, self.is_v2), self.is_v2)
+    }
+
+    /// A described gauge, a delta, a counter and a histogram, whose series lie in different databases.
+    fn otlp(&self, scrape: &Scrape) -> [Value; 4] {
+        let (name, value) = (&self.name, scrape.value.unwrap_or(0.0));
+        let mut point = json!({
+            "timeUnixNano": format!("{}000000", self.time_ms(scrape)),
+            "attributes": [attribute("probe", name)],
+            "flags": if scrape.value.is_none() { NO_RECORDED_VALUE } else { 0 },
+        });
+        let mut histogram = point.clone();
+        point["asDouble"] = json!(value);
+        histogram["count"] = json!(value.to_string());
+        histogram["sum"] = json!(value);
+        histogram["explicitBounds"] = json!([1]);
+        histogram["bucketCounts"] = json!([value.to_string(), "0"]);
+        let sum = |temporality| json!({"aggregationTemporality": temporality, "isMonotonic": true, "dataPoints": [point]});
+        [
+            json!({"name": name, "description": name, "gauge": {"dataPoints": [point]}}),
+            json!({"name": format!("{name}.delta"), "sum": sum(1)}),
+            json!({"name": format!("{name}.cumulative"), "sum": sum(2)}),
+            json!({"name": name, "histogram": {"aggregationTemporality": 2, "dataPoints": [histogram]}}),
+        ]
+    }
+
+    /// The series as queries see it: the first replica, with its gaps and stale markers filled from the second.
+    fn shown(&self, done: usize) -> BTreeMap<i64, Option<f64>> {
+        let mut scrapes = self.writes[..done].concat();
+        scrapes.sort_by_key(|scrape| (scrape.round, scrape.value.is_none(), scrape.replica));
+        scrapes.dedup_by_key(|scrape| scrape.round);
+        scrapes.iter().map(|scrape| (self.time_ms(scrape), scrape.value)).collect()
+    }
+
+    /// The queries, with their answers once the first `done` writes are stored.
+    pub(super) fn asks(&self, done: usize) -> Vec<Ask> {
+        let (name, shown) = (&self.name, self.shown(done));
+        let suffixes: &[_] = match self.probe {
+            Probe::Otlp => {
+                &["", "_delta", "_cumulative_total", "_sum", "_count", "_bucket1", "_bucket+Inf"]
+            }
+            _ => &[""],
+        };
+        let of_each_series = |(time_ms, value): (i64, f64)| {
+            let series = suffixes.iter().map(move |suffix| format!("{name}{suffix}"));
+            series.map(move |series| fact(&series, time_ms, &value.to_string()))
+        };
+        let (first, step) = (self.start_ms / 1000, self.interval_ms / 1000);
+        let (last, selector) = (first + 2 * ROUNDS * step, format!(r#"{{probe="{name}"}}"#));
+        let listed = shown.iter().filter_map(|(time_ms, value)| Some((*time_ms, (*value)?)));
+        // The steps begin after the first rounds, so that they must look back, perhaps into another epoch.
+        let steps = (first + 3 * step..=last).step_by(step as usize).filter_map(|time| {
+            let looked_at = time * 1000 - LOOKBACK_MS + 1..=time * 1000;
+            Some((time * 1000, (*shown.range(looked_at).next_back()?.1)?))
+        });
+        let stepped = |query: &str| {
+            let times = format!("start={}&end={last}&step={step}", first + 3 * step);
+            format!("/api/v1/query_range?query={query}&{times}")
+        };
+        let ask = |path, owed| Ask { probe: self.probe, path, owed };
+        let counted = |(time_ms, _)| fact("", time_ms, &suffixes.len().to_string());
+        let mut asks = vec![
+            ask(
+                format!("/api/v1/query?query={selector}[{}s]&time={last}", last - first + 1),
+                listed.flat_map(of_each_series).collect(),
+            ),
+            ask(stepped(&selector), steps.clone().flat_map(of_each_series).collect()),
+            ask(stepped(&format!("count({selector})")), steps.map(counted).collect()),
+        ];
+        if self.probe == Probe::Otlp {
+            let owed = vec![format!("gauge {name}"), "histogram ".into()];
+            asks.push(ask(format!("/api/v1/metadata?metric={name}"), owed));
+        }
+        asks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stale_marker_ends_a_series_until_another_replica_fills_the_gap() {
+        let scrape = |replica, round, value| Scrape { replica, round, value };
+        let writes = vec![
+            vec![scrape("a", 2, Some(f64::NAN)), scrape("a", 4, None)],
+            vec![scrape("b", 2, Some(7.0)), scrape("b", 4, Some(8.0))],
+        ];
+        let mut plan = Plan::new(Probe::Failover, 1, 0, 1000, &mut StdRng::seed_from_u64(0));
+        (plan.writes, plan.lag_ms) = (writes, 200);
+        let owed = |done, ask: usize| plan.asks(done)[ask].owed.clone();
+        assert_eq!(owed(1, 0), ["probe1 at 2000 is NaN"]);
+        assert_eq!(owed(1, 1), ["probe1 at 3000 is NaN"]);
+        assert_eq!(owed(1, 2), [" at 3000 is 1"]);
+        assert_eq!(owed(2, 0), ["probe1 at 2000 is NaN", "probe1 at 4200 is 8"]);
+        assert_eq!(owed(2, 1)[1..3], ["probe1 at 4000 is NaN", "probe1 at 5000 is 8"]);
+    }
+}
