@@ -128,6 +128,10 @@ pub enum Probe {
     Failover,
     /// OTLP deltas, counters, histograms, missing values and descriptions
     Otlp,
+    /// The first and last lines of several streams, their structured metadata and their statistics
+    Lines,
+    /// A chain of spans, by id and through structural queries
+    Trace,
     /// A live tail of lines that are over 5 minutes late
     LateTail,
 }

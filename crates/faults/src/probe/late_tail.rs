@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 
-use super::{Ask, Prober};
+use super::{Prober, Setting, text};
 use crate::client::PATIENCE;
 use crate::history::{Failure, Probe};
 use crate::query::items;
@@ -21,10 +21,10 @@ const FOLLOWED_SECONDS: i64 = 1200;
 /// Time for the tail to go over its older seconds again, and repeat a line if it is going to.
 const LINGERING: Duration = Duration::from_secs(8);
 
-pub async fn play(prober: &Prober, number: u64, mut random: StdRng) {
+pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
     let client = &prober.client;
     let (start_us, node) = (client.history.now_us(), client.pick_node(&mut random));
-    let (service, first) = (format!("probe{number}"), start_us / 1_000_000 - FOLLOWED_SECONDS);
+    let (service, first) = (&setting.name, start_us / 1_000_000 - FOLLOWED_SECONDS);
     // With a node's clock 90 s behind, the newest is still 5 minutes late.
     let times = (1..=LINES).map(|line| format!("{}000000000", first + line * 130));
     let (owed, mut heard) = (times.collect::<Vec<_>>(), Vec::new());
@@ -46,13 +46,13 @@ pub async fn play(prober: &Prober, number: u64, mut random: StdRng) {
     let sending = futures::future::join_all(sending);
     let listening = async {
         sleep(Duration::from_millis(700)).await;
-        let socket = tail::open(client, node, &prober.tenant(), &service, first * 1000).await?;
+        let socket = tail::open(client, node, &prober.tenant(), service, first * 1000).await?;
         let Some(mut socket) = socket else { return Ok(false) };
         // Writes give up after three times this, and a tail whose looks fail closes within one.
         let mut deadline = Instant::now() + 4 * PATIENCE;
         loop {
             match timeout_at(deadline, socket.next()).await {
-                Ok(Some(Ok(Message::Text(text)))) => heard.extend(lines(&text)?),
+                Ok(Some(Ok(Message::Text(frame)))) => heard.extend(lines(&frame)?),
                 Ok(Some(Ok(_))) => {}
                 Ok(_) => return Ok(false),
                 Err(_) => return anyhow::Ok(tail::is_alive(&mut socket).await),
@@ -63,7 +63,7 @@ pub async fn play(prober: &Prober, number: u64, mut random: StdRng) {
         }
     };
     let (stored, stayed_open) = tokio::join!(sending, listening);
-    let mut ask = Ask { probe: Probe::LateTail, path: format!("a tail of {service}"), owed };
+    let mut ask = setting.ask(format!("a tail of {service}"), owed);
     // A tail that was cut short owes nothing more, but must not have repeated itself.
     if !matches!(stayed_open, Ok(true)) || stored.contains(&false) {
         ask.owed.retain(|line| heard.contains(line));
@@ -75,6 +75,6 @@ pub async fn play(prober: &Prober, number: u64, mut random: StdRng) {
 fn lines(frame: &str) -> Result<Vec<String>> {
     let frame: Value = serde_json::from_str(frame)?;
     let entries = items(&frame["streams"]).flat_map(|stream| items(&stream["values"]));
-    let sent = entries.map(|entry| entry[1].as_str().unwrap_or_default().into());
+    let sent = entries.map(|entry| text(&entry[1]));
     Ok(sent.chain(items(&frame["dropped_entries"]).map(|it| format!("dropped {it}"))).collect())
 }

@@ -2,13 +2,15 @@
 //! until it is acknowledged, so no write is in doubt and each query has exactly one right answer.
 
 mod late_tail;
-mod plan;
+mod lines;
+mod samples;
+mod spans;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use parking_lot::Mutex;
 use rand::prelude::*;
 use reqwest::RequestBuilder;
@@ -17,10 +19,9 @@ use tokio::time::sleep;
 
 use crate::client::{Client, PATIENCE, TENANT_HEADER, until};
 use crate::history::{Event, Failure, Probe, Settings};
-use crate::query::{items, seconds_to_ms};
 use crate::send::{exchange, refusals};
-use plan::{Plan, ROUNDS};
 
+const ROUNDS: i64 = 8;
 /// Keeps a probe's times clear of retention and max-future.
 const MARGIN_MS: i64 = 6000;
 
@@ -30,6 +31,53 @@ struct Ask {
     probe: Probe,
     path: String,
     owed: Vec<String>,
+}
+
+/// A probe's name, and the times of its rounds.
+struct Setting {
+    probe: Probe,
+    number: u64,
+    name: String,
+    start_ms: i64,
+    interval_ms: i64,
+}
+
+impl Setting {
+    fn time_ms(&self, round: i64) -> i64 {
+        self.start_ms + round * self.interval_ms
+    }
+
+    fn ask(&self, path: String, owed: impl IntoIterator<Item = impl ToString>) -> Ask {
+        Ask { probe: self.probe, path, owed: owed.into_iter().map(|it| it.to_string()).collect() }
+    }
+}
+
+/// A probe's writes, and what the documents say that queries return after each.
+trait Plan: Send + Sync {
+    fn writes(&self) -> usize;
+    fn request(&self, http: &reqwest::Client, url: &str, write: usize) -> RequestBuilder;
+    /// The queries, with their answers once the first `done` writes are stored.
+    fn asks(&self, done: usize) -> Vec<Ask>;
+}
+
+/// Every round, two to a write, in any order.
+fn paired_rounds(random: &mut StdRng) -> Vec<Vec<i64>> {
+    let mut rounds: Vec<_> = (0..ROUNDS).collect();
+    rounds.shuffle(random);
+    rounds.chunks(2).map(<[_]>::to_vec).collect()
+}
+
+fn text(value: &Value) -> String {
+    value.as_str().unwrap_or_default().into()
+}
+
+fn facts(probe: Probe, body: &str) -> Result<Vec<String>> {
+    let reply = serde_json::from_str(body)?;
+    match probe {
+        Probe::Lines => Ok(lines::facts(&reply)),
+        Probe::Trace => Ok(spans::facts(&reply)),
+        _ => samples::facts(&reply),
+    }
 }
 
 pub struct Prober {
@@ -64,13 +112,17 @@ impl Prober {
 
     pub async fn play(&self, probe: Probe, mut random: StdRng) {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
-        if probe == Probe::LateTail {
-            return late_tail::play(self, number, random).await;
-        }
         // Rounds 40 s apart outlast PromQL's lookback.
         let interval_ms = if random.random() { 1000 } else { 40_000 };
         let start_ms = self.choose_start_ms(interval_ms, &mut random);
-        let plan = Plan::new(probe, number, start_ms, interval_ms, &mut random);
+        let name = format!("probe{number}");
+        let setting = Setting { probe, number, name, start_ms, interval_ms };
+        let plan: Box<dyn Plan> = match probe {
+            Probe::LateTail => return late_tail::play(self, setting, random).await,
+            Probe::Lines => Box::new(lines::Lines { setting, writes: paired_rounds(&mut random) }),
+            Probe::Trace => Box::new(spans::Chain { setting, writes: paired_rounds(&mut random) }),
+            _ => Box::new(samples::Samples::new(setting, &mut random)),
+        };
         // One node is asked each time, so that a remembered result would show.
         let regular = self.client.pick_node(&mut random);
         for done in 1..=plan.writes() {
@@ -139,7 +191,7 @@ impl Prober {
         let start_us = self.client.history.now_us();
         let request = self.client.get(node, &ask.path).header(TENANT_HEADER, self.tenant());
         let reply = exchange(request).await.and_then(|(status, body)| match status {
-            200 => facts(&body).map_err(|error| Failure::Garbled(format!("{error:#}"))),
+            200 => facts(ask.probe, &body).map_err(|error| Failure::Garbled(format!("{error:#}"))),
             _ => Err(Failure::Status(status, body)),
         });
         self.record(start_us, node, ask, reply)
@@ -157,23 +209,4 @@ impl Prober {
         self.client.history.record(start_us, Some(node), event);
         is_answered
     }
-}
-
-/// Each point or description in a reply of Prometheus's API.
-fn facts(body: &str) -> Result<Vec<String>> {
-    let reply: Value = serde_json::from_str(body)?;
-    let data = reply["data"].as_object().context("a reply with no data")?;
-    let text = |value: &Value| value.as_str().unwrap_or_default().to_owned();
-    let Some(result) = data.get("result") else {
-        let descriptions = data.values().flat_map(items);
-        return Ok(descriptions.map(|it| text(&it["type"]) + " " + &text(&it["help"])).collect());
-    };
-    let mut facts = Vec::new();
-    for series in items(result) {
-        let name = ["__name__", "le", "__replica__"].map(|label| text(&series["metric"][label]));
-        for point in items(&series["values"]) {
-            facts.push(plan::fact(&name.concat(), seconds_to_ms(&point[0])?, &text(&point[1])));
-        }
-    }
-    Ok(facts)
 }

@@ -1,17 +1,18 @@
-//! A probe of metrics: its writes, and what the documents say that queries return after each.
+//! Probes of metrics: stale markers, an HA pair that fails over, and what OTLP's points become.
 
 use std::collections::BTreeMap;
 
+use anyhow::{Context, Result};
 use rand::prelude::*;
 use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 
-use super::Ask;
+use super::{Ask, Plan, ROUNDS, Setting, text};
 use crate::history::Probe;
 use crate::otlp::attribute;
+use crate::query::{items, seconds_to_ms};
 use crate::remote_write;
 
-pub const ROUNDS: i64 = 8;
 const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
 const LOOKBACK_MS: i64 = 300_000;
 const NO_RECORDED_VALUE: u32 = 1;
@@ -25,29 +26,21 @@ struct Scrape {
     value: Option<f64>,
 }
 
-pub struct Plan {
-    probe: Probe,
-    name: String,
-    start_ms: i64,
-    interval_ms: i64,
+pub struct Samples {
+    setting: Setting,
     /// How long after the first replica the second scrapes.
     lag_ms: i64,
     is_v2: bool,
     writes: Vec<Vec<Scrape>>,
 }
 
-pub fn fact(series: &str, time_ms: i64, value: &str) -> String {
+fn fact(series: &str, time_ms: i64, value: &str) -> String {
     format!("{series} at {time_ms} is {value}")
 }
 
-impl Plan {
-    pub fn new(
-        probe: Probe,
-        number: u64,
-        start_ms: i64,
-        interval_ms: i64,
-        random: &mut StdRng,
-    ) -> Self {
+impl Samples {
+    pub fn new(setting: Setting, random: &mut StdRng) -> Self {
+        let probe = setting.probe;
         let replica = if probe == Probe::Failover { "a" } else { "" };
         let mut scrapes: Vec<_> = (0..ROUNDS)
             .map(|round| {
@@ -66,40 +59,18 @@ impl Plan {
             let scrape = |round| Scrape { replica: "b", round, value: Some((round + 101) as f64) };
             writes.insert(random.random_range(0..=writes.len()), (0..ROUNDS).map(scrape).collect());
         }
-        let lag_ms = random.random_range(0..3) * interval_ms / 5;
-        let (name, is_v2) = (format!("probe{number}"), random.random());
-        Self { probe, name, start_ms, interval_ms, lag_ms, is_v2, writes }
-    }
-
-    pub fn writes(&self) -> usize {
-        self.writes.len()
+        let lag_ms = random.random_range(0..3) * setting.interval_ms / 5;
+        Self { setting, lag_ms, is_v2: random.random(), writes }
     }
 
     fn time_ms(&self, scrape: &Scrape) -> i64 {
         let lag_ms = if scrape.replica == "b" { self.lag_ms } else { 0 };
-        self.start_ms + scrape.round * self.interval_ms + lag_ms
-    }
-
-    pub fn request(&self, http: &Client, url: &str, write: usize) -> RequestBuilder {
-        let scrapes = self.writes[write].iter();
-        if self.probe == Probe::Otlp {
-            let metrics: Vec<_> = scrapes.flat_map(|scrape| self.otlp(scrape)).collect();
-            let document = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
-            return http.post(format!("{url}/v1/metrics")).json(&document);
-        }
-        let samples = scrapes.map(|scrape| {
-            let labels =
-                [("__name__", &*self.name), ("__replica__", scrape.replica), ("probe", &self.name)];
-            let labels = labels.iter().filter(|label| !label.1.is_empty());
-            let labels = labels.map(|&(name, value)| (name.into(), value.into())).collect();
-            (labels, scrape.value.unwrap_or(STALE), self.time_ms(scrape))
-        });
-        remote_write::request(http, url, remote_write::floats(samples, self.is_v2), self.is_v2)
+        self.setting.time_ms(scrape.round) + lag_ms
     }
 
     /// A described gauge, a delta, a counter and a histogram, whose series lie in different databases.
     fn otlp(&self, scrape: &Scrape) -> [Value; 4] {
-        let (name, value) = (&self.name, scrape.value.unwrap_or(0.0));
+        let (name, value) = (&self.setting.name, scrape.value.unwrap_or(0.0));
         let mut point = json!({
             "timeUnixNano": format!("{}000000", self.time_ms(scrape)),
             "attributes": [attribute("probe", name)],
@@ -127,11 +98,36 @@ impl Plan {
         scrapes.dedup_by_key(|scrape| scrape.round);
         scrapes.iter().map(|scrape| (self.time_ms(scrape), scrape.value)).collect()
     }
+}
 
-    /// The queries, with their answers once the first `done` writes are stored.
-    pub(super) fn asks(&self, done: usize) -> Vec<Ask> {
-        let (name, shown) = (&self.name, self.shown(done));
-        let suffixes: &[_] = match self.probe {
+impl Plan for Samples {
+    fn writes(&self) -> usize {
+        self.writes.len()
+    }
+
+    fn request(&self, http: &Client, url: &str, write: usize) -> RequestBuilder {
+        let scrapes = self.writes[write].iter();
+        if self.setting.probe == Probe::Otlp {
+            let metrics: Vec<_> = scrapes.flat_map(|scrape| self.otlp(scrape)).collect();
+            let document = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": metrics}]}]});
+            return http.post(format!("{url}/v1/metrics")).json(&document);
+        }
+        let samples = scrapes.map(|scrape| {
+            let labels = [
+                ("__name__", &*self.setting.name),
+                ("__replica__", scrape.replica),
+                ("probe", &self.setting.name),
+            ];
+            let labels = labels.iter().filter(|label| !label.1.is_empty());
+            let labels = labels.map(|&(name, value)| (name.into(), value.into())).collect();
+            (labels, scrape.value.unwrap_or(STALE), self.time_ms(scrape))
+        });
+        remote_write::request(http, url, remote_write::floats(samples, self.is_v2), self.is_v2)
+    }
+
+    fn asks(&self, done: usize) -> Vec<Ask> {
+        let (name, shown) = (&self.setting.name, self.shown(done));
+        let suffixes: &[_] = match self.setting.probe {
             Probe::Otlp => {
                 &["", "_delta", "_cumulative_total", "_sum", "_count", "_bucket1", "_bucket+Inf"]
             }
@@ -141,7 +137,7 @@ impl Plan {
             let series = suffixes.iter().map(move |suffix| format!("{name}{suffix}"));
             series.map(move |series| fact(&series, time_ms, &value.to_string()))
         };
-        let (first, step) = (self.start_ms / 1000, self.interval_ms / 1000);
+        let (first, step) = (self.setting.start_ms / 1000, self.setting.interval_ms / 1000);
         let (last, selector) = (first + 2 * ROUNDS * step, format!(r#"{{probe="{name}"}}"#));
         let listed = shown.iter().filter_map(|(time_ms, value)| Some((*time_ms, (*value)?)));
         // The steps begin after the first rounds, so that they must look back, perhaps into another epoch.
@@ -153,22 +149,38 @@ impl Plan {
             let times = format!("start={}&end={last}&step={step}", first + 3 * step);
             format!("/api/v1/query_range?query={query}&{times}")
         };
-        let ask = |path, owed| Ask { probe: self.probe, path, owed };
         let counted = |(time_ms, _)| fact("", time_ms, &suffixes.len().to_string());
         let mut asks = vec![
-            ask(
+            self.setting.ask(
                 format!("/api/v1/query?query={selector}[{}s]&time={last}", last - first + 1),
-                listed.flat_map(of_each_series).collect(),
+                listed.flat_map(of_each_series),
             ),
-            ask(stepped(&selector), steps.clone().flat_map(of_each_series).collect()),
-            ask(stepped(&format!("count({selector})")), steps.map(counted).collect()),
+            self.setting.ask(stepped(&selector), steps.clone().flat_map(of_each_series)),
+            self.setting.ask(stepped(&format!("count({selector})")), steps.map(counted)),
         ];
-        if self.probe == Probe::Otlp {
-            let owed = vec![format!("gauge {name}"), "histogram ".into()];
-            asks.push(ask(format!("/api/v1/metadata?metric={name}"), owed));
+        if self.setting.probe == Probe::Otlp {
+            let owed = [format!("gauge {name}"), "histogram ".into()];
+            asks.push(self.setting.ask(format!("/api/v1/metadata?metric={name}"), owed));
         }
         asks
     }
+}
+
+/// Each point or description in a reply of Prometheus's API.
+pub fn facts(reply: &Value) -> Result<Vec<String>> {
+    let data = reply["data"].as_object().context("a reply with no data")?;
+    let Some(result) = data.get("result") else {
+        let descriptions = data.values().flat_map(items);
+        return Ok(descriptions.map(|it| text(&it["type"]) + " " + &text(&it["help"])).collect());
+    };
+    let mut facts = Vec::new();
+    for series in items(result) {
+        let name = ["__name__", "le", "__replica__"].map(|label| text(&series["metric"][label]));
+        for point in items(&series["values"]) {
+            facts.push(fact(&name.concat(), seconds_to_ms(&point[0])?, &text(&point[1])));
+        }
+    }
+    Ok(facts)
 }
 
 #[cfg(test)]
@@ -182,8 +194,9 @@ mod tests {
             vec![scrape("a", 2, Some(f64::NAN)), scrape("a", 4, None)],
             vec![scrape("b", 2, Some(7.0)), scrape("b", 4, Some(8.0))],
         ];
-        let mut plan = Plan::new(Probe::Failover, 1, 0, 1000, &mut StdRng::seed_from_u64(0));
-        (plan.writes, plan.lag_ms) = (writes, 200);
+        let (probe, name) = (Probe::Failover, "probe1".into());
+        let setting = Setting { probe, number: 1, name, start_ms: 0, interval_ms: 1000 };
+        let plan = Samples { setting, lag_ms: 200, is_v2: false, writes };
         let owed = |done, ask: usize| plan.asks(done)[ask].owed.clone();
         assert_eq!(owed(1, 0), ["probe1 at 2000 is NaN"]);
         assert_eq!(owed(1, 1), ["probe1 at 3000 is NaN"]);
