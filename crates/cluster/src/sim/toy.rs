@@ -155,6 +155,7 @@ struct ToyTable(Mutex<Head>);
 struct Head {
     list: FileList,
     known: BTreeSet<Key>,
+    applied: BTreeSet<Bytes>,
     open: Vec<Record>,
     frozen: Vec<Record>,
 }
@@ -171,9 +172,8 @@ impl Table for ToyTable {
             }
         }
         if incomplete.is_empty() {
-            log.append(part).await?;
-            let known = &self.0.lock().known;
-            assert!(rows.iter().all(|row| known.contains(&row.0.key)), "a write waits for apply");
+            log.append(part.clone()).await?;
+            assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");
         }
         Ok(Outcome { incomplete, ..Outcome::default() })
     }
@@ -184,6 +184,7 @@ impl Table for ToyTable {
             head.known.insert(record.key);
             head.open.push(record);
         }
+        head.applied.insert(record);
         Ok(())
     }
 
