@@ -18,11 +18,22 @@ These were weighed on paper; only the last was built.
 
 The count is an ordinary `count_over_time` with the query's leading line filters, and needs no text without them. It is
 taken before the read, so a line that lands between the two is sent at once, and only causes one more read later. The hashes
-of sent lines are kept per second, with a count for equal lines, for 5 minutes and then as long as they fit.
+of sent lines are kept per second, for 5 minutes and then as long as they fit.
 
 Each poll also counts 5 older minutes, in turn, so its cost does not grow with the tail's age. A late line whose second was
 empty, as an agent's backlog leaves it, or is still remembered, is sent. Otherwise the second is reported as dropped. Sending that
 second whole would show lines twice, and reading the last hour at the opening would make every tail pay for a rare case.
+
+## Two ways in which lines came twice
+
+The first poll's older history was sent without being remembered, on the guess that the count had already marked those seconds as
+unread. It had not marked a second that was empty at the count and gained a line before the read. The outside check met this in 14
+of 101 tails once it sent late lines while tails opened. Now whatever is sent is remembered, and a test lands a line before each
+read in turn.
+
+Reading for more of the kind found that the hash is of the pipeline's output, which differs at each read if a template uses `now`.
+Hashing the stored line would have changed the workers' replies, and so broken mixed versions. Instead a nanosecond yields no more
+new lines than it has gained. With such a template, a late line that shares its nanosecond with an earlier one can be swapped for it.
 
 ## What it costs
 

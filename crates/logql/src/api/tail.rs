@@ -6,7 +6,12 @@
 //! are read again, and the lines that were not sent before go out. Each poll also counts a
 //! stretch of older seconds, in turn, so that no line is too late to be noticed.
 
-use std::{collections::BTreeMap, hash::BuildHasher, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    hash::BuildHasher,
+    ops::Range,
+    time::Duration,
+};
 
 use axum::{
     extract::{
@@ -15,7 +20,7 @@ use axum::{
     },
     response::Response,
 };
-use foldhash::{HashMap, quality::RandomState};
+use foldhash::quality::RandomState;
 use itertools::Itertools;
 use treering_core::{Error, Query, Result, TimeRange, Timestamp};
 use treering_eval::{
@@ -44,7 +49,7 @@ const SECOND_BYTES: usize = 96;
 /// Polls may fail for this long before the tail closes. Nothing is missed meanwhile.
 const PATIENCE: Duration = Duration::from_secs(60);
 const ENTRIES_PER_FRAME: usize = 1000;
-const REMEMBERED_LINE_BYTES: usize = 24;
+const REMEMBERED_LINE_BYTES: usize = 32;
 /// What a WebSocket's closing frame can carry.
 const MAX_REASON_BYTES: usize = 123;
 
@@ -59,8 +64,8 @@ pub async fn open(upgrade: WebSocketUpgrade, request: Request) -> Response {
 struct Second {
     /// The count that was taken before it was last read.
     stored: f64,
-    /// How many lines with each hash have been seen.
-    seen: HashMap<u64, u32>,
+    /// Each line that was read: its time, and a hash of it and its place among equal lines.
+    seen: BTreeSet<(Timestamp, u64)>,
     /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
     known_from: Option<Timestamp>,
 }
@@ -197,12 +202,23 @@ impl Tail {
         }
         let missing = self.history.unwrap_or(0).saturating_sub(entries.len());
         let earlier = self.newest(TimeRange::new(self.start, read_from), missing).await?;
+        // These may have been stored since the count, so they too must be remembered.
+        if earlier.len() < missing {
+            read_from = self.floor;
+        } else if let Some(last) = earlier.last() {
+            read_from = last.time.plus_nanos(1);
+        }
+        entries.extend(earlier);
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
         self.request.query.charge(bytes)?;
 
-        let dropped = changed.iter().map(|&(second, _)| second);
-        let dropped = dropped.filter(|&second| self.known_from(second).is_some()).collect();
+        // Retention can lower a count.
+        let is_dropped = |&&(number, stored): &&(i64, f64)| {
+            let second = self.seconds.get(&number);
+            second.is_some_and(|second| second.known_from.is_some() && second.stored < stored)
+        };
+        let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
         self.keep_unseen(&mut entries);
         for (number, stored) in changed {
             let second = self.seconds.entry(number).or_default();
@@ -213,7 +229,6 @@ impl Tail {
         }
         self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), reach);
         self.swept_down_to = older.start;
-        entries.extend(earlier);
         entries.truncate(self.history.take().unwrap_or(usize::MAX));
         entries.reverse();
         Ok(News { entries, dropped })
@@ -223,19 +238,33 @@ impl Tail {
         self.seconds.get(&second)?.known_from
     }
 
-    /// Keeps the entries that are known to be new, and remembers them.
+    /// Keeps the entries, which are sorted, that are known to be new, and remembers them.
     fn keep_unseen(&mut self, entries: &mut Vec<Entry>) {
-        let mut copies = HashMap::<u64, u32>::default();
-        entries.retain(|entry| {
-            let second = self.seconds.entry(entry.time.0.div_euclid(SECOND)).or_default();
-            if second.known_from.is_some_and(|from| entry.time < from) {
-                return false;
+        let mut is_new = Vec::with_capacity(entries.len());
+        for instant in entries.chunk_by(|a, b| a.time == b.time) {
+            let time = instant[0].time;
+            if time < self.floor {
+                // It is history, and is never read again.
+                is_new.extend(instant.iter().map(|_| true));
+                continue;
             }
-            let hash = self.hasher.hash_one(entry);
-            let copy = copies.entry(hash).and_modify(|count| *count += 1).or_insert(1);
-            let seen = second.seen.entry(hash).or_default();
-            *copy > std::mem::replace(seen, (*seen).max(*copy))
-        });
+            let second = self.seconds.entry(time.0.div_euclid(SECOND)).or_default();
+            // A template that reads the clock gives a line another hash at each read.
+            let mut gained = match second.known_from {
+                Some(from) if time < from => 0,
+                _ => {
+                    instant.len().saturating_sub(second.seen.range((time, 0)..=(time, !0)).count())
+                }
+            };
+            for copy in instant.chunk_by(Entry::eq).flat_map(|equal| equal.iter().enumerate()) {
+                let is_unseen =
+                    gained > 0 && second.seen.insert((time, self.hasher.hash_one(copy)));
+                gained -= usize::from(is_unseen);
+                is_new.push(is_unseen);
+            }
+        }
+        let mut is_new = is_new.into_iter();
+        entries.retain(|_| is_new.next() == Some(true));
     }
 
     /// Forgets about this many lines, of the oldest seconds before `reach`.

@@ -1,14 +1,35 @@
 //! Live tail, over a real socket.
 
-use std::net::SocketAddr;
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
-use futures::{Stream, StreamExt};
+use async_trait::async_trait;
+use axum::{Extension, Router};
+use bytes::Bytes;
+use futures::{Stream, StreamExt, future::join_all};
 use serde_json::{Value, json};
 use tokio_tungstenite::{connect_async, tungstenite};
-use treering_core::Timestamp;
+use treering_core::{Backend, Query, Result, Scope, Timestamp};
 use treering_eval::http::now;
 
 use crate::support::{Layout, Line, SECOND, Store, encoded, items};
+
+async fn open(
+    router: Router,
+    params: &[(&str, &str)],
+) -> impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin + use<> {
+    let ports: Vec<_> =
+        (26900..27000).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
+    let listener = tokio::net::TcpListener::bind(&*ports).await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    connect_async(format!("ws://{address}/loki/api/v1/tail?{}", encoded(params))).await.unwrap().0
+}
 
 async fn next_frame(
     socket: &mut (impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin),
@@ -38,13 +59,8 @@ async fn each_line_is_sent_once_however_late_or_often_it_arrives() {
     let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
     let history = [line(2000, "too old"), line(1000, "old"), line(20, "recent"), line(20, "skip")];
     let store = Store::new(Layout::Head, &history).await;
-    let ports: Vec<_> =
-        (26900..27000).map(|port| SocketAddr::from(([127, 0, 0, 1], port))).collect();
-    let listener = tokio::net::TcpListener::bind(&*ports).await.unwrap();
-    let params = encoded(&[("query", "{app=`a`} != `skip`"), ("limit", "2")]);
-    let address = format!("ws://{}/loki/api/v1/tail?{params}", listener.local_addr().unwrap());
-    let server = tokio::spawn(axum::serve(listener, store.router()).into_future());
-    let (mut socket, _) = connect_async(address).await.unwrap();
+    let params = [("query", "{app=`a`} != `skip`"), ("limit", "2")];
+    let mut socket = open(store.router(), &params).await;
     assert_eq!(until(&mut socket, "recent").await, ["old", "recent"]);
 
     let late = [line(20, "twin"), line(20, "twin"), line(200, "late"), line(0, "fresh")];
@@ -71,5 +87,56 @@ async fn each_line_is_sent_once_however_late_or_often_it_arrives() {
     let timestamp = ((present / SECOND - 2000) * SECOND).to_string();
     let dropped = json!([{ "timestamp": timestamp, "labels": { "app": "a" } }]);
     assert_eq!(next_frame(&mut socket).await, json!({ "streams": [], "dropped_entries": dropped }));
-    server.abort();
+}
+
+/// Stores a line just before one of the tail's reads.
+struct Racing {
+    store: Store,
+    line: Line,
+    before_read: usize,
+    reads: AtomicUsize,
+}
+
+#[async_trait]
+impl Backend for Racing {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        if self.reads.fetch_add(1, Ordering::Relaxed) == self.before_read {
+            self.store.write([&self.line]).await;
+        }
+        self.store.local.scatter(query, scope, task).await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_that_lands_between_any_two_reads_is_sent_once() {
+    let present = now().0;
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
+    let race = async |before_read, age| {
+        let store = Store::new(Layout::Head, &[line(400, "old"), line(20, "recent")]).await;
+        let query = Extension(Query::new(store.tenant.clone(), store.limits));
+        let (line_that_races, reads) = (line(age, "racing"), AtomicUsize::new(0));
+        let racing = Racing { store: store.clone(), line: line_that_races, before_read, reads };
+        let router = treering_logql::router(Arc::new(racing)).layer(query);
+        let mut socket = open(router, &[("query", "{app=`a`}"), ("since", "500s")]).await;
+        let mut sent = until(&mut socket, "racing").await;
+        // Every poll counts this second too, so a second copy would come no later.
+        store.write(&[line(450, "last")]).await;
+        sent.extend(until(&mut socket, "last").await);
+        sent.sort();
+        assert_eq!(sent, ["last", "old", "racing", "recent"], "read {before_read}, age {age}");
+    };
+    let cases = (0..7).flat_map(|read| [10, 20, 350, 400].map(|age| race(read, age)));
+    join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_line_is_sent_once_even_if_its_template_reads_the_clock() {
+    let second = now().0 / SECOND * SECOND;
+    let line = |nanos: i64, text: &str| Line::new(r#"app="a""#, second + nanos, text, "");
+    let store = Store::new(Layout::Head, &[line(1, "first")]).await;
+    let query = "{app=`a`} | label_format read_at=`{{ now | unixEpochNanos }}`";
+    let mut socket = open(store.router(), &[("query", query)]).await;
+    assert_eq!(until(&mut socket, "first").await, ["first"]);
+    store.write(&[line(2, "second")]).await;
+    assert_eq!(until(&mut socket, "second").await, ["second"]);
 }
