@@ -96,20 +96,28 @@ pub(crate) struct Receipt {
 }
 
 impl Written {
-    /// The bytes after a reply's head: the receipt, and each [`Outcome::introduce`].
+    /// The bytes after a reply's head: the receipt, each [`Outcome::introduce`], and each outcome's
+    /// refused rows.
     pub fn tail(&self) -> Bytes {
         let outcomes = self.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
-        let rows: Vec<_> = outcomes.map(|outcome| &outcome.introduce).collect();
-        wire::encode(&(self.receipt, rows))
+        let (introduce, refused): (Vec<_>, Vec<_>) =
+            outcomes.map(|outcome| (&outcome.introduce, &outcome.refusals.rows)).unzip();
+        wire::encode(&(self.receipt, introduce, refused))
     }
 
     pub fn with_tail(mut self, tail: &[u8]) -> Self {
         if tail.is_empty() {
             return self;
         }
+        // Version 0.2.0 ends its tail before the refused rows.
+        let earlier = |_| wire::decode(tail).map(|(receipt, rows)| (receipt, rows, Vec::new()));
+        let (receipt, introduce, refused): (_, Vec<_>, Vec<_>) =
+            wire::decode(tail).or_else(earlier).unwrap_or_default();
         let outcomes = self.outcomes.iter_mut().filter_map(|(_, outcome)| outcome.as_mut().ok());
-        let (receipt, rows) = wire::decode::<(_, Vec<_>)>(tail).unwrap_or_default();
-        outcomes.zip(rows).for_each(|(outcome, rows)| outcome.introduce = rows);
+        let mut refused = refused.into_iter();
+        for (outcome, rows) in outcomes.zip(introduce) {
+            (outcome.introduce, outcome.refusals.rows) = (rows, refused.next().unwrap_or_default());
+        }
         Self { receipt, ..self }
     }
 }

@@ -216,7 +216,7 @@ impl Sink for Local {
                 let part = batch.encode(&rows, &complete);
                 let outcome = table.write(part, *bounds, database.as_ref()).await?;
                 if outcome.incomplete.is_empty() {
-                    refusals.merge(outcome.refusals);
+                    refusals.merge_part(outcome.refusals, &rows);
                     break;
                 }
                 complete.extend(outcome.incomplete);

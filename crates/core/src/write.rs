@@ -80,32 +80,50 @@ pub struct Refusal {
 
 /// The refused records of one request, by reason.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusals(Vec<Refusal>);
+pub struct Refusals {
+    by_reason: Vec<Refusal>,
+    /// Which rows of a batch or part they were, in no order. These travel apart between nodes,
+    /// and versions up to 0.2.0 name none.
+    #[serde(skip)]
+    pub rows: Vec<u32>,
+}
 
 impl Refusals {
     pub fn add(&mut self, reason: Reason, count: u64, example: impl FnOnce() -> String) {
-        match self.0.iter_mut().find(|refusal| refusal.reason == reason) {
+        match self.by_reason.iter_mut().find(|refusal| refusal.reason == reason) {
             Some(refusal) => refusal.count += count,
-            None => self.0.push(Refusal { reason, count, example: example() }),
+            None => self.by_reason.push(Refusal { reason, count, example: example() }),
         }
     }
 
+    pub fn add_row(&mut self, reason: Reason, row: u32, example: impl FnOnce() -> String) {
+        self.add(reason, 1, example);
+        self.rows.push(row);
+    }
+
+    /// Merges the refusals of a part that was made of these `rows` of the batch.
+    pub fn merge_part(&mut self, part: Self, rows: &[u32]) {
+        self.rows.extend(part.rows.iter().filter_map(|&position| rows.get(position as usize)));
+        self.merge(Self { rows: Vec::new(), ..part });
+    }
+
     pub fn merge(&mut self, other: Self) {
-        for refusal in other.0 {
+        self.rows.extend(other.rows);
+        for refusal in other.by_reason {
             self.add(refusal.reason, refusal.count, || refusal.example);
         }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.by_reason.is_empty()
     }
 
     pub fn count(&self) -> u64 {
-        self.0.iter().map(|refusal| refusal.count).sum()
+        self.by_reason.iter().map(|refusal| refusal.count).sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Refusal> {
-        self.0.iter()
+        self.by_reason.iter()
     }
 }
 
@@ -113,7 +131,7 @@ impl fmt::Display for Refusals {
     /// Counts come first, because senders log only the start of a reply.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} refused, the rest stored", self.count())?;
-        for Refusal { reason, count, example } in &self.0 {
+        for Refusal { reason, count, example } in &self.by_reason {
             write!(f, "; {count} {}: {example}", reason.as_str())?;
         }
         Ok(())

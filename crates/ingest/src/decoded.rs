@@ -4,6 +4,8 @@ use std::{cell::Cell, sync::Arc};
 
 use treering_core::{Batch, Refusals, Tenant, Timestamp};
 
+use crate::counts::Origins;
+
 /// The metadata that this gateway stored lately, as hashes.
 pub(crate) type SeenMetadata = quick_cache::sync::Cache<u64, ()>;
 
@@ -20,29 +22,21 @@ pub(crate) struct Context<'a> {
     pub covered_bytes: Cell<usize>,
 }
 
-/// How many of each kind a metrics request held.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Counts {
-    pub samples: u64,
-    pub histograms: u64,
-    pub exemplars: u64,
-}
-
 pub(crate) struct Decoded {
     pub records: Arc<dyn Batch>,
     pub exemplars: Option<Arc<dyn Batch>>,
     /// With the hashes to remember once it is stored.
     pub metadata: Option<(Arc<dyn Batch>, Vec<u64>)>,
     pub refusals: Refusals,
-    pub counts: Counts,
+    pub origins: Origins,
     /// The bytes of labels and text that the batches copied.
     pub expanded_bytes: usize,
 }
 
 impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
-        let (records, counts) = (Arc::new(records), Counts::default());
-        Self { records, exemplars: None, metadata: None, refusals, counts, expanded_bytes }
+        let (records, origins) = (Arc::new(records), Origins::default());
+        Self { records, exemplars: None, metadata: None, refusals, origins, expanded_bytes }
     }
 }
 

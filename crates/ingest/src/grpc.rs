@@ -71,7 +71,7 @@ async fn export(
         ingest.offload(Format::OtlpProtobuf, encodings, message, permit).await
     };
     match stored.await.inspect_err(|error| count_failure(signal, error)) {
-        Ok(stored) => succeed(&otlp::reply_protobuf(&stored.refusals)),
+        Ok(stored) => succeed(&otlp::reply_protobuf(signal, &stored)),
         Err(error) => Status::new(code(&error), error.to_string()).into_http(),
     }
 }

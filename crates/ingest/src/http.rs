@@ -69,9 +69,9 @@ async fn remote_write(
     let stored = receive(ingest, tenant, Signal::Metrics, format, vec![encoding], body).await;
     let counts = stored.as_ref().map(|stored| stored.counts).unwrap_or_default();
     let written = AppendHeaders([
-        ("x-prometheus-remote-write-samples-written", counts.samples),
-        ("x-prometheus-remote-write-histograms-written", counts.histograms),
-        ("x-prometheus-remote-write-exemplars-written", counts.exemplars),
+        ("x-prometheus-remote-write-samples-written", counts.samples_written),
+        ("x-prometheus-remote-write-histograms-written", counts.histograms_written),
+        ("x-prometheus-remote-write-exemplars-written", counts.exemplars_written),
     ]);
     (written, plain_reply(stored)).into_response()
 }
@@ -118,9 +118,9 @@ async fn otlp_export(
     };
     match receive(ingest, tenant, signal, format, vec![encoding], body).await {
         Ok(stored) if format == Format::OtlpJson => {
-            Json(otlp::reply_json(signal, &stored.refusals)).into_response()
+            Json(otlp::reply_json(signal, &stored)).into_response()
         }
-        Ok(stored) => ([(header::CONTENT_TYPE, PROTOBUF)], otlp::reply_protobuf(&stored.refusals))
+        Ok(stored) => ([(header::CONTENT_TYPE, PROTOBUF)], otlp::reply_protobuf(signal, &stored))
             .into_response(),
         Err(error) => failure(&error, otlp_status(&headers, grpc::code(&error), error.to_string())),
     }

@@ -5,6 +5,7 @@
 
 mod admission;
 mod body;
+mod counts;
 mod decoded;
 mod grpc;
 mod http;

@@ -12,7 +12,8 @@ use treering_logs::LogBatchBuilder;
 use treering_metrics::{Histogram, SampleBatch};
 
 use crate::{
-    decoded::{Context, Counts, Decoded, excerpt},
+    counts::Origins,
+    decoded::{Context, Decoded, excerpt},
     native,
 };
 
@@ -34,7 +35,9 @@ pub(crate) struct Samples<'a> {
     described: HashSet<u64>,
     new_metadata: Vec<u64>,
     refusals: Refusals,
-    counts: Counts,
+    origins: Origins,
+    /// Whether a sample has been refused since the last point started.
+    has_refused_sample: bool,
     expanded_bytes: usize,
     /// Why the current series' samples are refused.
     refused: Option<Refused>,
@@ -50,7 +53,8 @@ impl<'a> Samples<'a> {
             described: HashSet::default(),
             new_metadata: Vec::new(),
             refusals: Refusals::default(),
-            counts: Counts::default(),
+            origins: Origins::default(),
+            has_refused_sample: false,
             expanded_bytes: 0,
             refused: None,
         }
@@ -91,28 +95,53 @@ impl<'a> Samples<'a> {
         self.refused = Some(refused);
     }
 
-    pub fn refuse(&mut self, (reason, example): Refused) {
+    pub fn refuse_sample(&mut self, (reason, example): Refused) {
+        self.has_refused_sample = true;
         self.refusals.add(reason, 1, || example);
+    }
+
+    pub fn refuse_exemplar(&mut self, (reason, example): Refused) {
+        self.refusals.add(reason, 1, || example);
+    }
+
+    /// Returns the first row of an OTLP point, for `end_point`.
+    #[inline]
+    pub fn start_point(&mut self) -> u32 {
+        self.has_refused_sample = false;
+        self.batch.len() as u32
+    }
+
+    #[inline]
+    pub fn end_point(&mut self, first_row: u32) {
+        if self.has_refused_sample {
+            self.origins.refused_points += 1;
+        } else {
+            self.origins.points.push(first_row..self.batch.len() as u32);
+        }
     }
 
     #[inline]
     pub fn float(&mut self, millis: i64, value: f64) {
         if self.accepts(millis) {
-            self.counts.samples += 1;
             self.batch.float(millis, value);
+        } else {
+            self.has_refused_sample = true;
         }
     }
 
     pub fn histogram(&mut self, millis: i64, histogram: &Histogram) -> Result<()> {
         if !self.accepts(millis) {
+            self.has_refused_sample = true;
             return Ok(());
         }
         match native::validate(histogram) {
             Ok(()) => {
-                self.counts.histograms += 1;
+                self.origins.histograms.push(self.batch.len() as u32);
                 self.batch.histogram(millis, histogram);
             }
-            Err(cause) => self.refuse((Reason::Malformed, format!("a native histogram {cause}"))),
+            Err(cause) => {
+                self.refuse_sample((Reason::Malformed, format!("a native histogram {cause}")))
+            }
         }
         self.expand(size_of::<Histogram>())
     }
@@ -125,7 +154,7 @@ impl<'a> Samples<'a> {
         labels: &LabelsRef<'_>,
     ) -> Result<()> {
         if let Err(refused) = check_label_limits(labels, labels.clone().count()) {
-            self.refuse(refused);
+            self.refuse_exemplar(refused);
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
             let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
@@ -134,7 +163,7 @@ impl<'a> Samples<'a> {
             let lines = self.exemplars.get_or_insert_with(new);
             lines.stream(stream.iter());
             lines.push(Timestamp::from_millis(millis), line.packed(), LabelsRef::default());
-            self.counts.exemplars += 1;
+            self.origins.exemplars += 1;
             self.expanded_bytes += stream.packed().len() + line.packed().len();
         }
         self.context.check_expansion(self.expanded_bytes)
@@ -179,7 +208,7 @@ impl<'a> Samples<'a> {
         Decoded {
             exemplars: self.exemplars.map(shared),
             metadata: self.metadata.map(|lines| (shared(lines), self.new_metadata)),
-            counts: self.counts,
+            origins: self.origins,
             ..Decoded::new(self.batch, self.refusals, self.expanded_bytes)
         }
     }

@@ -11,7 +11,8 @@ use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tena
 use crate::{
     admission::{Admission, Permit},
     body::Encoding,
-    decoded::{Context, Counts, Decoded, SeenMetadata},
+    counts::Counts,
+    decoded::{Context, Decoded, SeenMetadata},
     grpc, http, loki, otlp, remote_write,
 };
 
@@ -113,7 +114,7 @@ impl Ingest {
     ) -> Result<Stored> {
         let (started, signal) = (Instant::now(), permit.signal().as_str());
         let decoded = self.decode(format, encodings, body, &mut permit)?;
-        let Decoded { records, exemplars, metadata, mut refusals, mut counts, expanded_bytes } =
+        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes } =
             decoded;
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
@@ -129,10 +130,7 @@ impl Ingest {
         described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
 
         let refused = of_records.count();
-        counts.histograms =
-            counts.histograms.saturating_sub(refused.saturating_sub(counts.samples));
-        counts.samples = counts.samples.saturating_sub(refused);
-        counts.exemplars = counts.exemplars.saturating_sub(of_exemplars.count());
+        let counts = origins.count(rows, &of_records, &of_exemplars);
         refusals.merge(of_records);
         refusals.merge(of_exemplars);
         let (stored, duration) = &self.meters[permit.signal() as usize];

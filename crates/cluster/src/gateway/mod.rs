@@ -227,7 +227,7 @@ impl Gateway {
             let map = first_map.take().unwrap_or_else(|| self.cx.view.map());
             if oldest < map.floor && rows.iter().any(|row| time(row) < map.floor) {
                 let expired = rows.extract_if(.., |row| time(row) < map.floor);
-                expired.for_each(|row| route::refuse(&map, time(&row), &mut refusals));
+                expired.for_each(|row| route::refuse(&map, row, time(&row), &mut refusals));
                 if rows.is_empty() {
                     return Ok(refusals);
                 }
@@ -264,7 +264,7 @@ impl Gateway {
                 Err(error) => return Err(error),
             };
             if outcome.incomplete.is_empty() {
-                refusals.merge(outcome.refusals);
+                refusals.merge_part(outcome.refusals, &rows);
                 let introduced = outcome.introduce.iter().filter_map(|&at| rows.get(at as usize));
                 self.introduce(batch, database, introduced.copied());
                 return Ok(refusals);

@@ -44,7 +44,7 @@ pub(super) fn route(
     let mut row = 0;
     while let Some(&(_, time)) = places.get(row) {
         let Some(index) = map.epoch_at(time).filter(|_| writable.contains(time)) else {
-            refuse(map, time, refusals);
+            refuse(map, row as u32, time, refusals);
             row += 1;
             continue;
         };
@@ -60,13 +60,13 @@ pub(super) fn route(
 }
 
 /// Refuses a record that is outside [`Map::writable`].
-pub(super) fn refuse(map: &Map, time: Timestamp, refusals: &mut Refusals) {
+pub(super) fn refuse(map: &Map, row: u32, time: Timestamp, refusals: &mut Refusals) {
     let (reason, side, limit) = if time < map.floor {
         (Reason::TooOld, "behind the cluster's time, past the retention", map.retention)
     } else {
         (Reason::TooNew, "ahead of the cluster's time, past the limit", map.max_future)
     };
-    refusals.add(reason, 1, || {
+    refusals.add_row(reason, row, || {
         let seconds = time.0.abs_diff(map.time.0) / 1_000_000_000;
         format!("timestamp {} ms is {seconds} s {side} of {} s", time.millis(), limit.as_secs())
     });

@@ -9,11 +9,14 @@ mod value;
 
 use bytes::Bytes;
 use prost::Message;
-use treering_core::{Refusals, Result, Signal};
+use treering_core::{Result, Signal};
 use treering_traces::SpanBatch;
 
 pub(crate) use self::json::to_protobuf;
-use crate::decoded::{Context, Decoded};
+use crate::{
+    decoded::{Context, Decoded},
+    service::Stored,
+};
 
 /// Decodes an `Export…ServiceRequest` in protobuf.
 pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Result<Decoded> {
@@ -29,27 +32,35 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
     }
 }
 
+/// It is zero, which makes the message a warning, if only exemplars or `target_info` were refused.
+fn rejected(signal: Signal, stored: &Stored) -> u64 {
+    if signal == Signal::Metrics { stored.counts.points_rejected } else { stored.refusals.count() }
+}
+
 /// An `Export…ServiceResponse`. The three signals' differ only in the names of their fields.
-pub(crate) fn reply_protobuf(refusals: &Refusals) -> Bytes {
+pub(crate) fn reply_protobuf(signal: Signal, stored @ Stored { refusals, .. }: &Stored) -> Bytes {
     use opentelemetry_proto::tonic::collector::trace::v1 as service;
     let partial_success = (!refusals.is_empty()).then(|| service::ExportTracePartialSuccess {
-        rejected_spans: refusals.count() as i64,
+        rejected_spans: rejected(signal, stored) as i64,
         error_message: refusals.to_string(),
     });
     service::ExportTraceServiceResponse { partial_success }.encode_to_vec().into()
 }
 
-pub(crate) fn reply_json(signal: Signal, refusals: &Refusals) -> serde_json::Value {
+pub(crate) fn reply_json(
+    signal: Signal,
+    stored @ Stored { refusals, .. }: &Stored,
+) -> serde_json::Value {
     if refusals.is_empty() {
         return serde_json::json!({});
     }
-    let rejected = match signal {
+    let field = match signal {
         Signal::Metrics => "rejectedDataPoints",
         Signal::Logs => "rejectedLogRecords",
         Signal::Traces => "rejectedSpans",
     };
     serde_json::json!({"partialSuccess": {
-        rejected: refusals.count().to_string(),
+        field: rejected(signal, stored).to_string(),
         "errorMessage": refusals.to_string(),
     }})
 }

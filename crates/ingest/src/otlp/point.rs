@@ -87,6 +87,7 @@ impl<'a> Points<'a> {
 
     pub fn push(&mut self, name: &str, shape: Shape, delta: bool, point: Fields<'_>) -> Result<()> {
         self.read_common(shape, point.clone())?;
+        let first_row = self.samples.start_point();
         match shape {
             Shape::Number => match number(point, 4, 6)? {
                 None if !self.stale => {
@@ -114,11 +115,12 @@ impl<'a> Points<'a> {
                 }
             }
         }
+        self.samples.end_point(first_row);
         Ok(())
     }
 
     fn refuse(&mut self, refused: Refused) -> Result<()> {
-        self.samples.refuse(refused);
+        self.samples.refuse_sample(refused);
         self.samples.expand(self.common.len())
     }
 

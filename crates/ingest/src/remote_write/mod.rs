@@ -307,7 +307,7 @@ impl<'a> Packer<'a> {
         samples.expand(self.packed.len())?;
         match self.labels() {
             Ok(labels) => samples.exemplar(series, millis, value, &labels)?,
-            Err(refused) => samples.refuse(refused),
+            Err(refused) => samples.refuse_exemplar(refused),
         }
         Ok(())
     }

@@ -95,8 +95,8 @@ fn time_of(doubts: &[Doubt]) -> Millis {
 }
 
 #[cold]
-fn refuse_conflict(refusals: &mut Refusals, time_ms: i64, sample: &Sample) {
-    refusals.add(Reason::Conflict, 1, || {
+fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sample) {
+    refusals.add_row(Reason::Conflict, row, || {
         let value = match sample {
             Sample::Float(value) => format!("the value {value}"),
             Sample::Histogram(_) => "a histogram".into(),
@@ -213,12 +213,12 @@ impl State {
                 && let Some(&is_same) = findings.stored.get(&row)
             {
                 if !is_same {
-                    refuse_conflict(&mut out.refusals, time_ms, sample);
+                    refuse_conflict(&mut out.refusals, row, time_ms, sample);
                 }
                 continue;
             }
             if position.is_none() {
-                *position = self.register(part, *series, time_ms, &mut out);
+                *position = self.register(part, row, &mut out);
             }
             let Some(position) = *position else { continue };
             let entry = self.registry.map.at(position);
@@ -271,13 +271,8 @@ impl State {
     }
 
     /// Adds a series, or refuses a row of it.
-    fn register(
-        &mut self,
-        part: &ParsedPart<'_>,
-        series: u32,
-        time_ms: i64,
-        out: &mut Admission,
-    ) -> Option<usize> {
+    fn register(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission) -> Option<usize> {
+        let Row { series, time_ms, .. } = part.rows[row as usize];
         let (hash, labels) =
             (part.series[series as usize].hash, part.series[series as usize].labels);
         // The part may name it twice.
@@ -287,7 +282,7 @@ impl State {
         let (_, packed) = labels.expect("the survey found no series incomplete");
         let (tenant, limit) = (self.registry.tenant_number(part.tenant), self.series_limit);
         if !self.registry.has_room(tenant, limit, time_ms) {
-            out.refusals.add(Reason::SeriesLimit, 1, || {
+            out.refusals.add_row(Reason::SeriesLimit, row, || {
                 let (tenant, labels) = (part.tenant, Labels::from_packed(packed));
                 format!(
                     "tenant {tenant} is at its limit of {limit} active series in one range, \
@@ -299,7 +294,7 @@ impl State {
         let position = self.add(part, series, tenant, time_ms, &mut out.made);
         if position.is_none() {
             let cause = || "this range has run out of series ids: open a new epoch".to_owned();
-            out.refusals.add(Reason::SeriesLimit, 1, cause);
+            out.refusals.add_row(Reason::SeriesLimit, row, cause);
         }
         position
     }
@@ -344,7 +339,7 @@ impl State {
                 let sample = &rows[doubt.row as usize].sample;
                 match first.map(|first| same(first, sample)) {
                     Some(true) => {}
-                    Some(false) => refuse_conflict(&mut out.refusals, time_ms, sample),
+                    Some(false) => refuse_conflict(&mut out.refusals, doubt.row, time_ms, sample),
                     None => {
                         out.made.record.sample(id, time_ms, sample);
                         self.push(id, time_ms, sample.clone());

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
@@ -13,11 +14,15 @@ fn text(key: &str, value: &str) -> Value {
     json!({"key": key, "value": {"stringValue": value}})
 }
 
-fn export(url: &str, metrics: Value) {
+fn request(url: &str, metrics: Value) -> RequestBuilder {
     let attributes =
         [text("service.name", "api"), text("service.namespace", "shop"), text("host.name", "h1")];
     let request = json!({"resourceMetrics": [{"resource": {"attributes": attributes}, "scopeMetrics": [{"metrics": metrics}]}]});
-    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&request)), (200, "{}".into()));
+    HTTP.post(format!("{url}/v1/metrics")).json(&request)
+}
+
+fn export(url: &str, metrics: Value) {
+    assert_eq!(deliver(request(url, metrics)), (200, "{}".into()));
 }
 
 #[test]
@@ -95,4 +100,35 @@ fn a_resent_delta_counts_once() {
     }
     assert_eq!(only_value(&promql(url, "sum_over_time(jobs[1m])", now)), 12.0);
     assert_eq!(only_value(&promql(url, "depth", now)), 7.0);
+}
+
+#[test]
+fn rejected_data_points_counts_points_and_not_their_samples() {
+    // Two nodes, so that some refusals come from another's database.
+    let cluster = Cluster::start(2, &[]);
+    let now = now_millis() - 1000;
+    let point = |id: usize, millis: i64, count: u64| {
+        json!({"timeUnixNano": nanos(millis), "attributes": [text("id", &id.to_string())], "sum": count,
+            "count": count, "explicitBounds": [1, 2, 3], "bucketCounts": [count, 0, 0, 0]})
+    };
+    let histogram =
+        |points: Vec<Value>| json!([{"name": "wait", "histogram": {"dataPoints": points}}]);
+    let rejected = |node: usize, points: Vec<Value>| {
+        let (status, reply) = deliver(request(cluster.url(node), histogram(points)));
+        let reply: Value = serde_json::from_str(&reply).unwrap();
+        assert!(status == 200 && reply["partialSuccess"]["errorMessage"].is_string(), "{reply}");
+        reply["partialSuccess"]["rejectedDataPoints"].as_str().unwrap().parse::<u64>().unwrap()
+    };
+    export(cluster.url(0), histogram((0..20).map(|id| point(id, now, 1)).collect()));
+    for node in 0..2 {
+        let conflicts = (0..30).map(|id| point(id, now, if id < 7 { 2 } else { 1 }));
+        assert_eq!(rejected(node, conflicts.collect()), 7);
+    }
+    let year = 365 * 86_400_000;
+    let times = [now - year, now - year, now + year, 0, now];
+    assert_eq!(rejected(0, (40..).zip(times).map(|(id, at)| point(id, at, 1)).collect()), 4);
+
+    let mut stored = point(50, now, 1);
+    stored["exemplars"] = json!([{"timeUnixNano": nanos(now - year), "asInt": 1}]);
+    assert_eq!(rejected(0, vec![stored]), 0);
 }

@@ -5,7 +5,7 @@ use serde_json::json;
 
 use crate::{
     harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
-    senders::{Sample, deliver, remote_write, series},
+    senders::{Sample, deliver, remote_write, series, snappy},
 };
 
 pub const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
@@ -164,4 +164,28 @@ fn version_two_stores_histograms_exemplars_and_metadata_and_counts_a_resend_as_w
     assert_eq!(exemplars["data"][0]["seriesLabels"], json!({"__name__": "hits_total"}));
     let exemplars = exemplars["data"][0]["exemplars"].as_array().unwrap();
     assert_eq!((exemplars.len(), &exemplars[0]["labels"]), (1, &json!({"trace_id": "abc"})));
+}
+
+#[test]
+fn a_refused_histogram_is_not_taken_off_the_samples_written() {
+    let cluster = Cluster::start(1, &[]);
+    let millis = now_millis() - 1000;
+    let histogram = |millis| Series {
+        labels: vec![1, 3],
+        histogram: Some(Histogram { millis, ..Histogram::default() }),
+        ..Series::default()
+    };
+    let samples = vec![Sample { value: 3.0, millis }];
+    let float = Series { labels: vec![1, 2], samples, ..Series::default() };
+    let request = Request {
+        symbols: ["", "__name__", "hits_total", "wait"].map(String::from).into(),
+        series: vec![histogram(1000), float, histogram(millis)],
+    };
+    let post = HTTP.post(format!("{}/api/v1/write", cluster.url(0)));
+    let post =
+        post.header("content-type", "application/x-protobuf;proto=io.prometheus.write.v2.Request");
+    let response = post.body(snappy(&request.encode_to_vec())).send().unwrap();
+    let written = |kind| &response.headers()[format!("x-prometheus-remote-write-{kind}-written")];
+    assert_eq!(response.status(), 400);
+    assert_eq!([written("samples"), written("histograms")], ["1", "1"]);
 }
