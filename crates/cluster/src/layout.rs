@@ -15,6 +15,7 @@ pub(crate) type Magic = [u8; 8];
 pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x01\x00";
 pub(crate) const MANIFEST_MAGIC: &Magic = b"TRMANI\x01\x00";
 pub(crate) const SLOT_MAGIC: &Magic = b"TRSLOT\x01\x00";
+pub(crate) const TRAILER_MAGIC: &Magic = b"TRTAIL\x01\x00";
 
 pub(crate) fn map() -> Path {
     Path::from("map")

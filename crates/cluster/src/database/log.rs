@@ -173,6 +173,7 @@ impl Database {
             self.queue.update(|queue| queue.is_busy = is_busy);
             let _ = timeout(self.until_tick(), urgent).await;
             let Ok(place) = flights.reserve().await else { break };
+            let stored_below = slot - self.queue.read(|queue| queue.in_flight.len() as u64);
             let queued = self.queue.update(|queue| queue.take_slot(self.cx.now()));
             if queued.iter().all(Vec::is_empty) {
                 break;
@@ -187,7 +188,8 @@ impl Database {
                 }
             }
             carried.add(packed.iter().flatten().map(|p| weight(&p.bytes)).sum(), self.cx.now());
-            let stored = self.cx.run(Lane::Ingest, self.clone().store_slot(slot, packed));
+            let store = self.clone().store_slot(slot, packed, stored_below);
+            let stored = self.cx.run(Lane::Ingest, store);
             place.send(Flight { slot, records, waiters, stored: stored.boxed() });
         }
         Ok(())
@@ -204,9 +206,14 @@ impl Database {
         Duration::from_nanos((interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64)
     }
 
-    async fn store_slot(self: Arc<Self>, slot: u64, records: Records<Packed>) -> Result<()> {
+    async fn store_slot(
+        self: Arc<Self>,
+        slot: u64,
+        records: Records<Packed>,
+        stored_below: u64,
+    ) -> Result<()> {
         let path = layout::slot(self.target.database, self.target.token, slot);
-        let body = slot::encode(&records);
+        let body = slot::encode(&records, stored_below);
         self.cx.count(|counters| {
             counters.log_slots += 1;
             counters.log_bytes += body.content_length() as u64;

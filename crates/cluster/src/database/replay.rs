@@ -217,7 +217,7 @@ async fn seal(bucket: &Bucket, path: &Path, wanted: [bool; 3]) -> Result<Option<
 pub(crate) struct Listed {
     /// By slot.
     pub sizes: BTreeMap<u64, u64>,
-    /// Every slot below this was once stored, or its writer could not have sent the last listed.
+    /// Every slot below this was once stored: the last listed says so, or could not have been sent.
     pub stored_below: u64,
 }
 
@@ -236,6 +236,12 @@ pub(crate) async fn list_slots(
         .collect();
     let last_data = sizes.iter().rfind(|&(_, &size)| size > slot::HEADER_BYTES);
     let lead = MAX_SLOTS_IN_FLIGHT as u64 - 1;
-    let stored_below = last_data.map_or(0, |(slot, _)| slot.saturating_sub(lead));
+    let mut stored_below = last_data.map_or(0, |(slot, _)| slot.saturating_sub(lead));
+    if let Some((&last, &size)) = last_data
+        && (stored_below.max(first)..last).any(|slot| !sizes.contains_key(&slot))
+    {
+        let said = slot::stored_before(bucket, &layout::slot(id, token, last), size).await?;
+        stored_below = stored_below.max(said.min(last));
+    }
     Ok(Listed { sizes, stored_below })
 }

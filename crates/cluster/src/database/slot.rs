@@ -3,6 +3,9 @@
 //! A fixed header gives each signal's section a length and a checksum, so that a replay can
 //! fetch only the signals that are not yet flushed. A section is a count, that many lengths, and
 //! then the records. A length's top bit marks a zstd frame. A slot with no sections is a seal.
+//!
+//! A trailer says how much of the log was stored when the slot left. Versions up to 0.2.0 write
+//! none, and read nothing past the sections.
 
 use std::ops::Range;
 
@@ -15,6 +18,8 @@ use crate::{bucket::Bucket, layout, packed::Packed};
 
 /// Magic, three lengths with their checksums, and the header's own checksum.
 pub(super) const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;
+/// Magic, a slot's number and a checksum.
+const TRAILER_BYTES: u64 = 8 + 8 + 4;
 /// Smaller records are copied together: a chunk of its own costs the HTTP client more than that.
 const OWN_CHUNK_BYTES: usize = 32 << 10;
 
@@ -32,10 +37,16 @@ const COMPRESSED: u32 = 1 << 31;
 pub(crate) type Records<R = Bytes> = [Vec<R>; 3];
 
 pub(crate) fn seal() -> PutPayload {
-    encode(&Records::default())
+    encode_sections(&Records::default()).collect()
 }
 
-pub(crate) fn encode(records: &Records<Packed>) -> PutPayload {
+/// Every slot of the log before `stored_below` must be stored.
+pub(crate) fn encode(records: &Records<Packed>, stored_below: u64) -> PutPayload {
+    let trailer = layout::frame(layout::TRAILER_MAGIC, &stored_below.to_le_bytes());
+    encode_sections(records).chain([trailer]).collect()
+}
+
+fn encode_sections(records: &Records<Packed>) -> impl Iterator<Item = Bytes> + use<> {
     let (mut header, mut chunks) = (Vec::new(), vec![Bytes::new()]);
     for records in records {
         let first = chunks.len();
@@ -60,7 +71,7 @@ pub(crate) fn encode(records: &Records<Packed>) -> PutPayload {
         header.put_u32_le(checksum.finalize());
     }
     chunks[0] = layout::frame(layout::SLOT_MAGIC, &header);
-    chunks.into_iter().filter(|chunk| !chunk.is_empty()).collect()
+    chunks.into_iter().filter(|chunk| !chunk.is_empty())
 }
 
 struct Section {
@@ -70,7 +81,9 @@ struct Section {
 
 /// The `wanted` signals' records in a whole slot, still packed. A seal gives `None`.
 pub(super) fn split(slot: &Bytes, wanted: [bool; 3]) -> Result<Option<Records<Packed>>> {
-    sections(slot)?.map(|sections| cut(&sections, wanted, slot, 0)).transpose()
+    let records = sections(slot)?.map(|sections| cut(&sections, wanted, slot, 0)).transpose()?;
+    trailer(slot, &slot[slot.len() - TRAILER_BYTES as usize..], slot.len() as u64)?;
+    Ok(records)
 }
 
 /// Decodes a whole slot. A seal gives `None`.
@@ -87,6 +100,28 @@ fn decode(slot: &Bytes, path: &Path) -> Result<Option<Records>> {
 /// Reads and decodes a slot that must exist. A seal gives `None`.
 pub(crate) async fn read(bucket: &Bucket, path: &Path) -> Result<Option<Records>> {
     decode(&bucket.download(path, None).await?, path)
+}
+
+/// Every slot below this was stored when the one at `path` left. Gives 0 if that is not known.
+pub(super) async fn stored_before(bucket: &Bucket, path: &Path, listed_bytes: u64) -> Result<u64> {
+    let read = futures::try_join!(
+        bucket.download(path, Some(0..HEADER_BYTES)),
+        bucket.download(path, Some(listed_bytes - TRAILER_BYTES..listed_bytes)),
+    );
+    match read.and_then(|(header, last)| trailer(&header, &last, listed_bytes)) {
+        // A slot past a gap is never replayed, so it may as well be gone or damaged.
+        Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(0),
+        known => known,
+    }
+}
+
+/// Reads the `last` bytes of a slot as its trailer, if the sections leave any room for one.
+fn trailer(header: &[u8], mut last: &[u8], slot_bytes: u64) -> Result<u64> {
+    if sections(header)?.is_none_or(|[.., traces]| traces.range.end == slot_bytes) {
+        return Ok(0);
+    }
+    last = layout::unframe(layout::TRAILER_MAGIC, last)?;
+    Ok(last.get_u64_le())
 }
 
 /// Fetches the slots of one replay, as many at once as keep a link busy.
@@ -205,13 +240,17 @@ mod tests {
                 false => Packed::plain(record.clone()),
             };
             let packed = records.each_ref().map(|records| records.iter().map(&mut pack).collect());
-            let slot = Bytes::from(encode(&packed));
+            let slot = Bytes::from(encode(&packed, 7));
+            let (size, sections_end) = (slot.len() as u64, slot.len() - TRAILER_BYTES as usize);
+            assert_eq!(trailer(&slot, &slot[sections_end..], size), Ok(7));
+            assert_eq!(decode(&slot.slice(..sections_end), &path), Ok(Some(records.clone())));
             assert_eq!(decode(&slot, &path), Ok(Some(records)));
 
             let at = random.random_range(0..slot.len());
             let mut flipped = slot.to_vec();
             flipped[at] ^= 1 << random.random_range(0..8);
-            for damaged in [flipped.into(), slot.slice(..at)] {
+            // Without all of its trailer, it is a whole slot of an earlier version.
+            for damaged in [flipped.into(), slot.slice(..at - usize::from(at == sections_end))] {
                 let error = decode(&damaged, &path).unwrap_err();
                 assert!(error.to_string().starts_with("object slot is damaged"), "{error}");
             }

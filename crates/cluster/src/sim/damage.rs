@@ -84,6 +84,17 @@ fn a_lost_slot_is_not_taken_for_the_end_of_its_log() {
 }
 
 #[test]
+fn a_lost_slot_is_noticed_if_any_later_one_left_after_it_was_stored() {
+    for lost in 0..3 {
+        simulate(async {
+            let cluster = Cluster::start(36, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            cluster.survives(cluster.world.store.find("/log/").remove(lost), None, 20).await;
+        });
+    }
+}
+
+#[test]
 fn fsck_finds_a_sound_slot_whose_records_belong_to_another_database() {
     simulate(async {
         let cluster = Cluster::start(28, 2, Config::new("")).await;
