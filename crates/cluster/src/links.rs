@@ -13,15 +13,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use treering_core::{Error, Result};
+use treering_core::{Error, Result, wire};
 
 use crate::{
     Map, MemberId,
     context::Context,
+    layout,
     message::{self, NodeReport, Request},
     timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, MAP_WRITE_EVERY, POLL_GAP},
     watched::Watched,
@@ -33,6 +34,11 @@ const EXPIRED_BY_GENERATIONS: u64 = 30;
 const PROBE_AFTER: Duration = Duration::from_secs(1);
 const RELAYS_TRIED: usize = 3;
 pub(crate) const PING: Request = Request::Hint { generation: 0 };
+
+/// No two buckets' maps share this, once either has been written since they were one.
+pub(crate) fn version_of(map: &Map) -> (u64, u64) {
+    (map.generation, map.nonce)
+}
 
 pub(crate) struct Links {
     first_map: Arc<Map>,
@@ -52,10 +58,7 @@ struct Ways {
 impl Links {
     pub fn new(first_map: Arc<Map>, own_address: &str) -> Self {
         let addresses = first_map.members.values().map(|member| member.address.clone());
-        // Nodes that start together must be heard together, to share the databases. A map on
-        // which nothing is owned yet lasts too short a time to be copied.
-        let is_serving = first_map.databases().any(|database| database.holding.owner().is_some());
-        let unproven = addresses.filter(|address| is_serving && address != own_address).collect();
+        let unproven = addresses.filter(|address| address != own_address).collect();
         let ways = Watched::new(Ways { unproven, ..Ways::default() });
         Self { first_map, ways, unanswered: Mutex::default() }
     }
@@ -152,10 +155,35 @@ impl Context {
 
     /// Ends once every address on the first map is known to be this cluster's.
     pub async fn prove_members(self: Arc<Self>) {
-        let first = &self.links.first_map;
-        if self.links.are_all_proven(first) {
-            return;
+        if !self.links.are_all_proven(&self.links.first_map) {
+            join(self.prove_by_probe(), self.prove_by_map()).await;
         }
+    }
+
+    /// Nodes that start together must be heard together, to share the databases. So while nothing
+    /// is owned, the coordinator may prove itself at once, by finding an object made just now.
+    async fn prove_by_probe(&self) {
+        let first = &self.links.first_map;
+        let is_serving = first.databases().any(|database| database.holding.owner().is_some());
+        let address = first.coordinator.and_then(|lease| first.address(lease.member));
+        let Some(address) = address.filter(|_| !is_serving) else { return };
+        let probe = self.random();
+        let _ = self.control.swap(&layout::probe(probe), None, Bytes::from("probe").into()).await;
+        let request = Request::Witness { probe };
+        let ask = self.exchange_directly::<bool>(address, &request, None);
+        if let Ok(Ok((true, _))) = timeout(CALL_TIMEOUT, ask).await {
+            self.links.ways.update(|ways| ways.unproven.remove(address));
+        }
+        self.control.delete(vec![layout::probe(probe)]).await;
+    }
+
+    pub async fn finds_probe(&self, probe: u64) -> Result<bool> {
+        let bucket = self.control.giving_up_after(CALL_TIMEOUT);
+        Ok(bucket.get(&layout::probe(probe)).await?.is_some())
+    }
+
+    async fn prove_by_map(&self) {
+        let first = &self.links.first_map;
         let changed = self.view.poll_until(|seen| seen.map.generation > first.generation);
         let _ = timeout(MAP_WRITE_EVERY + POLL_GAP, changed).await;
         let prove = async |(&id, member): (&MemberId, &crate::Member)| {
@@ -182,21 +210,29 @@ impl Context {
         join_all(proofs).await;
     }
 
-    /// Waits until a member reports a generation that this bucket has reached since this node
-    /// started. A copy's map stands still until its first election, so the original's is ahead.
+    /// Waits until a member reports a map that was written to this bucket since this node started.
     async fn await_following(&self, id: MemberId, address: &str) {
-        let first = self.links.first_map.generation;
+        let (first, mut seen) = (self.links.first_map.generation, BTreeSet::new());
         loop {
-            self.view.until(|map| map.generation > first && map.members.contains_key(&id)).await;
+            let lists_it = |map: &Map| map.generation > first && map.members.contains_key(&id);
+            seen.insert(version_of(&*self.view.until(lists_it).await));
             let ask = self.exchange_by_best_way::<NodeReport>(address, &Request::Report, None);
-            if let Ok(Ok((report, _))) = timeout(CALL_TIMEOUT, ask).await
+            if let Ok(Ok((report, tail))) = timeout(CALL_TIMEOUT, ask).await
                 && report.member == id
                 && let reported = report.counters.generation
                 && reported > first
-                && (reported <= self.view.map().generation
-                    || reported <= self.view.refreshed().await.generation)
             {
-                return;
+                let mut map = self.view.map();
+                if reported > map.generation {
+                    map = self.view.refreshed().await;
+                }
+                seen.insert(version_of(&map));
+                // Versions up to 0.2.0 give no nonce. But a copy's map stands still until its
+                // first election, so the original's is ahead unless it has stalled too.
+                if wire::decode(&tail).map_or(reported <= map.generation, |own| seen.contains(&own))
+                {
+                    return;
+                }
             }
             sleep(POLL_GAP).await;
         }

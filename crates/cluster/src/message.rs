@@ -38,7 +38,7 @@ pub(crate) enum Request {
     Sample { limit: u32 },
     /// Gives `()`.
     Scale(ScaleRequest),
-    /// Gives [`NodeReport`].
+    /// Gives [`NodeReport`], and after it the generation and nonce of the node's map.
     Report,
     /// A whole message follows, for the member at `address`. Gives that member's reply.
     Relay { address: String },
@@ -48,6 +48,8 @@ pub(crate) enum Request {
     Drain(Target),
     /// From a gateway that cannot reach the coordinator: ask it to wake this. Gives `()`.
     Wake(DatabaseId),
+    /// From a node that is starting. Gives whether this node's bucket holds that probe.
+    Witness { probe: u64 },
 }
 
 /// A database under one lease.

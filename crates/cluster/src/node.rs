@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use treering_core::{
     Batch, Databases, Error, Query, Refusals, Result, Selection, Signal, Sink, Snapshot, Tenant,
+    Timestamp, wire,
 };
 
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
     context::{Context, within},
     coordinator::{Coordinator, check_ranges},
     gateway::Gateway,
-    links::Links,
+    links::{self, Links},
     membership::Membership,
     message::{self, NodeReport, Request, ScaleRequest, Written},
     patient::PatientStore,
@@ -150,6 +151,16 @@ impl Node {
         self.0.cx.view.map()
     }
 
+    /// A recent time at which a record is accepted, even if this node's clock is wrong.
+    pub fn time(&self) -> Timestamp {
+        self.map().time.max(self.surely_reached())
+    }
+
+    /// By both this node's clock and the store's.
+    fn surely_reached(&self) -> Timestamp {
+        self.0.cx.view.store_time().start.min(self.0.cx.env.clock.wall())
+    }
+
     /// Where a member can be called without going through this crate.
     pub fn direct_address(&self, member: MemberId) -> Option<String> {
         let map = self.map();
@@ -196,7 +207,7 @@ impl Node {
             "the map lists a member that has not been seen to use this bucket"
         } else if !current.is_some_and(|holdings| holdings.iter().all(is_open)) {
             "the current epoch has a range whose writer is missing or still opening it"
-        } else if map.horizon <= cx.view.store_time().start.min(cx.env.clock.wall()) {
+        } else if map.horizon <= self.surely_reached() {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
         } else {
             self.0.was_ready.store(true, Ordering::Relaxed);
@@ -305,7 +316,11 @@ impl Parts {
                 self.membership.add_to_next_heartbeat(database);
                 reply(Ok(()))
             }
-            Request::Report => reply(Ok(self.report())),
+            Request::Report => {
+                let version = wire::encode(&links::version_of(&self.cx.view.map()));
+                reply_with_tail(Ok((self.report(), version)))
+            }
+            Request::Witness { probe } => reply(self.cx.finds_probe(probe).await),
             Request::Relay { address } => {
                 self.cx.relay(&address, tail).await.unwrap_or_else(|error| reply::<()>(Err(error)))
             }

@@ -38,6 +38,7 @@ pub struct Config {
     pub otlp_suffixes: bool,
     /// Where requests are decoded, apart from the threads that serve sockets and leases.
     pub runtime: Handle,
+    /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
 }
 
@@ -122,17 +123,18 @@ impl Ingest {
         permit.decoded(expanded_bytes * copies + rows * ROW_BYTES, rows, started);
 
         let (metadata, described) = metadata.unzip();
-        let (of_records, of_exemplars, _) = tokio::try_join!(
+        let (of_records, of_exemplars, of_metadata) = tokio::try_join!(
             self.write(Some(records)),
             self.write(exemplars),
             self.write(metadata)
         )?;
-        described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
+        if of_metadata.is_empty() {
+            described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
+        }
 
         let refused = of_records.count();
         let counts = origins.count(rows, &of_records, &of_exemplars);
-        refusals.merge(of_records);
-        refusals.merge(of_exemplars);
+        [of_records, of_exemplars, of_metadata].into_iter().for_each(|more| refusals.merge(more));
         let (stored, duration) = &self.meters[permit.signal() as usize];
         stored.increment((rows as u64).saturating_sub(refused));
         for refusal in refusals.iter() {

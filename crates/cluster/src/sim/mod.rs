@@ -7,6 +7,7 @@
 mod chaos;
 mod clients;
 mod cluster;
+mod copies;
 mod damage;
 mod lifecycle;
 mod links;

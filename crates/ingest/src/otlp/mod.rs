@@ -32,7 +32,7 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
     }
 }
 
-/// It is zero, which makes the message a warning, if only exemplars or `target_info` were refused.
+/// It is zero, which makes the message a warning, if no sample of a point was refused.
 fn rejected(signal: Signal, stored: &Stored) -> u64 {
     if signal == Signal::Metrics { stored.counts.points_rejected } else { stored.refusals.count() }
 }

@@ -95,8 +95,8 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     routes = routes.merge(access.require(Right::Admin, caches.routes()));
     routes = routes.merge(page::files());
     if args.roles().gateway {
-        routes = routes
-            .merge(access.require(Right::Write, write_routes(args, threads, &budget, &node, &env)));
+        routes =
+            routes.merge(access.require(Right::Write, write_routes(args, threads, &budget, &node)));
     }
     if args.roles().querier {
         let queries = Queries::new(
@@ -144,8 +144,8 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
     })
 }
 
-fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node, env: &Env) -> Router {
-    let clock = env.clock.clone();
+fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node) -> Router {
+    let dating = node.clone();
     let config = treering_ingest::Config {
         max_request_bytes: args.max_request_size.0 as usize,
         memory_bytes: budget.requests as usize,
@@ -153,7 +153,7 @@ fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node, en
         tenant_records_per_sec: args.tenant_rate,
         otlp_suffixes: args.otlp_suffixes,
         runtime: threads.gateway.handle().clone(),
-        now: Arc::new(move || clock.wall()),
+        now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)
 }

@@ -6,7 +6,7 @@ use reqwest::blocking::RequestBuilder;
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, HTTP, now_millis, only_value, promql},
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
     senders::{deliver, nanos},
 };
 
@@ -131,4 +131,16 @@ fn rejected_data_points_counts_points_and_not_their_samples() {
     let mut stored = point(50, now, 1);
     stored["exemplars"] = json!([{"timeUnixNano": nanos(now - year), "asInt": 1}]);
     assert_eq!(rejected(0, vec![stored]), 0);
+}
+
+#[test]
+fn a_gateway_whose_clock_is_ahead_stores_metadata() {
+    let variables = [("TREERING_CLOCK_SKEW_SECS", "90"), ("TREERING_MAX_FUTURE", "10s")];
+    let cluster = Cluster::start(1, &variables);
+    let points = json!([{"timeUnixNano": nanos(now_millis()), "asInt": 1}]);
+    let metric =
+        json!({"name": "depth", "description": "Queued.", "gauge": {"dataPoints": points}});
+    export(cluster.url(0), json!([metric]));
+    let metadata = get_json(cluster.url(0), "/api/v1/metadata", &[]);
+    assert_eq!(metadata["data"]["depth"][0]["help"], "Queued.");
 }
