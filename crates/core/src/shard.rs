@@ -84,7 +84,8 @@ pub struct Snapshot {
     pub bounds: Bounds,
     pub files: Files,
     pub list: FileList,
-    /// From [`crate::Table::unflushed`], or empty if the database is dormant.
+    /// From [`crate::Table::unflushed`], asked only for times from the floor on, so that expired
+    /// records use up no limit. Empty if the database is dormant.
     pub unflushed: Bytes,
 }
 

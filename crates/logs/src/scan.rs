@@ -16,7 +16,6 @@ use crate::{
     head::HeadRequest,
     index::Summary,
     overlap::{StreamNumbers, find_rivals},
-    part::Part,
     prefilter::Test,
     source::{Piece, Source},
     stream::{Stream, service_keys},
@@ -94,15 +93,9 @@ pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form
     if keys.is_empty() || select.time.is_empty() {
         return Ok(Scan { streams: Arc::default(), units: Vec::new() });
     }
-    let (shard, mut request) = (shard.within(&keys), HeadRequest { select, order, form });
-    let snapshots = loop {
-        let filter = wire::encode(&request);
-        let snapshots = shard.snapshots(Signal::Logs, request.select.time, filter).await?;
-        // Entries past retention are hidden, so they must not have used up a writer's limit.
-        if request.select.limit.take().is_none() || !snapshots.iter().any(has_hidden_entries) {
-            break snapshots;
-        }
-    };
+    let request = HeadRequest { select, order, form };
+    let (time, filter) = (request.select.time, wire::encode(&request));
+    let snapshots = shard.within(&keys).snapshots(Signal::Logs, time, filter).await?;
     let select = request.select;
     let charged_bytes = snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum();
     let test = Test::new(&select.prefilter);
@@ -134,11 +127,6 @@ pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form
     }
     sort_in(order, &mut units, Unit::time);
     Ok(Scan { streams: numbers.labels.into(), units })
-}
-
-fn has_hidden_entries(Snapshot { unflushed, bounds, .. }: &Snapshot) -> bool {
-    let mut sections = Part::parse(unflushed).into_iter().flatten().flatten();
-    sections.any(|section| section.first < bounds.time.start)
 }
 
 fn sort_in<T>(order: Order, items: &mut [T], time: impl Fn(&T) -> TimeRange) {

@@ -64,7 +64,7 @@ impl Subject {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HeadListing {
-    /// No span behind the listing starts earlier.
+    /// No span behind the listing starts earlier. Only earlier versions read this.
     pub oldest: Timestamp,
     pub values: Values,
 }

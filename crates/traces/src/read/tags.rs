@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_core::{Charge, FileMeta, Result, Snapshot, TimeRange, wire};
 
@@ -128,23 +129,12 @@ impl Listing<'_> {
     /// Snapshots without their unflushed spans, and what those spans have.
     async fn ask_heads(&self) -> Result<(Vec<Snapshot>, Vec<Values>)> {
         let (subject, filter) = (self.subject.clone(), self.filter.clone());
-        let (wanted, mut time) =
-            (Wanted::Listing { subject, filter, limit: self.limit }, self.time);
-        loop {
-            let (asked, mut all) = (time, Vec::new());
-            let mut snapshots = snapshots(&self.reader.shard, time, &wanted).await?;
-            for snapshot in snapshots.iter_mut().filter(|snapshot| !snapshot.unflushed.is_empty()) {
-                let listing: HeadListing = wire::decode(&std::mem::take(&mut snapshot.unflushed))?;
-                // A head does not know the retention floor, so it is asked again from there.
-                if listing.oldest < snapshot.bounds.time.start {
-                    time.start = time.start.max(snapshot.bounds.time.start);
-                }
-                all.push(listing.values);
-            }
-            if time == asked {
-                return Ok((snapshots, all));
-            }
-        }
+        let wanted = Wanted::Listing { subject, filter, limit: self.limit };
+        let mut snapshots = snapshots(&self.reader.shard, self.time, &wanted).await?;
+        let replies = snapshots.iter_mut().map(|snapshot| std::mem::take(&mut snapshot.unflushed));
+        let values = |reply: Bytes| Ok(wire::decode::<HeadListing>(&reply)?.values);
+        let all = replies.filter(|reply| !reply.is_empty()).map(values).collect::<Result<_>>()?;
+        Ok((snapshots, all))
     }
 
     async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {

@@ -175,8 +175,9 @@ impl Databases for Floored {
     async fn snapshots(
         &self,
         query: &Query,
-        selection: Selection,
+        mut selection: Selection,
     ) -> treering_core::Result<Vec<Snapshot>> {
+        selection.time.start = selection.time.start.max(self.1);
         let mut snapshots = self.0.snapshots(query, selection).await?;
         snapshots.iter_mut().for_each(|snapshot| snapshot.bounds.time.start = self.1);
         Ok(snapshots)
