@@ -247,6 +247,8 @@ impl Dictionary {
         let plain = inflate(block)?;
         let mut cursor = Cursor(&plain);
         let mut this = Self::take_pairs(&mut cursor)?;
+        this.text.shrink_to_fit();
+        this.pair_starts.shrink_to_fit();
         // Each column's codes, its last pair, and its next unused pair.
         let mut readers = Vec::new();
         for (_, pairs) in &this.columns {

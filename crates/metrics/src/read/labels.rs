@@ -7,12 +7,11 @@
 use std::{iter, mem, ops::Range};
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Key, KeyRange, KeySet, Labels, Matcher, Result, Shard, TimeRange};
-
-use super::{
-    part::ids_by_source,
-    plan::{Hit, Page, Plan, Slice},
+use treering_core::{
+    Charge, Key, KeyRange, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh,
 };
+
+use super::plan::{Page, Plan};
 use crate::{
     REPLICA_LABEL,
     codec::{Value, dictionary::Dictionary},
@@ -28,13 +27,60 @@ const ENTRY_BYTES: usize = 48;
 /// The unflushed samples and the newest file.
 const WITNESS_DEPTH: usize = 2;
 const GLANCED_ROUNDS: usize = 3;
+/// The hit, and its place in the lists that look for its samples.
+const BYTES_PER_HIT: usize = 64;
+/// A slice's labels take one of this many shares of the query's memory.
+const SHARES: u64 = 16;
+
+/// One matching series of one database.
+#[derive(Clone, Copy)]
+struct Hit {
+    id: u64,
+    source: u32,
+    page: u32,
+    row: u32,
+}
+
+struct Slice {
+    /// Those in which something matched.
+    pages: Vec<Page>,
+    /// In order of source and id.
+    hits: Vec<Hit>,
+    charge: Charge,
+}
+
+impl Slice {
+    fn find(plan: &Plan, ids: &KeySet, among: Vec<Page>) -> Result<Self> {
+        let (mut pages, mut hits, mut charge) = (Vec::new(), Vec::new(), Charge::new(&plan.query));
+        for page in among {
+            let rows = plan.matching(&page, ids);
+            if !rows.is_empty() {
+                charge.add(page.dictionary.weight_bytes() + rows.len() * BYTES_PER_HIT)?;
+                let (source, number) = (page.place.source, pages.len() as u32);
+                let hit = |row| Hit { id: page.id(row), source, page: number, row };
+                hits.extend(rows.into_iter().map(hit));
+                pages.push(page);
+            }
+        }
+        // A flush can put a series in both a file and the unflushed data.
+        hits.sort_by_key(|hit| (hit.source, hit.id));
+        hits.dedup_by_key(|hit| (hit.source, hit.id));
+        Ok(Self { pages, hits, charge })
+    }
+}
+
+/// A listing joins nothing, so a large family can be cut anywhere.
+fn slices(plan: &Plan) -> Vec<KeySet> {
+    plan.slices(plan.share_bytes(SHARES))
+}
 
 /// The matching series that have a sample in the range, sorted.
 pub async fn series(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
     let plan = Plan::new(shard, matchers, time, Detail::OneEach).await?;
     let (mut found, mut packed) = (Vec::new(), String::new());
-    for ids in plan.slices() {
-        let Slice { pages, mut hits, charge: _held } = plan.find(&ids).await?;
+    for ids in slices(&plan) {
+        let pages = plan.pages(&plan.places(&ids)).await?;
+        let Slice { pages, mut hits, charge: _held } = Slice::find(&plan, &ids, pages)?;
         for depths in rounds(&plan) {
             for hit in take_present(&plan, &mut hits, depths).await? {
                 packed.clear();
@@ -90,10 +136,10 @@ async fn texts(
         }
     }
     let plan = plan(shard, Detail::OneEach).await?;
-    for ids in plan.slices() {
-        let mut blocks = plan.dictionaries(&ids).await?;
-        blocks.retain(|(_, block)| texts.has_unconfirmed(block, &plan));
-        texts.confirm(&plan, plan.find_in(&ids, blocks)?, usize::MAX).await?;
+    for ids in slices(&plan) {
+        let mut pages = plan.pages(&plan.places(&ids)).await?;
+        pages.retain(|page| texts.has_unconfirmed(&page.dictionary, &plan));
+        texts.confirm(&plan, Slice::find(&plan, &ids, pages)?, usize::MAX).await?;
     }
     let confirmed = texts.numbers.into_iter().filter(|(_, number)| texts.confirmed[*number]);
     let mut found: Vec<_> = confirmed.map(|(text, _)| text).collect();
@@ -129,18 +175,18 @@ impl Texts<'_> {
 
     /// Confirms what the newest series of each text can. Returns the keys that may add more.
     async fn glance(&mut self, plan: &Plan) -> Result<KeySet> {
-        let (mut unsettled, mut slices) = (Vec::new(), plan.slices().into_iter().peekable());
+        let (mut unsettled, mut slices) = (Vec::new(), slices(plan).into_iter().peekable());
         while let Some(ids) = slices.next() {
-            let blocks = plan.dictionaries(&ids).await?;
+            let pages = plan.pages(&plan.places(&ids)).await?;
             let (mut claimed, mut chosen) = (HashSet::default(), Vec::new());
-            for block in blocks.iter().rev() {
+            for page in pages.iter().rev() {
                 let before = claimed.len();
-                let texts = self.of(&block.1, plan).into_iter().map(|(text, _)| text);
+                let texts = self.of(&page.dictionary, plan).into_iter().map(|(text, _)| text);
                 claimed.extend(texts.filter(|text| !self.is_confirmed(text)));
-                chosen.extend((claimed.len() > before).then(|| block.clone()));
+                chosen.extend((claimed.len() > before).then(|| page.clone()));
             }
-            self.confirm(plan, plan.find_in(&ids, chosen)?, GLANCED_ROUNDS).await?;
-            for (_, block) in &blocks {
+            self.confirm(plan, Slice::find(plan, &ids, chosen)?, GLANCED_ROUNDS).await?;
+            for Page { dictionary: block, .. } in &pages {
                 let Some((&first, &last)) = block.ids.first().zip(block.ids.last()) else {
                     continue;
                 };
@@ -207,7 +253,7 @@ fn rounds(plan: &Plan) -> Vec<Range<usize>> {
 
 /// Removes and returns the hits that have a sample in some segments of their source.
 async fn take_present(plan: &Plan, hits: &mut Vec<Hit>, depths: Range<usize>) -> Result<Vec<Hit>> {
-    let ids = ids_by_source(plan, hits, |index| index as u64);
+    let ids = plan.ids_by_source(hits.iter().map(|hit| (hit.source, hit.id)), |index| index as u64);
     let (mut floats, mut histograms) = (Scan::default(), Scan::default());
     for (source, ids) in plan.sources.iter().zip(&ids) {
         floats.add(newest(&source.floats, &depths), Wanted::Listed(ids), source.window);

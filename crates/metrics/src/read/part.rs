@@ -2,10 +2,12 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{Charge, LabelsRef, Result};
+use tokio::sync::OwnedSemaphorePermit;
+use treering_core::{Charge, LabelsRef, Result, Weigh};
 
 use super::{
-    plan::{Hit, Page, Plan, Slice},
+    join::{Hit, Joined},
+    plan::{Page, Plan, waves},
     replicas::{self, Point},
     source::Source,
 };
@@ -28,39 +30,51 @@ const BLOCKS_PER_PART: f64 = 3.0;
 const PARTS_IN_MEMORY: u64 = 96;
 /// A time and a value.
 const BYTES_PER_WEIGHT: usize = 16;
+/// What a part spends on a hit beside its labels and samples.
+const BYTES_PER_HIT: usize = 160;
 /// Up to this much is fetched once for all the parts of a slice, which would else repeat requests.
 const PREFETCH_BYTES: u64 = 32 << 20;
 
 /// Some series, not yet fetched or decoded.
 pub struct Part {
     plan: Arc<Plan>,
-    slice: Arc<Slice>,
+    joined: Arc<Joined>,
     hits: Range<usize>,
+    _room: Arc<OwnedSemaphorePermit>,
 }
 
-/// Cuts a slice into parts.
-pub async fn parts(plan: Arc<Plan>, mut slice: Slice) -> Result<Vec<Part>> {
-    let joined = slice.join();
-    let ids = ids_by_source(&plan, &slice.hits, |index| index as u64);
+/// Cuts the series of a pass into parts, which hold `room` until the last is read.
+pub async fn parts(
+    plan: Arc<Plan>,
+    joined: Joined,
+    room: Arc<OwnedSemaphorePermit>,
+) -> Result<Vec<Part>> {
+    let ids = plan.ids_by_source(sources_and_ids(&joined.hits), |index| index as u64);
     let (weights, opened) = estimate_weights(&plan, &ids);
-    let most = plan.query.limits().memory_bytes / PARTS_IN_MEMORY / BYTES_PER_WEIGHT as u64;
-    // Epochs and replicas number their series differently, so the parts of a joined slice open
-    // many of the same blocks. Larger parts do that less often.
-    let wished = if joined { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
+    let most_bytes = plan.share_bytes(PARTS_IN_MEMORY);
+    // Epochs and replicas number their series differently, so the parts of a slice in which those
+    // are common open many of the same blocks. Larger parts do that less often.
+    let is_mixed = Joined::series(&joined.hits).count() < joined.hits.len() * 7 / 8;
+    let wished = if is_mixed { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
     // The largest part sets the latency, so they are made equal.
     let total: f64 = weights.iter().sum();
-    let budget = (total / (total / wished).round().max(1.0)).min(most as f64);
+    let budget =
+        (total / (total / wished).round().max(1.0)).min((most_bytes / BYTES_PER_WEIGHT) as f64);
 
-    let slice = Arc::new(slice);
-    let (mut parts, mut start, mut end, mut weight) = (Vec::new(), 0, 0, 0.0);
-    for series in slice.hits.chunk_by(|a, b| a.series == b.series) {
+    let joined = Arc::new(joined);
+    let (mut parts, mut start, mut end, mut weight, mut bytes) = (Vec::new(), 0, 0, 0.0, 0);
+    for series in Joined::series(&joined.hits) {
+        let place = &joined.blocks[series[0].block as usize].0;
+        bytes += place.decoded_bytes() / place.block.series.max(1) as usize;
+        bytes += series.len() * BYTES_PER_HIT;
         weight += weights[end..end + series.len()].iter().sum::<f64>();
         end += series.len();
-        if weight >= budget || end == slice.hits.len() {
+        if weight >= budget || bytes >= most_bytes || end == joined.hits.len() {
             if weight > 0.0 {
-                parts.push(Part { plan: plan.clone(), slice: slice.clone(), hits: start..end });
+                let (plan, joined, _room) = (plan.clone(), joined.clone(), room.clone());
+                parts.push(Part { plan, joined, hits: start..end, _room });
             }
-            (start, weight) = (end, 0.0);
+            (start, weight, bytes) = (end, 0.0, 0);
         }
     }
     if parts.len() > 1 {
@@ -83,18 +97,8 @@ fn scan<'a>(
     scan
 }
 
-/// For each source, the rising ids of its hits, each with the number that `slot` gives its hit.
-pub fn ids_by_source(
-    plan: &Plan,
-    hits: &[Hit],
-    mut slot: impl FnMut(usize) -> u64,
-) -> Vec<Vec<(u64, u64)>> {
-    let mut lists = vec![Vec::new(); plan.sources.len()];
-    for (index, hit) in hits.iter().enumerate() {
-        lists[hit.source as usize].push((hit.id, slot(index)));
-    }
-    lists.iter_mut().for_each(|list| list.sort_unstable());
-    lists
+fn sources_and_ids(hits: &[Hit]) -> impl Iterator<Item = (u32, u64)> {
+    hits.iter().map(|hit| (hit.source, hit.id))
 }
 
 /// Guesses each hit's weight from the blocks that may hold it, which is 0 only if there are none.
@@ -121,16 +125,17 @@ fn estimate_weights(plan: &Plan, ids: &[Vec<(u64, u64)>]) -> (Vec<f64>, f64) {
 
 impl Part {
     pub async fn read(self) -> Result<SeriesBatch> {
-        let (plan, pages, hits) = (&*self.plan, &self.slice.pages, &self.slice.hits[self.hits]);
+        let (plan, hits) = (&*self.plan, &self.joined.hits[self.hits.clone()]);
         // A slot is one replica of one series.
-        let replica = |hit: &Hit| (hit.series, pages[hit.page as usize].replica(hit.row));
+        let replica = |hit: &Hit| (hit.series, hit.replica);
         let mut slots = Vec::with_capacity(hits.len());
         for (slot, members) in (0u64..).zip(hits.chunk_by(|a, b| replica(a) == replica(b))) {
             slots.extend(members.iter().map(|_| slot));
         }
-        let ids = ids_by_source(plan, hits, |index| slots[index]);
+        let ids = plan.ids_by_source(sources_and_ids(hits), |index| slots[index]);
 
         let mut charge = Charge::new(&plan.query);
+        charge.add(hits.len() * BYTES_PER_HIT)?;
         let floats = gather::<f64>(scan(plan, &ids, |s| &s.floats), plan, &mut charge).await?;
         let flat = gather::<Flat>(scan(plan, &ids, |s| &s.histograms), plan, &mut charge).await?;
         let scanned = floats.times.len() + flat.times.len();
@@ -153,20 +158,49 @@ impl Part {
             histogram_times: flat.times,
             charge,
         };
-        let mut slots = slots.as_slice();
-        for series in hits.chunk_by(|a, b| a.series == b.series) {
+        let (mut slots, mut unlabelled) = (slots.as_slice(), Vec::with_capacity(spans.len()));
+        for series in Joined::series(hits) {
             let replicas = slots[0] as usize..=slots[series.len() - 1] as usize;
             slots = &slots[series.len()..];
-            batch.push(
-                &pages[series[0].page as usize],
-                series[0].row,
-                &spans[replicas],
-                plan.shown,
-            )?;
+            if batch.push(&spans[replicas], plan.shown)? {
+                // Parts follow the order of first hits, so theirs lie in the fewest blocks.
+                let first = series.iter().min_by_key(|hit| hit.block).unwrap_or(&series[0]);
+                let position = unlabelled.len() as u32;
+                unlabelled.push(Unlabelled { block: first.block, row: first.row, position });
+            }
         }
-        batch.charge.add(batch.labels.capacity() + size_of_val(&batch.series[..]))?;
+        self.label(&mut batch, unlabelled).await?;
         Ok(batch)
     }
+
+    /// Copies the series' labels, from pages that were kept or are decoded again.
+    async fn label(&self, batch: &mut SeriesBatch, mut all: Vec<Unlabelled>) -> Result<()> {
+        all.sort_by_key(|series| series.block);
+        let (mut places, mut waiting) = (Vec::new(), Vec::new());
+        for series in all.chunk_by(|a, b| a.block == b.block) {
+            match &self.joined.blocks[series[0].block as usize] {
+                (_, Some(page)) => batch.label(page, series)?,
+                (place, None) => {
+                    places.push(*place);
+                    waiting.push(series);
+                }
+            }
+        }
+        let mut waiting = waiting.into_iter();
+        for wave in waves(&places, self.plan.share_bytes(PARTS_IN_MEMORY)) {
+            let (pages, mut charge) = (self.plan.pages(wave).await?, Charge::new(&self.plan.query));
+            charge.add(pages.iter().map(|page| page.dictionary.weight_bytes()).sum())?;
+            pages.iter().zip(&mut waiting).try_for_each(|(page, own)| batch.label(page, own))?;
+        }
+        Ok(())
+    }
+}
+
+/// Where the labels of the series at some position in a batch lie.
+struct Unlabelled {
+    block: u32,
+    row: u32,
+    position: u32,
 }
 
 async fn gather<V: Value>(scan: Scan<'_>, plan: &Plan, charge: &mut Charge) -> Result<Samples<V>> {
@@ -234,10 +268,11 @@ impl SeriesBatch {
         })
     }
 
-    fn push(&mut self, page: &Page, row: u32, replicas: &[Spans], shown: Millis) -> Result<()> {
+    /// Adds a series, as yet without labels, if it has a sample to show.
+    fn push(&mut self, replicas: &[Spans], shown: Millis) -> Result<bool> {
         let mut filled = replicas.iter().filter(|spans| !spans.is_empty());
         let Spans { floats, histograms } = match (filled.next(), filled.next()) {
-            (None, _) => return Ok(()),
+            (None, _) => return Ok(false),
             (Some(only), None) => only.clone(),
             _ => self.merge(replicas)?,
         };
@@ -249,12 +284,19 @@ impl SeriesBatch {
             floats: clip(&self.times, floats),
             histograms: clip(&self.histogram_times, histograms),
         };
-        if !spans.is_empty() {
+        let is_shown = !spans.is_empty();
+        self.series.extend(is_shown.then_some((0..0, spans)));
+        Ok(is_shown)
+    }
+
+    fn label(&mut self, page: &Page, series: &[Unlabelled]) -> Result<()> {
+        let capacity = self.labels.capacity();
+        for &Unlabelled { row, position, .. } in series {
             let start = self.labels.len();
             page.append_labels(row, &mut self.labels);
-            self.series.push((start..self.labels.len(), spans));
+            self.series[position as usize].0 = start..self.labels.len();
         }
-        Ok(())
+        self.charge.add(self.labels.capacity() - capacity)
     }
 
     /// Appends the one series that several replicas make.

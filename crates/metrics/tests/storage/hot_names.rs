@@ -1,9 +1,14 @@
-//! One service among the many series of a hot metric name.
+//! The many series of a hot metric name: one service among them, and all of them in little memory.
 
-use treering_core::{MatchOp, Matcher, Phase, Shard, Tenant, TimeRange, local::Local};
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
+use treering_core::{
+    Key, KeyRange, KeySet, MatchOp, Matcher, Phase, Query, QueryLimits, Shard, Tenant, TimeRange,
+    Timestamp, local::Local,
+};
+use treering_metrics::{label_values, series};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{Row, float, labels, local, read, shard, write};
+use crate::{Answer, Row, float, labels, local, read, shard, write};
 
 const SERVICES: u64 = 3000;
 const PODS: u64 = 9000;
@@ -67,4 +72,58 @@ async fn one_service_is_found_whole_without_reading_the_others() {
         let answer = read(&shard, &selector, TimeRange::ALL).await.unwrap();
         assert_eq!(answer.values().map(|samples| samples.len()).sum::<usize>(), 6 * POD_SERIES);
     }
+}
+
+/// Each epoch numbers the series in an order of its own. A seventh are HA pairs, whose first
+/// replica comes last.
+async fn scattered_name(count: u64) -> (Local, Answer) {
+    let (local, mut expected) = (local().await, Answer::new());
+    let (mut numbers, mut random) = (Vec::from_iter(0..count), StdRng::seed_from_u64(1));
+    for (epoch, ranges) in (0..).zip([1, 3, 1]) {
+        let time_ms = epoch * 60_000;
+        local.scale(Timestamp::from_millis(time_ms), ranges).await.unwrap();
+        numbers.shuffle(&mut random);
+        let (mut rows, mut first_replicas) = (Vec::new(), Vec::new());
+        for &number in numbers.iter().filter(|&&number| number % 5 != epoch as u64) {
+            let shown = labels(&format!("hot,number={number},part={}", number % 10));
+            let value = float((number as i64 + time_ms) as f64);
+            expected.entry(shown.clone()).or_default().insert(time_ms, value.clone());
+            if number % 7 == 0 {
+                rows.push((shown.with("__replica__", "b"), time_ms, float(-1.0)));
+                first_replicas.push((shown.with("__replica__", "a"), time_ms, value));
+            } else {
+                rows.push((shown, time_ms, value));
+            }
+        }
+        write(&local, &rows).await;
+        if epoch < 2 {
+            local.flush().await.unwrap();
+        }
+        write(&local, &first_replicas).await;
+    }
+    (local.cold(), expected)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_that_is_far_larger_than_the_memory_is_read_whole_and_once() {
+    let (local, expected) = scattered_name(160_000).await;
+    let limits = QueryLimits { memory_bytes: 10 << 20, ..QueryLimits::default() };
+    let shard = || local.shard(&Query::new(Tenant::default(), limits));
+    let hot = [Matcher::equal("__name__", "hot")];
+    // The shards meet inside a family.
+    let middle = KeySet::named(&Tenant::default(), "hot").ranges()[1].first.0 + (1 << 31);
+    let mut answer = Answer::new();
+    for (first, last) in [(0, middle), (middle + 1, u64::MAX)] {
+        let keys = KeySet::all().clip(KeyRange::new(Key(first), Key(last)));
+        for (labels, samples) in read(&shard().within(&keys), &hot, TimeRange::ALL).await.unwrap() {
+            assert!(answer.insert(labels, samples).is_none());
+        }
+    }
+    assert!(answer == expected);
+
+    let parts = label_values(&shard(), "part", &hot, TimeRange::ALL).await.unwrap();
+    assert_eq!(parts, Vec::from_iter((0..10).map(|part| part.to_string())));
+    let few = [hot[0].clone(), Matcher::new("number", MatchOp::Regex, ".*77").unwrap()];
+    let listed = expected.keys().filter(|own| own.get("number").unwrap().ends_with("77"));
+    assert!(series(&shard(), &few, TimeRange::ALL).await.unwrap().iter().eq(listed));
 }

@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
-    MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Sink, Tenant, TimeRange, Timestamp,
-    local::Local,
+    MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Result, Sink, Tenant, TimeRange,
+    Timestamp, local::Local,
 };
-use treering_metrics::{MetricsEngine, STALE_NAN, label_names, label_values};
+use treering_metrics::{MetricsEngine, Part, STALE_NAN, label_names, label_values, select};
 
 use crate::{Row, batch, float, labels, local, millis, read, read_all, shard, write};
 
@@ -130,9 +131,11 @@ async fn matched_labels_count_against_the_memory_limit() {
     let series = (0..20_000).map(|pod| labels(&format!("up,pod={pod:0>200}")));
     write(&local, &series.map(|series| (series, 1, float(1.0))).collect::<Vec<_>>()).await;
     let limits = QueryLimits { memory_bytes: 2 << 20, ..QueryLimits::default() };
-    let shard = local.shard(&Query::new(Tenant::default(), limits));
-    let error = read(&shard, &[], TimeRange::ALL).await.unwrap_err();
-    assert!(error.to_string().contains("--query-memory"));
+    let shard = || local.shard(&Query::new(Tenant::default(), limits));
+    let parts = select(&shard(), &[], TimeRange::ALL).await.unwrap();
+    let all_at_once: Result<Vec<_>> = parts.and_then(Part::read).try_collect().await;
+    assert!(all_at_once.is_err_and(|error| error.to_string().contains("--query-memory")));
+    assert_eq!(read(&shard(), &[], TimeRange::ALL).await.unwrap().len(), 20_000);
 }
 
 #[tokio::test]
