@@ -77,6 +77,10 @@ impl<T> Groups<T> {
         self.entries.is_empty()
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = &(Labels, T)> {
+        self.entries.iter()
+    }
+
     /// The state of exactly these labels.
     pub fn entry(&mut self, labels: &Labels, new: impl FnOnce() -> T) -> &mut T {
         let position = self.position(labels.packed(), || (labels.clone(), new()));

@@ -56,6 +56,12 @@ pub fn push_labels(out: &mut String, labels: LabelsRef<'_>) {
     });
 }
 
+/// What [`push_labels`] appends, if nothing needs escaping.
+pub fn labels_json_bytes(labels: &Labels) -> usize {
+    labels.iter().map(|(name, value)| name.len() + value.len() + r#""":"","#.len()).sum::<usize>()
+        + 2
+}
+
 /// Appends a time as seconds, with three decimals unless it is whole.
 pub fn push_time(out: &mut String, millis: i64) {
     if millis < 0 {

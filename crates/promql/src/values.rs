@@ -126,6 +126,11 @@ impl Column for Values {
     }
 }
 
+/// What labels take on the heap, with their counts of references and the allocator's rounding.
+pub fn label_bytes(labels: &Labels) -> usize {
+    labels.packed().len() + 32
+}
+
 /// Whether a label says what a metric is, and so goes when its name does.
 pub fn describes_metric(label: &str) -> bool {
     matches!(label, METRIC_NAME | "__type__" | "__unit__")

@@ -3,7 +3,7 @@
 use axum::extract::Path;
 use serde::de::DeserializeOwned;
 use treering_core::{Labels, Result};
-use treering_eval::json::{push_labels, push_list, push_string};
+use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
 
 use super::{
     Call, invalid,
@@ -12,6 +12,7 @@ use super::{
 use crate::{
     scan::{Lookup, Task, union},
     syntax::{costly_patterns, parse_selector},
+    values::label_bytes,
 };
 
 /// Each selector is a separate search of the index.
@@ -21,31 +22,64 @@ pub(super) async fn series(call: Call) -> Result<Reply, Failure> {
     if call.params.all("match[]").next().is_none() {
         return Err(invalid("match[]", "no match[] parameter provided").into());
     }
-    call.list(Task::Series, |out, labels: Labels| push_labels(out, labels.iter())).await
+    call.list::<Labels>(Task::Series).await
 }
 
 pub(super) async fn names(call: Call) -> Result<Reply, Failure> {
-    call.list(|lookup| Task::Labels(None, lookup), |out, name: String| push_string(out, &name))
-        .await
+    call.list::<String>(|lookup| Task::Labels(None, lookup)).await
 }
 
 pub(super) async fn values(Path(name): Path<String>, call: Call) -> Result<Reply, Failure> {
-    let task = |lookup| Task::Labels(Some(unescape(&name).unwrap_or(name)), lookup);
-    call.list(task, |out, value: String| push_string(out, &value)).await
+    call.list::<String>(|lookup| Task::Labels(Some(unescape(&name).unwrap_or(name)), lookup)).await
+}
+
+/// What a look-up lists.
+trait Item: Ord + DeserializeOwned {
+    fn heap_bytes(&self) -> usize;
+    fn json_bytes(&self) -> usize;
+    fn push(out: &mut String, item: Self);
+}
+
+impl Item for Labels {
+    fn heap_bytes(&self) -> usize {
+        label_bytes(self)
+    }
+
+    fn json_bytes(&self) -> usize {
+        labels_json_bytes(self)
+    }
+
+    fn push(out: &mut String, labels: Self) {
+        push_labels(out, labels.iter());
+    }
+}
+
+impl Item for String {
+    fn heap_bytes(&self) -> usize {
+        self.len().next_multiple_of(16)
+    }
+
+    fn json_bytes(&self) -> usize {
+        self.len() + 2
+    }
+
+    fn push(out: &mut String, text: Self) {
+        push_string(out, &text);
+    }
 }
 
 impl Call {
-    async fn list<T: Ord + DeserializeOwned>(
-        &self,
-        task: impl FnOnce(Lookup) -> Task,
-        push: impl FnMut(&mut String, T),
-    ) -> Result<Reply, Failure> {
+    async fn list<T: Item>(&self, task: impl FnOnce(Lookup) -> Task) -> Result<Reply, Failure> {
         let (lookup, limit) = (self.lookup()?, self.limit()?);
         let fetched = lookup.limit;
-        let mut items = union(task(lookup).scatter(&*self.backend, &self.query).await?, fetched);
-        let mut reply = Reply::new();
+        // An item has a place in its shard's list, and in their union.
+        let weigh =
+            |all: &mut Vec<T>| all.iter().map(|item| 2 * size_of::<T>() + item.heap_bytes()).sum();
+        let lists = task(lookup).scatter(&*self.backend, &self.query, weigh).await?;
+        let (mut items, mut reply) = (union(lists, fetched), Reply::new());
         reply.truncate(&mut items, limit);
-        push_list(&mut reply.body, ["[", "]"], items, push);
+        reply.reserve(&self.query, items.iter().map(|item| item.json_bytes() + 1).sum())?;
+        push_list(&mut reply.body, ["[", "]"], items, T::push);
         Ok(reply)
     }
 

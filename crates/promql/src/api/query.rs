@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use treering_core::Result;
+use treering_core::{Labels, Result};
 use treering_eval::{
     Pacer,
     http::now,
-    json::{open_series, push_list, push_point, push_string, push_time},
+    json::{labels_json_bytes, open_series, push_list, push_point, push_string, push_time},
     text::push_float,
 };
 
@@ -68,27 +68,32 @@ async fn reply(call: &Call, timing: Timing, limit: usize) -> Result<Reply> {
     let Answer { mut data, warnings, infos } =
         evaluate(&*call.backend, &call.query, call.text(), timing).await?;
     let mut reply = Reply { warnings, infos, ..Reply::new() };
-    let kind = match &mut data {
-        Data::Scalar(_) => "scalar",
-        Data::String(_) => "string",
+    let point_bytes = |value: &Value| POINT_BYTES + TEXT_PER_BYTE * value.heap_bytes();
+    let (kind, bytes) = match &mut data {
+        Data::Scalar(_) => ("scalar", 0),
+        Data::String(_) => ("string", 0),
         Data::Vector(all) => {
             reply.truncate(all, limit);
-            "vector"
+            let each = all.iter().map(|(labels, value)| series_bytes(labels) + point_bytes(value));
+            ("vector", each.sum())
         }
         Data::Matrix(all) => {
             reply.truncate(all, limit);
             let points = all.iter().flat_map(|series| &series.points);
-            let bytes =
-                points.map(|point| POINT_BYTES + TEXT_PER_BYTE * point.1.heap_bytes()).sum();
-            call.query.charge(bytes)?;
-            reply.body.reserve(bytes);
-            "matrix"
+            let labels = all.iter().map(|series| series_bytes(&series.labels));
+            ("matrix", points.map(|point| point_bytes(&point.1)).chain(labels).sum())
         }
     };
+    reply.reserve(&call.query, bytes)?;
     reply.body.extend(["{\"resultType\":\"", kind, "\",\"result\":"]);
     push_result(&mut reply.body, data, timing.start).await;
     reply.body.push('}');
     Ok(reply)
+}
+
+/// About what a series takes as JSON, without its points.
+fn series_bytes(labels: &Labels) -> usize {
+    labels_json_bytes(labels) + r#"{"metric":,"value":},"#.len()
 }
 
 async fn push_result(out: &mut String, data: Data, time: i64) {

@@ -7,7 +7,7 @@ use axum::{
 };
 use serde::Serialize;
 use serde_json::json;
-use treering_core::Error;
+use treering_core::{Error, Query, Result};
 use treering_eval::{
     http::{json_reply, status},
     json::{push_list, push_string},
@@ -15,6 +15,8 @@ use treering_eval::{
 
 /// The most warnings, and the most infos, that a reply lists.
 const MAX_NOTES: usize = 10;
+/// Room for what surrounds a result, lest its last bytes double the buffer.
+const ENVELOPE_BYTES: usize = 128;
 
 pub struct Reply {
     /// The JSON so far. A handler appends the value of `data`.
@@ -33,6 +35,13 @@ impl Reply {
         let mut reply = Self::new();
         reply.body += &serde_json::to_string(data).expect("every map has string keys");
         reply
+    }
+
+    /// Makes room for about this much more, at the query's expense.
+    pub fn reserve(&mut self, query: &Query, bytes: usize) -> Result<()> {
+        query.charge(bytes)?;
+        self.body.reserve(bytes + ENVELOPE_BYTES);
+        Ok(())
     }
 
     /// Cuts a list to the `limit` that the client asked for, and says so.

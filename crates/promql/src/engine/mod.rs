@@ -23,7 +23,7 @@ use crate::{
     operator::Operation,
     scan::{Budget, Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
     syntax::{self, Edges, Expr, Kind, Operator, Position, Reduction, Selector, Subquery, Type},
-    values::{Series, Value, settle},
+    values::{Series, Value, label_bytes, settle},
 };
 
 /// The step of a subquery that names none: Prometheus's default evaluation interval.
@@ -52,6 +52,13 @@ pub struct Points {
     pub labels: Labels,
     /// Times in milliseconds, rising.
     pub points: Vec<(i64, Value)>,
+}
+
+impl Points {
+    pub(crate) fn memory_bytes(&self) -> usize {
+        let histograms: usize = self.points.iter().map(|point| point.1.heap_bytes()).sum();
+        size_of::<Self>() + label_bytes(&self.labels) + size_of_val(&*self.points) + histograms
+    }
 }
 
 /// Parses and runs a query.
@@ -120,7 +127,8 @@ impl Engine<'_> {
             (Kind::Selector(selector), _) if expr.returns == Type::Matrix => {
                 let task =
                     Task::Samples(selector.matchers.clone(), self.extent(selector, frame.grid));
-                let replies: Vec<Vec<Points>> = task.scatter(self.backend, self.query).await?;
+                let weigh = |all: &mut Vec<Points>| all.iter().map(Points::memory_bytes).sum();
+                let replies = task.scatter(self.backend, self.query, weigh).await?;
                 Ok(sorted_matrix(replies.into_iter().flatten().collect()))
             }
             (Kind::Subquery(subquery), _) => {
@@ -150,7 +158,9 @@ impl Engine<'_> {
             let steps = frame.grid.times().enumerate();
             points.extend(steps.filter_map(|(step, time)| Some((time, values.get(step)?))));
             points.shrink_to_fit();
-            self.query.charge(size_of_val(&*points))?;
+            // The points take the place of the column.
+            self.query
+                .charge(size_of_val(&*points).saturating_sub(size_of_val(&*values.floats)))?;
             matrix.push(Points { labels, points });
             pacer.series(frame.grid.len).await;
         }
@@ -234,7 +244,8 @@ impl Engine<'_> {
             }
             Flow::Pending(scan) => {
                 let task = Task::Columns(scan, Box::new(reduce.clone()));
-                for (partial, own_notes) in task.scatter(self.backend, self.query).await? {
+                let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
+                for (partial, own_notes) in task.scatter(self.backend, self.query, weigh).await? {
                     reduce.merge(partial);
                     notes.merge(own_notes);
                 }

@@ -81,11 +81,12 @@ pub struct Lookup {
 }
 
 impl Task {
-    /// Runs the task on every shard that it concerns.
+    /// Runs the task on every shard that it concerns. Each reply is charged as `weigh` finds it.
     pub async fn scatter<T: DeserializeOwned>(
         &self,
         backend: &dyn Backend,
         query: &Query,
+        weigh: impl Fn(&mut T) -> usize,
     ) -> Result<Vec<T>> {
         let keys = |matchers: &Vec<Matcher>| metrics::selector_keys(query.tenant(), matchers);
         let (keys, time) = match self {
@@ -97,7 +98,17 @@ impl Task {
             }
         };
         let scope = Scope { signal: Signal::Metrics, keys, time };
-        backend.gather(query, scope, self).await
+        let replies = backend.scatter(query, scope, wire::encode(self)).await?;
+        query.charge(replies.iter().map(Bytes::len).sum())?;
+        let decode = |reply: Bytes| {
+            // It decodes to at least its own size, and then is freed.
+            query.charge(reply.len())?;
+            let mut decoded = wire::decode(&reply)?;
+            query.release(2 * reply.len());
+            query.charge(weigh(&mut decoded))?;
+            Ok(decoded)
+        };
+        replies.into_iter().map(decode).collect()
     }
 }
 
@@ -206,11 +217,9 @@ async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<
     while let Some(batch) = batches.try_next().await? {
         for series in batch.iter() {
             let points = extent.points(buffer.live(&series, false)?)?;
-            let histogram_bytes: usize = points.iter().map(|point| point.1.heap_bytes()).sum();
-            shard
-                .query
-                .charge(series.labels.packed().len() + size_of_val(&*points) + histogram_bytes)?;
-            all.push(Points { labels: Labels::from_packed(series.labels.packed()), points });
+            let series = Points { labels: Labels::from_packed(series.labels.packed()), points };
+            shard.query.charge(series.memory_bytes())?;
+            all.push(series);
         }
     }
     all.retain(|series| !series.points.is_empty());

@@ -11,7 +11,7 @@ use crate::{
     histogram::Total,
     notes::{Note, Notes},
     syntax::Position,
-    values::{Series, Values},
+    values::{Series, Values, label_bytes},
 };
 
 /// `topk` gathers at least this many series before it drops the beaten ones.
@@ -89,13 +89,14 @@ impl Reduce {
         if !values.has_any() {
             return Ok(());
         }
-        let (notes, label_bytes) = (notes.at(self.position), labels.packed().len());
-        let mut bytes = 0;
+        let (notes, mut bytes) = (notes.at(self.position), 0);
         if let Some(Fold { aggregation, grouping }) = &self.fold {
+            let text_bytes = labels.packed().len();
             let group = self.groups.group(grouping, labels, || {
                 let floats = Accumulator::new(*aggregation, values.steps());
-                bytes = label_bytes + size_of::<Group>() + floats.memory_bytes();
-                Group { floats, histograms: Vec::new(), drops_name: false }
+                let group = Group { floats, histograms: Vec::new(), drops_name: false };
+                bytes = text_bytes + group.memory_bytes();
+                group
             });
             bytes += group.add(*aggregation, values, notes);
         } else {
@@ -103,9 +104,10 @@ impl Reduce {
                 let name = if top.order == Order::Descending { "topk" } else { "bottomk" };
                 notes.add(Note::IgnoredInAggregation(name));
             }
-            bytes = label_bytes + values.memory_bytes();
             let (labels, values) = (Labels::from_packed(labels.packed()), std::mem::take(values));
-            self.series.push(Series { labels, values });
+            let series = Series { labels, values };
+            bytes = series_bytes(&series);
+            self.series.push(series);
         }
         if bytes > 0 {
             self.charged_bytes += bytes;
@@ -115,6 +117,13 @@ impl Reduce {
             self.shrink(query);
         }
         Ok(())
+    }
+
+    /// Takes on the charge for what another node sent, and returns it.
+    pub fn weigh(&mut self) -> usize {
+        let groups = self.groups.iter().map(|(own, group)| label_bytes(own) + group.memory_bytes());
+        self.charged_bytes = groups.chain(self.series.iter().map(series_bytes)).sum();
+        self.charged_bytes
     }
 
     pub fn merge(&mut self, mut other: Self) {
@@ -129,7 +138,7 @@ impl Reduce {
         let all = std::mem::take(&mut self.series);
         self.series = top_k(all, grouping, *order, |step| counts[step] as usize);
         self.survivors = self.series.len();
-        let kept = self.series.iter().map(|s| s.labels.packed().len() + s.values.memory_bytes());
+        let kept = self.series.iter().map(series_bytes);
         let freed = self.charged_bytes.saturating_sub(kept.sum());
         self.charged_bytes -= freed;
         query.release(freed);
@@ -150,7 +159,16 @@ impl Reduce {
     }
 }
 
+fn series_bytes(series: &Series) -> usize {
+    label_bytes(&series.labels) + series.values.memory_bytes()
+}
+
 impl Group {
+    fn memory_bytes(&self) -> usize {
+        let totals = self.histograms.iter().flatten().map(|total| total.memory_bytes());
+        size_of::<(Labels, Self)>() + self.floats.memory_bytes() + totals.sum::<usize>()
+    }
+
     /// Returns how much more memory the group now holds.
     fn add(&mut self, aggregation: Aggregation, values: &Values, notes: &mut Notes) -> usize {
         self.drops_name |= values.drops_name;
