@@ -46,13 +46,14 @@ impl Reader {
         mut selection: Selection,
     ) -> Result<Vec<Snapshot>> {
         let map = self.fresh_map().await?;
+        let retained = TimeRange::new(map.floor, Timestamp::MAX);
         // An owner may send only some of the records that match, and none of those may be expired.
-        selection.time = selection.time.intersect(TimeRange::new(map.floor, Timestamp::MAX));
+        selection.time = selection.time.intersect(retained);
         self.forget_unowned(&map);
         let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
         let snapshots = stream::iter(databases)
-            .map(|database| self.snapshot(query, &selection, database, map.floor))
+            .map(|database| self.snapshot(query, &selection, database, retained))
             .buffered(PARALLEL_DATABASES)
             .try_collect();
         let snapshots: Vec<Snapshot> =
@@ -72,7 +73,7 @@ impl Reader {
         query: &Query,
         selection: &Selection,
         database: Placement,
-        floor: Timestamp,
+        retained: TimeRange,
     ) -> Result<Snapshot> {
         let (id, signal) = (database.id, selection.signal);
         let mut attempts = Attempts::new(&self.cx, id);
@@ -92,7 +93,8 @@ impl Reader {
             }
         };
         query.charge(unflushed.len())?;
-        let time = database.bounds.time.intersect(TimeRange::new(floor, Timestamp::MAX));
+        // Readers of files never see the selection, and learn of the floor from this alone.
+        let time = database.bounds.time.intersect(retained);
         let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
         Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed })
     }
