@@ -16,6 +16,7 @@ pub mod literal;
 #[cfg(feature = "local")]
 pub mod local;
 mod matcher;
+mod pool;
 pub mod proto;
 mod query;
 pub mod re2;
@@ -38,7 +39,8 @@ pub use headroom::Headroom;
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
-pub use query::{Charge, MemoryPool, Query, QueryLimits, Stats};
+pub use pool::MemoryPool;
+pub use query::{Charge, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table};
 pub use tenant::Tenant;

@@ -1,23 +1,32 @@
 //! One running query: whose it is, what it may use, and what it has used.
 
+#[cfg(test)]
+mod tests;
+
 use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
-use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::{
+    sync::RwLock,
+    time::{sleep, timeout},
+};
 
-use crate::{DatabaseId, Error, Headroom, Result, Tenant};
+use crate::{DatabaseId, Error, MemoryPool, Result, Tenant, pool::Standing};
 
 /// How often a waiting query looks whether it must give its memory up.
 const MEMORY_CHECK: Duration = Duration::from_millis(50);
+/// How long a large task waits for other queries' turns.
+const MAX_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
+/// The pauses before the attempts of one turn, in which others' memory can go back.
+const TURN_PAUSES: [Duration; 3] = [Duration::ZERO, MEMORY_CHECK, Duration::from_millis(500)];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
@@ -74,111 +83,26 @@ pub struct Query {
     usage: Arc<Usage>,
 }
 
+/// The memory of a query outside its tasks, or of one attempt at a task.
 #[derive(Debug, Default)]
 struct Usage {
     held_bytes: AtomicU64,
     /// The part of `held_bytes` that the pool granted.
     pooled_bytes: AtomicU64,
     pool: Option<Arc<MemoryPool>>,
-    gives_way: AtomicBool,
-    was_crowded: AtomicBool,
-    stats: Mutex<Stats>,
+    standing: Standing,
+    /// An attempt's query, which holds the replies of its other tasks meanwhile.
+    parent: Option<Arc<Usage>>,
+    /// Shared by the first attempts of a query's tasks. One that runs again has it alone.
+    tasks: RwLock<()>,
+    stats: Arc<Mutex<Stats>>,
 }
 
 impl Drop for Usage {
     fn drop(&mut self) {
         if let Some(pool) = &self.pool {
-            pool.held_bytes.fetch_sub(*self.pooled_bytes.get_mut(), Ordering::Relaxed);
+            pool.release(self.standing, *self.pooled_bytes.get_mut());
         }
-    }
-}
-
-/// The memory that all queries on a node share.
-#[derive(Debug)]
-pub struct MemoryPool {
-    held_bytes: AtomicU64,
-    limit_bytes: u64,
-    headroom: Headroom,
-    turn: Semaphore,
-}
-
-impl MemoryPool {
-    pub fn new(limit_bytes: u64) -> Arc<Self> {
-        Self::within(limit_bytes, Headroom::default())
-    }
-
-    /// A pool that shrinks with the process's headroom, before writes are refused.
-    pub fn within(limit_bytes: u64, headroom: Headroom) -> Arc<Self> {
-        Arc::new(Self {
-            held_bytes: AtomicU64::new(0),
-            limit_bytes,
-            headroom,
-            turn: Semaphore::new(1),
-        })
-    }
-
-    /// Waits to be the one query that the others give way to. Heavy queries that share the pool
-    /// would all fail.
-    pub async fn take_turn(&self) -> Option<SemaphorePermit<'_>> {
-        self.turn.acquire().await.ok()
-    }
-
-    /// Small queries have a little more, so that heavy ones cannot fail dashboards and alerts.
-    fn limit_for(&self, query_bytes: u64, gives_way: bool) -> u64 {
-        let is_small = query_bytes <= self.limit_bytes / 32;
-        let kept_for_writes = match (gives_way, is_small) {
-            (true, _) => self.limit_bytes / 2,
-            (false, false) => self.limit_bytes / 4,
-            (false, true) => 0,
-        };
-        let spare = self.headroom.bytes().saturating_sub(kept_for_writes);
-        if is_small {
-            self.limit_bytes.min(spare).saturating_add((self.limit_bytes / 4).min(spare))
-        } else if gives_way && self.turn.available_permits() == 0 {
-            0
-        } else {
-            // Half of what a query has counted is taken to be resident already.
-            self.limit_bytes.min(spare.saturating_add(query_bytes / 2))
-        }
-    }
-
-    /// Adds `bytes` unless the total would pass `limit`. A refusal must not crowd out others.
-    fn grant(&self, bytes: u64, limit: u64) -> bool {
-        let add = |held: u64| held.checked_add(bytes).filter(|&total| total <= limit);
-        self.held_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, add).is_ok()
-    }
-
-    /// Counts a finished reply for as long as any of it waits to be sent.
-    pub fn count_until_sent(self: &Arc<Self>, reply: Bytes) -> Bytes {
-        self.held_bytes.fetch_add(reply.len() as u64, Ordering::Relaxed);
-        Bytes::from_owner(Unsent { pool: self.clone(), reply })
-    }
-
-    /// Stands for a query on another node, which applies the query's own limits.
-    pub fn guest(self: &Arc<Self>) -> Query {
-        let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
-        Query::pooled(Tenant::default(), limits, self.clone())
-    }
-
-    pub fn held_bytes(&self) -> u64 {
-        self.held_bytes.load(Ordering::Relaxed)
-    }
-}
-
-struct Unsent {
-    pool: Arc<MemoryPool>,
-    reply: Bytes,
-}
-
-impl AsRef<[u8]> for Unsent {
-    fn as_ref(&self) -> &[u8] {
-        &self.reply
-    }
-}
-
-impl Drop for Unsent {
-    fn drop(&mut self) {
-        self.pool.held_bytes.fetch_sub(self.reply.len() as u64, Ordering::Relaxed);
     }
 }
 
@@ -194,15 +118,45 @@ impl Query {
         Self { tenant, limits, usage: Arc::new(usage) }
     }
 
-    /// Makes the query fail early when memory is short, to be run again in its turn.
-    pub fn give_way(&self) -> Result<()> {
-        self.usage.gives_way.store(true, Ordering::Relaxed);
-        self.charge(1)
+    /// Runs one of the query's tasks, and runs it again in its turn if memory was short. Each
+    /// attempt gets a handle of its own, whose memory is freed when it ends.
+    pub async fn run_task<T, F>(&self, work: impl Fn(Self) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let is_refused = |result: &Result<T>| result.as_ref().is_err_and(MemoryPool::refused);
+        let together = self.usage.tasks.read().await;
+        let mut result = work(self.attempt(Standing::Trial)).await;
+        drop(together);
+        let Some(pool) = self.usage.pool.as_ref().filter(|_| is_refused(&result)) else {
+            return result;
+        };
+        // With its other tasks out of the way, a query is refused only for its own size or for
+        // other queries' memory, and waits for no turn of its own.
+        let _alone = self.usage.tasks.write().await;
+        // Heavy tasks soon outgrow a modest turn, so this queue moves and needs no time limit.
+        let modest_turn = pool.modest_turns.acquire().await;
+        result = work(self.attempt(Standing::Modest)).await;
+        drop(modest_turn);
+        if is_refused(&result)
+            && let Ok(_turn) = timeout(MAX_WAIT_FOR_TURN, pool.large_turn.acquire()).await
+        {
+            for pause in TURN_PAUSES {
+                sleep(pause).await;
+                result = work(self.attempt(Standing::Large)).await;
+                if !is_refused(&result) {
+                    break;
+                }
+            }
+        }
+        result
     }
 
-    /// Whether it was refused memory that it could have had alone.
-    pub fn was_crowded(&self) -> bool {
-        self.usage.was_crowded.load(Ordering::Relaxed)
+    fn attempt(&self, standing: Standing) -> Self {
+        let mut usage = Usage::default();
+        (usage.pool, usage.stats) = (self.usage.pool.clone(), self.usage.stats.clone());
+        (usage.standing, usage.parent) = (standing, Some(self.usage.clone()));
+        Self { tenant: self.tenant.clone(), limits: self.limits, usage: Arc::new(usage) }
     }
 
     /// The same query, reading one of its tenant's annexes.
@@ -223,7 +177,8 @@ impl Query {
     pub fn charge(&self, bytes: usize) -> Result<()> {
         let (usage, bytes) = (&*self.usage, bytes as u64);
         let own = usage.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
-        if own > self.limits.memory_bytes {
+        let beside = usage.parent.as_ref().map_or(0, |all| all.held_bytes.load(Ordering::Relaxed));
+        if own.saturating_add(beside) > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
                 "the query needs more than {} MiB on one node (--query-memory): \
                  narrow its selector or time range",
@@ -231,12 +186,7 @@ impl Query {
             )));
         }
         let Some(pool) = &usage.pool else { return Ok(()) };
-        if !pool.grant(bytes, pool.limit_for(own, usage.gives_way.load(Ordering::Relaxed))) {
-            usage.was_crowded.store(true, Ordering::Relaxed);
-            return Err(Error::Unavailable(
-                "overloaded: other queries hold this node's memory for queries".into(),
-            ));
-        }
+        pool.grant(usage.standing, bytes, own)?;
         usage.pooled_bytes.fetch_add(bytes, Ordering::Relaxed);
         Ok(())
     }
@@ -259,7 +209,7 @@ impl Query {
         if let Some(pool) = &self.usage.pool {
             let less = |pooled: u64| pooled.saturating_sub(bytes as u64);
             let pooled = self.usage.pooled_bytes.update(Ordering::Relaxed, Ordering::Relaxed, less);
-            pool.held_bytes.fetch_sub(pooled.min(bytes as u64), Ordering::Relaxed);
+            pool.release(self.usage.standing, pooled.min(bytes as u64));
         }
     }
 
@@ -298,62 +248,5 @@ impl Charge {
 impl Drop for Charge {
     fn drop(&mut self) {
         self.query.release(self.bytes);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test]
-    async fn heavy_queries_give_way_to_the_one_whose_turn_it_is_and_all_give_way_to_writes() {
-        let headroom = Headroom::default();
-        let pool = MemoryPool::within(3200, headroom.clone());
-        let query = || Query::pooled(Tenant::default(), QueryLimits::default(), pool.clone());
-        let polite = |bytes| {
-            let query = query();
-            let charged = query.give_way().and_then(|()| query.charge(bytes));
-            assert_eq!(charged.is_err(), query.was_crowded());
-            charged.is_ok()
-        };
-        assert!(polite(3000));
-
-        let (turn, heavy) = (pool.take_turn().await, query());
-        assert!(!polite(200));
-        heavy.charge(3200).unwrap();
-        assert!(polite(50));
-        drop((turn, heavy));
-
-        headroom.set(1600);
-        assert!(!polite(0));
-        query().charge(1000).unwrap();
-    }
-
-    #[test]
-    fn a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does() {
-        let pool = MemoryPool::new(3200);
-        let mut refused = Charge::new(&pool.guest());
-        refused.add(1000).unwrap();
-        assert!(refused.add(3000).unwrap_err().is_transient());
-        pool.guest().charge(2200).unwrap();
-        drop(refused);
-        assert_eq!(pool.held_bytes(), 0);
-
-        let unsent = pool.count_until_sent(vec![0; 3000].into()).slice(2990..);
-        assert!(pool.guest().charge(300).is_err());
-        drop(unsent);
-        assert_eq!(pool.held_bytes(), 0);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
-        let headroom = Headroom::default();
-        let query = MemoryPool::within(3200, headroom.clone()).guest();
-        query.charge(1000).unwrap();
-        let work = async {
-            headroom.set(800);
-            std::future::pending::<Result<()>>().await
-        };
-        assert!(query.while_there_is_room(work).await.unwrap_err().is_transient());
     }
 }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future};
 use serde::{Deserialize, Serialize};
-use tokio::{runtime::Handle, time::timeout};
+use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use treering_cluster::{MemberId, Node};
 use treering_core::{
@@ -27,8 +27,6 @@ use crate::signals;
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
-/// How long a task that was short of memory waits to run again, with the others giving way.
-const MAX_WAIT_FOR_MEMORY: Duration = Duration::from_secs(10);
 /// How often a waiting querier looks whether its worker is still a member.
 const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
 
@@ -65,18 +63,19 @@ impl Scatter {
 
     /// Runs a task that another node sent.
     pub async fn handle(&self, request: Bytes) -> Bytes {
-        let reply: Reply = match wire::decode(&request) {
-            Ok(assignment) => self.run_here(&assignment).await,
+        let reply: Reply = match wire::decode::<Assignment>(&request) {
+            Ok(assignment) => {
+                let query =
+                    Query::pooled(assignment.tenant.clone(), assignment.limits, self.pool.clone());
+                (self.run_here(&query, &assignment).await, query.stats())
+            }
             Err(error) => (Err(error), Stats::default()),
         };
         self.pool.count_until_sent(wire::encode(&reply))
     }
 
-    async fn run_here(&self, assignment: &Assignment) -> Reply {
-        let (mut stats, mut turn) = (Stats::default(), None);
-        for restarts in 0.. {
-            let query =
-                Query::pooled(assignment.tenant.clone(), assignment.limits, self.pool.clone());
+    async fn run_here(&self, query: &Query, assignment: &Assignment) -> Result<Bytes> {
+        let attempt = |query: Query| {
             let databases = Arc::new(self.node.clone());
             let shard = Shard { query: query.clone(), keys: assignment.keys.clone(), databases };
             let (signal, task) = (assignment.signal, assignment.task.clone());
@@ -85,28 +84,18 @@ impl Scatter {
             } else {
                 signals::worker(signal)(shard, task)
             };
-            let result = async {
-                if turn.is_none() {
-                    query.give_way()?;
-                }
-                let work = query.clone().while_there_is_room(work);
-                AbortOnDropHandle::new(self.runtime.spawn(work)).await?
-            };
-            let result = result.await;
-            stats.merge(query.stats());
-            if result.is_err() && query.was_crowded() && turn.is_none() {
-                drop(query);
-                turn = timeout(MAX_WAIT_FOR_MEMORY, self.pool.take_turn()).await.ok().flatten();
-                if turn.is_some() {
-                    continue;
-                }
-            }
+            AbortOnDropHandle::new(self.runtime.spawn(query.while_there_is_room(work)))
+                .map(|done| done?)
+        };
+        let mut restarts = 0;
+        loop {
+            let result = query.run_task(attempt).await;
             let stale = matches!(result, Err(Error::Stale(_)));
-            if !stale || restarts >= MAX_RESTARTS || self.node.refresh_map().await.is_err() {
-                return (result, stats);
+            if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
+                return result;
             }
+            restarts += 1;
         }
-        unreachable!("the restarts are bounded")
     }
 
     /// Runs a task on `worker`. If that node dies, stalls or is overloaded, runs it here instead.
@@ -121,12 +110,14 @@ impl Scatter {
             Some(worker) => self.run_on(query, worker, &assignment).await,
             None => None,
         };
-        let (result, stats) = match remote {
-            Some(reply) => reply,
-            None => self.run_here(&assignment).await,
+        let reply = match remote {
+            Some((result, stats)) => {
+                query.record(|total| total.merge(stats));
+                result?
+            }
+            None => self.run_here(query, &assignment).await?,
         };
-        query.record(|total| total.merge(stats));
-        let (reply, mut charge) = (result?, Charge::new(query));
+        let mut charge = Charge::new(query);
         charge.add(reply.len())?;
         Ok((reply, charge))
     }

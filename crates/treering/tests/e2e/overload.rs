@@ -227,3 +227,33 @@ fn many_heavy_queries_and_clients_that_read_nothing_stay_within_the_memory() {
     assert_eq!(only_value(&answer["data"]["result"]) as u64, SERIES);
     assert_within_memory(&cluster);
 }
+
+#[test]
+fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_limit() {
+    const SERIES: u64 = 120_000;
+    let (dir, millis) = (tempfile::tempdir().unwrap(), now_millis() - 3_600_000);
+    let history = ["--history", "2020-01-01T00:00:00Z=8"];
+    let cluster = Cluster::start_with(dir, 1, &history, &[MEMORY, ("TREERING_CORES", "4")]);
+    let (url, padding) = (cluster.url(0), "p".repeat(100));
+    for first in (0..SERIES).step_by(10_000) {
+        let one = |id: u64| {
+            let (id, part) = (id.to_string(), (id % 10).to_string());
+            let labels = [("__name__", "hot"), ("id", &id), ("padding", &padding), ("part", &part)];
+            series(&labels, &[(millis, 1.0)])
+        };
+        assert_eq!(deliver(remote_write(url, (first..first + 10_000).map(one).collect())).0, 204);
+    }
+    let ask = |text: &str| {
+        let (start, end) = ((millis / 1000 + 1).to_string(), (millis / 1000 + 250).to_string());
+        let form = [("query", text), ("start", &start), ("end", &end), ("step", "1")];
+        attempt(HTTP.post(format!("{url}/api/v1/query_range")).form(&form))
+    };
+    // A column takes 2 KB. Each of the name's four shards fits alone, and no two do.
+    for _ in 0..3 {
+        let (status, text) = ask("hot");
+        assert!(status == 422 && text.contains("--query-memory"), "{status} {text:.300}");
+    }
+    let (status, text) = ask("sum(hot)");
+    assert!(status == 200 && text.contains(&format!("\"{SERIES}\"")), "{status} {text:.300}");
+    assert_within_memory(&cluster);
+}
