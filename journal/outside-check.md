@@ -39,7 +39,7 @@ connections, and a run has 6 threads and takes under 0.2 of a core. Recovery is 
 
 ## Can it fail?
 
-Nineteen tests doctor a history, and require exactly the expected kinds of violation. Two real set-ups were also broken on
+Twenty tests doctor a history, and require exactly the expected kinds of violation. Two real set-ups were also broken on
 purpose, under `observe`:
 
 | Set-up | Reported |
@@ -109,13 +109,34 @@ The check was wrong once. It killed a node as soon as an upgrade's trial ended, 
 were still in flight. It now waits 5 s, and counts the same requests.
 
 A relay was wrong too. It passed a call whose sender had hung up before it could be identified, and one such call kept a node
-that nobody could reach in service (seed 20033). Such calls are now dropped, and the node no longer trusts a stray call. The
+that nobody could reach in service (seed 20033). Dropping such calls, the first cure, left late delivery untested. They are now held
+until every cut that could be theirs has healed, and the node no longer trusts a stray call. The
 same run found that a gateway cut off from the coordinator could not wake a dormant database, since only heartbeats asked.
 
 Large crowds meet `--query-memory`, which is 204 MiB on these nodes: a sum needs over 1 KB a series. With 400,000 series, or
 with 200,000 on two queriers, the check reports the 422s as `WrongStatus`. This looked like a regression when 0.1.0 passed one
 such run (seed 20052), but it failed the next (20053), as the newer code failed 20050 and 20054. So the run with two queriers
 has 60,000. In both versions such a query, alone on a node, often gets a 503 that blames other queries instead of the 422.
+
+## Probes
+
+A fresh list of the documents' promises had eight that no run touched: stale markers, a pair's failover, OTLP's deltas and classic
+histograms, metadata, lines over 5 minutes late in a tail, queries with a limit, a trace's structure, and TLS with credentials. The
+ledger cannot judge most of them, since it assumes that answers only grow. A stale marker removes points, and a first replica's late
+sample replaces the second's.
+
+| Option | Verdict |
+| --- | --- |
+| Teach the ledger each rule | Not built. With writes in doubt, every subset of them gives another right answer. |
+| Small exchanges on series of their own, with no write in doubt | Chosen. A query has one right answer, so the judge compares two lists. It says nothing of a write in flight, which the ledger covers. |
+
+Probes and TLS are flags, so that a seed without them sends what it always did. Their first two runs (seeds 31001 and 31002) found
+two faults, both in 0.2.0:
+
+| Fault | Cause |
+| --- | --- |
+| Tails sent lines twice. | A tail opens by counting its old seconds, and then sends their newest lines without remembering them. A line stored between the count and the read was news again at the next look. |
+| Acknowledged metadata was missing. | It was dated by the gateway's own clock. At 90 s ahead and `--max-future 10s` the writer refused it, and the gateway ignored the refusal and did not store it again. |
 
 ## The last runs
 
