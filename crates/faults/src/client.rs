@@ -93,8 +93,9 @@ impl Client {
         let http = if protocol == Protocol::OtlpGrpc { &self.grpc } else { &self.http };
         let request = send::request(http, &self.urls[node], signal, records, protocol);
         let start_us = self.history.now_us();
-        let reply =
-            protocol.send(request.header(TENANT_HEADER, &self.tenant).timeout(timeout)).await;
+        let reply = protocol
+            .send(signal, request.header(TENANT_HEADER, &self.tenant).timeout(timeout))
+            .await;
         let is_final = reply.is_ok();
         self.history.record(
             start_us,

@@ -25,13 +25,20 @@ impl Protocol {
         [Self::Usual, Self::Newer, Self::OtlpJson, Self::OtlpProtobuf, Self::OtlpGrpc];
 
     /// Sends the request. A success holds the number of records refused for good, and why.
-    pub async fn send(self, request: RequestBuilder) -> Result<(u64, String), Failure> {
-        match self {
+    pub async fn send(
+        self,
+        signal: Signal,
+        request: RequestBuilder,
+    ) -> Result<(u64, String), Failure> {
+        let (count, reason) = match self {
             Self::OtlpProtobuf | Self::OtlpGrpc => {
                 otlp::export(request, self == Self::OtlpGrpc).await
             }
             _ => exchange(request).await.and_then(refusals),
-        }
+        }?;
+        // OTLP counts points, and a refused exemplar leaves its point stored. Then only the message counts it.
+        let stated = stated_count(&reason).filter(|_| signal == Signal::Exemplars && count == 0);
+        Ok((stated.unwrap_or(count), reason))
     }
 }
 
@@ -94,24 +101,27 @@ pub async fn exchange(request: RequestBuilder) -> Result<(u16, String), Failure>
 
 /// How many records the reply refuses for good, and why.
 pub fn refusals((status, body): (u16, String)) -> Result<(u64, String), Failure> {
-    let stated = body.split_once(" refused").and_then(|(count, _)| count.parse().ok());
-    match (status, stated) {
+    match (status, stated_count(&body)) {
         (204, _) => Ok((0, body)),
-        (200, _) => match rejected_by_otlp(&body) {
-            Ok(count) => Ok((count, body)),
-            Err(error) => Err(Failure::Garbled(format!("{error}: {body}"))),
-        },
+        (200, _) => {
+            rejected_by_otlp(&body).map_err(|error| Failure::Garbled(format!("{error}: {body}")))
+        }
         (400, Some(count)) => Ok((count, body)),
         _ => Err(Failure::Status(status, body)),
     }
 }
 
-fn rejected_by_otlp(body: &str) -> Result<u64> {
+fn stated_count(reason: &str) -> Option<u64> {
+    reason.split_once(" refused")?.0.parse().ok()
+}
+
+fn rejected_by_otlp(body: &str) -> Result<(u64, String)> {
     let reply: Value = serde_json::from_str(body)?;
     let partial = &reply["partialSuccess"];
     let names = ["rejectedSpans", "rejectedDataPoints", "rejectedLogRecords"];
-    match names.iter().find_map(|name| partial.get(name)) {
-        Some(count) => Ok(count.as_str().context("the count is not a string")?.parse()?),
-        None => Ok(0),
-    }
+    let count = match names.iter().find_map(|name| partial.get(name)) {
+        Some(count) => count.as_str().context("the count is not a string")?.parse()?,
+        None => 0,
+    };
+    Ok((count, partial["errorMessage"].as_str().unwrap_or_default().into()))
 }
