@@ -159,6 +159,14 @@ impl Query {
         Self { tenant: self.tenant.clone(), limits: self.limits, usage: Arc::new(usage) }
     }
 
+    /// Another query like this one, in the same pool, that holds nothing yet.
+    #[must_use]
+    pub fn renewed(&self) -> Self {
+        let mut usage = Usage::default();
+        usage.pool = self.usage.pool.clone();
+        Self { usage: Arc::new(usage), ..self.clone() }
+    }
+
     /// The same query, reading one of its tenant's annexes.
     #[must_use]
     pub fn annex(&self, purpose: &str) -> Self {

@@ -22,7 +22,7 @@ use axum::{
 };
 use foldhash::quality::RandomState;
 use itertools::Itertools;
-use treering_core::{Error, Query, Result, TimeRange, Timestamp};
+use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::{
     Column, Grid, Grouping,
     http::now,
@@ -117,8 +117,8 @@ impl Tail {
     async fn serve(mut self, mut socket: WebSocket) {
         let mut last_success = tokio::time::Instant::now();
         let error = loop {
+            self.request.query = self.request.query.renewed();
             let limits = *self.request.query.limits();
-            self.request.query = Query::new(self.request.query.tenant().clone(), limits);
             let poll = tokio::time::timeout(limits.timeout, self.poll()).await;
             match poll
                 .unwrap_or_else(|_| Err(Error::Limit("a poll passed the query time-out".into())))
