@@ -17,8 +17,8 @@ spec:
     metadata:
       labels: {app.kubernetes.io/name: treering}
     spec:
-      # The pause below, up to 24 s to hand over, and up to 10 s for requests in flight.
-      terminationGracePeriodSeconds: 45
+      # The pause below, up to 104 s to hand over, and up to 10 s for requests in flight.
+      terminationGracePeriodSeconds: 125
       enableServiceLinks: false
       automountServiceAccountToken: false
       securityContext:

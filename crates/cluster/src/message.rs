@@ -50,6 +50,8 @@ pub(crate) enum Request {
     Wake(DatabaseId),
     /// From a node that is starting. Gives whether this node's bucket holds that probe.
     Witness { probe: u64 },
+    /// From a successor that is still loading: go on holding the manifest still. Gives `()`.
+    Hold(Target),
 }
 
 /// A database under one lease.

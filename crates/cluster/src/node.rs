@@ -34,7 +34,7 @@ use crate::{
     reader::Reader,
     status,
     store_clock::StoreClock,
-    timers::{CALL_TIMEOUT, READ_DEADLINE, STORE_LEASE},
+    timers::{CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE},
     view::View,
     writer::Writer,
 };
@@ -44,6 +44,9 @@ const OPENING_GENERATIONS: u64 = 3;
 const SCALE_DEADLINE: Duration = Duration::from_secs(20);
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
+/// But an owner that is killed while it waits for a successor costs little more than one that
+/// gives up on it, so that wait may go on for this much longer.
+const AWAIT_SUCCESSORS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -268,6 +271,15 @@ impl Node {
                     || members.all(|member| member.leaving || !member.roles.writer))
         };
         let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
+        let has_successor = |holding| matches!(holding, Holding::Owned { lease, successor: Some(_) } if lease.member == cx.id);
+        let is_awaited =
+            |map: &Map| !has_handed_over(map) && map.databases().any(|d| has_successor(d.holding));
+        let successors = async {
+            while cx.view.age() < STORE_LEASE && is_awaited(&cx.view.map()) {
+                let _ = timeout(POLL_EVERY, cx.view.until(|map| !is_awaited(map))).await;
+            }
+        };
+        let _ = timeout(AWAIT_SUCCESSORS_FOR, successors).await;
         let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
         membership.finish_leaving();
         let has_left = |map: &Map| !map.members.contains_key(&cx.id);
@@ -295,6 +307,7 @@ impl Parts {
                 pool.count_until_sent(reply_with_tail(read))
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
+            Request::Hold(target) => reply(writer.keep_holding(target).await),
             Request::Drain(target) => reply(writer.drain(target).await),
             Request::Handoff(target) => reply(writer.hand_over(target).await),
             Request::StandBy(database) => {

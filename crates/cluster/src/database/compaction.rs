@@ -11,6 +11,7 @@ use crate::{
     Lane, Map, MemberId,
     context::Context,
     message::{Compaction, Request},
+    writer::Arrivals,
 };
 
 const JOBS_PER_TABLE: usize = 2;
@@ -27,26 +28,28 @@ const JOB_BYTES: u64 = 256 << 20;
 pub(crate) struct Compactor {
     cx: Arc<Context>,
     permits: Semaphore,
+    arrivals: Arc<Arrivals>,
 }
 
 impl Compactor {
-    pub fn new(cx: Arc<Context>) -> Self {
-        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx }
+    pub fn new(cx: Arc<Context>, arrivals: Arc<Arrivals>) -> Self {
+        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx, arrivals }
     }
 
     /// Computes a compaction here, or gives `None` if there is no room for one.
     pub async fn try_here(&self, work: Compaction) -> Result<Option<Vec<FileMeta>>> {
         let Ok(_permit) = self.permits.try_acquire() else { return Ok(None) };
-        if !self.has_memory() {
+        if !self.has_room() {
             return Ok(None);
         }
         self.compute(work).await.map(Some)
     }
 
-    /// A small node settles for less, or it would never compact.
-    fn has_memory(&self) -> bool {
+    /// Databases that are being handed to this node need its link first. A small node settles for
+    /// less memory, or it would never compact.
+    fn has_room(&self) -> bool {
         let config = &self.cx.config;
-        config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
+        self.arrivals.is_idle() && config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
     }
 
     async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
@@ -76,7 +79,7 @@ impl Compactor {
             }
             tokio::select! {
                 biased;
-                Ok(_permit) = self.permits.acquire(), if computes_here && self.has_memory() => {
+                Ok(_permit) = self.permits.acquire(), if computes_here && self.has_room() => {
                     return self.compute(work).await;
                 }
                 () = sleep(ASK_AGAIN_AFTER) => {}

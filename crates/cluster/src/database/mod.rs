@@ -31,7 +31,7 @@ use crate::{
     message::Target,
     packed::Packed,
     safeguard::{self, Safeguard},
-    timers::HANDOFF_STEP,
+    timers::HOLD_MANIFEST_FOR,
     watched::Watched,
     writer::{Budget, Rate},
 };
@@ -233,8 +233,18 @@ impl Database {
     /// Leaves a successor little to replay, and a manifest that stays as it is for a while.
     pub async fn prepare_handoff(&self) {
         self.flush_all().await;
-        self.state.update(|state| state.held_until = self.cx.now() + HANDOFF_STEP);
+        self.state.update(|state| state.held_until = self.cx.now() + HOLD_MANIFEST_FOR);
         drop(self.stored.lock().await);
+    }
+
+    /// Keeps the manifest as it is for another while, unless it has already been let go.
+    pub fn keep_holding(&self) {
+        let now = self.cx.now();
+        self.state.update(|state| {
+            if now < state.held_until {
+                state.held_until = now + HOLD_MANIFEST_FOR;
+            }
+        });
     }
 
     /// Takes no more writes, and waits until those already taken are durable.

@@ -27,6 +27,8 @@ use crate::{
 };
 
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
+/// Writes will wait while the slots that were stored during the last pass over a log are read.
+const SHORT_PASS: Duration = Duration::from_secs(1);
 
 /// Tables that are loading over a manifest's files, and will replay what their reader sends.
 ///
@@ -62,22 +64,33 @@ impl Prepared {
     }
 
     /// Starts to replay the slots that are stored now.
-    pub fn read_ahead(self, cx: &Context) -> Self {
-        let (reader, manifest) = (self.reader, self.stored.manifest.clone());
+    pub fn read_ahead(&mut self, cx: &Context) {
+        let reader = std::mem::replace(&mut self.reader, std::future::pending().boxed());
+        let manifest = self.stored.manifest.clone();
         let read = async move {
             let mut reader = reader.await?;
             // A live owner may delete what it flushes. Any real fault is met again after the claim.
             let _ = reader.read_stored(&manifest.logs).await;
             Ok(reader)
         };
-        Self { reader: cx.run(Lane::Tables, read).boxed(), ..self }
+        self.reader = cx.run(Lane::Tables, read).boxed();
     }
 
-    /// Waits for the tables, and then for the slots that a live owner has stored meanwhile.
-    pub async fn catch_up(mut self, cx: &Context) -> Result<Self> {
+    /// Waits for the tables, and then reads after a live owner until little is left, or until that
+    /// gains nothing. If this is cancelled, the work so far is kept.
+    pub async fn catch_up(&mut self, cx: &Context) {
         self.loading.recv().await;
-        let this = self.read_ahead(cx);
-        Ok(Self { reader: std::future::ready(Ok(this.reader.await?)).boxed(), ..this })
+        let mut last_pass = Duration::MAX;
+        loop {
+            let began = cx.now();
+            self.read_ahead(cx);
+            self.reader = std::future::ready((&mut self.reader).await).boxed();
+            let pass = cx.now() - began;
+            if pass < SHORT_PASS || pass >= last_pass {
+                return;
+            }
+            last_pass = pass;
+        }
     }
 }
 

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::sleep;
 use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 
-use super::{chaos::hurried, clients::selection, simulate, world::Host};
+use super::{chaos::hurried, clients::selection, simulate, toy, world::Host};
 use crate::Config;
 
 use super::cluster::{Cluster, DAY, SEEDS, seconds, worst_of};
@@ -98,6 +98,38 @@ fn a_rolling_restart_gives_no_error_and_no_wait_over_2_s() {
         wait
     };
     assert!(worst_of("rolling restart", scenario) <= seconds(2));
+}
+
+/// The longest wait while `leaving` of 8 nodes stop at once, and a table takes `load_seconds` of its
+/// heir's link to load. Each leaver's process ends soon after its shutdown does.
+async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duration {
+    toy::LOAD_SECONDS.set(0);
+    let config = Config { flush_bytes: 10_000, flush_interval: seconds(3), ..Config::new("") };
+    let cluster = Cluster::start(seed, 8, config).await;
+    let leavers = &cluster.world.hosts()[8 - leaving..];
+    let leave = async |host: &Arc<Host>| {
+        cluster.clients.avoided.lock().insert(host.machine);
+        let node = host.node().unwrap();
+        host.run(async move { node.shutdown().await }).await;
+        sleep(seconds(2)).await;
+        host.kill();
+    };
+    let action = async {
+        sleep(seconds(10)).await;
+        toy::LOAD_SECONDS.set(load_seconds);
+        futures::future::join_all(leavers.iter().map(leave)).await;
+        sleep(seconds(5)).await;
+    };
+    let wait = cluster.longest_wait(action).await;
+    assert_eq!(cluster.client_errors(), 0, "seed {seed}");
+    assert_eq!(cluster.total(|counters| counters.handoffs), leaving as u64, "seed {seed}");
+    cluster.audit(0).await;
+    wait
+}
+
+#[test]
+fn most_nodes_leave_at_once_at_the_pace_of_their_heirs_with_no_wait_over_2_s() {
+    assert!(worst_of("6 of 8 leave", async |seed| leave_together(seed, 6, 16).await) <= seconds(2));
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! The smallest engine that exercises every contract: a record is a key, a time and a number.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -18,6 +18,11 @@ use crate::{
 
 const FILES_PER_LEVEL: usize = 3;
 
+thread_local! {
+    /// How long a table of metrics takes to load its files, if it has its node's link to itself.
+    pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Record {
     pub time: Timestamp,
@@ -32,7 +37,7 @@ impl Record {
 }
 
 pub fn engines() -> Engines {
-    Signal::ALL.map(|signal| Arc::new(ToyEngine(signal)) as Arc<dyn Engine>)
+    Signal::ALL.map(|signal| Arc::new(ToyEngine(signal, Default::default())) as Arc<dyn Engine>)
 }
 
 pub struct ToyBatch {
@@ -111,7 +116,8 @@ async fn write_file(
     ])
 }
 
-struct ToyEngine(Signal);
+/// With the link that its loading tables share.
+struct ToyEngine(Signal, tokio::sync::Mutex<()>);
 
 #[async_trait]
 impl Engine for ToyEngine {
@@ -120,6 +126,10 @@ impl Engine for ToyEngine {
     }
 
     async fn open(&self, _: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        for _ in (0..LOAD_SECONDS.get()).filter(|_| self.0 == Signal::Metrics) {
+            let _link = self.1.lock().await;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
         Ok(Arc::new(ToyTable(Mutex::new(Head { list, ..Head::default() }))))
     }
 

@@ -1,5 +1,6 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
+mod arrivals;
 mod budget;
 mod inbox;
 mod standby;
@@ -7,6 +8,7 @@ mod tenure;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+pub(crate) use arrivals::Arrivals;
 pub(crate) use budget::{Budget, Rate};
 use bytes::Bytes;
 use futures::future::join_all;
@@ -59,15 +61,18 @@ pub(crate) struct Writer {
     pub news: Notify,
     tenures: Mutex<Tenures>,
     openings: Semaphore,
+    arrivals: Arc<Arrivals>,
     standbys: standby::Standbys,
     inbox: inbox::Inbox,
 }
 
 impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
+        let arrivals = Arc::new(Arrivals::new(&cx.config));
         Self {
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
-            compactor: Arc::new(Compactor::new(cx.clone())),
+            compactor: Arc::new(Compactor::new(cx.clone(), arrivals.clone())),
+            arrivals,
             news: Notify::new(),
             tenures: Mutex::default(),
             openings: Semaphore::new(CONCURRENT_OPENINGS),
@@ -220,6 +225,11 @@ impl Writer {
         let database = tenure.serving().await?.database;
         let prepared = tenure.stop.run_until_cancelled(database.prepare_handoff());
         prepared.await.ok_or_else(|| moved(target))
+    }
+
+    pub async fn keep_holding(self: &Arc<Self>, target: Target) -> Result<()> {
+        self.tenure(target).await?.serving().await?.database.keep_holding();
+        Ok(())
     }
 
     pub async fn drain(self: &Arc<Self>, target: Target) -> Result<()> {

@@ -35,7 +35,11 @@ impl Writer {
         }
         tracing::info!(database = %id, "reading a silent writer's database");
         let (cx, writer) = (self.cx.clone(), self.clone());
-        let prepare = async move { Ok(Prepared::start(&cx, id).await?.read_ahead(&cx)) };
+        let prepare = async move {
+            let mut prepared = Prepared::start(&cx, id).await?;
+            prepared.read_ahead(&cx);
+            Ok(prepared)
+        };
         standbys.insert(id, self.cx.run(Lane::Tables, prepare).boxed());
         self.cx.spawn(Lane::Tables, async move {
             tokio::time::sleep(KEEP_FOR).await;

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use tokio::sync::SemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use treering_core::{Error, Result};
 
@@ -10,9 +11,9 @@ use crate::{
     Dormant, Holding, Lease,
     context::{Context, within},
     database::{Database, Prepared, Recovered, explain, moved},
-    message::{Progress, Request, Target},
+    message::{NodeReport, Progress, Request, Target},
     safeguard::{self, Safeguard},
-    timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP},
+    timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP, HOLD_MANIFEST_FOR},
     watched::Watched,
 };
 
@@ -201,9 +202,9 @@ impl Tenure {
 
     async fn open(&self, writer: &Writer) -> Result<Serving> {
         let (cx, target) = (&writer.cx, self.target);
-        let mut prepared = None;
-        let mut old_owner =
-            self.unless_made_owner(writer, self.follow_owner(cx, &mut prepared)).await;
+        let (mut prepared, mut _arrival) = (None, None);
+        let follow = self.follow_owner(writer, &mut prepared, &mut _arrival);
+        let mut old_owner = self.unless_made_owner(writer, follow).await;
         let grant_wait = || match safeguard::holds(Safeguard::Wait) {
             true => cx.now() + GRANT_WAIT,
             false => Duration::ZERO,
@@ -240,19 +241,37 @@ impl Tenure {
     }
 
     /// Prepares to take over from an owner that is still serving, and then stops its writes.
-    async fn follow_owner(
+    ///
+    /// What it has `prepared`, and its `turn`, outlast a failure or an owner that goes away.
+    async fn follow_owner<'a>(
         &self,
-        cx: &Arc<Context>,
+        writer: &'a Writer,
         prepared: &mut Option<Prepared>,
+        turn: &mut Option<SemaphorePermit<'a>>,
     ) -> Result<OldOwner> {
+        let cx = &writer.cx;
         let (map, database) = (cx.view.map(), self.target.database);
         let lease = map.holding(database).and_then(|holding| holding.leases().next());
         let Lease { member, token } = lease.ok_or_else(|| moved(self.target))?;
         let address = map.address(member).ok_or_else(|| moved(self.target))?;
         let owner = Target { database, token };
-        cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
-        let loaded = async { Prepared::start(cx, database).await?.catch_up(cx).await };
-        *prepared = Some(within(HANDOFF_STEP, "tables", loaded).await??);
+        let prepare = async {
+            let report = cx.call::<NodeReport>(address, &Request::Report, CALL_TIMEOUT).await;
+            let mut usages = report.into_iter().flat_map(|report| report.databases);
+            let (_, usage) = usages.find(|(target, _)| *target == owner).unzip();
+            *turn = writer.arrivals.take_turn(usage.as_ref()).await;
+            cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
+            let load = async {
+                prepared.insert(Prepared::start(cx, database).await?).catch_up(cx).await;
+                Result::<()>::Ok(())
+            };
+            within(HANDOFF_STEP, "tables", load).await?
+        };
+        tokio::select! {
+            biased;
+            outcome = prepare => outcome?,
+            silence = keep_in_touch(cx, address, owner) => return Err(silence),
+        }
         // The owner finishes its own wait first, and gateways wait from then on.
         let limit = GRANT_WAIT + Duration::from_secs(1);
         match cx.call::<()>(address, &Request::Drain(owner), limit).await {
@@ -295,6 +314,23 @@ impl Tenure {
             _ = writer.cx.view.until(|map| is_owner(map.holding(database))) => None,
             outcome = step => Some(outcome),
         }
+    }
+}
+
+/// Renews an owner's hold on its manifest, if it has one, until the owner stops answering.
+async fn keep_in_touch(cx: &Context, address: &str, owner: Target) -> Error {
+    let mut answered_at = cx.now();
+    loop {
+        let asked_at = cx.now();
+        match cx.call::<()>(address, &Request::Hold(owner), CALL_TIMEOUT).await {
+            Err(error @ Error::Stale(_)) if cx.now() >= answered_at + HOLD_MANIFEST_FOR => {
+                return error;
+            }
+            Err(Error::Stale(_)) => {}
+            // Versions up to 0.2.0 answer that they cannot read it.
+            _ => answered_at = cx.now(),
+        }
+        cx.sleep_until(asked_at + CALL_TIMEOUT).await;
     }
 }
 

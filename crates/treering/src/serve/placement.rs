@@ -17,8 +17,11 @@ pub fn shards(map: &Map, scope: &Scope) -> Vec<(KeySet, Option<MemberId>)> {
     }
     let newest = map.epoch_at(scope.time.end.plus_nanos(-1).min(map.time)).unwrap_or(0);
     let ranges: Vec<_> = map.databases_of(newest).collect();
+    // A leaving owner keeps its shards, or their successors would fetch its files and unflushed
+    // records just when they need their links to take over.
+    let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
     let workers = (map.members.iter())
-        .filter(|(_, member)| member.roles.querier && !member.leaving)
+        .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
         .map(|(&id, member)| (member.address.as_str(), id));
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     place(&scope.keys, &ranges, workers.collect(), dormant)
@@ -49,7 +52,7 @@ fn place(
 }
 
 /// A database's owner has its unflushed records, and the files that it wrote in its cache. If it
-/// is leaving, its successor's cache is the one worth filling. Any other database goes by rendezvous
+/// takes no queries, its successor's cache is the one worth filling. Any other database goes by rendezvous
 /// hashing, so that it meets the same cache each time.
 fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&'a Worker<'a>> {
     workers.iter().max_by_key(|&&(address, id)| {
@@ -101,7 +104,7 @@ mod tests {
     }
 
     #[test]
-    fn the_shards_of_a_leaving_owner_go_to_its_successor() {
+    fn the_shards_of_an_owner_that_is_no_worker_go_to_its_successor() {
         let lease = |member| Lease { member: MemberId(member), token: Token(1) };
         for successor in 0..3 {
             let holding = Holding::Owned { lease: lease(9), successor: Some(lease(successor)) };
