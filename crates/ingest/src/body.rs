@@ -110,5 +110,9 @@ pub(crate) async fn read(body: Body, max_bytes: usize, permit: &mut Permit) -> R
         )
     };
     let slow = |_| Error::Unavailable("the body took too long to arrive".into());
-    tokio::time::timeout(READ_TIMEOUT, read).await.map_err(slow)?
+    let read = tokio::time::timeout(READ_TIMEOUT, read).await.map_err(slow)?;
+    if read.as_ref().is_err_and(Error::is_transient) {
+        permit.linger().await;
+    }
+    read
 }

@@ -1,11 +1,11 @@
 //! The path that every write takes: admit, decode, store, count.
 
-use std::{cell::RefCell, sync::Arc, time::Instant};
+use std::{cell::RefCell, sync::Arc};
 
 use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, time::Instant};
 use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 
 use crate::{
@@ -87,8 +87,7 @@ impl Ingest {
     }
 
     pub(crate) fn permit(&self, tenant: Tenant, signal: Signal) -> Permit {
-        let room = self.sink.check_room(&tenant, signal);
-        self.admission.permit((tenant, signal), room, Instant::now())
+        self.admission.permit((tenant, signal), Instant::now())
     }
 
     /// Waits for a turn on the gateway's threads, and decodes and stores a body there.
@@ -99,8 +98,7 @@ impl Ingest {
         body: Bytes,
         mut permit: Permit,
     ) -> Result<Stored> {
-        permit.take_turn().await?;
-        self.sink.check_room(permit.tenant(), permit.signal())?;
+        permit.take_turn(|permit| self.sink.check_room(permit.tenant(), permit.signal())).await?;
         let ingest = self.clone();
         let store = async move { ingest.store(format, &encodings, body, permit).await };
         self.config.runtime.spawn(store).await?

@@ -257,3 +257,26 @@ fn on_an_idle_node_a_hot_name_is_summed_and_an_answer_that_cannot_fit_names_its_
     assert!(status == 200 && text.contains(&format!("\"{SERIES}\"")), "{status} {text:.300}");
     assert_within_memory(&cluster);
 }
+
+#[test]
+fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_again_at_once() {
+    const REQUESTS: u64 = 150;
+    let cluster = Cluster::start(1, &[MEMORY, ("TREERING_CORES", "1")]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let no_log = json!({"rules": [{"fault": "black_hole", "key_contains": "/log/"}]});
+    HTTP.put(&faults).json(&no_log).send().unwrap().error_for_status().unwrap();
+    let request = |number| push(url, "backlog", number, 4000, millis);
+    let time_refusal = |number| {
+        let (request, began) = (request(number), Instant::now());
+        let (status, text) = attempt(request);
+        assert!(status == 503 && began.elapsed() > Duration::from_secs(3), "{status} {text}");
+    };
+    thread::scope(|scope| (0..REQUESTS).for_each(|n| drop(scope.spawn(move || time_refusal(n)))));
+
+    HTTP.delete(&faults).send().unwrap();
+    let resend = |number| assert_eq!(deliver(request(number)).0, 204);
+    thread::scope(|scope| (0..REQUESTS).for_each(|n| drop(scope.spawn(move || resend(n)))));
+    assert_eq!(count_lines(url, "backlog"), REQUESTS * LINES);
+    assert_within_memory(&cluster);
+}

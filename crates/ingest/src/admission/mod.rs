@@ -1,0 +1,355 @@
+//! Shares a gateway's memory and cores among flows, a flow being one tenant's one signal, and
+//! bounds each flow's rate.
+//!
+//! A request that cannot be taken at once waits behind its flow, still compressed. Refusing it would
+//! bring its body over the link again, and a cluster that has fallen behind has no link to spare.
+
+mod window;
+
+use std::{sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{OwnedSemaphorePermit, Semaphore},
+    time::{Instant, sleep, timeout_at},
+};
+use treering_core::{Error, Headroom, Result, Signal, Tenant};
+
+use self::window::Window;
+
+/// A flow starts on more requests while those in progress hold this many times what is still free.
+/// Those that wait may hold as much as is free. So however many storms there are, a quiet flow
+/// finds room.
+const SHARE_OF_FREE: usize = 2;
+/// More for a request that is being decoded, so that work once begun is seldom wasted.
+const DECODING_SHARE_OF_FREE: usize = 4;
+/// A request past this fraction of the budget might never fit beside steady traffic. One such
+/// at a time may live on the headroom instead.
+const LARGE_FRACTION: usize = 8;
+/// No request may hold more than this many budgets.
+const LARGEST_REQUEST_BUDGETS: usize = 3;
+/// A request is refused this long after it began to arrive. With a usual write after it, that is
+/// inside the 5 s after which the least patient sender gives up.
+const MAX_WAIT: Duration = Duration::from_secs(4);
+/// But one whose body was slow to arrive may still wait this long.
+const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// How often the requests at the front of a flow look for room.
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+/// How often one that found no room to wait looks whether the flow's queue has gone.
+const LINGER_STEP: Duration = Duration::from_millis(250);
+/// This many small requests share one turn. Each turn passes between two runtimes and back, which
+/// takes longer than decoding them does.
+const TURN_SHARES: u32 = 32;
+/// A request takes one share for each this many bytes that it, or its flow's last few, came to.
+const SHARE_BYTES: usize = 8 << 10;
+/// A tenant may send this many seconds' worth of its rate at once.
+const BURST_SECS: f64 = 10.0;
+/// Rate buckets that are full again are dropped once there are this many.
+const MAX_RATE_BUCKETS: usize = 4096;
+
+type Flow = (Tenant, Signal);
+
+pub(crate) struct Admission {
+    budget_bytes: usize,
+    headroom: Headroom,
+    /// How many requests of one flow may be decoding, or next in line for a thread.
+    turns: usize,
+    held: Mutex<Held>,
+    records_per_sec: f64,
+    spent: Mutex<HashMap<Flow, Spent>>,
+}
+
+#[derive(Default)]
+struct Held {
+    total: usize,
+    has_large: bool,
+    by_flow: HashMap<Flow, Share>,
+}
+
+/// A flow with requests in flight.
+struct Share {
+    requests: usize,
+    /// Of bodies that are arriving or waiting.
+    waiting_bytes: usize,
+    /// Of requests that have had their turn.
+    working_bytes: usize,
+    window: Window,
+    turns: Arc<Semaphore>,
+    /// What has kept its requests waiting, other than cores, and when it last did.
+    obstacle: Option<(Error, Instant)>,
+    /// What its next request is taken to need, since a small body can hold much.
+    turn_shares: u32,
+    /// The most that its last few requests held.
+    usual_bytes: usize,
+}
+
+struct Spent {
+    records: f64,
+    at: Instant,
+}
+
+/// One request's share of the budget, returned on drop.
+pub(crate) struct Permit {
+    admission: Arc<Admission>,
+    flow: Flow,
+    bytes: usize,
+    is_large: bool,
+    arrived_at: Instant,
+    /// When it got its turn.
+    started_at: Option<Instant>,
+    turn: Option<OwnedSemaphorePermit>,
+    /// Set if its flow is past its rate, which no wait would cure.
+    over_rate: Option<Error>,
+}
+
+impl Admission {
+    pub fn new(
+        budget_bytes: usize,
+        headroom: Headroom,
+        threads: usize,
+        records_per_sec: u64,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            budget_bytes,
+            headroom,
+            turns: threads * 2,
+            held: Mutex::default(),
+            records_per_sec: records_per_sec as f64,
+            spent: Mutex::default(),
+        })
+    }
+
+    pub fn permit(self: &Arc<Self>, flow: Flow, now: Instant) -> Permit {
+        let over_rate = self.check_rate(&flow, now).err();
+        let mut held = self.held.lock();
+        let share = held.by_flow.entry(flow.clone()).or_insert_with(|| Share {
+            requests: 0,
+            waiting_bytes: 0,
+            working_bytes: 0,
+            window: Window::default(),
+            turns: Arc::new(Semaphore::new(self.turns * TURN_SHARES as usize)),
+            turn_shares: TURN_SHARES,
+            usual_bytes: 0,
+            obstacle: None,
+        });
+        share.requests += 1;
+        Permit {
+            admission: self.clone(),
+            flow,
+            bytes: 0,
+            is_large: false,
+            arrived_at: now,
+            started_at: None,
+            turn: None,
+            over_rate,
+        }
+    }
+
+    fn free_bytes(&self, held: &Held) -> usize {
+        let headroom = usize::try_from(self.headroom.bytes()).unwrap_or(usize::MAX);
+        self.budget_bytes.saturating_sub(held.total).min(headroom)
+    }
+
+    fn check_rate(&self, flow: &Flow, now: Instant) -> Result<()> {
+        let rate = self.records_per_sec;
+        let owed = self.spent.lock().get(flow).map_or(0.0, |spent| spent.left(rate, now));
+        if owed <= rate * BURST_SECS {
+            return Ok(());
+        }
+        Err(Error::Unavailable(format!(
+            "tenant {} is past {rate} {} records a second on this node (--tenant-rate)",
+            flow.0,
+            flow.1.as_str()
+        )))
+    }
+}
+
+impl Held {
+    fn share(&mut self, flow: &Flow) -> &mut Share {
+        self.by_flow.get_mut(flow).expect("a flow is listed while it has a permit")
+    }
+
+    /// The count of its flow's bytes to which a permit's belong.
+    fn account(&mut self, permit: &Permit) -> &mut usize {
+        let share = self.share(&permit.flow);
+        match permit.started_at {
+            Some(_) => &mut share.working_bytes,
+            None => &mut share.waiting_bytes,
+        }
+    }
+
+    fn replace(&mut self, permit: &Permit, old_bytes: usize, new_bytes: usize) {
+        if !permit.is_large {
+            self.total = self.total - old_bytes + new_bytes;
+            let bytes = self.account(permit);
+            *bytes = *bytes - old_bytes + new_bytes;
+        }
+    }
+}
+
+impl Share {
+    fn obstacle_since(&self, moment: Instant) -> Option<Error> {
+        self.obstacle.clone().filter(|(_, at)| *at >= moment).map(|(cause, _)| cause)
+    }
+}
+
+impl Spent {
+    fn left(&self, rate: f64, now: Instant) -> f64 {
+        (self.records - (now - self.at).as_secs_f64() * rate).max(0.0)
+    }
+}
+
+fn turn_shares(bytes: usize) -> u32 {
+    bytes.div_ceil(SHARE_BYTES).clamp(1, TURN_SHARES as usize) as u32
+}
+
+fn memory_in_use(signal: Signal) -> Error {
+    let signal = signal.as_str();
+    Error::Unavailable(format!(
+        "overloaded: this node's memory for {signal} requests is in use (--memory)"
+    ))
+}
+
+impl Permit {
+    pub fn tenant(&self) -> &Tenant {
+        &self.flow.0
+    }
+
+    pub fn signal(&self) -> Signal {
+        self.flow.1
+    }
+
+    /// Takes more of the budget.
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.over_rate.clone().map_or(Ok(()), Err)?;
+        let Admission { budget_bytes, headroom, held, .. } = &*self.admission;
+        let (wanted, largest) = (self.bytes + bytes, budget_bytes * LARGEST_REQUEST_BUDGETS);
+        if wanted > largest {
+            return Err(Error::Limit(format!(
+                "decoding the request takes more than {} MiB, the most that this node's memory \
+                 allows (--memory): send smaller batches",
+                largest >> 20
+            )));
+        }
+        let mut held = held.lock();
+        let free = self.admission.free_bytes(&held).saturating_sub(bytes);
+        let times = if self.turn.is_some() { DECODING_SHARE_OF_FREE } else { 1 };
+        let is_large = wanted > budget_bytes / LARGE_FRACTION;
+        if !self.is_large && *held.account(self) + bytes <= free * times {
+            held.replace(self, 0, bytes);
+        } else if bytes as u64 > headroom.bytes() || !(self.is_large || is_large && !held.has_large)
+        {
+            return Err(memory_in_use(self.signal()));
+        } else if !self.is_large {
+            held.replace(self, self.bytes, 0);
+            (held.has_large, self.is_large) = (true, true);
+        }
+        self.bytes = wanted;
+        Ok(())
+    }
+
+    /// Waits behind the flow's other requests, so that other flows never wait behind them all.
+    /// `writers` tells whether they can take the flow's records now.
+    pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<()> {
+        let (held, queued_at) = (&self.admission.held, Instant::now());
+        let (turns, usual) = {
+            let mut held = held.lock();
+            let share = held.share(&self.flow);
+            (share.turns.clone(), share.turn_shares)
+        };
+        let wait = async {
+            let turn = turns.acquire_many_owned(usual.max(turn_shares(self.bytes))).await.ok();
+            while let Err(cause) = writers(self).and_then(|()| self.check_room()) {
+                held.lock().share(&self.flow).obstacle = Some((cause, Instant::now()));
+                sleep(LOOK_EVERY).await;
+            }
+            turn
+        };
+        let deadline = (self.arrived_at + MAX_WAIT).max(queued_at + LEAST_WAIT);
+        let turn = timeout_at(deadline, wait).await;
+        let mut held = held.lock();
+        let Ok(turn) = turn else {
+            let busy = || Error::Unavailable("overloaded: this node's cores are busy".into());
+            return Err(held.share(&self.flow).obstacle_since(queued_at).unwrap_or_else(busy));
+        };
+        held.replace(self, self.bytes, 0);
+        (self.turn, self.started_at) = (turn, Some(Instant::now()));
+        held.replace(self, 0, self.bytes);
+        Ok(())
+    }
+
+    fn check_room(&self) -> Result<()> {
+        let mut held = self.admission.held.lock();
+        let (free, share) = (self.admission.free_bytes(&held), held.share(&self.flow));
+        let needed = share.usual_bytes.min(self.admission.budget_bytes / LARGE_FRACTION);
+        let fits = share.working_bytes + needed <= free.saturating_sub(needed) * SHARE_OF_FREE;
+        if !fits && share.working_bytes > 0 {
+            return Err(memory_in_use(self.signal()));
+        }
+        share.window.check(share.working_bytes)
+    }
+
+    /// Delays the refusal of a request that found no room to wait, while others do wait. It holds
+    /// nothing meanwhile, and its sender does not send it again.
+    pub async fn linger(&mut self) {
+        let held = &self.admission.held;
+        {
+            let mut held = held.lock();
+            held.replace(self, self.bytes, 0);
+            held.has_large &= !self.is_large;
+        }
+        (self.bytes, self.is_large) = (0, false);
+        let queue_ends = async {
+            while held.lock().share(&self.flow).waiting_bytes > 0 {
+                sleep(LINGER_STEP).await;
+            }
+        };
+        if self.over_rate.is_none() {
+            let _ = timeout_at(self.arrived_at + MAX_WAIT, queue_ends).await;
+        }
+    }
+
+    /// Ends the turn of a request that now holds `bytes`, and counts its records against the
+    /// rate. The work is done by now, so it is the next request that is refused.
+    pub fn decoded(&mut self, bytes: usize, records: usize, now: Instant) {
+        self.turn = None;
+        let mut held = self.admission.held.lock();
+        let (share, most) = (held.share(&self.flow), bytes.max(self.bytes));
+        share.turn_shares = turn_shares(most).max(share.turn_shares / 2);
+        share.usual_bytes = most.max(share.usual_bytes / 2);
+        held.replace(self, self.bytes, bytes);
+        drop(held);
+        self.bytes = bytes;
+
+        let (rate, mut buckets) = (self.admission.records_per_sec, self.admission.spent.lock());
+        if buckets.len() >= MAX_RATE_BUCKETS {
+            buckets.retain(|_, spent| spent.left(rate, now) > 0.0);
+        }
+        let owed = buckets.get(&self.flow).map_or(0.0, |spent| spent.left(rate, now));
+        buckets.insert(self.flow.clone(), Spent { records: owed + records as f64, at: now });
+    }
+}
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        let mut held = self.admission.held.lock();
+        held.has_large &= !self.is_large;
+        held.replace(self, self.bytes, 0);
+        let share = held.share(&self.flow);
+        if let Some(started_at) = self.started_at.filter(|_| self.turn.is_none()) {
+            share.window.note(started_at..Instant::now(), self.bytes, share.working_bytes);
+        }
+        if self.turn.is_some() {
+            // It failed in decoding, at any cost.
+            share.turn_shares = TURN_SHARES;
+        }
+        share.requests -= 1;
+        if share.requests == 0 {
+            held.by_flow.remove(&self.flow);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,153 @@
+//! Who waits, who is refused, and when.
+
+use futures::{
+    FutureExt,
+    future::{join_all, try_join_all},
+};
+
+use super::*;
+
+fn admission() -> Arc<Admission> {
+    Admission::new(10_000, Headroom::default(), 1, 100)
+}
+
+fn permit(admission: &Arc<Admission>, tenant: &str, signal: Signal) -> Permit {
+    admission.permit((Tenant::from_stored(tenant), signal), Instant::now())
+}
+
+fn storm(admission: &Arc<Admission>, tenant: &str, signal: Signal) -> Vec<Permit> {
+    std::iter::repeat_with(|| permit(admission, tenant, signal))
+        .map_while(|mut permit| permit.grow(10).is_ok().then_some(permit))
+        .collect()
+}
+
+#[test]
+fn storms_stay_within_the_budget_and_leave_room_for_others() {
+    let admission = admission();
+    let logs = storm(&admission, "a", Signal::Logs);
+    let other = storm(&admission, "b", Signal::Logs);
+    let metrics = storm(&admission, "a", Signal::Metrics);
+    assert_eq!((logs.len(), other.len(), metrics.len()), (500, 250, 125));
+    drop((logs, other, metrics));
+    assert_eq!(storm(&admission, "a", Signal::Logs).len(), 500);
+}
+
+#[test]
+fn one_large_request_at_a_time_gets_through_a_storm_if_the_process_has_room() {
+    let admission = admission();
+    let _storm = storm(&admission, "a", Signal::Logs);
+    let [mut first, mut second] = [(); 2].map(|()| permit(&admission, "a", Signal::Logs));
+    first.grow(20_000).unwrap();
+    assert!(second.grow(20_000).unwrap_err().is_transient());
+    assert_eq!(storm(&admission, "b", Signal::Logs).len(), 250);
+    assert!(matches!(first.grow(20_000), Err(Error::Limit(why)) if why.contains("--memory")));
+    drop(first);
+    admission.headroom.set(19_999);
+    assert!(second.grow(20_000).unwrap_err().is_transient());
+    second.grow(19_000).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_flow_queues_for_cores_behind_itself_only() {
+    let (admission, began) = (admission(), Instant::now());
+    let mut storm = [(); 3].map(|()| permit(&admission, "a", Signal::Logs));
+    for permit in &mut storm[..2] {
+        permit.take_turn(|_| Ok(())).await.unwrap();
+    }
+    let refusal = storm[2].take_turn(|_| Ok(())).await.unwrap_err();
+    assert!(refusal.to_string().contains("cores are busy") && began.elapsed() == MAX_WAIT);
+    let mut other = permit(&admission, "b", Signal::Logs);
+    assert_eq!(other.take_turn(|_| Ok(())).now_or_never(), Some(Ok(())));
+}
+
+/// Sends a request that decodes to `bytes`, and whose write takes `time`.
+async fn write(admission: &Arc<Admission>, bytes: usize, time: Duration) -> Result<()> {
+    let mut permit = permit(admission, "a", Signal::Logs);
+    permit.grow(bytes / 100)?;
+    permit.take_turn(|_| Ok(())).await?;
+    permit.grow(bytes)?;
+    permit.decoded(bytes, 0, Instant::now());
+    sleep(time).await;
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_five_times_the_budget_is_taken_at_the_first_attempt() {
+    let admission = admission();
+    let burst = (0..100).map(|_| write(&admission, 500, Duration::from_millis(300)));
+    assert_eq!(try_join_all(burst).await.map(|all| all.len()), Ok(100));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_waits_for_full_writers_and_is_refused_with_their_reason_if_they_stay_full() {
+    let (admission, began) = (admission(), Instant::now());
+    let full = Error::Unavailable("a writer is full".into());
+    let full_for = |seconds| {
+        let (full, until) = (full.clone(), began + Duration::from_secs(seconds));
+        move |_: &Permit| if Instant::now() < until { Err(full.clone()) } else { Ok(()) }
+    };
+    permit(&admission, "a", Signal::Logs).take_turn(full_for(3)).await.unwrap();
+    assert_eq!(permit(&admission, "a", Signal::Logs).take_turn(full_for(60)).await, Err(full));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands() {
+    let (admission, began) = (admission(), Instant::now());
+    let queue = storm(&admission, "a", Signal::Logs);
+    permit(&admission, "a", Signal::Logs).linger().await;
+    assert_eq!(began.elapsed(), MAX_WAIT);
+    drop(queue);
+    assert_eq!(permit(&admission, "a", Signal::Logs).linger().now_or_never(), Some(()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
+    const MIB: usize = 1 << 20;
+    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100);
+    let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
+    let round = async |millis| {
+        let writes = (0..200).map(|_| write(&admission, MIB, Duration::from_millis(millis)));
+        join_all(writes).await.iter().filter(|outcome| outcome.is_ok()).count()
+    };
+    assert_eq!([round(4500).await, round(4500).await, round(4500).await], [200, 50, 13]);
+    let healed_at = Instant::now();
+    assert_eq!(round(300).await, 200);
+    assert!(healed_at.elapsed() < Duration::from_secs(2));
+
+    // One database that is stuck does not bound the requests that do not touch it.
+    let others = async {
+        for _ in 0..20 {
+            write(&admission, MIB, Duration::from_millis(300)).await.unwrap();
+        }
+    };
+    futures::join!(round(4500), others);
+    assert_eq!(round(4500).await, 200);
+}
+
+#[tokio::test]
+async fn small_requests_share_turns_until_one_proves_large() {
+    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100);
+    let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
+    let turn = || {
+        let mut permit = permit(&admission, "a", Signal::Logs);
+        permit.take_turn(|_| Ok(())).now_or_never().map(|_| permit)
+    };
+    (0..6).for_each(|_| turn().unwrap().decoded(1000, 1, Instant::now()));
+    let mut running: Vec<_> = std::iter::from_fn(turn).collect();
+    assert_eq!(running.len(), 2 * TURN_SHARES as usize);
+    running.iter_mut().for_each(|permit| permit.decoded(1 << 20, 1, Instant::now()));
+    assert_eq!(std::iter::from_fn(turn).collect::<Vec<_>>().len(), 2);
+}
+
+#[test]
+fn a_tenant_past_its_rate_waits_and_others_do_not() {
+    let (admission, now) = (admission(), Instant::now());
+    let at = |tenant, seconds| {
+        let flow = (Tenant::from_stored(tenant), Signal::Logs);
+        admission.permit(flow, now + Duration::from_secs(seconds))
+    };
+    at("a", 0).decoded(0, 1500, now);
+    assert!(at("a", 0).grow(1).unwrap_err().to_string().contains("--tenant-rate"));
+    at("b", 0).grow(1).unwrap();
+    at("a", 6).grow(1).unwrap();
+}
