@@ -95,6 +95,11 @@ impl KeySet {
         self.0.is_empty()
     }
 
+    /// Whether it is of some names or traces, and no stretch of the whole key space.
+    pub fn is_named(&self) -> bool {
+        self.0.iter().all(|range| range.last.0 - range.first.0 <= SPREAD_MASK)
+    }
+
     pub fn contains(&self, key: Key) -> bool {
         self.overlaps(KeyRange::new(key, key))
     }

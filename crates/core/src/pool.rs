@@ -41,6 +41,8 @@ pub struct MemoryPool {
     limit_bytes: u64,
     headroom: Headroom,
     pub(crate) modest_turns: Semaphore,
+    /// Places in the queue for those, for tasks that name no metric, service or trace.
+    pub(crate) wide_places: Semaphore,
     /// Heavy tasks that shared the pool would all fail.
     pub(crate) large_turn: Semaphore,
 }
@@ -57,6 +59,7 @@ impl MemoryPool {
             limit_bytes,
             headroom,
             modest_turns: Semaphore::new(MODEST_TURNS as usize),
+            wide_places: Semaphore::new(MODEST_TURNS as usize),
             large_turn: Semaphore::new(1),
         })
     }

@@ -19,11 +19,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::{DatabaseId, Error, MemoryPool, Result, Tenant, pool::Standing};
+use crate::{DatabaseId, Error, KeySet, MemoryPool, Result, Tenant, pool::Standing};
 
 /// How often a waiting query looks whether it must give its memory up.
 const MEMORY_CHECK: Duration = Duration::from_millis(50);
-/// How long a large task waits for other queries' turns.
+/// How long a large or wide task waits for other queries' turns.
 const MAX_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
 /// The pauses before the attempts of one turn, in which others' memory can go back.
 const TURN_PAUSES: [Duration; 3] = [Duration::ZERO, MEMORY_CHECK, Duration::from_millis(500)];
@@ -118,9 +118,9 @@ impl Query {
         Self { tenant, limits, usage: Arc::new(usage) }
     }
 
-    /// Runs one of the query's tasks, and runs it again in its turn if memory was short. Each
+    /// Runs the query's task for some keys, and runs it again in its turn if memory was short. Each
     /// attempt gets a handle of its own, whose memory is freed when it ends.
-    pub async fn run_task<T, F>(&self, work: impl Fn(Self) -> F) -> Result<T>
+    pub async fn run_task<T, F>(&self, keys: &KeySet, work: impl Fn(Self) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -134,10 +134,18 @@ impl Query {
         // With its other tasks out of the way, a query is refused only for its own size or for
         // other queries' memory, and waits for no turn of its own.
         let _alone = self.usage.tasks.write().await;
-        // Heavy tasks soon outgrow a modest turn, so this queue moves and needs no time limit.
+        // Dashboards and alerts name what they want, and wait for as long as it takes. Other tasks
+        // join that queue a few at a time, and soon outgrow their turn if they are heavy.
+        let mut wide_place = None;
+        if !keys.is_named() {
+            let Ok(place) = timeout(MAX_WAIT_FOR_TURN, pool.wide_places.acquire()).await else {
+                return result;
+            };
+            wide_place = Some(place);
+        }
         let modest_turn = pool.modest_turns.acquire().await;
         result = work(self.attempt(Standing::Modest)).await;
-        drop(modest_turn);
+        drop((modest_turn, wide_place));
         if is_refused(&result)
             && let Ok(_turn) = timeout(MAX_WAIT_FOR_TURN, pool.large_turn.acquire()).await
         {

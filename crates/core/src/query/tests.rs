@@ -13,6 +13,11 @@ fn node() -> (Arc<MemoryPool>, Headroom) {
 
 /// A task that grows to `bytes` in some seconds, and leaves its query a reply.
 async fn task(query: &Query, bytes: usize, seconds: u64, reply_bytes: usize) -> Result<()> {
+    task_for(&KeySet::named(query.tenant(), "up"), query, bytes, seconds).await?;
+    query.charge(reply_bytes)
+}
+
+async fn task_for(keys: &KeySet, query: &Query, bytes: usize, seconds: u64) -> Result<()> {
     let work = |task: Query| {
         task.clone().while_there_is_room(async move {
             for _ in 0..10 {
@@ -22,8 +27,7 @@ async fn task(query: &Query, bytes: usize, seconds: u64, reply_bytes: usize) -> 
             Ok(())
         })
     };
-    query.run_task(work).await?;
-    query.charge(reply_bytes)
+    query.run_task(keys, work).await
 }
 
 fn is_over_its_limit<T: std::fmt::Debug>(result: Result<T>) -> bool {
@@ -72,6 +76,18 @@ async fn in_a_storm_some_heavy_queries_finish_and_every_modest_one() {
     assert!(heavy.iter().filter(|result| result.is_ok()).count() >= 4);
     assert!(heavy.iter().filter_map(|result| result.as_ref().err()).all(Error::is_transient));
     assert_eq!(pool.held_bytes(), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_names_its_metric_does_not_queue_behind_those_that_name_nothing() {
+    let ((pool, _), started) = (node(), Instant::now());
+    let wide = (0..60).map(async |_| task_for(&KeySet::all(), &pool.guest(), 3000, 10).await);
+    let named = async {
+        sleep(Duration::from_secs(3)).await;
+        task(&pool.guest(), 300, 1, 0).await.map(|()| started.elapsed())
+    };
+    let (_, waited) = tokio::join!(join_all(wide), named);
+    assert!(waited.unwrap() < Duration::from_secs(6));
 }
 
 #[tokio::test(start_paused = true)]

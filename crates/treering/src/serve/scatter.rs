@@ -89,7 +89,7 @@ impl Scatter {
         };
         let mut restarts = 0;
         loop {
-            let result = query.run_task(attempt).await;
+            let result = query.run_task(&assignment.keys, attempt).await;
             let stale = matches!(result, Err(Error::Stale(_)));
             if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
                 return result;
