@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Headroom, MemoryPool};
+use treering_core::{Headroom, MemoryPool, WriteWait};
 
 /// The kinds of work that a node takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,6 +40,8 @@ pub struct Config {
     pub memory_bytes: u64,
     /// As this runs out, compactions wait, tables flush early, and then writes are refused.
     pub headroom: Headroom,
+    /// Told how long parts wait for a core.
+    pub write_wait: WriteWait,
     /// Other nodes' reads of unflushed records count against this.
     pub query_memory: Arc<MemoryPool>,
     /// How many compactions this node computes at once.
@@ -65,6 +67,7 @@ impl Config {
             flush_interval: Duration::from_secs(120),
             memory_bytes: 2 << 30,
             headroom: Headroom::default(),
+            write_wait: WriteWait::default(),
             query_memory: MemoryPool::new(u64::MAX),
             compactions: 2,
             delete_after: Duration::from_secs(150),

@@ -30,6 +30,7 @@ mod time;
 pub mod varint;
 pub mod wire;
 mod write;
+mod write_wait;
 
 pub use cache::{Cache, Disk, Weigh};
 pub use error::{Error, Result};
@@ -46,3 +47,4 @@ pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table}
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp};
 pub use write::{Batch, Reason, Refusal, Refusals, Sink};
+pub use write_wait::WriteWait;

@@ -38,6 +38,8 @@ use crate::{
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
 const MAX_FLUSHES_BEHIND: f64 = 3.0;
+/// A flush that is still running halfway to the next needs the cores more than queries do.
+const FLUSHES_BEHIND_WHEN_LATE: f64 = 1.5;
 
 pub(crate) struct Database {
     cx: Arc<Context>,
@@ -177,7 +179,11 @@ impl Database {
     ) -> Result<Outcome> {
         let index = signal as usize;
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
-        if unflushed as f64 >= (MAX_FLUSHES_BEHIND + modesty) * self.cx.config.flush_bytes as f64 {
+        let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
+        if flushes_behind > FLUSHES_BEHIND_WHEN_LATE {
+            self.cx.config.write_wait.report(Duration::MAX);
+        }
+        if flushes_behind >= MAX_FLUSHES_BEHIND + modesty {
             self.cx.count(|counters| counters.overload_refusals += 1);
             return Err(Error::Unavailable(format!(
                 "flushes of {} in database {} are behind",

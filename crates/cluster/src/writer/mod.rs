@@ -139,9 +139,10 @@ impl Writer {
         // A refused part's bytes are freed now, since no budget covers them.
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {
-            let is_fresh = writer.cx.now() < arrived_at + MAX_QUEUE_TIME;
+            let waited = writer.cx.now().saturating_sub(arrived_at);
+            writer.cx.config.write_wait.report(waited);
             let refusal = match admitted {
-                Ok((admitted, part)) if is_fresh => {
+                Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.modesty).await;
                 }
                 Ok(_) => Error::Unavailable("overloaded: a writer's cores are busy".into()),

@@ -123,6 +123,7 @@ impl Gateway {
             max_request_bytes: MAX_REQUEST_BYTES,
             memory_bytes: 1 << 30,
             headroom: Default::default(),
+            write_wait: Default::default(),
             tenant_records_per_sec: u64::MAX,
             otlp_suffixes: true,
             runtime: runtime.handle().clone(),

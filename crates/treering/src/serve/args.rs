@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_cluster::Roles;
-use treering_core::{Headroom, MemoryPool, QueryLimits};
+use treering_core::{Headroom, MemoryPool, QueryLimits, WriteWait};
 
 use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
@@ -145,6 +145,7 @@ pub struct Args {
 pub struct Budget {
     pub total: u64,
     pub headroom: Headroom,
+    pub write_wait: WriteWait,
     pub requests: u64,
     pub tables: u64,
     pub cache: u64,
@@ -179,6 +180,7 @@ impl Args {
             total,
             query_pool: MemoryPool::within(queries, headroom.clone()),
             headroom,
+            write_wait: WriteWait::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
             cache: caches - caches / RESULTS_SHARE,
@@ -213,6 +215,7 @@ impl Args {
             quiet_after: self.quiet_after,
             memory_bytes: budget.tables,
             headroom: budget.headroom.clone(),
+            write_wait: budget.write_wait.clone(),
             query_memory: budget.query_pool.clone(),
             // So that one table can fill while the last is being flushed.
             flush_bytes: defaults.flush_bytes.min(budget.tables / 4),

@@ -1,8 +1,9 @@
-//! The second tier of a node's cache: blocks on a local disk, which may be old, foreign or damaged.
+//! The second tier of a node's cache: blocks on a local disk, which may be old, foreign, damaged
+//! or stuck.
 //!
 //! An entry is used only if its checksum and its whole key match, and the key names the cluster.
 
-use std::{fs, path::Path};
+use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use async_trait::async_trait;
@@ -10,8 +11,12 @@ use bytes::Bytes;
 use foyer::{
     BlockEngineConfig, DeviceBuilder, FsDeviceBuilder, HybridCache, HybridCachePolicy, RecoverMode,
 };
+use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
-use tokio::runtime::Handle;
+use tokio::{
+    runtime::Handle,
+    time::{Instant, timeout},
+};
 use treering_core::Disk;
 
 /// The unit of eviction, and the limit on an entry. Each is one open file.
@@ -20,10 +25,14 @@ const MAX_REGIONS: u64 = 2048;
 const MIN_BYTES: u64 = 4 * REGION_BYTES;
 /// Blocks that wait to be written. Past this they are dropped: a read never waits for the disk.
 const QUEUE_BYTES: usize = 32 << 20;
+/// The bucket has every block too, so a disk that takes longer than this is passed over for a while.
+const MAX_READ_TIME: Duration = Duration::from_secs(1);
+const PASSED_OVER_FOR: Duration = Duration::from_secs(10);
 
 pub struct DiskCache {
     blocks: HybridCache<Vec<u8>, Bytes>,
     cluster: [u8; 16],
+    passed_over_until: Mutex<Instant>,
     _lock: fs::File,
 }
 
@@ -54,13 +63,34 @@ impl DiskCache {
             .with_recover_mode(RecoverMode::Quiet)
             .with_spawner(runtime.into())
             .build();
-        Ok(Self { blocks: blocks.await.with_context(unusable)?, cluster: [0; 16], _lock: lock })
+        let blocks = blocks.await.with_context(unusable)?;
+        Ok(Self {
+            blocks,
+            passed_over_until: Mutex::new(Instant::now()),
+            cluster: [0; 16],
+            _lock: lock,
+        })
     }
 
     /// Hides every other cluster's blocks. Only a hash of `secret` reaches the disk.
     pub fn of_cluster(self, secret: &[u8; 32]) -> Self {
         let digest = Sha256::new().chain_update("disk cache").chain_update(secret).finalize();
         Self { cluster: *digest.first_chunk().expect("a digest has 32 bytes"), ..self }
+    }
+
+    async fn read(&self, key: u128) -> (&'static str, Option<Bytes>) {
+        if Instant::now() < *self.passed_over_until.lock() {
+            return ("slow", None);
+        }
+        match timeout(MAX_READ_TIME, self.blocks.get(&self.key(key))).await {
+            Ok(Ok(Some(entry))) => ("hit", Some(entry.value().clone())),
+            Ok(Ok(None)) => ("miss", None),
+            Ok(Err(_)) => ("error", None),
+            Err(_) => {
+                *self.passed_over_until.lock() = Instant::now() + PASSED_OVER_FOR;
+                ("slow", None)
+            }
+        }
     }
 
     fn key(&self, block: u128) -> Vec<u8> {
@@ -71,14 +101,9 @@ impl DiskCache {
 #[async_trait]
 impl Disk for DiskCache {
     async fn get(&self, key: u128) -> Option<Bytes> {
-        let found = self.blocks.get(&self.key(key)).await;
-        let outcome = match found {
-            Ok(Some(_)) => "hit",
-            Ok(None) => "miss",
-            Err(_) => "error",
-        };
+        let (outcome, block) = self.read(key).await;
         metrics::counter!("treering_disk_cache_reads_total", "outcome" => outcome).increment(1);
-        Some(found.ok()??.value().clone())
+        block
     }
 
     fn put(&self, key: u128, block: &[u8]) {
@@ -96,6 +121,7 @@ impl Disk for DiskCache {
 mod tests {
     use std::os::unix::fs::FileExt;
 
+    use futures::FutureExt;
     use rand::{Rng, SeedableRng, rngs::StdRng};
 
     use super::*;
@@ -157,6 +183,25 @@ mod tests {
             found += hits(dir.path(), 1).await;
         }
         assert!(0 < found && found < 20 * BLOCKS, "{found}");
+    }
+
+    #[tokio::test]
+    async fn a_stuck_disk_delays_one_read_and_is_used_again_once_it_answers() {
+        let dir = tempfile::tempdir().unwrap();
+        fill(dir.path()).await;
+        let mut builder = tokio::runtime::Builder::new_multi_thread();
+        let disk = builder.worker_threads(1).max_blocking_threads(1).enable_all().build().unwrap();
+        let cache = DiskCache::open(dir.path(), MIN_BYTES, disk.handle().clone());
+        let cache = cache.await.unwrap().of_cluster(&[1; 32]);
+        let (unstick, stuck) = std::sync::mpsc::channel::<()>();
+        disk.spawn_blocking(move || stuck.recv());
+
+        assert_eq!(cache.get(1).await, None);
+        assert_eq!(cache.get(2).now_or_never(), Some(None));
+        drop(unstick);
+        tokio::time::sleep(PASSED_OVER_FOR).await;
+        assert_eq!(cache.get(2).await.unwrap(), block(2));
+        disk.shutdown_background();
     }
 
     #[tokio::test]

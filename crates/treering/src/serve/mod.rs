@@ -5,6 +5,7 @@ mod admin;
 mod args;
 mod caches;
 mod disk_cache;
+mod governor;
 mod listener;
 mod memory;
 mod page;
@@ -71,6 +72,9 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
     let caches = Caches::new(&budget);
     let env = environment(args, threads, caches.files.clone(), peers.clone())?;
     memory::watch(&budget, env.cache.clone(), threads)?;
+    threads
+        .control
+        .spawn(governor::govern(budget.write_wait.clone(), threads.queries.handle().clone()));
     let disk = args.disk.open(threads.queries.handle()).await?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.
@@ -150,6 +154,7 @@ fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node) ->
         max_request_bytes: args.max_request_size.0 as usize,
         memory_bytes: budget.requests as usize,
         headroom: budget.headroom.clone(),
+        write_wait: budget.write_wait.clone(),
         tenant_records_per_sec: args.tenant_rate,
         otlp_suffixes: args.otlp_suffixes,
         runtime: threads.gateway.handle().clone(),

@@ -15,7 +15,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The metrics that are recorded where their events happen, with their help.
 #[rustfmt::skip]
-const RECORDED_ELSEWHERE: [(&str, &str); 17] = [
+const RECORDED_ELSEWHERE: [(&str, &str); 18] = [
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
@@ -28,6 +28,7 @@ const RECORDED_ELSEWHERE: [(&str, &str); 17] = [
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
+    ("treering_query_slowdown", "From 1 to 8: while writes wait for cores, each query thread may use one core divided by this."),
     ("treering_memory_allocated_bytes", "Memory in use on the heap. Resident memory also has free pages that are kept for reuse."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),
     ("treering_cache_bytes", "Memory that caches files."),

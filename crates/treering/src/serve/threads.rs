@@ -3,6 +3,7 @@
 
 use std::io;
 
+use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub struct Threads {
@@ -16,6 +17,7 @@ pub struct Threads {
     pub gateway: Runtime,
     /// Flushes and compactions. Level with the gateway, since writes stop if these fall behind.
     pub background: Runtime,
+    /// Also level with the gateway. The governor slows them while writes wait.
     pub queries: Runtime,
 }
 
@@ -27,7 +29,7 @@ impl Threads {
             tables: runtime("tables", cores, 1)?,
             gateway: runtime("gateway", cores, 2)?,
             background: runtime("background", cores.max(2), 2)?,
-            queries: runtime("queries", cores.max(2), 5)?,
+            queries: runtime("queries", cores.max(2), 2)?,
         })
     }
 
@@ -48,13 +50,32 @@ impl Threads {
 }
 
 fn runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
+    // Not added to each thread's own, which it inherits from whichever thread started it.
+    let niceness = getpriority_process(None)? + niceness;
     Builder::new_multi_thread()
         .thread_name(name)
         .worker_threads(threads)
         // Only on Linux is niceness a thread's own. Failing to yield the core is harmless.
         .on_thread_start(move || {
-            _ = cfg!(target_os = "linux").then(|| rustix::process::nice(niceness))
+            _ = cfg!(target_os = "linux").then(|| setpriority_process(None, niceness))
         })
         .enable_all()
         .build()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queries_and_their_disk_reads_compete_with_other_programs_as_writes_do() {
+        let threads = Threads::start(2).unwrap();
+        let niceness = || getpriority_process(None).unwrap();
+        let of_writes = threads.gateway.spawn(async move { niceness() });
+        let of_queries = threads.queries.spawn(async move {
+            [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()]
+        });
+        let of_writes = threads.sockets.block_on(of_writes).unwrap();
+        assert_eq!(threads.sockets.block_on(of_queries).unwrap(), [of_writes; 2]);
+    }
 }
