@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ValueEnum;
+use futures::future::join_all;
 use rand::prelude::*;
 use serde_json::json;
 use tokio::time::{Instant, sleep};
@@ -29,6 +30,8 @@ pub enum Scenario {
     Cutovers,
     /// The link between two nodes is cut, or nobody can call one of them. Clients must soon stop noticing
     CutLinks,
+    /// From two nodes to all of them get SIGTERM at once, and a fault meets most of these handoffs
+    Exodus,
     /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
     Upgrade,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
@@ -57,6 +60,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
             tokio::try_join!(mixed(run, nemesis, end, 5), mixed(run, second, end, 25)).map(|_| ())
         }
         Scenario::CutLinks => cut_links(nemesis, end).await,
+        Scenario::Exodus => exodus(run, nemesis, end).await,
         Scenario::Zombie => zombie(nemesis, end).await,
         Scenario::LateRecords => late_records(nemesis, end).await,
         Scenario::LongAbsence => long_absence(nemesis, end).await,
@@ -136,6 +140,33 @@ async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
         let (start_us, at_coordinator) = (history.now_us(), nemesis.random.random_ratio(1, 3));
         nemesis.strike(Strike { fault, moment: Moment::Any, at_coordinator, duration }).await?;
         history.record(start_us, None, Event::Trial(trial));
+    }
+    Ok(())
+}
+
+async fn exodus(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let history = &cluster.client.history;
+    while Instant::now() < end {
+        sleep(seconds(15)).await;
+        let count = nemesis.random.random_range(2..=cluster.nodes().len());
+        let leavers = cluster.nodes().choose_multiple(&mut nemesis.random, count);
+        let (start_us, text) = (history.now_us(), format!("SIGTERM of {leavers:?}"));
+        let leaving = async {
+            join_all(leavers.iter().map(|node| cluster.terminate(*node))).await;
+            history.record(start_us, None, Event::Fault(text));
+        };
+        let striking = async {
+            if nemesis.random.random_ratio(1, 3) {
+                return Ok(());
+            }
+            sleep(Duration::from_millis(nemesis.random.random_range(0..2000))).await;
+            let fault = deal(&mut faults, &run.faults, &mut nemesis.random);
+            let (moment, at_coordinator) = (Moment::Any, false);
+            nemesis.strike(Strike { fault, moment, at_coordinator, duration: seconds(6) }).await
+        };
+        tokio::join!(leaving, striking).1?;
+        cluster.nodes().try_for_each(|node| nemesis.start(node))?;
     }
     Ok(())
 }
