@@ -91,10 +91,11 @@ async fn loki_push(
     };
     let (format, encodings) = match media_type(&headers).as_str() {
         JSON => (Format::LokiJson, vec![outer]),
-        "" | PROTOBUF | "application/protobuf" | "application/octet-stream" => {
-            (Format::LokiProtobuf, vec![outer, Encoding::Snappy])
+        // What curl and `fetch` call JSON unless they are told.
+        "application/x-www-form-urlencoded" | "text/plain" => {
+            return unsupported(&headers, header::CONTENT_TYPE);
         }
-        _ => return unsupported(&headers, header::CONTENT_TYPE),
+        _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
     plain_reply(receive(ingest, tenant, Signal::Logs, format, encodings, body).await)
 }

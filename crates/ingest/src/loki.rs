@@ -119,8 +119,9 @@ struct Push<'a> {
 struct Stream<'a> {
     #[serde(borrow, default)]
     stream: Pairs<'a>,
-    #[serde(borrow)]
-    values: Box<[Entry<'a>]>,
+    /// Go writes an empty list as null. Only its absence is an error, since that may be a misspelling.
+    #[serde(borrow, deserialize_with = "Option::deserialize")]
+    values: Option<Box<[Option<Entry<'a>>]>>,
 }
 
 #[derive(Deserialize)]
@@ -229,7 +230,7 @@ pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded>
         labels.clear();
         stream.0.iter().for_each(|(name, value)| push_metadata(&mut labels, &name.0, &value.0));
         start_stream(&mut lines, &mut labels);
-        for Entry(time, line, metadata) in values {
+        for Entry(time, line, metadata) in values.into_iter().flatten().flatten() {
             let nanos = match time {
                 Ok(nanos) => nanos,
                 Err(time) => {

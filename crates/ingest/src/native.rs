@@ -8,6 +8,63 @@ pub(crate) const SCHEMAS: RangeInclusive<i32> = -4..=8;
 /// Past the index of any bucket of finite numbers, at the finest schema.
 const MAX_BUCKET_INDEX: i64 = 1 << 19;
 
+/// Prometheus reserves the schemas up to this one, and receives them as its own finest.
+const FINEST_RESERVED_SCHEMA: i32 = 52;
+
+/// Brings a histogram that is finer than any stored one down to the finest, if it is sound.
+pub(crate) fn coarsen(histogram: &mut Histogram) {
+    let Histogram {
+        schema,
+        positive_spans,
+        positive_buckets,
+        negative_spans,
+        negative_buckets,
+        ..
+    } = histogram;
+    let any_index = i32::MIN.into()..=i32::MAX.into();
+    let sides = [(positive_spans, positive_buckets), (negative_spans, negative_buckets)];
+    if !(SCHEMAS.end() + 1..=FINEST_RESERVED_SCHEMA).contains(schema)
+        || sides.iter().any(|(spans, counts)| validate_side(spans, counts, &any_index).is_err())
+    {
+        return;
+    }
+    for (spans, counts) in sides {
+        let indexes = spans.iter().scan(0, |next, span| {
+            let first = *next + i64::from(span.offset);
+            *next = first + i64::from(span.length);
+            Some(first..*next)
+        });
+        let buckets = indexes.flatten().zip(counts.iter().copied());
+        (*spans, *counts) = merge_buckets(buckets, (*schema - SCHEMAS.end()) as u32);
+    }
+    *schema = *SCHEMAS.end();
+}
+
+/// Merges buckets, given by rising index, in pairs `halvings` times, and leaves out the empty ones.
+pub(crate) fn merge_buckets(
+    buckets: impl Iterator<Item = (i64, f64)>,
+    halvings: u32,
+) -> (Vec<Span>, Vec<f64>) {
+    let (mut spans, mut counts) = (Vec::<Span>::new(), Vec::new());
+    let mut next = 0;
+    for (index, count) in buckets.filter(|(_, count)| *count != 0.0) {
+        let index = ((index - 1) >> halvings) + 1;
+        match (spans.last_mut(), counts.last_mut()) {
+            (_, Some(last)) if index < next => *last += count,
+            (Some(span), _) if index == next => {
+                span.length += 1;
+                counts.push(count);
+            }
+            _ => {
+                spans.push(Span { offset: (index - next) as i32, length: 1 });
+                counts.push(count);
+            }
+        }
+        next = index + 1;
+    }
+    (spans, counts)
+}
+
 /// Returns the end of a sentence that starts "a native histogram".
 pub(crate) fn validate(histogram: &Histogram) -> Result<(), String> {
     let Histogram { schema, custom_values: bounds, .. } = histogram;

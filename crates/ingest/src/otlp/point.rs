@@ -14,7 +14,7 @@ use super::value::{push_attribute, push_id, timestamp};
 use crate::{
     decoded::excerpt,
     label_set::{Clash, LabelSet},
-    native::SCHEMAS,
+    native::{SCHEMAS, merge_buckets},
     samples::{Refused, Samples},
 };
 
@@ -317,26 +317,9 @@ fn exponential(point: &Fields<'_>, delta: bool, stale: bool) -> Result<Result<Hi
     }))
 }
 
-/// One side's buckets, merged in pairs `halvings` times, without the empty ones.
 fn buckets(side: Fields<'_>, halvings: u32) -> Result<(Vec<Span>, Vec<f64>)> {
-    let (mut spans, mut counts) = (Vec::<Span>::new(), Vec::new());
-    let mut next = 0;
-    let first = i64::from(unzigzag(side.number(1)?) as i32);
-    for (position, count) in (first..).zip(side.varints(2)?).filter(|(_, count)| *count > 0) {
-        // OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
-        let index = (position >> halvings) + 1;
-        match (spans.last_mut(), counts.last_mut()) {
-            (_, Some(last)) if index < next => *last += count as f64,
-            (Some(span), _) if index == next => {
-                span.length += 1;
-                counts.push(count as f64);
-            }
-            _ => {
-                spans.push(Span { offset: (index - next) as i32, length: 1 });
-                counts.push(count as f64);
-            }
-        }
-        next = index + 1;
-    }
-    Ok((spans, counts))
+    // OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
+    let first = i64::from(unzigzag(side.number(1)?) as i32) + 1;
+    let counts = side.varints(2)?.into_iter().map(|count| count as f64);
+    Ok(merge_buckets((first..).zip(counts), halvings))
 }

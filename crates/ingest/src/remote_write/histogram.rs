@@ -7,7 +7,7 @@ use treering_core::{
 };
 use treering_metrics::{CounterResetHint, Histogram, Span};
 
-use crate::samples::Samples;
+use crate::{native, samples::Samples};
 
 pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
     let message = Fields(message);
@@ -33,6 +33,7 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
     histogram.negative_buckets = buckets(&message, 9, 10)?;
     histogram.positive_buckets = buckets(&message, 12, 13)?;
     histogram.custom_values = message.fixed64s(16)?.into_iter().map(f64::from_bits).collect();
+    native::coarsen(&mut histogram);
     samples.histogram(millis, &histogram)
 }
 

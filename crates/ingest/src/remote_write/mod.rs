@@ -75,6 +75,10 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let symbols = Fields(body).repeated(4).collect::<Result<Vec<_>, _>>()?;
     let mut samples = Samples::new(context);
     let count = Fields(body).repeated(5).take(MAX_RESERVED_SERIES).count();
+    if count == 0 && Fields(body).repeated(1).next().is_some() {
+        let cause = "the body is remote write 1.0, but Content-Type says 2.0";
+        return Err(Error::Invalid(cause.into()));
+    }
     samples.reserve(count, count * TYPICAL_LABEL_BYTES);
     let (mut packer, mut exemplar_packer) = (Packer::new(body), Packer::new(body));
     let mut described = (String::new(), &[][..]);

@@ -1,11 +1,12 @@
 //! What remote write 1.0 and 2.0 store and refuse.
 
 use prost::Message;
+use reqwest::blocking::RequestBuilder;
 use serde_json::json;
 
 use crate::{
     harness::{Cluster, HTTP, get_json, now_millis, only_value, promql},
-    senders::{Sample, deliver, remote_write, series, snappy},
+    senders::{Sample, WriteRequest, deliver, remote_write, series, snappy},
 };
 
 pub const STALE: f64 = f64::from_bits(0x7ff0_0000_0000_0002);
@@ -78,6 +79,8 @@ pub struct Histogram {
     pub count: u64,
     #[prost(double, tag = "3")]
     pub sum: f64,
+    #[prost(sint32, tag = "4")]
+    pub schema: i32,
     #[prost(message, optional, tag = "11")]
     pub span: Option<Span>,
     #[prost(sint64, repeated, tag = "12")]
@@ -133,6 +136,7 @@ fn version_two_stores_histograms_exemplars_and_metadata_and_counts_a_resend_as_w
                 histogram: Some(Histogram {
                     count: 5,
                     sum: 2.5,
+                    schema: 0,
                     span,
                     deltas: vec![3, -1],
                     millis,
@@ -166,6 +170,39 @@ fn version_two_stores_histograms_exemplars_and_metadata_and_counts_a_resend_as_w
     assert_eq!((exemplars.len(), &exemplars[0]["labels"]), (1, &json!({"trace_id": "abc"})));
 }
 
+fn post_as_version_two(url: &str, request: &impl Message) -> RequestBuilder {
+    HTTP.post(format!("{url}/api/v1/write"))
+        .header("content-type", "application/x-protobuf;proto=io.prometheus.write.v2.Request")
+        .body(snappy(&request.encode_to_vec()))
+}
+
+#[test]
+fn a_finer_schema_is_merged_down_and_a_body_of_the_other_version_is_refused() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    // Buckets 0 to 3 hold 1, 2, 3 and 4. At half the resolution, 1 and 2 are one.
+    let span = Some(Span { offset: 0, length: 4 });
+    let histogram = Histogram { count: 10, sum: 10.0, schema: 9, span, deltas: vec![1; 4], millis };
+    let request = Request {
+        symbols: ["", "__name__", "fine"].map(String::from).into(),
+        series: vec![Series {
+            labels: vec![1, 2],
+            histogram: Some(histogram),
+            ..Series::default()
+        }],
+    };
+    assert_eq!(deliver(post_as_version_two(url, &request)), (204, String::new()));
+    let buckets = &promql(url, "fine", millis)[0]["histogram"][1]["buckets"];
+    assert_eq!(
+        [&buckets[0][2], &buckets[0][3], &buckets[1][3], &buckets[2][3]],
+        ["1", "1", "5", "4"]
+    );
+
+    let first = WriteRequest { series: vec![series(&[("__name__", "m")], &[(millis, 1.0)])] };
+    let (status, text) = deliver(post_as_version_two(url, &first));
+    assert!(status == 400 && text.contains("remote write 1.0"), "{text}");
+}
+
 #[test]
 fn a_refused_histogram_is_not_taken_off_the_samples_written() {
     let cluster = Cluster::start(1, &[]);
@@ -181,10 +218,7 @@ fn a_refused_histogram_is_not_taken_off_the_samples_written() {
         symbols: ["", "__name__", "hits_total", "wait"].map(String::from).into(),
         series: vec![histogram(1000), float, histogram(millis)],
     };
-    let post = HTTP.post(format!("{}/api/v1/write", cluster.url(0)));
-    let post =
-        post.header("content-type", "application/x-protobuf;proto=io.prometheus.write.v2.Request");
-    let response = post.body(snappy(&request.encode_to_vec())).send().unwrap();
+    let response = post_as_version_two(cluster.url(0), &request).send().unwrap();
     let written = |kind| &response.headers()[format!("x-prometheus-remote-write-{kind}-written")];
     assert_eq!(response.status(), 400);
     assert_eq!([written("samples"), written("histograms")], ["1", "1"]);

@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, HTTP, counter, eventually, get_json, now_millis, only_value},
-    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, snappy, span},
 };
 
 const DAY_MILLIS: i64 = 86_400_000;
@@ -213,4 +213,21 @@ fn new_series_take_little_of_the_log() {
     assert!(reply.status().is_success());
     let logged = || Some(counter(url, "treering_log_bytes_total")).filter(|&bytes| bytes > 0);
     assert!(eventually("the log's bytes are counted", logged) < 40 * 1000);
+}
+
+#[test]
+fn a_push_may_have_nulls_and_any_name_for_protobuf_as_in_loki() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let streams = json!([
+        {"stream": {"app": "idle"}, "values": null},
+        {"stream": {"app": "busy"}, "values": [null, [nanos(now_millis() - 1000), "kept"]]},
+    ]);
+    assert_eq!(deliver(loki_push(url, streams)), (204, String::new()));
+    assert_eq!(count_lines(url, r#"{app="busy"}"#), 1.0);
+    let (status, text) = deliver(loki_push(url, json!([{"stream": {"app": "a"}, "entries": []}])));
+    assert!(status == 400 && text.contains("`values`"), "{text}");
+
+    let post = HTTP.post(format!("{url}/loki/api/v1/push")).body(snappy(&[]));
+    assert_eq!(deliver(post.header("content-type", "application/vnd.google.protobuf")).0, 204);
 }
