@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use object_store::ObjectStore;
+use object_store::{ObjectStore, UpdateVersion};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Error, Result, Timestamp};
 
 use crate::{
     Epoch, Map, Scaling,
-    bucket::{Bucket, Object, Swap},
+    bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
     coordinator::{boundaries, check_ranges},
     layout,
     map::Secret,
@@ -56,7 +56,7 @@ pub(crate) async fn load_map(bucket: &Bucket, random: &mut StdRng) -> Result<Obj
         };
         // It would give that epoch's number to another, whose keys and times differ.
         if newest_epoch > Map::decode(&object.bytes)?.epochs.last().map(|last| last.id.into()) {
-            return Err(layout::damaged_map("it is older than the databases"));
+            return Err(layout::outdated_map());
         }
         return Ok(object);
     }
@@ -104,33 +104,38 @@ pub(crate) fn empty_map(nonce: u64, secret: [u8; 32]) -> Map {
     }
 }
 
-/// Shows that the store refuses both kinds of conflicting write, and returns its time.
+/// Shows that of two conflicting writes of either kind the store takes one, and returns its time.
 pub(crate) async fn prove_conditions(bucket: &Bucket, random: &mut StdRng) -> Result<Timestamp> {
     let path = layout::probe(random.random());
-    let body = |step: u8| Bytes::from(vec![step]).into();
-    let ignores = |header: &str| {
+    let unfit = |fault: &str| {
         Error::Invalid(format!(
-            "the object store does not honour {header} on PUT, without which acknowledged data \
-             could be overwritten: use a store with conditional writes (S3, GCS, Azure, R2 or a \
-             recent MinIO), and no proxy that drops the header"
+            "the object store {fault}: use a store with conditional writes (S3, GCS, Azure, R2, or \
+             a recent MinIO or SeaweedFS), and no proxy that drops or changes headers"
         ))
     };
-    let proof = async {
-        let Swap::Done(first) = bucket.swap(&path, None, body(1)).await? else {
-            return Err(ignores("If-None-Match"));
+    // At once, since a store that checks first and writes later passes any test in sequence.
+    let race = async |expected: Option<UpdateVersion>, header: &str| {
+        let write = |writer: &str| {
+            bucket.swap(&path, expected.as_ref(), Bytes::from([writer, header].concat()).into())
         };
-        let Swap::Lost(_) = bucket.swap(&path, None, body(2)).await? else {
-            return Err(ignores("If-None-Match"));
-        };
-        let Swap::Done(_) = bucket.swap(&path, Some(&first), body(3)).await? else {
-            return Err(ignores("If-Match"));
-        };
-        match bucket.swap(&path, Some(&first), body(4)).await? {
-            Swap::Lost(found) => Ok(found.modified),
-            Swap::Done(_) => Err(ignores("If-Match")),
+        match futures::try_join!(write("a"), write("b"))? {
+            (Swap::Done(own), Swap::Lost(read)) | (Swap::Lost(read), Swap::Done(own)) => {
+                // Maps and manifests are replaced by the version of a read as well as of a write.
+                let is_alike = is_same(&own, &read.version);
+                is_alike.then_some(read).ok_or_else(|| unfit("gives one object two ETags"))
+            }
+            _ => Err(unfit(&format!(
+                "does not honour {header} on PUT, or not for two at once, so acknowledged data \
+                 could be overwritten"
+            ))),
         }
     };
+    let proof = async {
+        let created = race(None, "If-None-Match").await?;
+        Ok(race(Some(created.version), "If-Match").await?.modified)
+    };
     let time = proof.await.map_err(|error| match error {
+        Error::Unavailable(cause) if cause == REFUSES_OWN_TAG => unfit(REFUSES_OWN_TAG),
         Error::Unavailable(cause) => Error::Unavailable(format!(
             "cannot make a conditional write to the bucket: check that it exists, the endpoint \
              and region, and that the credentials may get, put, list and delete ({cause})"

@@ -36,6 +36,8 @@ const IMMEDIATE_RETRIES: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 const WARN_AFTER_FAILURES: u32 = 8;
+/// As do servers that compare a quoted ETag with a bare one.
+pub(crate) const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
 
 pub(crate) struct Object {
     pub bytes: Bytes,
@@ -194,12 +196,14 @@ impl Bucket {
                 Err(error @ StoreError::Precondition { .. }) => error,
                 Err(error) => return Err(unavailable(error)),
             };
+            let is_mismatch = matches!(refusal, StoreError::Precondition { .. });
             match self.get_once(path, None).await? {
                 Some(found) if holds(&found.bytes, &body) => Ok(Swap::Done(found.version)),
                 Some(found) if !expected.is_some_and(|old| is_same(old, &found.version)) => {
                     Ok(Swap::Lost(found))
                 }
                 None if expected.is_some() => Err(Error::Stale(format!("object {path} is gone"))),
+                Some(_) if is_mismatch => Err(Error::Unavailable(REFUSES_OWN_TAG.into())),
                 // A 409 between two attempts in flight can leave the object as it was.
                 _ => Err(unavailable(refusal)),
             }
@@ -263,7 +267,7 @@ fn backoff(failures: u32) -> Duration {
 }
 
 /// Where versioning is suspended, S3 gives a version id with a read and none with a write.
-fn is_same(a: &UpdateVersion, b: &UpdateVersion) -> bool {
+pub(crate) fn is_same(a: &UpdateVersion, b: &UpdateVersion) -> bool {
     a.e_tag == b.e_tag && a.version.as_ref().zip(b.version.as_ref()).is_none_or(|(a, b)| a == b)
 }
 

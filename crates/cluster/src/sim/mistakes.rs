@@ -9,9 +9,10 @@ use super::{
     clients::Clients,
     cluster::{Cluster, DAY, seconds},
     simulate,
+    store::{Client, Faults},
     world::World,
 };
-use crate::{Config, Roles};
+use crate::{Config, Roles, init};
 
 #[test]
 fn one_nodes_flags_do_not_set_the_retention_or_the_horizon_but_most_nodes_do() {
@@ -134,4 +135,19 @@ fn an_epoch_with_one_hot_range_is_cut_anew_once() {
         assert!(map.epochs[1].firsts.iter().all(|first| first.0 < u64::MAX >> 10));
         cluster.audit(0).await;
     });
+}
+
+#[test]
+fn a_store_whose_conditions_work_only_in_part_is_refused_with_the_cause() {
+    let racy = Faults { checks_conditions_early: true, ..Faults::default() };
+    let strict = Faults { refuses_if_match: true, ..Faults::default() };
+    for (faults, cause) in [(racy, "not for two at once"), (strict, "refuses If-Match")] {
+        simulate(async {
+            let world = World::new(39, Config::new(""), 20..200);
+            *world.store.faults.lock() = faults;
+            let error = init(Client::new(&world, None, true), &[], [0; 32]).await.unwrap_err();
+            assert!(!error.is_transient() && error.to_string().contains(cause), "{error}");
+            assert!(world.store.objects.lock().is_empty());
+        });
+    }
 }

@@ -32,6 +32,9 @@ pub struct Faults {
     pub cut_off: BTreeSet<(usize, bool)>,
     pub clock_skew_nanos: i64,
     pub ignores_conditions: bool,
+    /// That an object is absent is checked when a write is sent, and not again when it lands.
+    pub checks_conditions_early: bool,
+    pub refuses_if_match: bool,
     /// Added to every read of a slot, as on a slow link.
     pub slot_transfer: Duration,
     /// Told of the next node to write or delete a path that holds the text.
@@ -91,6 +94,9 @@ impl Store {
         let (name, source) = (path.to_string(), "the condition does not hold".into());
         match mode {
             _ if faults.ignores_conditions => {}
+            PutMode::Update(_) if faults.refuses_if_match => {
+                return Err(Error::Precondition { path: name, source });
+            }
             PutMode::Create if current.is_some() => {
                 return Err(Error::AlreadyExists { path: name, source });
             }
@@ -227,8 +233,12 @@ impl ObjectStore for Client {
         &self,
         path: &Path,
         body: PutPayload,
-        options: PutOptions,
+        mut options: PutOptions,
     ) -> Result<PutResult> {
+        let store = &self.world.store;
+        if store.faults.lock().checks_conditions_early && !store.objects.lock().contains_key(path) {
+            options.mode = PutMode::Overwrite;
+        }
         self.world.store.traffic.lock().puts += 1;
         let at = path.clone();
         self.request(Some(path), |world| world.store.put(world, at, body.into(), options.mode))
