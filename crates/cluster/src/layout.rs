@@ -27,6 +27,10 @@ pub(crate) fn damaged_map(cause: impl Display) -> Error {
     Error::Corrupt(format!("{cause}; {cure}")).in_object(map())
 }
 
+pub(crate) fn outdated_map() -> Error {
+    damaged_map("it is older than the databases")
+}
+
 /// Holds what can stand in for a lost map.
 pub(crate) fn spares() -> Path {
     Path::from("spare")

@@ -14,6 +14,7 @@ mod bucket;
 mod config;
 mod context;
 mod coordinator;
+mod damage;
 mod database;
 mod env;
 mod fsck;

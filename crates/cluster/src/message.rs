@@ -52,6 +52,8 @@ pub(crate) enum Request {
     Witness { probe: u64 },
     /// From a successor that is still loading: go on holding the manifest still. Gives `()`.
     Hold(Target),
+    /// To the coordinator: this epoch has a damaged database. Gives `()`.
+    EndEpoch(u32),
 }
 
 /// A database under one lease.

@@ -325,6 +325,7 @@ impl Parts {
             }
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),
+            Request::EndEpoch(epoch) => reply(self.coordinator.note_damage(epoch)),
             Request::Wake(database) => {
                 self.membership.add_to_next_heartbeat(database);
                 reply(Ok(()))

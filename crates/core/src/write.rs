@@ -53,6 +53,8 @@ pub enum Reason {
     Conflict,
     SeriesLimit,
     Unsupported,
+    /// Given only by gateways, since versions up to 0.2.0 cannot read it.
+    Damaged,
 }
 
 impl Reason {
@@ -66,6 +68,7 @@ impl Reason {
             Self::Conflict => "conflict",
             Self::SeriesLimit => "series_limit",
             Self::Unsupported => "unsupported",
+            Self::Damaged => "damaged",
         }
     }
 }

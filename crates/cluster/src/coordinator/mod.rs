@@ -75,6 +75,10 @@ impl Coordinator {
         self.with_roster(|roster| roster.scale = Some(request))
     }
 
+    pub fn note_damage(&self, epoch: u32) -> Result<()> {
+        self.with_roster(|roster| roster.damaged_epoch = roster.damaged_epoch.max(Some(epoch)))
+    }
+
     fn with_roster<R>(&self, action: impl FnOnce(&mut Roster) -> R) -> Result<R> {
         let deposed = || Error::Stale("this node is not the coordinator".into());
         self.roster.lock().as_mut().map(action).ok_or_else(deposed)

@@ -35,13 +35,15 @@ pub(super) struct Roster {
     suspect: Option<MemberId>,
     pub wake: BTreeSet<DatabaseId>,
     pub scale: Option<ScaleRequest>,
+    /// The newest in which a member has met a damaged database.
+    pub damaged_epoch: Option<u32>,
 }
 
 impl Roster {
     pub fn new(now: Duration, suspect: Option<MemberId>) -> Self {
         let (peers, wake, timers_started_at) =
             (BTreeMap::new(), BTreeSet::new(), now + RESTART_GRACE);
-        Self { peers, timers_started_at, suspect, wake, scale: None }
+        Self { peers, timers_started_at, suspect, wake, scale: None, damaged_epoch: None }
     }
 
     pub fn restart_timers(&mut self, now: Duration) {

@@ -69,6 +69,7 @@ impl Scaler {
         let is_old = last.start.plus_nanos(nanos(RENEW_AFTER)) <= map.time;
         let is_worn = is_old && newest_reports(map, roster).any(|report| report.is_bloated);
         let has_begun = last.start <= map.time;
+        let is_damaged = has_begun && roster.damaged_epoch == Some(last.id);
         // Writers that join one by one must not get an epoch each.
         let has_grown = writers > ranges && (has_begun || writers * 2 >= ranges * 3);
         let has_shrunk = (1..ranges).contains(&writers) && has_begun;
@@ -77,7 +78,7 @@ impl Scaler {
             || writers == ranges && held_for >= SETTLE_DOWN && is_lopsided(map, roster, usual_load);
         (map.scaling == Scaling::Automatic && is_due)
             .then_some(writers)
-            .or(is_worn.then_some(ranges))
+            .or((is_worn || is_damaged).then_some(ranges))
     }
 }
 

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::time::{sleep, timeout};
 use treering_core::{FileMeta, Result, Signal};
 
-use super::{Database, State, manifest::Position};
+use super::{Database, State, TableState, manifest::Position};
 
 const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(2);
@@ -72,7 +72,8 @@ impl Database {
         let applied_below = self.applied_below.lock();
         self.tables[index].freeze();
         self.state.update(|state| {
-            let mut caught_up = state.tables.each_ref().map(|table| table.unflushed_bytes() == 0);
+            let is_flushed = |table: &TableState| table.unflushed_bytes() == 0 && !table.is_damaged;
+            let mut caught_up = state.tables.each_ref().map(is_flushed);
             caught_up[index] = true;
             let table = &mut state.tables[index];
             (table.frozen_bytes, table.flush_at) = (table.applied_bytes, None);

@@ -2,6 +2,7 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod closed;
 mod compaction;
 mod flush;
 mod log;
@@ -92,6 +93,8 @@ struct TableState {
     resident_bytes: u64,
     /// The version of the file list for which no compaction was due, in the closed phase.
     settled_version: Option<u64>,
+    /// Its files cannot be loaded, so its records stay in the log, and its replay point stays too.
+    is_damaged: bool,
 }
 
 impl TableState {
@@ -128,7 +131,8 @@ impl Database {
             let applied_bytes = tables[signal as usize].bytes;
             // At once, or a run of crashes would make each replay longer than the last.
             let flush_at = (applied_bytes > 0).then_some(Duration::ZERO);
-            TableState { applied_bytes, flush_at, last_write: cx.now(), ..Default::default() }
+            let (last_write, is_damaged) = (cx.now(), tables[signal as usize].damage.is_some());
+            TableState { applied_bytes, flush_at, last_write, is_damaged, ..Default::default() }
         };
         let state = State {
             manifest: stored.manifest.clone(),
@@ -163,6 +167,10 @@ impl Database {
         database.start_log();
         database.spawn(Lane::Background, database.clone().keep_sweeping());
         for signal in Signal::ALL {
+            if database.state.read(|state| state.tables[signal as usize].is_damaged) {
+                database.spawn(Lane::Background, database.clone().await_repair(signal));
+                continue;
+            }
             database.spawn(Lane::Background, database.clone().keep_flushing(signal));
             database.spawn(Lane::Background, database.clone().keep_compacting(signal));
         }

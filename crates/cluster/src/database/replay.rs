@@ -8,6 +8,7 @@ use tokio::sync::mpsc::{Sender, UnboundedReceiver, UnboundedSender};
 use treering_core::{DatabaseId, Error, Replay, Result, Table};
 
 use super::{
+    closed::Closed,
     log::{MAX_SLOTS_IN_FLIGHT, weight},
     manifest::{LogEntry, Manifest, Position},
     slot::{self, Fetcher, Records},
@@ -39,6 +40,15 @@ pub(super) struct Replayed {
     pub bytes: u64,
     pub loaded_at: Duration,
     pub done_at: Duration,
+    /// Why its files cannot be loaded. Nothing has then been replayed.
+    pub damage: Option<Error>,
+}
+
+impl Replayed {
+    pub fn closed(damage: Error, now: Duration) -> Self {
+        let table = Arc::new(Closed(damage.clone()));
+        Self { table, bytes: 0, loaded_at: now, done_at: now, damage: Some(damage) }
+    }
 }
 
 /// Loads one signal's table, says so by dropping `loading`, and applies its sections in log order.
@@ -47,7 +57,13 @@ pub(super) async fn fill(
     (table, loading): (impl Future<Output = Result<Arc<dyn Table>>>, Sender<()>),
     mut sections: UnboundedReceiver<Section>,
 ) -> Result<Replayed> {
-    let (table, loaded_at, mut bytes) = (table.await?, cx.now(), 0);
+    let table = match table.await {
+        Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
+            return Ok(Replayed::closed(error, cx.now()));
+        }
+        loaded => loaded?,
+    };
+    let (loaded_at, mut bytes) = (cx.now(), 0);
     drop(loading);
     let mut turn_began = loaded_at;
     let prepare = |section| {
@@ -67,7 +83,7 @@ pub(super) async fn fill(
         }
     }
     drop(sections);
-    Ok(Replayed { table, bytes, loaded_at, done_at: cx.now() })
+    Ok(Replayed { table, bytes, loaded_at, done_at: cx.now(), damage: None })
 }
 
 /// Does the work on a section that needs no order, and counts its bytes.

@@ -21,6 +21,7 @@ use crate::{
     Lane, Token,
     bucket::{Bucket, Swap},
     context::Context,
+    damage::is_damage,
     layout,
     message::Target,
     safeguard::{self, Safeguard},
@@ -121,7 +122,14 @@ impl Recovered {
             let is_rolled_back = lacks_a_log(&cx.data, id, &stored.manifest).await?;
             if is_rolled_back { Err(rolled_back(id)) } else { Ok(()) }
         };
-        let (read, tables, ()) = futures::try_join!(read, try_join_all(tables), checked)?;
+        let (read, mut tables, ()) = futures::try_join!(read, try_join_all(tables), checked)?;
+        for replayed in &mut tables {
+            let Some(failure) = replayed.damage.take() else { continue };
+            match explain(cx, target, failure).await {
+                damage if is_damage(&damage) => *replayed = Replayed::closed(damage, cx.now()),
+                other => return Err(other),
+            }
+        }
 
         let since = |moment: Duration| moment.saturating_sub(began);
         let table = |table: &Replayed| (since(table.loaded_at), since(table.done_at), table.bytes);
@@ -224,7 +232,7 @@ pub(crate) async fn explain(cx: &Context, target: Target, error: Error) -> Error
         // Only a later owner could rightly have deleted anything that this one needs.
         Error::Corrupt(format!("database {} cannot be opened: {cause}", target.database))
     } else if token.0 > cx.view.refreshed().await.generation {
-        layout::damaged_map("it is older than the databases")
+        layout::outdated_map()
     } else {
         error
     }

@@ -20,13 +20,14 @@ use sampler::Sampler;
 use tally::Tally;
 use tokio::time::{Instant, sleep_until};
 use treering_core::{
-    Batch, DatabaseId, Error, Outcome, Refusals, Result, Signal, Tenant, Timestamp,
+    Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, Timestamp,
 };
 
 use crate::{
     Holding, Lease, Map,
     context::{Context, within},
     coordinator::HORIZON_STEP,
+    damage::{Sightings, is_damage},
     database::moved,
     membership::Membership,
     message::{PartHead, Sample, Target},
@@ -72,13 +73,21 @@ pub(crate) struct Gateway {
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
     brakes: Brakes,
+    damaged: Sightings,
 }
 
 impl Gateway {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
         let outbox = Outbox::start(cx.clone(), writer);
-        Self { outbox, cx, membership, sampler, brakes: Brakes::default() }
+        Self {
+            outbox,
+            cx,
+            membership,
+            sampler,
+            brakes: Brakes::default(),
+            damaged: Sightings::default(),
+        }
     }
 
     pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
@@ -260,6 +269,14 @@ impl Gateway {
                     }
                     tokio::time::sleep(OFFER_AGAIN_AFTER).await;
                     continue;
+                }
+                Err(error)
+                    if is_damage(&error) && self.damaged.note(&self.cx, database, signal) =>
+                {
+                    let refuse =
+                        |&row| refusals.add_row(Reason::Damaged, row, || error.to_string());
+                    rows.iter().for_each(refuse);
+                    return Ok(refusals);
                 }
                 Err(error) => return Err(error),
             };

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
-use treering_core::{Error, KeySet, Signal, TimeRange};
+use treering_core::{Error, KeySet, Signal, Sink, TimeRange, Timestamp};
 
 use super::{
     chaos::hurried,
@@ -29,6 +29,11 @@ impl Cluster {
         let answer = self.clients.query_any_node(all).await;
         let is_named = matches!(&answer, Err(Error::Corrupt(why)) if why.contains(path.as_ref()));
         assert!(is_named, "{answer:?}");
+    }
+
+    fn assert_only_queries_failed(&self) {
+        let violations = self.world.violations();
+        assert!(violations.iter().all(|what| what.contains("a query failed")), "{violations:?}");
     }
 
     /// Restarts the only node over a damaged object, leaves it so, and then puts the object back.
@@ -92,6 +97,80 @@ fn a_lost_slot_is_noticed_if_any_later_one_left_after_it_was_stored() {
             cluster.survives(cluster.world.store.find("/log/").remove(lost), None, 20).await;
         });
     }
+}
+
+#[test]
+fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
+    for damaged in [None, Some(Bytes::from("junk"))] {
+        simulate(async {
+            let config = Config { flush_bytes: 2000, ..Config::new("") };
+            let cluster = Cluster::start(37, 1, config).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            *world.engines.lock() = toy::engines_where_opening_reads(Some(Signal::Logs));
+            clients.send(Signal::Logs, clients.records(200, 64, world.now())).await;
+            sleep(seconds(5)).await;
+            // These are only in the log, which the other signals' flushes must not trim.
+            cluster.send_now(Signal::Logs, 2).await;
+            let (path, sound) = world.store.find("segments").remove(0);
+            world.store.tamper(&path, damaged);
+
+            for _ in 0..2 {
+                let host = world.boot(0);
+                sleep(seconds(10)).await;
+                let spans = clients.records(200, 64, world.now());
+                clients.try_send(&host, Signal::Traces, &spans).await.unwrap();
+                sleep(seconds(20)).await;
+                let all = selection(Signal::Traces, KeySet::all(), TimeRange::ALL);
+                clients.query_any_node(all).await.unwrap();
+                cluster.assert_queries_name(&path).await;
+            }
+            sleep(seconds(3600)).await;
+            cluster.assert_queries_name(&path).await;
+            assert_eq!(world.store.map().unwrap().epochs.len(), 2);
+
+            world.store.tamper(&path, Some(sound));
+            sleep(seconds(180)).await;
+            assert_eq!(clients.audit(&world.hosts()[0]).await, 610);
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_beside_a_damaged_database_once_its_epoch_has_been_ended() {
+    simulate(async {
+        let cluster = Cluster::start(38, 3, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        cluster.send_now(Signal::Logs, 8).await;
+        let (path, _) = world.store.find("0-1/log/").remove(0);
+        world.store.tamper(&path, Some("junk".into()));
+        (0..3).for_each(|machine| drop(world.boot(machine)));
+        sleep(seconds(15)).await;
+
+        // As Prometheus would, which sends nothing else until this is answered.
+        let (records, began) = (clients.records(60, 64, world.now()), world.elapsed());
+        let refusals = loop {
+            let batch = toy::ToyBatch::new(Signal::Logs, records.clone());
+            if let Ok(refusals) = cluster.node(world.pick(0..3) as usize).write(batch).await {
+                break refusals;
+            }
+            assert!(world.elapsed() < began + seconds(160));
+            sleep(seconds(1)).await;
+        };
+        let map = world.store.map().unwrap();
+        assert!(map.epochs.len() == 2 && map.epochs[1].start <= map.time);
+        let is_lost = |row: &u32| map.epochs[0].range_of(records[*row as usize].key) == 1;
+        assert_eq!(refusals.rows, Vec::from_iter((0..60).filter(is_lost)));
+        let said = refusals.to_string();
+        assert!(said.contains(" damaged: ") && said.contains(path.as_ref()), "{said}");
+
+        let since = TimeRange::new(world.now(), Timestamp::MAX);
+        let new = clients.records(60, 64, world.now());
+        clients.try_send(&world.any_host(), Signal::Logs, &new).await.unwrap();
+        clients.query_any_node(selection(Signal::Logs, KeySet::all(), since)).await.unwrap();
+        cluster.assert_queries_name(&path).await;
+        cluster.assert_only_queries_failed();
+    });
 }
 
 #[test]

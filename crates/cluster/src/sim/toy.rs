@@ -37,7 +37,14 @@ impl Record {
 }
 
 pub fn engines() -> Engines {
-    Signal::ALL.map(|signal| Arc::new(ToyEngine(signal, Default::default())) as Arc<dyn Engine>)
+    engines_where_opening_reads(None)
+}
+
+/// Like real metrics, a table of that signal needs its files in order to open.
+pub fn engines_where_opening_reads(reader: Option<Signal>) -> Engines {
+    Signal::ALL.map(|signal| {
+        Arc::new(ToyEngine(signal, Default::default(), reader == Some(signal))) as Arc<dyn Engine>
+    })
 }
 
 pub struct ToyBatch {
@@ -116,8 +123,8 @@ async fn write_file(
     ])
 }
 
-/// With the link that its loading tables share.
-struct ToyEngine(Signal, tokio::sync::Mutex<()>);
+/// With the link that its loading tables share, and whether they read their files.
+struct ToyEngine(Signal, tokio::sync::Mutex<()>, bool);
 
 #[async_trait]
 impl Engine for ToyEngine {
@@ -125,7 +132,10 @@ impl Engine for ToyEngine {
         self.0
     }
 
-    async fn open(&self, _: Files, list: FileList) -> Result<Arc<dyn Table>> {
+    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        if self.2 {
+            read_files(&files, &list).await?;
+        }
         for _ in (0..LOAD_SECONDS.get()).filter(|_| self.0 == Signal::Metrics) {
             let _link = self.1.lock().await;
             tokio::time::sleep(Duration::from_secs(1)).await;
