@@ -214,17 +214,21 @@ impl Bucket {
         self.persist((HEDGE_AFTER + transfer).max(usual * 2), attempt).await
     }
 
-    /// The objects under `folder` whose paths sort after `after`.
-    pub async fn list_after(&self, folder: &Path, after: &Path) -> Result<Vec<ObjectMeta>> {
+    /// The objects under `folder` whose paths sort after `after`, which must be inside it:
+    /// SeaweedFS lists nothing after the folder's own name.
+    pub async fn list_after(&self, folder: &Path, after: Option<&Path>) -> Result<Vec<ObjectMeta>> {
         let attempt = || async {
-            let listing = self.store.list_with_offset(Some(folder), after);
+            let listing = match after {
+                Some(after) => self.store.list_with_offset(Some(folder), after),
+                None => self.store.list(Some(folder)),
+            };
             listing.try_collect().await.map_err(unavailable)
         };
         self.persist(HEDGE_LONG_AFTER, attempt).await
     }
 
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
-        self.list_after(folder, folder).await
+        self.list_after(folder, None).await
     }
 
     pub async fn subfolders(&self, folder: &Path) -> Result<Vec<Path>> {

@@ -245,8 +245,8 @@ pub(crate) async fn list_slots(
     first: u64,
 ) -> Result<Listed> {
     let folder = layout::log(id, token);
-    let after = first.checked_sub(1).map_or(folder.clone(), |slot| layout::slot(id, token, slot));
-    let objects = bucket.list_after(&folder, &after).await?.into_iter();
+    let after = first.checked_sub(1).map(|slot| layout::slot(id, token, slot));
+    let objects = bucket.list_after(&folder, after.as_ref()).await?.into_iter();
     let sizes: BTreeMap<_, _> = objects
         .filter_map(|object| Some((layout::parse_slot(&object.location)?.1, object.size)))
         .collect();

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    future::pending,
+    future::{pending, ready},
     ops::Range,
     sync::Arc,
     time::Duration,
@@ -296,6 +296,17 @@ impl ObjectStore for Client {
         let list =
             async move { client.request(None, move |world| Ok(world.store.list(&prefix))).await };
         list.into_stream().map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten().boxed()
+    }
+
+    /// As on SeaweedFS, an offset that is not inside the folder finds nothing.
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (is_inside, offset) = (prefix != Some(offset), offset.clone());
+        let follows = move |found: &ObjectMeta| ready(is_inside && found.location > offset);
+        self.list(prefix).try_filter(follows).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
