@@ -5,6 +5,7 @@ mod access;
 mod clients;
 mod commands;
 mod copies;
+mod damage;
 mod deploy;
 mod fixture;
 mod harness;
