@@ -38,10 +38,36 @@ binary. The workspace now asks for it.
 - Loki: raw deflate, snappy with or without its header, and `snappy` on JSON meaning nothing. Making that last one decompress was
   tried and taken back, since Loki takes such a body plain.
 
+## A second reading
+
+This time beside Prometheus's and Loki's receivers, and with requests put to other S3 servers by hand before Treering ran on them.
+
+| Source | What it does | What Treering did | Now |
+| --- | --- | --- | --- |
+| OTLP | `rejected_data_points` counts points | 42 for 7 histograms, and counted exemplars and `target_info` too | 7 |
+| Remote write 2.0 | `Written` counts each kind | Took a refused histogram off the samples | By row |
+| Prometheus | Merges schemas 9 to 52 down to 8 | Refused them | Merged, by the code that does it for OTLP |
+| Remote write 2.0 | Success means that all was written | A 1.0 body under 2.0's type got 204, and nothing was stored | 400 |
+| Loki | Takes `"values": null`, which Go writes for an empty list, and any type but JSON as protobuf | Refused the whole push | Taken |
+| SeaweedFS 4.18 | Lists nothing if `start-after` is the folder's own name: 0 of 1,100 keys | Listed every whole folder so. It started, and would never have swept a file or seen a lost slot. | No offset. The simulated store now behaves so, which failed nine tests first. |
+| Any store that checks, then writes | Passes a test of conditions in sequence | Would have started | The probe's writes race, in two fewer round trips. One race of each kind can miss a narrow window. |
+| versitygw, by a bug report | Refused a right ETag | Would have blamed the bucket's name or the credentials | Named. Not run on that server. |
+
+**Counting points.** A point's samples go to different databases, so no count from an owner can be turned into points. Sending the
+refused rows again one point at a time would need no new message, but a request at its series limit would become thousands. So owners
+name the rows, in the tail of their reply, and only refusals pay for it. An owner of 0.2.0 names none, and then each counts as a point.
+
+**Metadata** has no time of its own, and was dated by the gateway's clock. The outside check ran that 90 s ahead, past max-future: the
+line was refused, the refusal ignored, and the description remembered as stored. It is now dated by cluster time.
+
+SeaweedFS and MinIO each let exactly one of six racing writes through, in 100 and 150 rounds of each kind. On SeaweedFS each loser waits
+a second for a lock. `rclone serve s3` ignores the conditions, and is refused. conda-forge's `vector` is a Python library, and it has no
+Telegraf or Fluent Bit.
+
 ## Left as it is
 
-- `rejected_data_points` counts samples, and a histogram point is several. The `Written` headers take a histogram that its owner
-  refuses off the samples first. Exact counts would need refusals by row, in the messages between nodes.
+- Prometheus refuses an integer histogram whose buckets do not add up to its count. It is stored, as a float one is in both.
+- MinIO creates a missing object on `If-Match`, where S3 answers 404. That matters only once someone has deleted a map or manifest.
 - Remote write with any type but JSON is read as protobuf, so that a sender with a careless header keeps working.
 - UNAVAILABLE has no `RetryInfo`, which is optional.
 - Payloads are not signed, so only TLS protects a PUT on its way. Damage is found when the object is read.
@@ -67,8 +93,12 @@ new message, which an older node cannot answer. The map already shows it: a copy
 the original's members run ahead. So a member is called only once it is seen to follow this bucket's generations.
 
 The first version delayed every join by up to a second, and nodes that started together no longer shared the databases. A map on
-which nothing is owned is now trusted at once. Left open: a copy made in those first seconds, and one whose original stalls
-until the copy has caught up.
+which nothing was owned was then trusted at once, on the guess that it lasts too short a time to be copied. That left a copy from those
+seconds, or from a cluster without writers, and one whose original stalls until the copy has caught up, as in a failover to a replica.
+
+Having every member read back a new object closes both, but costs a GET for each pair of nodes, up to 115,000 when 480 start. So only
+the coordinator does, and only while nothing is owned. The others report their map's nonce beside its generation, in a tail that older
+nodes leave out. For those the generation still has to do.
 
 ## A cut link
 

@@ -27,7 +27,32 @@ waiting on dead connections. So only one grows.
 **Hedges.** A backfill against a starved store wrote 98 GB for about 40 GB of log, because every slow PUT was sent three
 times. A node now hedges 16 requests at once, which is plenty for stragglers. The backfill has not been run again.
 
-**Left open.** A missing slot among the last 8 of an open log looks like one that never landed.
+**The last slots.** A missing slot among the last 8 of an open log looked like one that never landed. The header has no spare field, and
+a new version would stop a rolling upgrade, but no reader looks past the sections. So a trailer says what was stored when the slot left.
+It is read only when a listing has a gap, with the header, since a line in an old slot could otherwise pass for one. The last slot, and
+those in flight with it, stay undetectable: only a later write could vouch for them, and a PUT for each idle log is not worth it.
+
+## Writing beside damage
+
+A damaged database failed nearly every request, and the advice was to scale. That was no cure: Prometheus repeats a failed batch for
+ever, and its records belong to the damaged database by their time. Something has to be done with those records.
+
+| Option | Why not |
+| --- | --- |
+| Go on with 503 | Loses nothing if the object comes back within the senders' buffers. Otherwise every tenant's metrics stop for one file. |
+| Open the table without the file | New series would take the lost ones' ids, and putting the file back could no longer cure it |
+| Log the parts unchecked, for later | Acknowledges what cannot be read, cannot refuse a conflict, and needs a record that 0.2.0 cannot replay |
+| Route them elsewhere | Breaks routing by time, on which exactly-once rests |
+| Refuse at once | One bad read would lose data |
+
+So damage opens an epoch, and once that has begun, a gateway that has met the damage for a minute refuses the rest by name. Gateways do
+this, not owners, since they also see a look-up that fails in a damaged file of samples, and an older node never meets the new reason. The
+price is one range's records of about two minutes, even if the object is put back later. With Prometheus 2.42 writing to three nodes, one of
+whose databases had lost its metrics' files, the queue was 141 s behind after 135 s, and 1 s behind 15 s later.
+
+A table that cannot load is replaced by one that answers everything with its error. The trap is that an idle table's replay point moves
+with the others' flushes, which here would have trimmed records that it never replayed. So its point stays, the log grows until the epoch
+ends, and the database never sleeps. A damaged slot or manifest still closes all three signals.
 
 ## The stores
 
