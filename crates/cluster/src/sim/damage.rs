@@ -106,7 +106,7 @@ fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
             let config = Config { flush_bytes: 2000, ..Config::new("") };
             let cluster = Cluster::start(37, 1, config).await;
             let (world, clients) = (&cluster.world, &cluster.clients);
-            *world.engines.lock() = toy::engines_where_opening_reads(Some(Signal::Logs));
+            *world.opening_reads.lock() = Some(Signal::Logs);
             clients.send(Signal::Logs, clients.records(200, 64, world.now())).await;
             sleep(seconds(5)).await;
             // These are only in the log, which the other signals' flushes must not trim.

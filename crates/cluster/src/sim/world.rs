@@ -22,13 +22,13 @@ use tokio::{
 };
 use tokio_util::sync::CancellationToken;
 use tracing::Instrument;
-use treering_core::{Cache, Error, Result, Timestamp};
+use treering_core::{Cache, Error, Result, Signal, Timestamp};
 
 use super::{
     store::{Client, Store},
     toy,
 };
-use crate::{Clock, Config, Engines, Env, Lane, Node, Spawner, Transport, view::nanos};
+use crate::{Clock, Config, Env, Lane, Node, Spawner, Transport, view::nanos};
 
 const START: Timestamp = Timestamp::from_secs(1_800_000_007);
 
@@ -42,8 +42,8 @@ pub struct World {
     /// A template: each node gets its own address.
     pub config: Config,
     pub store: Store,
-    /// For the nodes that start next.
-    pub engines: Mutex<Engines>,
+    /// The signal whose tables read their files to open, in the nodes that start next.
+    pub opening_reads: Mutex<Option<Signal>>,
     /// The running process of each machine. A machine's number is its address.
     hosts: Mutex<Vec<Arc<Host>>>,
     /// Pairs of machines, from and to, between which packets vanish.
@@ -148,7 +148,7 @@ impl World {
             random,
             config,
             store,
-            engines: Mutex::new(toy::engines()),
+            opening_reads: Mutex::default(),
             hosts,
             cuts,
             firewalled,
@@ -262,7 +262,7 @@ impl World {
             seed: self.random.lock().random(),
             // None at all, so that a reader notices any file that was deleted too soon.
             cache: Cache::new(0),
-            engines: self.engines.lock().clone(),
+            engines: toy::engines_where_opening_reads(*self.opening_reads.lock()),
         }
     }
 
