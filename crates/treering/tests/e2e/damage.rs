@@ -17,6 +17,7 @@ fn lost_labels_close_only_metrics_and_end_the_epoch() {
     let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
     // A shutdown flushes.
     drop(cluster);
+    fs::remove_file(dir.path().join("cluster.json")).unwrap();
     let (files, aside) = ("store/treering/dev/db/0-0/segments", dir.path().join("aside"));
     fs::rename(dir.path().join(files), aside).unwrap();
 
