@@ -50,6 +50,7 @@ This time beside Prometheus's and Loki's receivers, and with requests put to oth
 | Remote write 2.0 | Success means that all was written | A 1.0 body under 2.0's type got 204, and nothing was stored | 400 |
 | Loki | Takes `"values": null`, which Go writes for an empty list, and any type but JSON as protobuf | Refused the whole push | Taken |
 | SeaweedFS 4.18 | Lists nothing if `start-after` is the folder's own name: 0 of 1,100 keys | Listed every whole folder so. It started, and would never have swept a file or seen a lost slot. | No offset. The simulated store now behaves so, which failed nine tests first. |
+| `object_store` | The reply to a HEAD has a size and no body, and reading it is an error | The wrapper that retries files' requests read it, so the HEAD above failed in every real node. Its test had no wrapper. | Not read. The simulated store gives no body either. |
 | Any store that checks, then writes | Passes a test of conditions in sequence | Would have started | The probe's writes race, in two fewer round trips. One race of each kind can miss a narrow window. |
 | versitygw, by a bug report | Refused a right ETag | Would have blamed the bucket's name or the credentials | Named. Not run on that server. |
 

@@ -65,6 +65,9 @@ impl ObjectStore for PatientStore {
         // The body is read here, so that a connection that drops midway is retried too.
         let attempt = || async {
             let reply = self.0.store.get_opts(path, options.clone()).await?;
+            if options.head {
+                return Ok(reply);
+            }
             let (meta, range) = (reply.meta.clone(), reply.range.clone());
             let payload =
                 GetResultPayload::Stream(stream::iter([Ok(reply.bytes().await?)]).boxed());

@@ -101,7 +101,7 @@ fn a_lost_slot_is_noticed_if_any_later_one_left_after_it_was_stored() {
 
 #[test]
 fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
-    for damaged in [None, Some(Bytes::from("junk"))] {
+    for damaged in [None, Some(Bytes::from("junk")), Some(Bytes::new())] {
         simulate(async {
             let config = Config { flush_bytes: 2000, ..Config::new("") };
             let cluster = Cluster::start(37, 1, config).await;

@@ -260,7 +260,8 @@ impl ObjectStore for Client {
             let range = options.range.map_or(Ok(0..meta.size), |range| range.as_range(meta.size));
             let range =
                 range.map_err(|e| Error::Generic { store: "simulated", source: e.into() })?;
-            let body = bytes.slice(range.start as usize..range.end as usize);
+            let mut body = bytes.slice(range.start as usize..range.end as usize);
+            body.truncate(if options.head { 0 } else { usize::MAX });
             let payload = GetResultPayload::Stream(stream::iter([Ok(body)]).boxed());
             let (attributes, extensions) = Default::default();
             Ok(GetResult { payload, meta, range, attributes, extensions })
