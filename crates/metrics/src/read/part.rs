@@ -25,9 +25,9 @@ const MIN_PART_WEIGHT: f64 = (64 << 10) as f64;
 /// A part opens at least one block of every segment. It takes this many times their weight, so
 /// that most of what it opens is its own.
 const BLOCKS_PER_PART: f64 = 3.0;
-/// This many of the largest parts fit in a query's memory: 16 from each of a name's four shards,
-/// with room left for results.
-const PARTS_IN_MEMORY: u64 = 96;
+/// This many of the largest parts fit in a query's memory, so the 16 that a task reads at once take
+/// a quarter of it.
+const PARTS_IN_MEMORY: u64 = 64;
 /// A time and a value.
 const BYTES_PER_WEIGHT: usize = 16;
 /// What a part spends on a hit beside its labels and samples.
@@ -58,16 +58,17 @@ pub async fn parts(
     let wished = if is_mixed { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
     // The largest part sets the latency, so they are made equal.
     let total: f64 = weights.iter().sum();
-    let budget =
-        (total / (total / wished).round().max(1.0)).min((most_bytes / BYTES_PER_WEIGHT) as f64);
+    let budget = total / (total / wished).round().max(1.0);
 
     let joined = Arc::new(joined);
     let (mut parts, mut start, mut end, mut weight, mut bytes) = (Vec::new(), 0, 0, 0.0, 0);
     for series in Joined::series(&joined.hits) {
         let place = &joined.blocks[series[0].block as usize].0;
         bytes += place.decoded_bytes() / place.block.series.max(1) as usize;
-        bytes += series.len() * BYTES_PER_HIT;
-        weight += weights[end..end + series.len()].iter().sum::<f64>();
+        let own: f64 = weights[end..end + series.len()].iter().sum();
+        // Samples are held twice while they are gathered.
+        bytes += series.len() * BYTES_PER_HIT + 2 * BYTES_PER_WEIGHT * own as usize;
+        weight += own;
         end += series.len();
         if weight >= budget || bytes >= most_bytes || end == joined.hits.len() {
             if weight > 0.0 {

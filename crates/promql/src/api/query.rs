@@ -16,8 +16,8 @@ use super::{
 };
 use crate::{Answer, Data, Histogram, Points, Timing, Value, evaluate, syntax};
 
-/// About what one point takes as JSON.
-const POINT_BYTES: usize = 32;
+/// What one point of a rate takes as JSON. Few take more.
+const POINT_BYTES: usize = 37;
 /// About how much longer a histogram is as JSON than in memory.
 const TEXT_PER_BYTE: usize = 4;
 
