@@ -1,9 +1,8 @@
-//! A runtime for each kind of work, so that none waits in another's queue, and the kernel's
-//! priorities decide who gets a busy core.
+//! A runtime for each kind of work, so that none waits in another's queue. All keep the process's
+//! priority: see [`super::governor`].
 
 use std::io;
 
-use rustix::process::{getpriority_process, setpriority_process};
 use tokio::runtime::{Builder, Handle, Runtime};
 
 pub struct Threads {
@@ -11,25 +10,24 @@ pub struct Threads {
     pub control: Runtime,
     /// Every socket, and the writers' logs.
     pub sockets: Runtime,
-    /// Checking the parts that gateways send. Ahead of the gateway, so that begun work ends first.
+    /// Checking the parts that gateways send.
     pub tables: Runtime,
     /// Decompressing, decoding and routing write requests.
     pub gateway: Runtime,
-    /// Flushes and compactions. Level with the gateway, since writes stop if these fall behind.
+    /// Flushes and compactions.
     pub background: Runtime,
-    /// Also level with the gateway. The governor slows them while writes wait.
     pub queries: Runtime,
 }
 
 impl Threads {
     pub fn start(cores: usize) -> io::Result<Self> {
         Ok(Self {
-            control: runtime("control", 1, 0)?,
-            sockets: runtime("sockets", cores.div_ceil(2).clamp(2, 8), 0)?,
-            tables: runtime("tables", cores, 1)?,
-            gateway: runtime("gateway", cores, 2)?,
-            background: runtime("background", cores.max(2), 2)?,
-            queries: runtime("queries", cores.max(2), 2)?,
+            control: runtime("control", 1)?,
+            sockets: runtime("sockets", cores.div_ceil(2).clamp(2, 8))?,
+            tables: runtime("tables", cores)?,
+            gateway: runtime("gateway", cores)?,
+            background: runtime("background", cores.max(2))?,
+            queries: runtime("queries", cores.max(2))?,
         })
     }
 
@@ -49,18 +47,8 @@ impl Threads {
     }
 }
 
-fn runtime(name: &str, threads: usize, niceness: i32) -> io::Result<Runtime> {
-    // Not added to each thread's own, which it inherits from whichever thread started it.
-    let niceness = getpriority_process(None)? + niceness;
-    Builder::new_multi_thread()
-        .thread_name(name)
-        .worker_threads(threads)
-        // Only on Linux is niceness a thread's own. Failing to yield the core is harmless.
-        .on_thread_start(move || {
-            _ = cfg!(target_os = "linux").then(|| setpriority_process(None, niceness))
-        })
-        .enable_all()
-        .build()
+fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {
+    Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
 }
 
 #[cfg(test)]
@@ -68,14 +56,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn queries_and_their_disk_reads_compete_with_other_programs_as_writes_do() {
+    fn no_work_yields_its_cores_to_other_programs() {
         let threads = Threads::start(2).unwrap();
-        let niceness = || getpriority_process(None).unwrap();
-        let of_writes = threads.gateway.spawn(async move { niceness() });
-        let of_queries = threads.queries.spawn(async move {
-            [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()]
-        });
-        let of_writes = threads.sockets.block_on(of_writes).unwrap();
-        assert_eq!(threads.sockets.block_on(of_queries).unwrap(), [of_writes; 2]);
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        for runtime in threads.handles() {
+            let found = runtime.spawn(async move {
+                [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()]
+            });
+            assert_eq!(runtime.block_on(found).unwrap(), [niceness(); 2]);
+        }
     }
 }
