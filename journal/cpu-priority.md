@@ -31,7 +31,7 @@ larger makes the wait 5 to 10 times shorter.
 To see what niceness had bought, one node on two cores took 175,000 lines a second, which need about 1.3 cores, while 32 clients looped
 heavy queries (`storm.py --nodes 1 --queriers 32 --bench '--signals logs --scale 0.7'`). It had bought little: **0.2.0 let queries
 starve these writes.** A niceness of 5 against 2 is a ratio of only two to one, and a flush is mostly one thread. Earlier storms had
-used writes that needed under half the CPU, which pass with no priority at all.
+used writes that needed under half the CPU, which pass even with queries level with the gateway.
 
 | | Lines stored a second | Senders behind | Queries' cores |
 | --- | --- | --- | --- |
@@ -62,7 +62,7 @@ Two things were wrong in the first governor, which gained nothing (163,000 lines
 
 A write can also wait for a lock or for the store while cores are idle, and slowing dashboards then would help nobody. So a thread is
 charged only for as long as it competes, which Linux shows as time on the run queue. Raising the cap on a thread's debt from 0.4 to 2 s
-changed nothing: 85% of the queries' CPU came in stretches of under 150 ms.
+changed nothing: over 80% of the queries' CPU came in stretches of under 150 ms.
 
 **Chosen:** no niceness, and the governor. The small ranks among the write runtimes went too. They were never measured to help, and each
 gave CPU to the neighbours. The incident on separate machines has not been run again since.
