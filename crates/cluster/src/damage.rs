@@ -11,8 +11,12 @@ use treering_core::{DatabaseId, Error, Signal};
 
 use crate::{Lane, context::Context, layout, message::Request, timers::CALL_TIMEOUT};
 
-/// So that one bad read, which another owner or attempt would not meet, refuses nothing.
+/// So that a few bad reads, which another owner or attempt would not meet, refuse nothing. Other
+/// writes' success proves nothing, since only old samples need the files.
 const REFUSE_AFTER: Duration = Duration::from_secs(60);
+const REFUSE_AFTER_OCCASIONS: u32 = 5;
+/// Writes that fail closer together than this may have shared one read.
+const OCCASION: Duration = Duration::from_secs(2);
 /// Far longer than a lone sender takes to come back to one gateway of many.
 const FORGET_AFTER: Duration = Duration::from_secs(900);
 
@@ -23,7 +27,28 @@ pub(crate) fn is_damage(error: &Error) -> bool {
 
 struct Sighting {
     first_at: Duration,
-    asked_at: Option<Duration>,
+    /// When the present occasion ends.
+    until: Duration,
+    occasions: u32,
+}
+
+impl Sighting {
+    fn new(now: Duration) -> Self {
+        Self { first_at: now, until: now, occasions: 0 }
+    }
+
+    /// Returns whether this is a new occasion.
+    fn note(&mut self, now: Duration) -> bool {
+        let is_new = now >= self.until;
+        if is_new {
+            (self.until, self.occasions) = (now + OCCASION, self.occasions + 1);
+        }
+        is_new
+    }
+
+    fn is_lasting(&self, now: Duration) -> bool {
+        now >= self.first_at + REFUSE_AFTER && self.occasions >= REFUSE_AFTER_OCCASIONS
+    }
 }
 
 /// The tables that have failed this gateway's writes with damage.
@@ -34,15 +59,13 @@ impl Sightings {
     /// Notes a write that met damage, and returns whether its records are refused for good.
     pub fn note(&self, cx: &Arc<Context>, database: DatabaseId, signal: Signal) -> bool {
         let (mut sightings, now, map) = (self.0.lock(), cx.now(), cx.view.map());
-        sightings.retain(|_, sighting| sighting.asked_at.is_some_and(|at| now < at + FORGET_AFTER));
-        let new = Sighting { first_at: now, asked_at: None };
-        let sighting = sightings.entry((database, signal)).or_insert(new);
-        if sighting.asked_at.is_none_or(|at| now >= at + CALL_TIMEOUT) {
-            sighting.asked_at = Some(now);
+        sightings.retain(|_, sighting| now < sighting.until + FORGET_AFTER);
+        let sighting = sightings.entry((database, signal)).or_insert(Sighting::new(now));
+        if sighting.note(now) {
             cx.ask_to_end_epoch(database.epoch);
         }
         let has_ended = map.database(database).is_some_and(|own| own.bounds.time.end <= map.time);
-        has_ended && now >= sighting.first_at + REFUSE_AFTER
+        has_ended && sighting.is_lasting(now)
     }
 }
 
@@ -58,5 +81,22 @@ impl Context {
                 let _ = cx.call::<()>(address, &Request::EndEpoch(epoch), CALL_TIMEOUT).await;
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_damage_that_is_met_often_and_for_long_is_lasting() {
+        let is_lasting = |seconds: &[u64]| {
+            let mut sighting = Sighting::new(Duration::ZERO);
+            seconds.iter().for_each(|&at| _ = sighting.note(Duration::from_secs(at)));
+            sighting.is_lasting(Duration::from_secs(seconds[seconds.len() - 1]))
+        };
+        assert!(!is_lasting(&[0, 0, 0, 1, 600, 600]));
+        assert!(!is_lasting(&[0, 10, 20, 30, 40, 50]));
+        assert!(is_lasting(&[0, 15, 30, 45, 60]));
     }
 }
