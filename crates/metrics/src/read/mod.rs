@@ -14,7 +14,7 @@ use futures::{
     stream::{self, BoxStream},
 };
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
     task::JoinSet,
 };
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange};
@@ -52,7 +52,7 @@ pub async fn select(
         let room = room.clone().acquire_many_owned(kib(Joined::most_bytes(&plan, &places)));
         async move {
             let room = Arc::new(room.await.expect("it is never closed"));
-            Slice { plan, ids, places, room, pass: Pass::ALL }
+            Slice { plan, ids, places, room, pass: Pass::ALL, freed: None }
         }
     });
     let first_passes = admitted.map(Slice::read).buffered(PARALLEL_SLICES);
@@ -72,9 +72,17 @@ struct Slice {
     plan: Arc<Plan>,
     ids: KeySet,
     places: Vec<Place>,
-    /// Its share of the task's memory, in KiB, which its parts hold too.
+    /// Its share of the task's memory, in KiB.
     room: Arc<OwnedSemaphorePermit>,
     pass: Pass,
+    /// Ends when the parts of the pass before have been read.
+    freed: Option<oneshot::Receiver<()>>,
+}
+
+/// What the parts of one pass hold, and later passes and slices wait for.
+struct Room {
+    _share: Arc<OwnedSemaphorePermit>,
+    _in_use: oneshot::Sender<()>,
 }
 
 impl Slice {
@@ -83,13 +91,18 @@ impl Slice {
         // A set aborts its task when the query is dropped.
         let mut task = JoinSet::new();
         task.spawn(async move {
+            if let Some(freed) = self.freed.take() {
+                _ = freed.await;
+            }
             let joined = self.join().await?;
             let next = joined.pass.next();
             if let Some(room) = Arc::get_mut(&mut self.room).filter(|_| next.is_none()) {
                 drop(room.split(room.num_permits().saturating_sub(joined.held_bytes() >> 10)));
             }
-            let parts = part::parts(self.plan.clone(), joined, self.room.clone()).await?;
-            Ok((parts, next.map(|pass| Self { pass, ..self })))
+            let (_in_use, freed) = oneshot::channel();
+            let room = Arc::new(Room { _share: self.room.clone(), _in_use });
+            let parts = part::parts(self.plan.clone(), joined, room).await?;
+            Ok((parts, next.map(|pass| Self { pass, freed: Some(freed), ..self })))
         });
         task.join_next().await.expect("a task was spawned")?
     }

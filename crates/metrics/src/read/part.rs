@@ -2,10 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use tokio::sync::OwnedSemaphorePermit;
 use treering_core::{Charge, LabelsRef, Result, Weigh};
 
 use super::{
+    Room,
     join::{Hit, Joined},
     plan::{Page, Plan, waves},
     replicas::{self, Point},
@@ -40,15 +40,11 @@ pub struct Part {
     plan: Arc<Plan>,
     joined: Arc<Joined>,
     hits: Range<usize>,
-    _room: Arc<OwnedSemaphorePermit>,
+    _room: Arc<Room>,
 }
 
 /// Cuts the series of a pass into parts, which hold `room` until the last is read.
-pub async fn parts(
-    plan: Arc<Plan>,
-    joined: Joined,
-    room: Arc<OwnedSemaphorePermit>,
-) -> Result<Vec<Part>> {
+pub(super) async fn parts(plan: Arc<Plan>, joined: Joined, room: Arc<Room>) -> Result<Vec<Part>> {
     let ids = plan.ids_by_source(sources_and_ids(&joined.hits), |index| index as u64);
     let (weights, opened) = estimate_weights(&plan, &ids);
     let most_bytes = plan.share_bytes(PARTS_IN_MEMORY);
