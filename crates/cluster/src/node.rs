@@ -46,7 +46,7 @@ const SCALE_DEADLINE: Duration = Duration::from_secs(20);
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 /// But an owner that is killed while it waits for a successor costs little more than one that
 /// gives up on it, so that wait may go on for this much longer.
-const AWAIT_SUCCESSORS_FOR: Duration = Duration::from_secs(80);
+const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
 const FLUSH_WITHIN: Duration = Duration::from_secs(5);
 const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 
@@ -271,15 +271,18 @@ impl Node {
                     || members.all(|member| member.leaving || !member.roles.writer))
         };
         let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
-        let has_successor = |holding| matches!(holding, Holding::Owned { lease, successor: Some(_) } if lease.member == cx.id);
+        // A successor that went away would cost the owner its lease too.
+        let is_moving = |holding: Holding| {
+            holding.leases().count() > 1 && holding.leases().any(|lease| lease.member == cx.id)
+        };
         let is_awaited =
-            |map: &Map| !has_handed_over(map) && map.databases().any(|d| has_successor(d.holding));
-        let successors = async {
+            |map: &Map| !has_handed_over(map) && map.databases().any(|d| is_moving(d.holding));
+        let handoffs = async {
             while cx.view.age() < STORE_LEASE && is_awaited(&cx.view.map()) {
                 let _ = timeout(POLL_EVERY, cx.view.until(|map| !is_awaited(map))).await;
             }
         };
-        let _ = timeout(AWAIT_SUCCESSORS_FOR, successors).await;
+        let _ = timeout(AWAIT_HANDOFFS_FOR, handoffs).await;
         let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
         membership.finish_leaving();
         let has_left = |map: &Map| !map.members.contains_key(&cx.id);

@@ -100,24 +100,26 @@ fn a_rolling_restart_gives_no_error_and_no_wait_over_2_s() {
     assert!(worst_of("rolling restart", scenario) <= seconds(2));
 }
 
+/// Stops a node, whose process ends soon after its shutdown does.
+async fn leave(cluster: &Cluster, host: &Arc<Host>) {
+    cluster.clients.avoided.lock().insert(host.machine);
+    let node = host.node().unwrap();
+    host.run(async move { node.shutdown().await }).await;
+    sleep(seconds(2)).await;
+    host.kill();
+}
+
 /// The longest wait while `leaving` of 8 nodes stop at once, and a table takes `load_seconds` of its
-/// heir's link to load. Each leaver's process ends soon after its shutdown does.
+/// heir's link to load.
 async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duration {
     toy::LOAD_SECONDS.set(0);
     let config = Config { flush_bytes: 10_000, flush_interval: seconds(3), ..Config::new("") };
     let cluster = Cluster::start(seed, 8, config).await;
     let leavers = &cluster.world.hosts()[8 - leaving..];
-    let leave = async |host: &Arc<Host>| {
-        cluster.clients.avoided.lock().insert(host.machine);
-        let node = host.node().unwrap();
-        host.run(async move { node.shutdown().await }).await;
-        sleep(seconds(2)).await;
-        host.kill();
-    };
     let action = async {
         sleep(seconds(10)).await;
         toy::LOAD_SECONDS.set(load_seconds);
-        futures::future::join_all(leavers.iter().map(leave)).await;
+        futures::future::join_all(leavers.iter().map(|host| leave(&cluster, host))).await;
         sleep(seconds(5)).await;
     };
     let wait = cluster.longest_wait(action).await;
@@ -130,6 +132,29 @@ async fn leave_together(seed: u64, leaving: usize, load_seconds: u64) -> Duratio
 #[test]
 fn most_nodes_leave_at_once_at_the_pace_of_their_heirs_with_no_wait_over_2_s() {
     assert!(worst_of("6 of 8 leave", async |seed| leave_together(seed, 6, 16).await) <= seconds(2));
+}
+
+#[test]
+fn an_heir_that_is_stopped_while_it_loads_finishes_and_hands_on() {
+    let scenario = async |seed| {
+        toy::LOAD_SECONDS.set(0);
+        let cluster = Cluster::start(seed, 3, Config::new("")).await;
+        let hosts = cluster.world.hosts();
+        let stop_heir = async {
+            sleep(seconds(5)).await;
+            toy::LOAD_SECONDS.set(0);
+            let map = cluster.world.store.map().unwrap();
+            let heir = map.databases().find_map(|d| d.holding.leases().nth(1)).unwrap().member;
+            leave(&cluster, hosts.iter().find(|h| h.node().unwrap().id() == heir).unwrap()).await;
+        };
+        toy::LOAD_SECONDS.set(30);
+        let wait = cluster
+            .longest_wait(futures::future::join(leave(&cluster, &hosts[2]), stop_heir))
+            .await;
+        assert_eq!(cluster.client_errors(), 0, "seed {seed}");
+        wait
+    };
+    assert!(worst_of("an heir leaves", scenario) <= seconds(2));
 }
 
 #[test]
