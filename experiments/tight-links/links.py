@@ -66,7 +66,9 @@ def add_host(host: int, mbit: int) -> None:
     run(f"ip -n {name} addr add 10.77.0.{host}/24 dev eth0")
     run(f"ip -n {name} link set eth0 up")
     for space, device in [(name, "eth0"), (switch, f"p{host}")]:
-        run(f"tc -n {space} qdisc add dev {device} root tbf rate {mbit}mbit burst 256k latency 50ms")
+        run(
+            f"tc -n {space} qdisc add dev {device} root tbf rate {mbit}mbit burst 256k latency 50ms"
+        )
 
 
 def start(host: int, log: str, command: str) -> subprocess.Popen[bytes]:
@@ -91,7 +93,9 @@ def report(event_s: float) -> None:
         {name: float(value) for name, value in row.items()}
         for row in csv.DictReader((args.out / "timeline.csv").open())
     ]
-    print("second  records/s  sent MB/s  retries/s  p99 ms  behind s  dashboard ms, failed  in, out")
+    print(
+        "second  records/s  sent MB/s  retries/s  p99 ms  behind s  dashboard ms, failed  in, out"
+    )
     rows = [row for row in rows if row["unix_s"] >= event_s - 10]
     for first in range(0, len(rows), 5):
         span = rows[first : first + 5]
@@ -99,7 +103,9 @@ def report(event_s: float) -> None:
         most = {name: max(row[name] for row in span) for name in span[0]}
         records = (total["samples"] + total["lines"] + total["spans"]) / len(span)
         ends = [carried.get(int(span[0]["unix_s"]) + after, (0, 0)) for after in (0, len(span))]
-        link = "".join(f"{max(b - a, 0) / len(span) / 1e6:5.0f}" for a, b in zip(*ends, strict=True))
+        link = "".join(
+            f"{max(b - a, 0) / len(span) / 1e6:5.0f}" for a, b in zip(*ends, strict=True)
+        )
         print(
             f"{span[0]['unix_s'] - event_s:6.0f} {records:10.0f}"
             f" {total['sent_bytes'] / len(span) / 1e6:10.1f} {total['retries'] / len(span):10.0f}"
@@ -109,7 +115,10 @@ def report(event_s: float) -> None:
     logs = "".join(path.read_text() for path in args.out.glob("node-*.log"))
     for text in ["is_direct=true", "is_direct=false", "a handoff failed", "lost its leases"]:
         print(f"{text}: {logs.count(text)}")
-    print("longest direct opening, ms:", max(map(int, re.findall(r"true took_ms=(\d+)", logs)), default=0))
+    print(
+        "longest direct opening, ms:",
+        max(map(int, re.findall(r"true took_ms=(\d+)", logs)), default=0),
+    )
     print("retries:", sum(row["retries"] for row in rows))
 
 

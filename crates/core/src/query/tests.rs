@@ -1,3 +1,5 @@
+//! Tests of how queries share their pool.
+
 use futures::future::{join_all, try_join_all};
 use tokio::time::Instant;
 
