@@ -19,6 +19,8 @@ impl Database {
         let (index, flush_bytes) = (signal as usize, self.cx.config.flush_bytes);
         // An epoch's databases fill alike, and their uploads, if in step, would delay every log.
         let mut due_bytes = flush_bytes - self.cx.random() % (flush_bytes / 2 + 1);
+        // So would one database's three signals, whose timers start together.
+        let mut lead = self.cx.config.flush_interval / 8 * index as u32;
         loop {
             let flush_at = self.state.find(|state| state.tables[index].flush_at).await;
             let is_urgent = |state: &State| {
@@ -26,8 +28,12 @@ impl Database {
                 table.flush_at != Some(flush_at)
                     || table.applied_bytes - table.frozen_bytes >= due_bytes
             };
-            let wait = flush_at.saturating_sub(self.cx.now());
+            let wait = flush_at.saturating_sub(self.cx.now() + lead);
             let _ = timeout(wait, self.state.until(is_urgent)).await;
+            // The flush of what was replayed is due at once, and so sets no signal apart.
+            if !flush_at.is_zero() {
+                lead = Duration::ZERO;
+            }
             self.flush(signal).await?;
             due_bytes = flush_bytes;
         }
