@@ -60,10 +60,7 @@ of 270 s would not have sent, and the query of spans reached 30 s past the end. 
 
 ## What is left
 
-- **A refusal comes after the body.** A cluster that falls behind is sent each request several times, and where links are tight it
-  cannot catch up. Holding requests instead would spare the links, but costs memory and quick refusals.
-- **Leaving at the peak.** Handoffs compete with cold queries and compactions for the link, and one that times out starts again with
-  no owner serving. Bounding the bytes that queries and compactions have in flight while a database opens would be the first thing to try.
+- **Refusals after the body, and leaving at the peak,** were [taken up on one machine](tight-links.md), and not run again on these.
 - **The first epoch is lopsided.** Its ranges are equal in width, and the hottest name's four quarters gave four databases 2.3 times
   the samples of the lightest. That is under the threshold for cutting anew.
 - **A quarter of a name is held whole by a query**, so counting the incident's hottest name needs more than the default query memory.
