@@ -117,6 +117,7 @@ Large crowds meet `--query-memory`, which is 204 MiB on these nodes: a sum needs
 with 200,000 on two queriers, the check reports the 422s as `WrongStatus`. This looked like a regression when 0.1.0 passed one
 such run (seed 20052), but it failed the next (20053), as the newer code failed 20050 and 20054. So the run with two queriers
 has 60,000. In both versions such a query, alone on a node, often gets a 503 that blames other queries instead of the 422.
+[query-memory.md](query-memory.md) has the causes of both, and the fixes.
 
 ## Probes
 
