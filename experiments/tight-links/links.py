@@ -38,7 +38,7 @@ PORT, STORE, SENDERS, FIRST_NODE = 26000, 1, 2, 10
 ENV = os.environ | {
     "AWS_ACCESS_KEY_ID": "test",
     "AWS_SECRET_ACCESS_KEY": "treering-dev-secret",
-    "AWS_ENDPOINT": f"http://10.77.0.{STORE}:{PORT}",
+    "AWS_ENDPOINT": f"http://192.0.2.{STORE}:{PORT}",
     "AWS_REGION": "us-east-1",
     "NO_COLOR": "1",
 }
@@ -63,7 +63,7 @@ def add_host(host: int, mbit: int) -> None:
     add_namespace(name)
     run(f"ip -n {switch} link add p{host} type veth peer name eth0 netns {name}")
     run(f"ip -n {switch} link set p{host} master bridge0 up")
-    run(f"ip -n {name} addr add 10.77.0.{host}/24 dev eth0")
+    run(f"ip -n {name} addr add 192.0.2.{host}/24 dev eth0")
     run(f"ip -n {name} link set eth0 up")
     for space, device in [(name, "eth0"), (switch, f"p{host}")]:
         run(
@@ -132,15 +132,15 @@ with cleanup:
     add_host(SENDERS, args.sender_mbit)
     for host in hosts:
         add_host(host, args.node_mbit)
-    listen = f"--listen 10.77.0.{STORE}:{PORT}"
+    listen = f"--listen 192.0.2.{STORE}:{PORT}"
     start(STORE, "store", f"{generator} store {listen} --memory --latency 20ms..200ms")
     time.sleep(1)
     bucket = "--store s3://treering/t --allow-anonymous"
     serve = f"{args.pin} {args.binary} serve {bucket} {args.serve}"
-    nodes = [start(h, f"node-{h}", f"{serve} --listen 10.77.0.{h}:{PORT}") for h in hosts]
+    nodes = [start(h, f"node-{h}", f"{serve} --listen 192.0.2.{h}:{PORT}") for h in hosts]
     time.sleep(9)
     Thread(target=watch_link, args=[nodes[0].pid], daemon=True).start()
-    urls = " ".join(f"--url http://10.77.0.{host}:{PORT}" for host in hosts)
+    urls = " ".join(f"--url http://192.0.2.{host}:{PORT}" for host in hosts)
     flags = f"--duration {args.at + args.watch}s --settle 0s --timeline {args.out}/timeline.csv"
     bench = start(SENDERS, "bench", f"{generator} bench {urls} {flags} {args.bench}")
     time.sleep(args.at)
