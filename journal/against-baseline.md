@@ -247,3 +247,18 @@ samples take 315 s to send, not 30, and nothing is retried:
 
 In every run of both sets, nothing was dropped and the audit was exact. The later commit's median is ahead on every signal, though
 some ranges touch. Stored bytes a record are unchanged: 0.9, 24.3 and 23.5, against Victoria's 3.1, 54.2 and 80.8.
+
+## Against the second release
+
+The method is the first section's, with `7779736` as the earlier commit and `744f84c` as the later, which has the governor, waiting writes
+and bounded reads of hot names. The question was whether those cost the main job anything. They did not. Every audit was exact, with no retry.
+
+| | 0.2.0, runs 1, 2, 3 | Later | Ratio of medians |
+| --- | --- | --- | --- |
+| CPU of the nodes, s | 496, 478, 490 | 461, 465, 494 | 0.95 |
+| Peak memory, MiB | 11525, 11633, 11677 | 11718, 11276, 11778 | 1.01 |
+| PUTs a second | 63.2, 63.2, 63.3 | 63.3, 63.2, 63.2 | 1.00 |
+| Acknowledgment p50, ms | 319, 312, 314 | 310, 311, 311 | 0.99 |
+| Acknowledgment p99 | 494, 418, 429 | 416, 421, 415 | 0.97 |
+| Dashboards p50, ms | 8.7, 10.1, 9.0 | 7.6, 7.1, 8.5 | 0.84 |
+| Dashboards p99 | 70, 48, 69 | 33, 42, 44 | 0.62 |
