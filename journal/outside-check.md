@@ -113,33 +113,13 @@ that nobody could reach in service (seed 20033). Dropping such calls, the first 
 until every cut that could be theirs has healed, and the node no longer trusts a stray call. The
 same run found that a gateway cut off from the coordinator could not wake a dormant database, since only heartbeats asked.
 
-Large crowds meet `--query-memory`, which is 204 MiB on these nodes: a sum needs over 1 KB a series. With 400,000 series, or
-with 200,000 on two queriers, the check reports the 422s as `WrongStatus`. This looked like a regression when 0.1.0 passed one
+Up to 0.2.0, large crowds met `--query-memory`, which is 204 MiB on these nodes: a sum needed over 1 KB a series. With 400,000 series, or
+with 200,000 on two queriers, the check reported the 422s as `WrongStatus`. This looked like a regression when 0.1.0 passed one
 such run (seed 20052), but it failed the next (20053), as the newer code failed 20050 and 20054. So the run with two queriers
-has 60,000. In both versions such a query, alone on a node, often gets a 503 that blames other queries instead of the 422.
+was cut to 60,000 for a time. In both versions such a query, alone on a node, often got a 503 that blames other queries instead of the 422.
 [query-memory.md](query-memory.md) has the causes of both, and the fixes.
 
-## Probes
-
-A fresh list of the documents' promises had eight that no run touched: stale markers, a pair's failover, OTLP's deltas and classic
-histograms, metadata, lines over 5 minutes late in a tail, queries with a limit, a trace's structure, and TLS with credentials. The
-ledger cannot judge most of them, since it assumes that answers only grow. A stale marker removes points, and a first replica's late
-sample replaces the second's.
-
-| Option | Verdict |
-| --- | --- |
-| Teach the ledger each rule | Not built. With writes in doubt, every subset of them gives another right answer. |
-| Small exchanges on series of their own, with no write in doubt | Chosen. A query has one right answer, so the judge compares two lists. It says nothing of a write in flight, which the ledger covers. |
-
-Probes and TLS are flags, so that a seed without them sends what it always did. Their first two runs (seeds 31001 and 31002) found
-two faults, both in 0.2.0:
-
-| Fault | Cause |
-| --- | --- |
-| Tails sent lines twice. | A tail opens by counting its old seconds, and then sends their newest lines without remembering them. A line stored between the count and the read was news again at the next look. |
-| Acknowledged metadata was missing. | It was dated by the gateway's own clock. At 90 s ahead and `--max-future 10s` the writer refused it, and the gateway ignored the refusal and did not store it again. |
-
-## The last runs
+## The runs before 0.2.0
 
 Over 80 runs (seeds 20001 to 20157) followed the changes after the first release. Then the whole check ran on `2fdb921`, and
 found two faults whose code was already in 0.1.0:
@@ -172,15 +152,94 @@ to 7 minutes, but 22018 for 100 s. None is left out.
 In 22002, queries timed out during two of the four upgrade steps, while eleven runs, the simulation and the test suite shared
 the machine. The median read took up to 8 s, and up to 4 s between the steps, while the median write stayed under 0.3 s. Query
 threads have the lowest priority, so they probably starved. Seed 20103 failed alike at a load average of 200, and 22019, run
-for comparison as the machine emptied, had no error. The run counts as failed, and nothing has been changed for it.
+for comparison as the machine emptied, had no error. The run counts as failed.
 
 To test that cause, the same seed then ran twice at once, each on 8 cores of its own. Alone, it had no error, and the median read
 was mostly under 250 ms. Beside 20 busy loops of normal priority, the median read was 6 to 16 s for five minutes, and the run was
 stopped before its verdict. So other programs can starve a node's queries, whose niceness is meant only to favour its own writes.
 
-A review of the check's own changes found two that are weaker than what they replaced. The relays drop a call whose sender they
-cannot name while a cut lasts, where they should hold it and deliver it late. And the run of 200,000 series with `--split-roles`
-was cut to 60,000 after it met `--query-memory`, so it no longer shows whether this version answers as much as 0.1.0 in the same memory.
+A review of the check's own changes found two that were weaker than what they replaced: relays that dropped the calls of an unknown
+sender, and the run of 200,000 series cut to 60,000. Both have been undone.
 
 The checker asks each node for its status once a second. That makes the node read the map, so maps are a little fresher under
-the checker than without it. The binaries of the runs on one machine were built without link-time optimisation.
+the checker than without it. The binaries of these runs were built without link-time optimisation.
+
+## Probes
+
+A fresh list of the documents' promises had eight that no run touched: stale markers, a pair's failover, OTLP's deltas and classic
+histograms, metadata, lines over 5 minutes late in a tail, queries with a limit, a trace's structure, and TLS with credentials. The
+ledger cannot judge most of them, since it assumes that answers only grow. A stale marker removes points, and a first replica's late
+sample replaces the second's.
+
+| Option | Verdict |
+| --- | --- |
+| Teach the ledger each rule | Not built. With writes in doubt, every subset of them gives another right answer. |
+| Small exchanges on series of their own, with no write in doubt | Chosen. A query has one right answer, so the judge compares two lists. It says nothing of a write in flight, which the ledger covers. |
+
+Probes and TLS are flags, so that a seed without them sends what it always did. Their first two runs (seeds 31001 and 31002) found
+two faults, both in 0.2.0:
+
+| Fault | Cause |
+| --- | --- |
+| Tails sent lines twice. | A tail opens by counting its old seconds, and then sends their newest lines without remembering them. A line stored between the count and the read was news again at the next look. |
+| Acknowledged metadata was missing. | It was dated by the gateway's own clock. At 90 s ahead and `--max-future 10s` the writer refused it, and the gateway ignored the refusal and did not store it again. |
+
+The check was then wrong once more. OTLP's count of rejected points stopped including exemplars, as its specification has it, and
+the check took refused exemplars for acknowledged ones. Five runs reported them lost (seeds 30019, 30020, 31001, 31004 and 31005).
+It now reads their number from the reply's message, and with that reading the same five histories hold.
+
+## The last runs
+
+While the code changed, 71 runs took 350 minutes (seeds 20033, 30000 to 30057 and 31001 to 31009). Eight failed: those five, the two
+that found the faults above, and 31002 again with only the tail fixed. Simulation seeds 500,000 to 515,999 passed. Then the whole
+check ran on `5cc5343`, with link-time optimisation, where simulation seeds 400,000 to 419,999 pass. None is left out.
+
+| Scenario and flags | Seeds |
+| --- | --- |
+| `recovery`, the first with `--ballast 5000` | 32000, 32001 |
+| `upgrade --ballast 2000 --crowd 30000`, from 0.1.0 | **22002 failed**, 32022 |
+| `upgrade --split-roles`, from 0.1.0 | **32002 failed**, 32023 |
+| `upgrade --ballast 2000 --crowd 30000`, from 0.2.0 | **32003 failed**, 32024 |
+| `upgrade --split-roles --secure` with four probes, from 0.2.0 | **32004 failed**, 32025 |
+| `cutovers --crowd 200000 --flush-interval 2m --split-roles` | 20050, 20052, 32005 |
+| `mixed`, plain and with `--split-roles --ballast 3000` | 32006, 32007 |
+| `mixed --nodes 6 --ballast 20000 --crowd 30000` | 32008 |
+| `long-absence`; `zombie` and `late-records` with `--ballast 2000` | 32009, 32010, 32011 |
+| `cutovers --crowd 30000` | 32012 |
+| `churn --rate 8`, and with `--split-roles --ballast 2000 --crowd 30000` | 32013, 32014 |
+| `cut-links` | 32015, 20033 |
+| `mixed --crowd 200000 --heavy-readers 64 --faults kill,pause,restart` | 32016 |
+| `mixed --rate 30 --nodes 3` | 32017 |
+| `mixed --flush-interval 2m --ballast 10000 --moments takeover,false-alarm,handoff` | 32018 |
+| `exodus --nodes 6 --ballast 5000`, `mixed --secure` and `cutovers`, with every probe | 32019, 32020, 32021 |
+| The two runs that found the tail's and the metadata's faults | 31001, 31002 |
+
+### The upgrades that failed
+
+Eleven runs started while four earlier runs, two simulations and compilers were still going, on 24 cores. That was a mistake in the
+set-up: the load average reached 225, against 90 when 22002 first failed. All errors fell in those two minutes, while at least half of
+the nodes were old, and the median read was at 8 s before the first node was upgraded.
+
+| Seed | What happened |
+| --- | --- |
+| 22002 | 961 errors in the first step. Of its 868 query time-outs, old nodes gave 786. The rest of the errors were 503s for writes. |
+| 32002 | 1,201 and 271 errors in the first two steps, all but one from old nodes |
+| 32003 | 1,042 errors in the first step |
+| 32004 | Nodes of 0.2.0 lost their leases within 20 s of starting, and TLS connections between them timed out. They had not recovered 100 s later, when the run gave up on the first upgraded node. What it recorded holds, but there was no audit. |
+
+The four count as failed, and nothing was changed for them. Seeds 32022 to 32025 are further runs, on 14 cores of their own, and do not
+replace them. The first guess was that only the old versions' niceness was to blame. Controls showed otherwise:
+
+| Control | Old version | `5cc5343` alone |
+| --- | --- | --- |
+| 22002's flags, on 8 cores beside 20 busy loops: errors in each step | From 0.1.0: 699, 1,192, 707, 1,015 | 0, 0, 127, 654 |
+| TLS and split roles, all on one core, with 12 busy loops for 45 s: the median read | 0.2.0: 10 s, until the load ended a minute after the loops | Up to 7 s, and 0.1 s again 25 s after the loops |
+
+So [dropping the niceness](cpu-priority.md) helps, and is no cure. A repeat of the first control had 0, 0, 0, 182 errors.
+In it `treering_query_slowdown` stayed
+at 1, and each node got 0.3 to 0.8 of a core, which is the fair share of one or two threads. The check's readers do not wait for
+answers, and reads grew slower as the run added epochs. That looks like a plain lack of CPU, which no priority would mend.
+
+A storm of TLS handshakes was suspected in 32004, since each call between nodes, writes apart, has a connection to itself. On one core
+`5cc5343` had reads of up to 11 s with TLS and 4 s without (two short runs, not judged). But neither version lost a lease in the second
+control, so the collapse was not reproduced, and its cause is not known.
