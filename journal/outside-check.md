@@ -235,8 +235,8 @@ replace them. The first guess was that only the old versions' niceness was to bl
 | 22002's flags, on 8 cores beside 20 busy loops: errors in each step | From 0.1.0: 699, 1,192, 707, 1,015 | 0, 0, 127, 654 |
 | TLS and split roles, all on one core, with 12 busy loops for 45 s: the median read | 0.2.0: 10 s, until the load ended a minute after the loops | Up to 7 s, and 0.1 s again 25 s after the loops |
 
-So [dropping the niceness](cpu-priority.md) helps, and is no cure. A repeat of the first control had 0, 0, 0, 182 errors.
-In it `treering_query_slowdown` stayed
+So [dropping the niceness](cpu-priority.md) helps, and is no cure. A repeat of the first control, on `5cc5343` alone, had 182
+errors, all in its last step. In it `treering_query_slowdown` stayed
 at 1, and each node got 0.3 to 0.8 of a core, which is the fair share of one or two threads. The check's readers do not wait for
 answers, and reads grew slower as the run added epochs. That looks like a plain lack of CPU, which no priority would mend.
 
