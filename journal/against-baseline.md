@@ -262,3 +262,16 @@ and bounded reads of hot names. The question was whether those cost the main job
 | Acknowledgment p99 | 494, 418, 429 | 416, 421, 415 | 0.97 |
 | Dashboards p50, ms | 8.7, 10.1, 9.0 | 7.6, 7.1, 8.5 | 0.84 |
 | Dashboards p99 | 70, 48, 69 | 33, 42, 44 | 0.62 |
+
+Then one node on 8 cores took each signal flat out (`--scale 0.02 --duration 720s --flat-out --settle 0s`, so without the last flush and
+compaction), on the product code of `5cc5343`. Beside them, two nodes of 1 GiB on two cores met `storm.py --queriers 66 --kinds 11`.
+
+| | 0.2.0, runs 1, 2, 3 | Later | Ratio of medians |
+| --- | --- | --- | --- |
+| Thousand samples a CPU-second | 904, 927, 920 | 1029, 883, 898 | 0.98 |
+| Thousand lines | 152, 160, 159 | 173, 160, 160 | 1.01 |
+| Thousand spans | 199, 221, 217 | 233, 215, 211 | 0.99 |
+| Retries of lines and spans | 5638, 4514, 5127 | 368, 372, 338 | 0.07 |
+| Dashboards that failed in the storm, of about 282 | 18, 22, 23 | 0, 0, 0 | |
+| Their p99, s | 21, 23, 21 | 8.8, 11, 8.1 | 0.42 |
+| The nodes' peak MiB | 699, 700, 735 | 700, 746, 714 | 1.02 |
