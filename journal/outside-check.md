@@ -242,4 +242,14 @@ answers, and reads grew slower as the run added epochs. That looks like a plain 
 
 A storm of TLS handshakes was suspected in 32004, since each call between nodes, writes apart, has a connection to itself. On one core
 `5cc5343` had reads of up to 11 s with TLS and 4 s without (two short runs, not judged). But neither version lost a lease in the second
-control, so the collapse was not reproduced, and its cause is not known.
+control. Heavier starvation did reproduce it, in both versions: 32004's seed, roles, TLS and probes under `--faults late-writes`, on two
+cores of an idle machine, with busy loops for 60 s. One run each.
+
+| Busy loops | Members that lost their leases, in 0.2.0 and `5cc5343` | Worst median write, s | Median read and write 24 to 48 s after the loops |
+| --- | --- | --- | --- |
+| 18 | 0, 0 | 0.4, 0.5 | 33 and 247 ms; 24 and 267 ms |
+| 36 | 3, 4 | 1.6, 1.9 | 35 and 271; 25 and 245 |
+| 72 | 5, 5 | 6.3, 5.4 | 31 and 290; 26 and 272 |
+
+The last row looks as 32004 did. Every promise held in all six, and no read that began after the loops had ended failed. So the collapse
+lasts as long as the starvation and does not feed itself. How much TLS adds to it was not measured.
