@@ -20,3 +20,32 @@ A stale marker is judged only by what came before it. Looking ahead would end th
 replica lost its target just before the other's next scrape arrived.
 
 A test reads 300 random ranges of three replicas with random outages, and compares each with the whole.
+
+## A replica whose readings lag
+
+Half an interval is not enough. With 15 s scrapes, a replica whose readings were 20 s old filled a 75 s hole, the counter
+stepped back by 5, and `rate` took that for a reset and read 553 where the truth was 1.
+
+| Option | Verdict |
+| --- | --- |
+| A wider guard in time around each switch | Needs a bound on the lag, and at 200 s no short hole would ever be filled. |
+| Add an offset to the later replica, for `rate` and its kin only | Shows values that nobody sent, and depends on where the range starts. |
+| Go by the name (`_total`, `_count`) | Many counters have other names. |
+| **Leave out a filler that reads what the better replica had already passed** | Chosen. It is local, and shows only real samples. |
+
+The same test with time reversed and values negated covers a filler that is ahead. The first version compared only the two values
+at the switch. That fails when the lag straddles a real reset: one replica has seen it and the other has not, so the merged series
+resets twice. The rule now compares how many resets each has seen. A test sweeps six pairs of lags, up to 180 s, against 58 moments of
+reset, and wants exactly one fall in each. A gauge that falls twice in five minutes is left alone. One that happens to rise for five minutes may lose a few samples at a switch.
+
+## Other replica labels
+
+Replicas must have one key, so that they meet in one shard, and a key may never change.
+
+| Option | Verdict |
+| --- | --- |
+| The key leaves out whatever the setting names | Stored series with `prometheus_replica` would get another key, and readers would look for them in the wrong shard. Each later change of the setting does the same. |
+| The gateway renames the label to `__replica__` | No change in storage, but `{prometheus_replica="b"}` silently matches nothing. |
+| **The gateway adds `__replica_labels__`, which names the series' replica labels** | Chosen. The key follows from the stored labels alone, and selectors and indexes see the label as it was sent. |
+
+A remote write is searched once for each such name, so senders without one pay nothing for each series.

@@ -15,6 +15,8 @@ pub(crate) struct Context<'a> {
     pub now: Timestamp,
     pub seen_metadata: &'a SeenMetadata,
     pub otlp_suffixes: bool,
+    /// Those of `--replica-labels` that the request may have.
+    pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,
     pub take_memory: &'a dyn Fn(usize) -> treering_core::Result<()>,

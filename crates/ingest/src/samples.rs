@@ -9,7 +9,7 @@ use treering_core::{
     annex::{self, Exemplar, Metadata},
 };
 use treering_logs::LogBatchBuilder;
-use treering_metrics::{Histogram, SampleBatch};
+use treering_metrics::{Histogram, SampleBatch, list_replica_labels};
 
 use crate::{
     counts::Origins,
@@ -41,6 +41,8 @@ pub(crate) struct Samples<'a> {
     expanded_bytes: usize,
     /// Why the current series' samples are refused.
     refused: Option<Refused>,
+    /// The current series' labels with the list of its replica labels, if it has any.
+    listed: String,
 }
 
 impl<'a> Samples<'a> {
@@ -57,6 +59,7 @@ impl<'a> Samples<'a> {
             has_refused_sample: false,
             expanded_bytes: 0,
             refused: None,
+            listed: String::new(),
         }
     }
 
@@ -75,7 +78,12 @@ impl<'a> Samples<'a> {
         match check_label_limits(labels, count).and(name) {
             Ok(()) => {
                 self.refused = None;
-                self.batch.series(labels.clone());
+                let names = self.context.replica_labels;
+                if !names.is_empty() && list_replica_labels(labels, names, &mut self.listed) {
+                    self.batch.series(LabelsRef::from_packed(&self.listed));
+                } else {
+                    self.batch.series(labels.clone());
+                }
             }
             Err(refused) => self.refused = Some(refused),
         }

@@ -40,6 +40,8 @@ pub struct Config {
     pub tenant_records_per_sec: u64,
     /// Whether OTLP metric names gain their unit and `_total`.
     pub otlp_suffixes: bool,
+    /// The labels that tell the members of an HA pair apart.
+    pub replica_labels: Vec<String>,
     /// Where requests are decoded, apart from the threads that serve sockets and leases.
     pub runtime: Handle,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
@@ -167,6 +169,7 @@ impl Ingest {
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
         let permit = RefCell::new(permit);
+        let replica_labels = replica_labels(&self.config.replica_labels, format, &body);
         let context = Context {
             tenant: &tenant,
             take_memory: &|bytes| permit.borrow_mut().grow(bytes),
@@ -174,6 +177,7 @@ impl Ingest {
             now: (self.config.now)(),
             seen_metadata: &self.seen_metadata,
             otlp_suffixes: self.config.otlp_suffixes,
+            replica_labels: &replica_labels,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
         match format {
@@ -193,6 +197,18 @@ impl Ingest {
         // Whatever went wrong past decoding is not the sender's fault, so it must try again.
         self.sink.write(batch).await.map_err(|error| Error::Unavailable(error.to_string()))
     }
+}
+
+/// One search of a remote write spares its series a search each. OTLP's names are translated.
+fn replica_labels<'a>(names: &'a [String], format: Format, body: &[u8]) -> Vec<&'a str> {
+    let may_occur = |name: &&str| match format {
+        _ if *name == treering_metrics::REPLICA_LABEL => false,
+        Format::RemoteWrite1 | Format::RemoteWrite2 => {
+            memchr::memmem::find(body, name.as_bytes()).is_some()
+        }
+        _ => true,
+    };
+    names.iter().map(String::as_str).filter(may_occur).collect()
 }
 
 /// Counts a request that failed as a whole.

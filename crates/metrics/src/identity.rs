@@ -6,7 +6,7 @@ use treering_core::{
 };
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
-use crate::REPLICA_LABEL;
+use crate::replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels};
 
 const ORDINAL_MASK: u64 = u32::MAX as u64;
 
@@ -35,7 +35,7 @@ pub fn ids_of(keys: &KeySet) -> KeySet {
 
 pub struct Identity {
     pub hash: u128,
-    /// Leaves out the replica label, so that the members of an HA pair meet in one shard.
+    /// Leaves out the replica labels, so that the members of an HA pair meet in one shard.
     pub key: Key,
 }
 
@@ -63,22 +63,25 @@ impl Hasher {
         {
             return Identity { hash, key: self.key(name, hash) };
         }
-        let (mut name, mut merged_hash) = ("", hash);
-        let mut rest = LabelsRef::from_packed(packed);
-        loop {
-            let start = packed.len() - rest.packed().len();
-            match rest.next() {
-                Some((METRIC_NAME, value)) => name = value,
-                Some((REPLICA_LABEL, _)) => {
-                    self.scratch.clear();
-                    self.scratch.extend([&packed[..start], rest.packed()]);
-                    merged_hash = xxh3_128(self.scratch.as_bytes()) ^ self.tenant_hash;
-                }
-                // Names are sorted, and both of those begin with an underscore.
-                Some((other, _)) if other.as_bytes().first() <= Some(&b'_') => {}
+        let (mut name, mut replica_labels) = ("", None);
+        for label in LabelsRef::from_packed(packed) {
+            match label {
+                (METRIC_NAME, value) => name = value,
+                (REPLICA_LABEL, _) => replica_labels = Some(ReplicaLabels::default()),
+                (REPLICA_LIST_LABEL, list) => replica_labels = Some(ReplicaLabels::of(list)),
+                // Names are sorted, and all of those begin with an underscore.
+                (other, _) if other.as_bytes().first() <= Some(&b'_') => {}
                 _ => break,
             }
         }
+        let Some(replica_labels) = replica_labels else {
+            return Identity { hash, key: self.key(name, hash) };
+        };
+        self.scratch.clear();
+        LabelsRef::from_packed(packed)
+            .filter(|(name, _)| !replica_labels.contains(name))
+            .for_each(|(name, value)| Labels::pack(&mut self.scratch, name, value));
+        let merged_hash = xxh3_128(self.scratch.as_bytes()) ^ self.tenant_hash;
         Identity { hash, key: self.key(name, merged_hash) }
     }
 

@@ -15,6 +15,7 @@ mod identity;
 mod life;
 mod part;
 mod read;
+mod replica;
 mod retire;
 mod samples;
 mod segment;
@@ -26,9 +27,7 @@ pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use read::{
     Part, Series, SeriesBatch, label_names, label_values, select, selector_keys, series,
 };
-
-/// The label that tells the members of a Prometheus HA pair apart.
-pub const REPLICA_LABEL: &str = "__replica__";
+pub use replica::{REPLICA_LABEL, list_replica_labels};
 
 /// The bits of the NaN that ends a series.
 pub const STALE_NAN_BITS: u64 = 0x7ff0_0000_0000_0002;

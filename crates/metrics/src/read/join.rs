@@ -150,9 +150,9 @@ impl Joined {
                 continue;
             }
             let replica = page.replica(row).map_or(0, |name| {
-                replicas.get(name).copied().unwrap_or_else(|| {
+                replicas.get(&name).copied().unwrap_or_else(|| {
                     self.replica_bytes += name.len() + BYTES_PER_REPLICA;
-                    replicas.insert(name.to_owned(), replicas.len() as u32 + 1);
+                    replicas.insert(name, replicas.len() as u32 + 1);
                     replicas.len() as u32
                 })
             });

@@ -13,10 +13,10 @@ use treering_core::{
 
 use super::plan::{Page, Plan};
 use crate::{
-    REPLICA_LABEL,
     codec::{Value, dictionary::Dictionary},
     histogram::Flat,
     identity::whole_families,
+    replica::ReplicaLabels,
     samples::{Gather, Millis, Wanted},
     segment::{Scan, Segment},
     table::Detail,
@@ -122,11 +122,8 @@ async fn texts(
     time: TimeRange,
 ) -> Result<Vec<String>> {
     let (mut texts, mut shard) = (Texts { label, ..Texts::default() }, shard.clone());
-    let plan = |shard: Shard, detail| async move {
-        let mut plan = Plan::new(&shard, matchers, time, detail).await?;
-        plan.merges_replicas &= label != Some(REPLICA_LABEL);
-        Result::<_>::Ok(plan)
-    };
+    let plan =
+        |shard: Shard, detail| async move { Plan::new(&shard, matchers, time, detail).await };
     if matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""])) {
         // One series settles a text. So look for one in the files, and then among the writer's
         // newest series, before asking it for a sample of every series that it has.
@@ -159,7 +156,7 @@ impl Texts<'_> {
     /// Each text that a block can add, with the pairs that have it.
     fn of<'a>(&self, block: &'a Dictionary, plan: &Plan) -> Vec<(&'a str, Range<u32>)> {
         let Some(label) = self.label else {
-            let is_shown = |name| name != REPLICA_LABEL || !plan.merges_replicas;
+            let is_shown = |name| !ReplicaLabels::default().contains(name) || !plan.merges_replicas;
             return block.columns().filter(|column| is_shown(column.0)).collect();
         };
         block.column(label).map(|pair| (block.label(pair).1, pair..pair + 1)).collect()
@@ -222,7 +219,8 @@ impl Texts<'_> {
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
         let texts_of = |hit: Hit| {
             let numbers = &numbers[hit.page as usize];
-            pages[hit.page as usize].pairs(hit.row).filter_map(|pair| numbers[pair as usize])
+            let pairs = pages[hit.page as usize].dictionary.labels(hit.row);
+            pairs.iter().filter_map(|&pair| numbers[pair as usize])
         };
         // The newest series of each text is probably present, which settles all the others.
         let (mut claimed, mut witnesses) = (self.confirmed.clone(), Vec::new());

@@ -300,12 +300,13 @@ impl SeriesBatch {
     fn merge(&mut self, replicas: &[Spans]) -> Result<Spans> {
         let points = |spans: &Spans| {
             let floats = spans.floats.clone().map(|index| {
-                let (time_ms, is_stale) = (self.times[index], is_stale(self.values[index]));
-                Point { time_ms, is_stale, is_histogram: false, index }
+                let (time_ms, value) = (self.times[index], self.values[index]);
+                Point { time_ms, value, is_stale: is_stale(value), is_histogram: false, index }
             });
             let histograms = spans.histograms.clone().map(|index| {
-                let is_stale = self.histograms[index].is_stale();
-                Point { time_ms: self.histogram_times[index], is_stale, is_histogram: true, index }
+                let (time_ms, histogram) = (self.histogram_times[index], &self.histograms[index]);
+                let (value, is_stale) = (histogram.count, histogram.is_stale());
+                Point { time_ms, value, is_stale, is_histogram: true, index }
             });
             let mut points: Vec<_> = floats.chain(histograms).collect();
             points.sort_by_key(|point| point.time_ms);

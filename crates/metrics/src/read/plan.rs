@@ -8,9 +8,9 @@ use treering_core::{Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRa
 
 use super::{replicas::MARGIN_MS, selector_keys, source::Source};
 use crate::{
-    REPLICA_LABEL,
     codec::dictionary::Dictionary,
     identity::{Hasher, ids_of, whole_families},
+    replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
     segment::index::Block,
     table::Detail,
@@ -30,7 +30,7 @@ pub struct Plan {
     shard: Shard,
     /// The families that other shards have a part of.
     shared_families: KeySet,
-    matchers: Vec<Matcher>,
+    matchers: Arc<[Matcher]>,
     with_margin: OnceCell<Arc<Self>>,
 }
 
@@ -47,8 +47,10 @@ pub struct Place {
 pub struct Page {
     pub place: Place,
     pub dictionary: Arc<Dictionary>,
-    /// The pairs that are left out of the result.
-    replicas: Range<u32>,
+    /// The pairs of `__replica_labels__`.
+    lists: Range<u32>,
+    /// The selector, if some rows are replicas.
+    selector: Option<Arc<[Matcher]>>,
 }
 
 impl Plan {
@@ -67,8 +69,8 @@ impl Plan {
         let shared_families = cut.map(|(own, _)| whole_families(own.0, own.0)).collect();
         Ok(Self {
             sources: Source::open_all(&shard, matchers, time, detail).await?,
-            merges_replicas: matchers.iter().all(|matcher| matcher.name() != REPLICA_LABEL),
-            matchers: matchers.to_vec(),
+            merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
+            matchers: matchers.into(),
             query: shard.query.clone(),
             shown: Millis::within(time),
             has_margin: false,
@@ -141,9 +143,10 @@ impl Plan {
         }
         let dictionaries = try_join_all(loads).await?.into_iter().flatten();
         let page = |(&place, dictionary): (&Place, Arc<Dictionary>)| {
-            let replicas =
-                if self.merges_replicas { dictionary.column(REPLICA_LABEL) } else { 0..0 };
-            Page { place, dictionary, replicas }
+            let lists = dictionary.column(REPLICA_LIST_LABEL);
+            let has_replicas = !(lists.is_empty() && dictionary.column(REPLICA_LABEL).is_empty());
+            let selector = (self.merges_replicas && has_replicas).then(|| self.matchers.clone());
+            Page { place, dictionary, lists, selector }
         };
         Ok(places.iter().zip(dictionaries).map(page).collect())
     }
@@ -209,7 +212,11 @@ impl Page {
 
     /// A series' pairs, as the result shows them.
     pub fn pairs(&self, row: u32) -> impl Iterator<Item = u32> {
-        self.dictionary.labels(row).iter().copied().filter(|pair| !self.replicas.contains(pair))
+        let hidden = self.hidden(row);
+        let is_shown = move |&pair: &u32| {
+            hidden.is_none_or(|hidden| !hidden.contains(self.dictionary.label(pair).0))
+        };
+        self.dictionary.labels(row).iter().copied().filter(is_shown)
     }
 
     #[inline]
@@ -219,14 +226,25 @@ impl Page {
 
     /// Whether it has replicas that are to be merged.
     pub fn has_replicas(&self) -> bool {
-        !self.replicas.is_empty()
+        self.selector.is_some()
     }
 
-    /// The replica whose label is left out, if any.
+    /// The labels that a series loses, if it is to be merged with its replicas.
     #[inline]
-    pub fn replica(&self, row: u32) -> Option<&str> {
-        let pairs = self.has_replicas().then(|| self.dictionary.labels(row))?;
-        let pair = pairs.iter().find(|pair| self.replicas.contains(pair))?;
-        Some(self.dictionary.label(*pair).1)
+    fn hidden(&self, row: u32) -> Option<ReplicaLabels<'_>> {
+        let selector = self.selector.as_ref()?;
+        let list = self.dictionary.labels(row).iter().find(|pair| self.lists.contains(pair));
+        let labels = ReplicaLabels::of(list.map_or("", |&pair| self.dictionary.label(pair).1));
+        (!labels.are_named_in(selector)).then_some(labels)
+    }
+
+    /// The values of the labels that are left out, if any, which name the replica.
+    #[inline]
+    pub fn replica(&self, row: u32) -> Option<String> {
+        let hidden = self.hidden(row)?;
+        let labels = self.dictionary.labels(row).iter().map(|&pair| self.dictionary.label(pair));
+        let values = labels.filter(|(name, _)| hidden.contains(name));
+        let name: String = values.flat_map(|(_, value)| [value, "\0"]).collect();
+        (!name.is_empty()).then_some(name)
     }
 }

@@ -83,6 +83,73 @@ async fn every_range_shows_the_same_replica_for_the_same_time() {
     }
 }
 
+/// What a pair shows of a counter that rises by 1 a second and is reset at `reset_secs`. Both scrape
+/// each 15 s, each so many seconds late, and the first has a hole of 75 s.
+async fn lagging_pair(lags: [i64; 2], reset_secs: i64) -> Vec<(i64, f64)> {
+    let counter = |secs: i64| if secs < reset_secs { secs + 40_000 } else { secs - reset_secs };
+    let mut rows = Vec::new();
+    for (replica, lag, offset) in [("a", lags[0], 0), ("b", lags[1], 2)] {
+        let series = labels(&format!("requests,__replica__={replica}"));
+        let times = (1..80).map(|tick| tick * 15 + offset);
+        let times = times.filter(|secs| replica == "b" || !(601..675).contains(secs));
+        rows.extend(times.map(|t| (series.clone(), t * 1000, float(counter(t - lag) as f64))));
+    }
+    let local = local().await;
+    write(&local, &rows).await;
+    let (shard, mut shown) = (shard(&local, &Tenant::default()), Vec::new());
+    let parts = select(&shard, &[], TimeRange::ALL).await.unwrap();
+    for batch in parts.and_then(Part::read).try_collect::<Vec<_>>().await.unwrap() {
+        batch.iter().for_each(|s| shown.extend(s.times.iter().copied().zip(s.values.to_vec())));
+    }
+    shown
+}
+
+#[tokio::test]
+async fn a_replica_that_lags_or_leads_never_steps_a_counter_back() {
+    let falls = |shown: &[(i64, f64)]| shown.windows(2).filter(|p| p[1].1 < p[0].1).count();
+    for lags in [[0, 20], [20, 0], [0, 50], [50, 0], [0, 180], [180, 0]] {
+        assert_eq!(falls(&lagging_pair(lags, i64::MAX).await), 0, "{lags:?}");
+        for reset_secs in (400..800).step_by(7) {
+            assert_eq!(falls(&lagging_pair(lags, reset_secs).await), 1, "{lags:?} {reset_secs}");
+        }
+    }
+    let shown = lagging_pair([0, 20], i64::MAX).await;
+    let filled = shown.iter().map(|point| point.0 / 1000).filter(|secs| secs % 15 != 0);
+    assert_eq!(filled.collect::<Vec<_>>(), [632, 647, 662]);
+}
+
+#[tokio::test]
+async fn a_gauge_fills_its_gaps_whatever_its_values() {
+    let gauge = |rows: Vec<Row>| -> Vec<Row> {
+        let value = |time_ms: i64| float((time_ms / 1000 * 5 % 23) as f64);
+        rows.into_iter().map(|(series, time_ms, _)| (series, time_ms, value(time_ms))).collect()
+    };
+    let rows = [gauge(scrapes("a", 0, (0..20).chain(25..45))), gauge(scrapes("b", 3000, 0..45))];
+    assert_eq!(merged_times(&rows).await.len(), 45);
+}
+
+#[tokio::test]
+async fn a_listed_label_is_a_replica_label_only_of_the_series_that_list_it() {
+    let local = local().await;
+    local.scale(Timestamp::from_millis(1), 7).await.unwrap();
+    let mut rows = Vec::new();
+    for (replica, job) in ["a", "b"].into_iter().flat_map(|r| (0..20).map(move |job| (r, job))) {
+        let (plain, mut listed) = (labels(&format!("up,job={job},twin={replica}")), String::new());
+        assert!(treering_metrics::list_replica_labels(&plain.iter(), &["twin"], &mut listed));
+        let series = if job < 15 { treering_core::Labels::from_packed(&listed) } else { plain };
+        rows.push((series, 1000, float(1.0)));
+    }
+    write(&local, &rows).await;
+    let (shard, all) = (shard(&local, &Tenant::default()), TimeRange::ALL);
+    let merged = read_all(&local).await;
+    assert_eq!(merged.len(), 15 + 2 * 5);
+    assert!(merged.contains_key(&labels("up,job=3")));
+    assert_eq!(read(&shard, &[Matcher::equal("twin", "b")], all).await.unwrap().len(), 20);
+    let named = [Matcher::new("twin", MatchOp::Regex, ".+").unwrap()];
+    assert_eq!(read(&shard, &named, all).await.unwrap().len(), 40);
+    assert_eq!(label_values(&shard, "twin", &[], all).await.unwrap(), ["a", "b"]);
+}
+
 #[tokio::test]
 async fn naming_the_replica_label_shows_both_replicas() {
     let local = local().await;

@@ -90,6 +90,15 @@ pub struct Args {
     /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
     #[arg(long, env = "TREERING_OTLP_SUFFIXES", default_value_t = true, action = ArgAction::Set, help_heading = "Storage")]
     pub otlp_suffixes: bool,
+    /// The labels that tell the members of a Prometheus HA pair apart. __replica__ always does.
+    #[arg(
+        long,
+        env = "TREERING_REPLICA_LABELS",
+        value_delimiter = ',',
+        default_value = "__replica__,prometheus_replica",
+        help_heading = "Storage"
+    )]
+    pub replica_labels: Vec<String>,
 
     /// The memory that this node may use [default: its cgroup's limit, or half the machine's].
     #[arg(long, env = "TREERING_MEMORY", help_heading = "Limits")]
