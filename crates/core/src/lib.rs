@@ -6,6 +6,7 @@
 
 pub mod annex;
 mod cache;
+mod changes;
 mod error;
 mod file;
 mod files;
@@ -33,6 +34,7 @@ mod write;
 mod write_wait;
 
 pub use cache::{Cache, Disk, Weigh};
+pub use changes::{Changes, Revision, Survey};
 pub use error::{Error, Result};
 pub use file::{Extent, FileBuilder, FileList, FileMeta};
 pub use files::{FileWriter, Files};

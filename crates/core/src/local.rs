@@ -16,9 +16,9 @@ use object_store::{ObjectStore, memory::InMemory, path::Path};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Backend, Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileList, FileMeta, FileWriter,
-    Files, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope, Selection, Shard,
-    Sink, Snapshot, Table, TimeRange, Timestamp, Worker,
+    Backend, Batch, Bounds, Cache, Changes, DatabaseId, Databases, Engine, FileList, FileMeta,
+    FileWriter, Files, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope,
+    Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp, Worker,
 };
 
 const CACHE_BYTES: u64 = 4 << 30;
@@ -44,14 +44,18 @@ struct Database {
     table: RwLock<Arc<dyn Table>>,
     list: RwLock<FileList>,
     log: Mutex<Vec<Bytes>>,
+    changes: Mutex<Changes>,
     sequence: AtomicU64,
 }
 
 impl Log for Database {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
+    fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>> {
         let mut log = self.log.lock();
         log.push(record.clone());
-        Box::pin(future::ready(self.table.read().apply(record)))
+        self.changes.lock().mark(0, time);
+        let applied = self.table.read().apply(record);
+        self.changes.lock().publish();
+        Box::pin(future::ready(applied))
     }
 }
 
@@ -102,6 +106,7 @@ impl Local {
                 table: RwLock::new(table),
                 list: RwLock::default(),
                 log: Mutex::default(),
+                changes: Mutex::default(),
                 sequence: AtomicU64::new(1),
             }));
         }
@@ -242,6 +247,15 @@ impl Databases for Local {
             }
         }
         Ok(snapshots)
+    }
+
+    async fn changes(&self, _: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        let databases = (self.databases().into_iter())
+            .filter(|(_, bounds)| {
+                scope.keys.overlaps(bounds.keys) && scope.time.overlaps(bounds.time)
+            })
+            .map(|(database, _)| (database.id, database.changes.lock().clone()));
+        Ok(Some(Survey { floor: Timestamp::MIN, databases: databases.collect() }))
     }
 }
 

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Bounds, FileList, Files, KeySet, Query, Result, Signal, Tenant, TimeRange, wire};
+use crate::{
+    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, wire,
+};
 
 /// A reply is decoded into something larger, which is then merged with the others, and printed.
 const DECODED_PER_REPLY_BYTE: usize = 3;
@@ -94,6 +96,11 @@ pub struct Snapshot {
 pub trait Databases: Send + Sync + 'static {
     /// A snapshot of each database that the selection overlaps, oldest epoch first.
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>>;
+
+    /// When each database that the scope overlaps was written, or `None` if that is not tracked.
+    async fn changes(&self, _query: &Query, _scope: &Scope) -> Result<Option<Survey>> {
+        Ok(None)
+    }
 }
 
 /// One task's share of the key space. Readers return no record outside `keys`.

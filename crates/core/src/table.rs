@@ -155,7 +155,8 @@ pub type Replay = Box<dyn FnOnce() -> Result<()> + Send>;
 pub trait Log: Send + Sync {
     /// Gives the record its place in the log before returning. The future ends once the record
     /// and all before it are durable and applied. If it fails, the table is never written again.
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>>;
+    /// `time` covers every sample, line or span in the record, and is empty if it has none.
+    fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>>;
 }
 
 /// What became of a part.

@@ -52,6 +52,11 @@ impl TimeRange {
         Self::new(first, last.plus_nanos(1))
     }
 
+    /// The smallest range that holds all of `times`.
+    pub fn around(times: impl IntoIterator<Item = Timestamp>) -> Self {
+        times.into_iter().fold(Self::EMPTY, |all, time| all.hull(Self::inclusive(time, time)))
+    }
+
     pub fn is_empty(self) -> bool {
         self.start >= self.end
     }

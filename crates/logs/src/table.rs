@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use treering_columns::cursor::damaged;
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
-    Timestamp, wire,
+    TimeRange, Timestamp, wire,
 };
 
 use crate::{
@@ -39,11 +39,12 @@ impl Head {
 }
 
 /// Once in the log, a part must flush, so all of it is checked first.
-fn check(part: &[u8], bounds: Bounds) -> Result<()> {
-    let part = Part::parse(part)?;
+fn check(part: &[u8], bounds: Bounds) -> Result<TimeRange> {
+    let (part, mut times) = (Part::parse(part)?, TimeRange::EMPTY);
     let seed = Tenant::from_stored(part.tenant).seed();
     for section in part {
         let section = section?;
+        times = times.hull(section.time());
         let body = Body::parse(section.body)?;
         if StreamId::new(seed, &body.labels).key() != section.key {
             return Err(damaged("a stream's key"));
@@ -56,14 +57,14 @@ fn check(part: &[u8], bounds: Bounds) -> Result<()> {
             }
         }
     }
-    Ok(())
+    Ok(times)
 }
 
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        check(&part, bounds)?;
-        log.append(part).await?;
+        let time = check(&part, bounds)?;
+        log.append(part, time).await?;
         Ok(Outcome::default())
     }
 

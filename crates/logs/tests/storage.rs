@@ -115,7 +115,7 @@ async fn a_damaged_file_is_named_and_never_gives_a_wrong_answer() {
 struct DirectLog(Arc<dyn Table>);
 
 impl Log for DirectLog {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
+    fn append(&self, record: Bytes, _: treering_core::TimeRange) -> BoxFuture<'static, Result<()>> {
         std::future::ready(self.0.apply(record)).boxed()
     }
 }

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use treering_columns::Effort;
 use treering_core::{
     Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
-    Timestamp,
+    TimeRange, Timestamp,
 };
 
 use crate::{
@@ -41,7 +41,8 @@ impl Table for Head {
         let part = Part::open(&record)?;
         part.places().try_for_each(|(key, time)| bounds.check(key, time))?;
         part.check()?;
-        log.append(record).await?;
+        let time = TimeRange::around(part.places().map(|(_, time)| time));
+        log.append(record, time).await?;
         Ok(Outcome::default())
     }
 

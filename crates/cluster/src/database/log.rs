@@ -113,7 +113,11 @@ pub(super) struct Appender<'a> {
 }
 
 impl Log for Appender<'_> {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
+    fn append(
+        &self,
+        record: Bytes,
+        _time: treering_core::TimeRange,
+    ) -> BoxFuture<'static, Result<()>> {
         let ready = match self.packed.is_compressed {
             true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
             false => Some(Packed::plain(record.clone())),

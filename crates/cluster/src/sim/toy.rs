@@ -192,7 +192,8 @@ impl Table for ToyTable {
             }
         }
         if incomplete.is_empty() {
-            log.append(part.clone()).await?;
+            log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
+                .await?;
             assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");
         }
         Ok(Outcome { incomplete, ..Outcome::default() })

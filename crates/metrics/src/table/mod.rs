@@ -28,7 +28,7 @@ use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Charge, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Query,
-    Replay, Result, Selection, Table, wire,
+    Replay, Result, Selection, Table, TimeRange, Timestamp, wire,
 };
 
 use crate::{
@@ -280,6 +280,8 @@ impl SampleTable {
 impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let part = ParsedPart::parse(&part, bounds)?;
+        let time =
+            TimeRange::around(part.rows.iter().map(|row| Timestamp::from_millis(row.time_ms)));
         let (mut findings, made) = (Findings::default(), Newcomers::of(&part));
         let (outcome, appended) = loop {
             let (unread, survey) = {
@@ -307,7 +309,7 @@ impl Table for SampleTable {
                     state.staged = state.staged.next();
                     self.staged.store(state.staged.0, Ordering::Release);
                     drop(state);
-                    break (outcome, Some(log.append(admitted.made.record.finish())));
+                    break (outcome, Some(log.append(admitted.made.record.finish(), time)));
                 }
                 (unread, survey)
             };

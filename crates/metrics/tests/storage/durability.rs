@@ -24,7 +24,7 @@ pub struct Stepped {
 }
 
 impl Log for Stepped {
-    fn append(&self, record: Bytes) -> BoxFuture<'static, Result<()>> {
+    fn append(&self, record: Bytes, _: treering_core::TimeRange) -> BoxFuture<'static, Result<()>> {
         let (sender, receiver) = oneshot::channel();
         self.waiting.lock().push_back((record, sender));
         receiver.map(|reply| reply.unwrap_or(Err(Error::Unavailable("fenced".into())))).boxed()
