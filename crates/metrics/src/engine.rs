@@ -14,6 +14,7 @@ use crate::{
     codec::{Value, damaged},
     compact::merge,
     histogram::Flat,
+    id::Id,
     identity::{Hasher, family_of, unpack_stored},
     life::{Mark, Marks, holds_ended, holds_living},
     retire,
@@ -102,8 +103,13 @@ impl Engine for MetricsEngine {
         verify_kind(files, list, |run: &Run<'_, Labels>| {
             let (tenant, labels) = unpack_stored(run.values[0].packed());
             let key = Hasher::new(tenant).identify(labels).key;
-            let last = run.times.get(1).or(marks.ended_ms.get(&run.id)).map_or(i64::MAX, |&ms| ms);
-            let life = Millis { first: marks.first_ms(run.id, run.times[0]), last };
+            let last = run
+                .times
+                .get(1)
+                .or(marks.ended_ms.get(&Id::from_format1(run.id)))
+                .map_or(i64::MAX, |&ms| ms);
+            let life =
+                Millis { first: marks.first_ms(Id::from_format1(run.id), run.times[0]), last };
             bounds.keys.contains(key)
                 && family_of(key.0) == family_of(run.id)
                 && lives.insert(run.id, life).is_none()

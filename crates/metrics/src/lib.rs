@@ -11,6 +11,7 @@ mod codec;
 mod compact;
 mod engine;
 mod histogram;
+mod id;
 mod identity;
 mod life;
 mod part;
@@ -19,11 +20,13 @@ mod replica;
 mod retire;
 mod samples;
 mod segment;
+mod stored;
 mod table;
 
 pub use batch::SampleBatch;
 pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
+pub use id::{Id, group_of};
 pub use read::{
     Part, Series, SeriesBatch, label_names, label_values, select, selector_keys, series,
 };

@@ -14,6 +14,7 @@ use crate::{
         cursor::{Cursor, Put},
         deflate, inflate,
     },
+    id::Id,
     samples::{Gather, Millis, Run, Wanted},
     segment::{Scan, Segment},
 };
@@ -109,8 +110,8 @@ pub fn holds_living(file: &FileMeta) -> bool {
 /// What a database's files of marks say.
 #[derive(Default)]
 pub struct Marks {
-    pub began_ms: HashMap<u64, i64>,
-    pub ended_ms: HashMap<u64, i64>,
+    pub began_ms: HashMap<Id, i64>,
+    pub ended_ms: HashMap<Id, i64>,
 }
 
 impl Marks {
@@ -120,6 +121,7 @@ impl Marks {
         scan.add(&segments, Wanted::ALL, Millis::ALL);
         scan.run(&mut Gather::<Mark>::new(Millis::ALL), |gather| {
             for Run { id, times, values } in gather.runs() {
+                let id = Id::from_format1(id);
                 if values[0] == Mark::Ended {
                     marks.ended_ms.insert(id, times[0]);
                 } else {
@@ -135,14 +137,14 @@ impl Marks {
     }
 
     /// The first time of an id whose labels give `first_ms`.
-    pub fn first_ms(&self, id: u64, first_ms: i64) -> i64 {
+    pub fn first_ms(&self, id: Id, first_ms: i64) -> i64 {
         self.began_ms.get(&id).map_or(first_ms, |&began_ms| began_ms.min(first_ms))
     }
 
     /// The ends with the highest ordinal and with the latest time. These two are kept for good,
     /// so that no owner reuses an id or overlooks an ended series.
     pub fn extremes(&self) -> Option<[(u64, i64); 2]> {
-        let ends = || self.ended_ms.iter().map(|(&id, &time_ms)| (id, time_ms));
+        let ends = || self.ended_ms.iter().map(|(&id, &time_ms)| (id.to_format1(), time_ms));
         let highest = ends().max_by_key(|&(id, _)| (id as u32, id))?;
         Some([highest, ends().max_by_key(|&(id, time_ms)| (time_ms, id))?])
     }

@@ -6,6 +6,7 @@ use treering_core::{FileMeta, FileWriter, Files, Labels, Phase, Result, tiers};
 use crate::{
     codec::{Effort, Value},
     compact::Merge,
+    id::Id,
     life::{Mark, Marks, Tick, holds_living},
     samples::Samples,
     segment::{series_in, write::SegmentWriter},
@@ -46,10 +47,12 @@ pub async fn run(
         let (mut still, mut gone) = (Samples::default(), Samples::default());
         for run in samples.runs() {
             // The mark of a series that never had a sample may be earlier than its labels.
-            let last_ms = marks.ended_ms.get(&run.id);
+            let last_ms = marks.ended_ms.get(&Id::from_format1(run.id));
             let last_ms = last_ms.map(|&ms| Tick::of(ms.max(run.times[0])).last_ms());
             let side = if last_ms.is_some() { &mut gone } else { &mut still };
-            for time_ms in [marks.first_ms(run.id, run.times[0])].into_iter().chain(last_ms) {
+            for time_ms in
+                [marks.first_ms(Id::from_format1(run.id), run.times[0])].into_iter().chain(last_ms)
+            {
                 side.times.push(time_ms);
                 side.values.push(run.values[0].clone());
             }

@@ -244,7 +244,7 @@ impl Texts<'_> {
 /// Which segments of each source to try in turn, counted from the newest.
 fn rounds(plan: &Plan) -> Vec<Range<usize>> {
     let depths = plan.sources.iter().map(|s| s.floats.len().max(s.histograms.len()));
-    let depth = depths.max().unwrap_or(0);
+    let depth = depths.max().unwrap_or(0).max(1);
     let rounds = iter::successors(Some(0..1), |last| Some(last.end..2 * last.end + 1));
     rounds.take_while(|round| round.start < depth).collect()
 }
@@ -258,6 +258,12 @@ async fn take_present(plan: &Plan, hits: &mut Vec<Hit>, depths: Range<usize>) ->
         histograms.add(newest(&source.histograms, &depths), Wanted::Listed(ids), source.window);
     }
     let mut present = vec![false; hits.len()];
+    if depths.start == 0 {
+        let (mut floats, mut flat) = (Gather::new(Millis::ALL), Gather::new(Millis::ALL));
+        super::part::unflushed(plan, &ids, &mut floats, &mut flat);
+        let slots = floats.runs().map(|run| run.id).chain(flat.runs().map(|run| run.id));
+        slots.for_each(|slot| present[slot as usize] = true);
+    }
     mark::<f64>(floats, &mut present).await?;
     mark::<Flat>(histograms, &mut present).await?;
     let mut present = present.into_iter();

@@ -15,6 +15,7 @@ use crate::{
     Histogram,
     codec::{Value, damaged},
     histogram::Flat,
+    id::Id,
     is_stale,
     samples::{Gather, Millis, Samples, Wanted},
     segment::{Scan, Segment},
@@ -103,7 +104,11 @@ fn sources_and_ids(hits: &[Hit]) -> impl Iterator<Item = (u32, u64)> {
 fn estimate_weights(plan: &Plan, ids: &[Vec<(u64, u64)>]) -> (Vec<f64>, f64) {
     let (mut weights, mut opened) = (vec![0.0; ids.iter().map(Vec::len).sum()], 0.0);
     let length = |first: i64, last: i64| last as f64 - first as f64 + 1.0;
-    for (Source { window, floats, histograms, .. }, ids) in plan.sources.iter().zip(ids) {
+    for (Source { window, floats, histograms, unflushed, .. }, ids) in plan.sources.iter().zip(ids)
+    {
+        if !unflushed.is_empty() {
+            ids.iter().for_each(|&(_, index)| weights[index as usize] += 10.0);
+        }
         for segment in floats.iter().chain(histograms) {
             let mut largest = 0;
             for (block, wanted) in segment.blocks(Wanted::Listed(ids), *window) {
@@ -133,8 +138,10 @@ impl Part {
 
         let mut charge = Charge::new(&plan.query);
         charge.add(hits.len() * BYTES_PER_HIT)?;
-        let floats = gather::<f64>(scan(plan, &ids, |s| &s.floats), plan, &mut charge).await?;
-        let flat = gather::<Flat>(scan(plan, &ids, |s| &s.histograms), plan, &mut charge).await?;
+        let (mut floats, mut flat) = (Gather::new(Millis::ALL), Gather::new(Millis::ALL));
+        unflushed(plan, &ids, &mut floats, &mut flat);
+        let floats = gather(scan(plan, &ids, |s| &s.floats), floats, plan, &mut charge).await?;
+        let flat = gather(scan(plan, &ids, |s| &s.histograms), flat, plan, &mut charge).await?;
         let scanned = floats.times.len() + flat.times.len();
         plan.query.record(|stats| stats.records_scanned += scanned as u64);
 
@@ -200,8 +207,34 @@ struct Unlabelled {
     position: u32,
 }
 
-async fn gather<V: Value>(scan: Scan<'_>, plan: &Plan, charge: &mut Charge) -> Result<Samples<V>> {
-    let (mut gather, mut charged) = (Gather::<V>::new(Millis::ALL), 0);
+/// Gathers the unflushed samples of each source's ids.
+pub(super) fn unflushed(
+    plan: &Plan,
+    ids: &[Vec<(u64, u64)>],
+    floats: &mut Gather<f64>,
+    flat: &mut Gather<Flat>,
+) {
+    for (Source { unflushed, window, .. }, ids) in plan.sources.iter().zip(ids) {
+        let mut reader = unflushed.reader();
+        for &(id, slot) in ids {
+            reader.floats(Id::from_format1(id), *window, &mut floats.times, &mut floats.values);
+            floats.close(slot);
+            if unflushed.has_histograms() {
+                reader.histograms(Id::from_format1(id), *window, &mut flat.times, &mut flat.values);
+                flat.close(slot);
+            }
+        }
+    }
+}
+
+async fn gather<V: Value>(
+    scan: Scan<'_>,
+    mut gather: Gather<V>,
+    plan: &Plan,
+    charge: &mut Charge,
+) -> Result<Samples<V>> {
+    let mut charged = gather.values.len();
+    charge.add(V::weight(&gather.values) * BYTES_PER_WEIGHT)?;
     scan.run(&mut gather, |gather| {
         let added = &gather.values[std::mem::replace(&mut charged, gather.values.len())..];
         charge.add(V::weight(added) * BYTES_PER_WEIGHT)

@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use treering_core::{
     Charge, FileMeta, KeySet, Labels, Matcher, Query, Result, Shard, Signal, Snapshot, TimeRange,
-    wire,
 };
 
 use crate::{
     codec::{Value, cursor::Cursor},
     engine::KINDS,
     histogram::Flat,
-    identity::{Named, SignatureFilter, ids_of},
+    identity::ids_of,
     life::Mark,
-    samples::Millis,
-    segment::{Segment, sieve::Sieve},
-    table::{Detail, Filter},
+    samples::{Millis, Samples},
+    segment::{Segment, sieve::Sieve, write::MessageWriter},
+    table::{Detail, Unflushed},
 };
 
 pub struct Source {
@@ -25,6 +25,7 @@ pub struct Source {
     pub labels: Vec<Segment>,
     pub floats: Vec<Segment>,
     pub histograms: Vec<Segment>,
+    pub unflushed: Unflushed,
     _unflushed: Charge,
 }
 
@@ -39,8 +40,7 @@ impl Source {
         if shard.keys.is_empty() || time.is_empty() {
             return Ok(Vec::new());
         }
-        let signatures = SignatureFilter::new(shard.query.tenant(), matchers);
-        let filter = wire::encode(&Filter { signatures, detail, named: Named::new(matchers) });
+        let filter = Unflushed::request(shard.query.tenant(), matchers, detail);
         let snapshots = shard.snapshots(Signal::Metrics, time, filter).await?;
         let sieve = Sieve::new(ids_of(&shard.keys), matchers).map(Arc::new);
         let open = |snapshot| Self::open(snapshot, &shard.query, &shard.keys, time, sieve.clone());
@@ -55,10 +55,11 @@ impl Source {
         time: TimeRange,
         sieve: Option<Arc<Sieve>>,
     ) -> Result<Option<Self>> {
-        let Snapshot { bounds, files, list, unflushed, .. } = snapshot;
+        let unflushed = Unflushed::open(&snapshot)?;
+        let Snapshot { bounds, files, list, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
         let mut charge = Charge::new(query);
-        charge.add(unflushed.len())?;
+        charge.add(unflushed.memory_bytes())?;
         let time = time.intersect(bounds.time);
         let needed = |file: &&FileMeta| {
             file.kind != Mark::KIND && keys.overlaps(file.keys) && time.overlaps(file.time)
@@ -71,22 +72,28 @@ impl Source {
         if unflushed.is_empty() && wanted.iter().all(|file| file.records == 0) {
             return Ok(None);
         }
-        let (mut labels, mut floats, mut histograms) = futures::try_join!(
+        let (mut labels, floats, histograms) = futures::try_join!(
             Segment::open_sifted::<Labels>(&files, wanted.iter().copied(), sieve),
             Segment::open_all::<f64>(&files, wanted.iter().copied()),
             Segment::open_all::<Flat>(&files, wanted.iter().copied()),
         )?;
-        if !unflushed.is_empty() {
-            let mut cursor = Cursor(&unflushed);
-            for segments in [&mut labels, &mut floats, &mut histograms] {
-                segments.push(Segment::from_message(&unflushed, &mut cursor)?);
-            }
+        let (mut new, mut writer, mut message) =
+            (Samples::default(), MessageWriter::default(), Vec::new());
+        for (id, stored) in unflushed.new_series() {
+            new.times.push(0);
+            new.values.push(Labels::from_packed(stored));
+            new.close(id.to_format1());
         }
+        writer.push(&new);
+        writer.finish(&mut message);
+        let message = Bytes::from(message);
+        labels.push(Segment::from_message(&message, &mut Cursor(&message))?);
         Ok(Some(Self {
             window: Millis::within(time),
             labels,
             floats,
             histograms,
+            unflushed,
             _unflushed: charge,
         }))
     }

@@ -12,10 +12,11 @@ use super::{State, newcomers::Newcomers, past::Question, series_map::UNKNOWN_BIT
 use crate::{
     codec::Value,
     histogram::Flat,
+    id::Id,
     identity::family_of,
     part::{ParsedPart, PartSeries, Row, Sample},
-    samples::{Gather, Millis, Samples, Wanted},
-    segment::{Scan, Segment},
+    samples::Millis,
+    stored,
 };
 
 /// Few enough that their entries are still in the first-level cache when they are probed.
@@ -72,13 +73,14 @@ impl Findings {
         doubts: &[Doubt],
         rows: &[Row],
     ) -> Result<()> {
-        let mut ids: Vec<_> = doubts.iter().map(|doubt| (doubt.id, doubt.id)).collect();
+        let mut ids: Vec<_> = doubts.iter().map(|doubt| Id::from_format1(doubt.id)).collect();
         ids.sort_unstable();
         ids.dedup();
         let window = time_of(doubts);
-        let floats = load::<f64>(files, &list, &ids, window).await?;
-        let histograms = load::<Flat>(files, &list, &ids, window).await?;
+        let floats = stored::samples::<f64>(files, &list, &ids, window).await?;
+        let histograms = stored::samples::<Flat>(files, &list, &ids, window).await?;
         for &Doubt { id, time_ms, row } in doubts {
+            let id = Id::from_format1(id);
             let float = floats.find(id, time_ms).map(|&value| Sample::Float(value));
             let histogram = || histograms.find(id, time_ms).cloned().map(Sample::Histogram);
             if let Some(stored) = float.or_else(histogram) {
@@ -103,19 +105,6 @@ fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sam
         };
         format!("{value} at {time_ms} ms differs from its series' stored sample")
     });
-}
-
-async fn load<V: Value>(
-    files: &Files,
-    list: &[FileMeta],
-    ids: &[(u64, u64)],
-    window: Millis,
-) -> Result<Samples<V>> {
-    let segments = Segment::open_all::<V>(files, list).await?;
-    let (mut scan, mut gather) = (Scan::default(), Gather::new(window));
-    scan.add(&segments, Wanted::Listed(ids), window);
-    scan.run(&mut gather, |_| Ok(())).await?;
-    Ok(gather.finish())
 }
 
 fn same(a: &Sample, b: &Sample) -> bool {

@@ -12,6 +12,7 @@ mod recover;
 mod registry;
 mod series_map;
 mod stretches;
+mod unflushed;
 
 use std::{
     mem,
@@ -32,14 +33,14 @@ use treering_core::{
 };
 
 use crate::{
-    codec::{Effort, Value},
-    engine::LIVE_INLINE_INDEX_BYTES,
+    codec::Value,
     histogram::Flat,
+    id::Id,
     identity::{Named, SignatureFilter, ids_of},
-    life::Mark,
     part::{ParsedPart, Sample},
     samples::{Millis, Samples},
-    segment::write::{MessageWriter, SegmentWriter},
+    segment::write::MessageWriter,
+    stored::Flush,
 };
 use admit::{Findings, Survey};
 use ending::Ending;
@@ -49,6 +50,7 @@ use newcomers::Newcomers;
 use past::Pasts;
 use picks::Picks;
 use registry::Registry;
+pub use unflushed::Unflushed;
 
 /// Families are sorted and encoded this many rows at a time, to stay in the processor's cache.
 const ENCODE_ROWS: usize = 32 << 10;
@@ -157,30 +159,20 @@ impl SampleTable {
     async fn flush_kind<V: Value>(
         &self,
         head: fn(&State) -> &Head<V>,
-        sequence: u64,
-        out: &FileWriter,
-    ) -> Result<Vec<FileMeta>> {
+        flush: &mut Flush<'_>,
+        push: fn(&mut Flush<'_>, Id, &[i64], &[V]),
+    ) -> Result<()> {
         let (frozen, times) = head(&self.state.lock()).frozen();
-        let template = FileMeta { kind: V::KIND, sequence, ..FileMeta::default() };
-        let mut writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
         let mut samples = Samples::default();
         for (family, rows) in frozen {
             sort_into(family, (&rows, &times), &mut samples);
-            if samples.times.len() >= ENCODE_ROWS {
-                writer.push(&samples).await?;
-                samples.clear();
-            }
+            samples
+                .runs()
+                .for_each(|run| push(flush, Id::from_format1(run.id), run.times, run.values));
+            samples.clear();
+            flush.pause().await?;
         }
-        writer.push(&samples).await?;
-        writer.finish().await
-    }
-
-    async fn flush_marks(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let marks = self.state.lock().ending.frozen();
-        let template = FileMeta { kind: Mark::KIND, sequence, ..FileMeta::default() };
-        let mut writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
-        writer.push(&marks).await?;
-        writer.finish().await
+        Ok(())
     }
 
     /// Learns the earlier ids of the series that a survey asked about.
@@ -350,13 +342,25 @@ impl Table for SampleTable {
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let (labels, marks, floats, histograms) = futures::try_join!(
-            self.flush_kind(|state| &state.labels, sequence, out),
-            self.flush_marks(sequence, out),
-            self.flush_kind(|state| &state.floats, sequence, out),
-            self.flush_kind(|state| &state.histograms, sequence, out),
-        )?;
-        Ok([labels, marks, floats, histograms].concat())
+        let mut flush = Flush::new(out, sequence);
+        let labels = |flush: &mut Flush<'_>, id, times: &[i64], labels: &[Labels]| {
+            flush.labels(id, times[0], labels[0].packed());
+        };
+        self.flush_kind(|state| &state.labels, &mut flush, labels).await?;
+        self.flush_kind(|state| &state.floats, &mut flush, |f, id, t, v| f.floats(id, t, v))
+            .await?;
+        self.flush_kind(
+            |state| &state.histograms,
+            &mut flush,
+            |f, id, t, v| f.histograms(id, t, v),
+        )
+        .await?;
+        let marks = self.state.lock().ending.frozen();
+        for run in marks.runs() {
+            let marks = run.times.iter().zip(run.values);
+            marks.for_each(|(&ms, &mark)| flush.mark(Id::from_format1(run.id), ms, mark));
+        }
+        flush.finish().await
     }
 
     fn committed(&self, list: FileList, flushed: bool) {

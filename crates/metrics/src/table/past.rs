@@ -4,14 +4,9 @@
 //! an id. The answer is kept for the time around that sample, so a backfill asks seldom.
 
 use foldhash::HashMap;
-use futures::future::try_join_all;
-use treering_core::{FileMeta, Files, KeySet, Labels, Result};
+use treering_core::{FileMeta, Files, Result};
 
-use crate::{
-    identity::{series_id, whole_families},
-    samples::Millis,
-    segment::Segment,
-};
+use crate::{id::Id, samples::Millis, stored};
 
 const LEAST_MARGIN_MS: i64 = 3_600_000;
 
@@ -69,23 +64,12 @@ pub async fn search(
         Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
     questions.sort_unstable();
     questions.dedup();
-    let family = |question: &Question| series_id(question.family, 0);
-    let ids: KeySet = questions.iter().map(|q| whole_families(family(q), family(q))).collect();
-
-    let needed = |file: &&FileMeta| ids.overlaps(file.keys) && searched.range().overlaps(file.time);
-    let segments = Segment::open_all::<Labels>(files, list.iter().filter(needed)).await?;
-    let loads = segments.iter().map(|segment| {
-        let extents: Vec<_> = segment.blocks_among(&ids, searched).map(|b| b.extent).collect();
-        async move { segment.hash_indexes(&extents).await }
+    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash)).collect();
+    let found = stored::ids_by_hash(files, list, &series, searched).await?;
+    let found = found.into_iter().zip(&questions).map(|(ids, question)| {
+        let ids = ids.into_iter().map(Id::to_format1);
+        ids.filter(|&id| Some(id) != question.id).collect::<Vec<_>>()
     });
-    let mut found = vec![Vec::new(); questions.len()];
-    for index in try_join_all(loads).await?.into_iter().flatten() {
-        let start = questions.partition_point(|question| question.family < *index.families.start());
-        let end = questions.partition_point(|question| question.family <= *index.families.end());
-        for (question, found) in questions.iter().zip(&mut found).take(end).skip(start) {
-            found.extend(index.ids(question.hash).filter(|&id| Some(id) != question.id));
-        }
-    }
     let pasts = questions.iter().zip(found);
     Ok(Pasts(pasts.map(|(q, ids)| (q.hash, Past { searched, ids: ids.into() })).collect()))
 }

@@ -1,0 +1,84 @@
+//! Reads each series' newest time from the newest files, for a writer that opens a database.
+
+use std::cmp::Reverse;
+
+use treering_core::{FileMeta, Files, Result};
+
+use super::holds_samples;
+use crate::{
+    codec::Value,
+    histogram::Flat,
+    id::Id,
+    samples::{Gather, Millis, Wanted},
+    segment::{Scan, Segment, index::Block},
+};
+
+/// How much of the newest data is read to learn each series' newest time. One sender whose clock
+/// is ahead would otherwise make every other series' samples doubtful until they caught up.
+const LEAST_RECENT_WEIGHT: u64 = 1 << 20;
+const MOST_RECENT_WEIGHT: u64 = 24 << 20;
+const MOST_RECENT_FILES: usize = 16;
+/// How far senders that keep up are taken to differ in time.
+const SENDERS_SPREAD_MS: i64 = 10_000;
+
+/// A time, and the newest time of each series that has a sample after it. A series may be listed
+/// several times, with some of its other times.
+pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<(Id, i64)>)> {
+    let mut newest: Vec<_> = list.iter().filter(|file| holds_samples(file)).collect();
+    newest.sort_by_key(|file| Reverse(file.time.end));
+    let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
+    newest.truncate(MOST_RECENT_FILES);
+    let (floats, histograms) = futures::try_join!(
+        Segment::open_all::<f64>(files, newest.iter().copied()),
+        Segment::open_all::<Flat>(files, newest.iter().copied()),
+    )?;
+
+    let mut blocks: Vec<_> = floats.iter().chain(&histograms).flat_map(|s| &s.index.0).collect();
+    blocks.sort_unstable_by_key(|block| Reverse(block.time.last));
+    let passed_ms = floats.last().map_or(i64::MIN, passed_ms);
+    let unread_ms = unread_ms(&blocks, passed_ms).max(unopened).unwrap_or(i64::MIN);
+
+    let (floats, histograms) = futures::try_join!(
+        last_times::<f64>(&floats, after(unread_ms)),
+        last_times::<Flat>(&histograms, after(unread_ms)),
+    )?;
+    Ok((unread_ms, [floats, histograms].concat()))
+}
+
+fn after(time_ms: i64) -> Millis {
+    Millis { first: time_ms.saturating_add(1), last: i64::MAX }
+}
+
+/// A time that the slower senders had left behind by the end of a flush: soon after the start of
+/// its typical block.
+fn passed_ms(flush: &Segment) -> i64 {
+    let mut times: Vec<_> = flush.index.0.iter().map(|block| block.time).collect();
+    times.sort_unstable_by_key(|time| time.first);
+    times.get(times.len() / 2).map_or(i64::MIN, |time| {
+        time.first.saturating_add(SENDERS_SPREAD_MS.min(time.last.saturating_sub(time.first) / 3))
+    })
+}
+
+/// The end of the first block, of some that come newest first, that is not worth reading.
+fn unread_ms(blocks: &[&Block], passed_ms: i64) -> Option<i64> {
+    let mut weight = 0;
+    let first_unread = blocks.iter().find(|block| {
+        weight += u64::from(block.weight);
+        weight > if block.time.last > passed_ms { MOST_RECENT_WEIGHT } else { LEAST_RECENT_WEIGHT }
+    });
+    first_unread.map(|block| block.time.last)
+}
+
+async fn last_times<V: Value>(segments: &[Segment], window: Millis) -> Result<Vec<(Id, i64)>> {
+    let (mut scan, mut found) = (Scan::default(), Vec::new());
+    scan.add(segments, Wanted::ALL, window);
+    scan.run(&mut Gather::<V>::new(window), |gather| {
+        found.extend(
+            gather.runs().map(|run| (Id::from_format1(run.id), run.times[run.times.len() - 1])),
+        );
+        gather.clear();
+        Ok(())
+    })
+    .await?;
+    Ok(found)
+}
