@@ -9,10 +9,10 @@ use treering_core::{Error, Result, Timestamp};
 
 use crate::{
     Epoch, Map, Scaling,
-    bucket::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
     coordinator::{boundaries, check_ranges},
     layout,
     map::Secret,
+    store::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
 };
 
 const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);

@@ -16,12 +16,11 @@ use tokio_util::sync::CancellationToken;
 use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 
 use crate::{
-    Config, Counters, Env, Lane, MemberId, Transport,
-    bucket::Bucket,
-    layout,
+    Config, Counters, Env, Lane, MemberId, Transport, layout,
     links::Links,
     message::{self, Request},
-    patient::PatientStore,
+    store::Bucket,
+    store::PatientStore,
     view::View,
 };
 

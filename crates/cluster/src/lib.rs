@@ -10,7 +10,6 @@
 //! hash order or on an unbiased `select!`, so that the simulation replays from a seed.
 
 mod bootstrap;
-mod bucket;
 mod config;
 mod context;
 mod coordinator;
@@ -27,7 +26,6 @@ mod message;
 mod node;
 mod owners;
 mod packed;
-mod patient;
 mod reachability;
 mod reader;
 mod report;
@@ -35,6 +33,7 @@ mod safeguard;
 #[cfg(test)]
 mod sim;
 mod status;
+mod store;
 mod store_clock;
 mod timers;
 mod view;

@@ -11,9 +11,8 @@ use tokio::{
 use treering_core::{Error, Result, TimeRange};
 
 use crate::{
-    Clock, Map,
-    bucket::{Bucket, Object},
-    layout,
+    Clock, Map, layout,
+    store::{Bucket, Object},
     store_clock::StoreClock,
     timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
     watched::Watched,

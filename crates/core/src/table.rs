@@ -74,7 +74,7 @@ pub trait Engine: Send + Sync + 'static {
     }
 
     /// The compactions that are due, most urgent first, with no input in two of them. Running
-    /// them and asking again must end in none.
+    /// them and asking again must end in none. Damaged files are left out of `list`.
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;
 
     /// Writes the files that replace a job's inputs, in bounded memory, on any node.
@@ -86,6 +86,12 @@ pub trait Engine: Send + Sync + 'static {
     /// Whether later flushes' files can be verified only together with this one.
     fn is_dictionary(&self, _file: &FileMeta) -> bool {
         false
+    }
+
+    /// What stays in the list in place of a file whose loss an operator has accepted, if anything
+    /// must. It has a size of zero, and is never fetched.
+    fn tombstone(&self, _lost: &FileMeta) -> Option<FileMeta> {
+        None
     }
 }
 
@@ -123,6 +129,10 @@ pub trait Table: Send + Sync + 'static {
     fn prepare_replay(self: Arc<Self>, record: Bytes) -> Result<Replay> {
         Ok(Box::new(move || self.apply(record)))
     }
+
+    /// Replay has stopped at a lost slot, with this many bytes of records left out. They may be
+    /// restored later, so no id that they could have defined may be handed out again.
+    fn skip_ids(&self, _log_bytes: u64) {}
 
     /// Sets aside everything applied so far, for the next flush. It stays visible. Not called
     /// again until that flush is committed.

@@ -24,11 +24,11 @@ use treering_core::{Error, Result};
 
 use crate::{
     Lane, Lease, Map, Token,
-    bucket::Swap,
     context::Context,
     layout,
     membership::Membership,
     message::{Heartbeat, Request, Sample, ScaleRequest},
+    store::Swap,
     timers::{CALL_TIMEOUT, ELECT_AFTER, HEARTBEAT_EVERY, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
     view::Seen,
 };

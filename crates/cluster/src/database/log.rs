@@ -22,11 +22,10 @@ use super::{
     slot::{self, Records},
 };
 use crate::{
-    Lane,
-    bucket::Swap,
-    layout,
+    Lane, layout,
     packed::Packed,
     safeguard::{self, Safeguard},
+    store::Swap,
     view::nanos,
     writer::Rate,
 };

@@ -8,9 +8,8 @@ use serde::{Deserialize, Serialize};
 use treering_core::{DatabaseId, FileList, Result, Timestamp};
 
 use crate::{
-    Dormant, Token, Usage,
-    bucket::{Bucket, Object},
-    layout,
+    Dormant, Token, Usage, layout,
+    store::{Bucket, Object},
 };
 
 /// A place in the chain of a database's logs.

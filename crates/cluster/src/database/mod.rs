@@ -26,12 +26,12 @@ use treering_core::{Bounds, Error, Outcome, Phase, Query, Result, Selection, Sig
 
 use crate::{
     Dormant, Lane, Usage,
-    bucket::Swap,
     context::Context,
     layout,
     message::Target,
     packed::Packed,
     safeguard::{self, Safeguard},
+    store::Swap,
     timers::HOLD_MANIFEST_FOR,
     watched::Watched,
     writer::{Budget, Rate},

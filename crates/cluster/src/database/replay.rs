@@ -15,11 +15,11 @@ use super::{
 };
 use crate::{
     Lane, Token,
-    bucket::{Bucket, Swap},
     context::Context,
     layout,
     packed::Packed,
     safeguard::{self, Safeguard},
+    store::{Bucket, Swap},
 };
 
 /// Several times a usual log, so that its seals are written at once and not after it is read.

@@ -14,7 +14,7 @@ use object_store::{PutPayload, path::Path};
 use tokio::sync::Semaphore;
 use treering_core::{Error, Result};
 
-use crate::{bucket::Bucket, layout, packed::Packed};
+use crate::{layout, packed::Packed, store::Bucket};
 
 /// Magic, three lengths with their checksums, and the header's own checksum.
 pub(super) const HEADER_BYTES: u64 = 8 + 3 * 8 + 4;

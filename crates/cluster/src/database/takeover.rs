@@ -19,12 +19,12 @@ use super::{
 };
 use crate::{
     Lane, Token,
-    bucket::{Bucket, Swap},
     context::Context,
     damage::is_damage,
     layout,
     message::Target,
     safeguard::{self, Safeguard},
+    store::{Bucket, Swap},
 };
 
 const REOPEN_AFTER: Duration = Duration::from_millis(200);

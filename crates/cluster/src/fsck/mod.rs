@@ -13,12 +13,12 @@ use treering_core::{Cache, Error, Files, Result, Signal};
 use crate::{
     Engines, Holding, Map, Placement,
     bootstrap::PATIENCE,
-    bucket::Bucket,
     database::{
         lacks_a_log,
         manifest::{Manifest, Stored},
     },
     layout,
+    store::Bucket,
 };
 
 const PARALLEL_DATABASES: usize = 8;

@@ -229,7 +229,7 @@ fn failed_takeovers_leave_nothing_behind() {
         cluster.send_now(Signal::Logs, 2).await;
         let store = &cluster.world.store;
         cluster.survives(store.find("/log/").remove(0), Some(vec![7; 99].into()), 10).await;
-        let bucket = crate::bucket::Bucket::data(Client::new(&cluster.world, None, false));
+        let bucket = crate::store::Bucket::data(Client::new(&cluster.world, None, false));
         let id = store.map().unwrap().placement(0, 0).id;
         assert_eq!(Stored::load(&bucket, id).await.unwrap().manifest.logs.len(), 2);
     });

@@ -13,7 +13,7 @@ use object_store::{
     PutResult, Result, path::Path,
 };
 
-use crate::bucket::{Bucket, unavailable};
+use crate::store::{Bucket, unavailable};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Late, because segments are large and `Files` hedges reads itself.

@@ -1,5 +1,7 @@
 //! Requests to the object store, retried and hedged until their outcome is known.
 
+mod patient;
+
 use std::{
     ops::Range,
     sync::{
@@ -15,6 +17,7 @@ use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
+pub(crate) use patient::PatientStore;
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout},
