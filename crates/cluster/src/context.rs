@@ -17,11 +17,13 @@ use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 
 use crate::{
     Config, Counters, Env, Lane, MemberId, Transport, layout,
-    links::Links,
-    message::{self, Request},
+    protocol::{
+        links::Links,
+        message::{self, Request},
+        view::View,
+    },
     store::Bucket,
     store::PatientStore,
-    view::View,
 };
 
 pub(crate) struct Context {

@@ -9,7 +9,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use treering_core::{DatabaseId, Error, Signal};
 
-use crate::{Lane, context::Context, layout, message::Request, timers::CALL_TIMEOUT};
+use crate::{
+    Lane,
+    context::Context,
+    layout,
+    protocol::{message::Request, timers::CALL_TIMEOUT},
+};
 
 /// So that a few bad reads, which another owner or attempt would not meet, refuse nothing. Other
 /// writes' success proves nothing, since only old samples need the files.

@@ -22,20 +22,22 @@ use treering_core::{
 
 use crate::{
     Config, Counters, Env, Holding, Lane, Map, MemberId, Scaling, Status, Transport,
-    bootstrap::{self, PATIENCE},
     context::{Context, within},
     coordinator::{Coordinator, check_ranges},
     gateway::Gateway,
-    links::{self, Links},
     membership::Membership,
-    message::{self, NodeReport, Request, ScaleRequest, Written},
+    protocol::{
+        bootstrap::{self, PATIENCE},
+        links::{self, Links},
+        message::{self, NodeReport, Request, ScaleRequest, Written},
+        store_clock::StoreClock,
+        timers::{CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE},
+        view::View,
+    },
     reader::Reader,
     status,
     store::Bucket,
     store::PatientStore,
-    store_clock::StoreClock,
-    timers::{CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE},
-    view::View,
     writer::Writer,
 };
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use treering_core::{DatabaseId, Error, Result};
 
-use crate::{Holding, Lease, Map, context::Context, database::moved, message::Target};
+use crate::{Holding, Lease, Map, context::Context, database::moved, protocol::message::Target};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LAST_PAUSE: Duration = Duration::from_millis(800);

@@ -18,9 +18,11 @@ use crate::{
         moved,
     },
     layout,
-    message::{Listed, Request, Target},
     owners::Attempts,
-    timers::READ_DEADLINE,
+    protocol::{
+        message::{Listed, Request, Target},
+        timers::READ_DEADLINE,
+    },
     writer::Writer,
 };
 
@@ -40,12 +42,16 @@ impl Reader {
         Self { cx, writer, known: Mutex::default() }
     }
 
-    pub async fn snapshots(
+    pub async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.cx.witnessed(|map| self.snapshots_on(map, query, selection.clone())).await
+    }
+
+    async fn snapshots_on(
         &self,
+        map: Arc<Map>,
         query: &Query,
         mut selection: Selection,
     ) -> Result<Vec<Snapshot>> {
-        let map = self.fresh_map().await?;
         let retained = TimeRange::new(map.floor, Timestamp::MAX);
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);

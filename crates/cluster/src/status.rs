@@ -10,9 +10,11 @@ use crate::{
     DatabaseState, DatabaseStatus, EpochStatus, Holding, Map, MemberId, MemberStatus, Placement,
     Status,
     context::Context,
-    message::{NodeReport, Request, Target},
+    protocol::{
+        message::{NodeReport, Request, Target},
+        timers::CALL_TIMEOUT,
+    },
     reader::Reader,
-    timers::CALL_TIMEOUT,
 };
 
 const PARALLEL_MANIFESTS: usize = 64;

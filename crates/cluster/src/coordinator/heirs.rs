@@ -13,8 +13,10 @@ use treering_core::DatabaseId;
 use super::{Coordinator, leases, roster::Roster};
 use crate::{
     Holding, Lane, Map, MemberId,
-    message::Request,
-    timers::{CALL_TIMEOUT, LEASE, SUSPECT_AFTER},
+    protocol::{
+        message::Request,
+        timers::{CALL_TIMEOUT, LEASE, SUSPECT_AFTER},
+    },
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);

@@ -4,7 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use treering_core::{Result, Timestamp};
 
-use crate::{context::Context, layout, timers::WRITABLE_FOR, view::nanos};
+use crate::{
+    context::Context,
+    layout,
+    protocol::{timers::WRITABLE_FOR, view::nanos},
+};
 
 const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.

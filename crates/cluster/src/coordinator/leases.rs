@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, time::Duration};
 use treering_core::DatabaseId;
 
 use super::roster::Roster;
-use crate::{Holding, Lease, Map, MemberId, Token, message::Progress, view::nanos};
+use crate::{
+    Holding, Lease, Map, MemberId, Token,
+    protocol::{message::Progress, view::nanos},
+};
 
 /// A member takes databases from others only once it has stayed this long.
 const SETTLE_IN: Duration = Duration::from_secs(2);

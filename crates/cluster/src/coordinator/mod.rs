@@ -18,7 +18,6 @@ use parking_lot::Mutex;
 use roster::Roster;
 use scaling::Scaler;
 pub(crate) use scaling::{boundaries, check_ranges};
-pub(crate) use time::HORIZON_STEP;
 use tokio::time::{sleep, timeout};
 use treering_core::{Error, Result};
 
@@ -27,10 +26,12 @@ use crate::{
     context::Context,
     layout,
     membership::Membership,
-    message::{Heartbeat, Request, Sample, ScaleRequest},
+    protocol::{
+        message::{Heartbeat, Request, Sample, ScaleRequest},
+        timers::{CALL_TIMEOUT, ELECT_AFTER, HEARTBEAT_EVERY, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
+        view::Seen,
+    },
     store::Swap,
-    timers::{CALL_TIMEOUT, ELECT_AFTER, HEARTBEAT_EVERY, MAP_WRITE_EVERY, PLEAD_AFTER, STALL},
-    view::Seen,
 };
 
 /// Candidates spread their attempts over this much for each member, up to `MAX_STAGGER`.

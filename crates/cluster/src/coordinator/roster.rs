@@ -12,9 +12,11 @@ use treering_core::{DatabaseId, Timestamp};
 
 use crate::{
     Lease, Map, MemberId,
-    message::{Heartbeat, LeaseReport, ScaleRequest, Target},
-    timers::{HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, LEASE, STORE_LEASE},
-    view::nanos,
+    protocol::{
+        message::{Heartbeat, LeaseReport, ScaleRequest, Target},
+        timers::{HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, LEASE, STORE_LEASE},
+        view::nanos,
+    },
 };
 
 /// Members need a poll and a heartbeat to find a new coordinator, or a store that has healed.

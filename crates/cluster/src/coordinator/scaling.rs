@@ -4,11 +4,14 @@ use std::time::Duration;
 
 use treering_core::{Error, Key, Result, Timestamp};
 
-use super::{HORIZON_STEP, roster::Roster};
+use super::roster::Roster;
 use crate::{
     Epoch, MAX_RANGES, Map, Scaling,
-    message::{LeaseReport, Sample},
-    view::nanos,
+    protocol::{
+        message::{LeaseReport, Sample},
+        timers::HORIZON_STEP,
+        view::nanos,
+    },
 };
 
 /// How long the number of writers must hold before an epoch follows it. Growth is urgent, while

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use treering_core::Timestamp;
 
-use crate::{Map, view::nanos};
+use crate::{
+    Map,
+    protocol::{timers::HORIZON_STEP, view::nanos},
+};
 
-/// The horizon moves in steps of this, and epochs start on them.
-pub(crate) const HORIZON_STEP: Duration = Duration::from_secs(15);
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
 const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
 /// How far a jump may go past the clocks of most members.
@@ -50,7 +51,7 @@ pub(super) fn advance(map: &mut Map, Clocks { elapsed, store, members }: Clocks)
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::bootstrap::empty_map;
+    use crate::protocol::bootstrap::empty_map;
 
     const DAY: i64 = 86_400;
     const NOW: i64 = 1_800_000_000;

@@ -10,7 +10,7 @@ use super::{Database, Manifest, State};
 use crate::{
     Lane, Map, MemberId,
     context::Context,
-    message::{Compaction, Request},
+    protocol::message::{Compaction, Request},
     writer::Arrivals,
 };
 

@@ -24,9 +24,9 @@ use super::{
 use crate::{
     Lane, layout,
     packed::Packed,
+    protocol::view::nanos,
     safeguard::{self, Safeguard},
     store::Swap,
-    view::nanos,
     writer::Rate,
 };
 

@@ -28,11 +28,10 @@ use crate::{
     Dormant, Lane, Usage,
     context::Context,
     layout,
-    message::Target,
     packed::Packed,
+    protocol::{message::Target, timers::HOLD_MANIFEST_FOR},
     safeguard::{self, Safeguard},
     store::Swap,
-    timers::HOLD_MANIFEST_FOR,
     watched::Watched,
     writer::{Budget, Rate},
 };

@@ -12,7 +12,7 @@ use object_store::path::Path;
 use treering_core::{Result, Timestamp};
 
 use super::{Database, Manifest, State, manifest::Position};
-use crate::{layout, message::Target};
+use crate::{layout, protocol::message::Target};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 

@@ -22,7 +22,7 @@ use crate::{
     context::Context,
     damage::is_damage,
     layout,
-    message::Target,
+    protocol::message::Target,
     safeguard::{self, Safeguard},
     store::{Bucket, Swap},
 };

@@ -12,12 +12,12 @@ use treering_core::{Cache, Error, Files, Result, Signal};
 
 use crate::{
     Engines, Holding, Map, Placement,
-    bootstrap::PATIENCE,
     database::{
         lacks_a_log,
         manifest::{Manifest, Stored},
     },
     layout,
+    protocol::bootstrap::PATIENCE,
     store::Bucket,
 };
 

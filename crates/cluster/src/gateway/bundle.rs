@@ -9,7 +9,7 @@ use bytes::Bytes;
 use treering_core::{Outcome, Result};
 
 use super::tally::Tally;
-use crate::{context::Context, message::PartHead, packed::Packed};
+use crate::{context::Context, packed::Packed, protocol::message::PartHead};
 
 /// A larger part gains little from company.
 pub(super) const LOOSE_BYTES: usize = 16 << 10;

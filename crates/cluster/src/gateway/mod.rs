@@ -26,15 +26,16 @@ use treering_core::{
 use crate::{
     Holding, Lease, Map,
     context::{Context, within},
-    coordinator::HORIZON_STEP,
     damage::{Sightings, is_damage},
     database::moved,
     membership::Membership,
-    message::{PartHead, Sample, Target},
     owners::Attempts,
     packed::Packed,
-    timers::WRITE_DEADLINE,
-    view::nanos,
+    protocol::{
+        message::{PartHead, Sample, Target},
+        timers::{HORIZON_STEP, WRITE_DEADLINE},
+        view::nanos,
+    },
     writer::Writer,
 };
 

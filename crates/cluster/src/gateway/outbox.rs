@@ -17,8 +17,10 @@ use crate::{
     Lane, Map, MemberId,
     context::{Context, within},
     database::moved,
-    message::{PartHead, Request, Written},
-    timers::WRITE_DEADLINE,
+    protocol::{
+        message::{PartHead, Request, Written},
+        timers::WRITE_DEADLINE,
+    },
     writer::Writer,
 };
 

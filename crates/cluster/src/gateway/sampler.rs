@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use treering_core::Key;
 
-use crate::message::Sample;
+use crate::protocol::message::Sample;
 
 const CAPACITY: usize = 8192;
 /// A sample covers the last one to two of these.

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use treering_core::Timestamp;
 
-use crate::{message::Receipt, view::nanos};
+use crate::protocol::{message::Receipt, view::nanos};
 
 /// Messages leave to arrive this long before a tick. The first has most of the parts, and time for
 /// a hiccup or a second trip. The others have what came since, and little is lost if they are late.

@@ -19,7 +19,7 @@ use super::{
     toy::{self, Record, ToyBatch},
     world::{Host, World},
 };
-use crate::view::nanos;
+use crate::protocol::view::nanos;
 
 const SENDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Cluster time may trail the true time by the store's whole seconds and a map write or two.

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::{sync::oneshot, time::sleep};
 
 use super::world::{Host, World};
-use crate::{Map, layout, view::nanos};
+use crate::{Map, layout, protocol::view::nanos};
 
 #[derive(Default)]
 pub struct Faults {

@@ -28,7 +28,7 @@ use super::{
     store::{Client, Store},
     toy,
 };
-use crate::{Clock, Config, Env, Lane, Node, Spawner, Transport, view::nanos};
+use crate::{Clock, Config, Env, Lane, Node, Spawner, Transport, protocol::view::nanos};
 
 const START: Timestamp = Timestamp::from_secs(1_800_000_007);
 

@@ -15,8 +15,10 @@ use super::Writer;
 use crate::{
     Lane,
     context::within,
-    message::{PartHead, Receipt, Target, Written},
-    timers::WRITE_DEADLINE,
+    protocol::{
+        message::{PartHead, Receipt, Target, Written},
+        timers::WRITE_DEADLINE,
+    },
     watched::Watched,
 };
 

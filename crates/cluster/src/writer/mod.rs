@@ -21,10 +21,12 @@ use crate::{
     Lane, Map, Usage,
     context::{Context, within},
     database::{Compactor, moved},
-    message::{LeaseReport, Listed, PartHead, Target},
     packed::Packed,
-    timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
-    view::nanos,
+    protocol::{
+        message::{LeaseReport, Listed, PartHead, Target},
+        timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
+        view::nanos,
+    },
 };
 
 /// Caps the requests and memory of a wave of takeovers or wake-ups.
@@ -210,7 +212,7 @@ impl Writer {
                 self.cx.run(Lane::Queries, async move { database.read(&selection, &query) });
             let (unflushed, manifest) = snapshot.await?;
             // Both checks come after the snapshot, so that a pause at any point is caught.
-            if !self.cx.view.fresh().await.grants(target.database, target.token) {
+            if !self.cx.confirmed_map().await.grants(target.database, target.token) {
                 return Err(moved(target));
             }
             tenure.readable().await?;

@@ -11,9 +11,10 @@ use crate::{
     Dormant, Holding, Lease,
     context::{Context, within},
     database::{Database, Prepared, Recovered, explain, moved},
-    message::{NodeReport, Progress, Request, Target},
-    safeguard::{self, Safeguard},
-    timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP, HOLD_MANIFEST_FOR},
+    protocol::{
+        message::{NodeReport, Progress, Request, Target},
+        timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP, HOLD_MANIFEST_FOR},
+    },
     watched::Watched,
 };
 
@@ -205,10 +206,7 @@ impl Tenure {
         let (mut prepared, mut _arrival) = (None, None);
         let follow = self.follow_owner(writer, &mut prepared, &mut _arrival);
         let mut old_owner = self.unless_made_owner(writer, follow).await;
-        let grant_wait = || match safeguard::holds(Safeguard::Wait) {
-            true => cx.now() + GRANT_WAIT,
-            false => Duration::ZERO,
-        };
+        let grant_wait = || cx.exclusive_from(target);
         let mut acknowledges_from = if old_owner.is_some() { Duration::ZERO } else { grant_wait() };
 
         let turn = writer.openings.acquire().await;

@@ -1,5 +1,7 @@
 //! Heartbeats: everything that a member tells the coordinator.
 
+mod reachability;
+
 use std::{
     collections::BTreeSet,
     sync::{
@@ -11,6 +13,7 @@ use std::{
 
 use object_store::PutPayload;
 use parking_lot::Mutex;
+use reachability::Reachability;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use treering_core::DatabaseId;
 
@@ -18,9 +21,10 @@ use crate::{
     Lane, Member, Token,
     context::Context,
     layout,
-    message::{Heartbeat, Request},
-    reachability::Reachability,
-    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, PLEAD_AFTER},
+    protocol::{
+        message::{Heartbeat, Request},
+        timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, PLEAD_AFTER},
+    },
     writer::Writer,
 };
 

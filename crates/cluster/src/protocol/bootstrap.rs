@@ -11,7 +11,7 @@ use crate::{
     Epoch, Map, Scaling,
     coordinator::{boundaries, check_ranges},
     layout,
-    map::Secret,
+    protocol::map::Secret,
     store::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
 };
 
@@ -37,7 +37,7 @@ pub async fn init(
     let mut random = StdRng::from_seed(seed);
     let now = prove_conditions(&bucket, &mut random).await?;
     // No epoch is ever edited, and none can be put before a later one.
-    let limit = now.plus_nanos(crate::view::nanos(DEFAULT_MAX_FUTURE));
+    let limit = now.plus_nanos(crate::protocol::view::nanos(DEFAULT_MAX_FUTURE));
     if history.iter().skip(1).any(|&(start, _)| start > limit) {
         return Err(Error::Invalid("the times of a history must lie in the past".into()));
     }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use treering_core::{TimeRange, Timestamp};
 
-use crate::view::nanos;
+use crate::protocol::view::nanos;
 
 /// How many lower bounds are kept. A wrong one is forgotten after this many more.
 const READINGS: usize = 16;

@@ -12,9 +12,11 @@ use treering_core::{Error, Result, TimeRange};
 
 use crate::{
     Clock, Map, layout,
+    protocol::{
+        store_clock::StoreClock,
+        timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
+    },
     store::{Bucket, Object},
-    store_clock::StoreClock,
-    timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
     watched::Watched,
 };
 

@@ -23,8 +23,10 @@ use crate::{
     Map, MemberId,
     context::Context,
     layout,
-    message::{self, NodeReport, Request},
-    timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, MAP_WRITE_EVERY, POLL_GAP},
+    protocol::{
+        message::{self, NodeReport, Request},
+        timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, MAP_WRITE_EVERY, POLL_GAP},
+    },
     watched::Watched,
 };
 

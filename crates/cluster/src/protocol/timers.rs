@@ -15,6 +15,9 @@ pub const GRANT_WAIT: Duration = millis(2650);
 /// Writes are protected by seal and horizon, so they may use an older map.
 pub const WRITABLE_FOR: Duration = millis(60_000);
 
+/// The horizon moves in steps of this, and epochs start on them.
+pub const HORIZON_STEP: Duration = millis(15_000);
+
 pub const POLL_EVERY: Duration = millis(1000);
 /// The least time between polls, however many callers ask for one.
 pub const POLL_GAP: Duration = millis(100);

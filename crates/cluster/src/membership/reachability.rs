@@ -15,8 +15,10 @@ use treering_core::Error;
 
 use crate::{
     context::Context,
-    links::PING,
-    timers::{CALL_TIMEOUT, LEASE},
+    protocol::{
+        links::PING,
+        timers::{CALL_TIMEOUT, LEASE},
+    },
 };
 
 /// Rounds without a call, in each of which others tried and failed, before the node gives up.
