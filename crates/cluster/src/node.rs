@@ -308,7 +308,7 @@ impl Parts {
             Request::Await { ticket } => written(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
                 let pool = &self.cx.config.query_memory;
-                let read = writer.read(target, selection, known_version, pool.guest()).await;
+                let read = writer.read(target, selection, known_version, pool.guest(), false).await;
                 pool.count_until_sent(reply_with_tail(read))
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),

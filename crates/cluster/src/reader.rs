@@ -83,12 +83,12 @@ impl Reader {
     ) -> Result<Snapshot> {
         let (id, signal) = (database.id, selection.signal);
         let mut attempts = Attempts::new(&self.cx, id);
-        let (list, unflushed) = loop {
+        let (list, unflushed, view) = loop {
             let map = self.cx.view.map();
             match map.holding(id) {
                 Some(Holding::Dormant(dormant)) => {
                     let manifest = self.manifest(id, dormant.manifest_version, Some(query)).await?;
-                    break (manifest.tables[signal as usize].files.clone(), Bytes::new());
+                    break (manifest.tables[signal as usize].files.clone(), Bytes::new(), None);
                 }
                 None => break Default::default(),
                 Some(Holding::Vacant | Holding::Owned { .. }) => {}
@@ -102,7 +102,7 @@ impl Reader {
         // Readers of files never see the selection, and learn of the floor from this alone.
         let time = database.bounds.time.intersect(retained);
         let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
-        Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed })
+        Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed, view })
     }
 
     async fn ask_owner(
@@ -112,12 +112,12 @@ impl Reader {
         target: Target,
         selection: &Selection,
         query: &Query,
-    ) -> Result<(FileList, Bytes)> {
+    ) -> Result<(FileList, Bytes, Option<treering_core::View>)> {
         let (id, signal, selection) = (target.database, selection.signal, selection.clone());
         let known = self.with_list(id, signal, |list| list.clone());
         let known_version = known.as_ref().map(|(version, _)| *version);
-        let (Listed { version, files }, unflushed) = if lease.member == self.cx.id {
-            self.writer.read(target, selection, known_version, query.clone()).await?
+        let (Listed { version, files, view }, unflushed) = if lease.member == self.cx.id {
+            self.writer.read(target, selection, known_version, query.clone(), true).await?
         } else {
             let address = map.address(lease.member).ok_or_else(|| moved(target))?;
             self.cx
@@ -128,7 +128,7 @@ impl Reader {
             self.with_list(id, signal, |list| *list = Some((version, files.clone())));
         }
         let files = files.or(known.map(|(_, files)| files)).ok_or_else(|| moved(target))?;
-        Ok((files, unflushed))
+        Ok((files, unflushed, view))
     }
 
     /// A dormant database's manifest. If it has been woken meanwhile a later version is found,

@@ -45,7 +45,7 @@ pub use matcher::{MatchOp, Matcher};
 pub use pool::MemoryPool;
 pub use query::{Charge, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
-pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table};
+pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table, View};
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp};
 pub use write::{Batch, Reason, Refusal, Refusals, Sink};

@@ -30,6 +30,7 @@ pub struct Local {
     worker: Option<Worker>,
     store: Arc<dyn ObjectStore>,
     cache: Cache,
+    is_remote: bool,
     epochs: Arc<RwLock<Vec<Epoch>>>,
 }
 
@@ -70,7 +71,8 @@ impl Database {
 impl Local {
     pub async fn new(engine: Arc<dyn Engine>) -> Result<Self> {
         let (store, cache) = (Arc::new(InMemory::new()), Cache::new(CACHE_BYTES));
-        let local = Self { engine, worker: None, store, cache, epochs: Arc::default() };
+        let local =
+            Self { engine, worker: None, store, cache, is_remote: false, epochs: Arc::default() };
         local.scale(Timestamp::MIN, 1).await?;
         Ok(local)
     }
@@ -81,10 +83,10 @@ impl Local {
         Self { worker: Some(worker), ..self }
     }
 
-    /// The same databases, read through an empty cache.
+    /// The same databases, read as another node would: through an empty cache, and with no view.
     #[must_use]
     pub fn cold(&self) -> Self {
-        Self { cache: Cache::new(CACHE_BYTES), ..self.clone() }
+        Self { cache: Cache::new(CACHE_BYTES), is_remote: true, ..self.clone() }
     }
 
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
@@ -111,6 +113,14 @@ impl Local {
             }));
         }
         self.epochs.write().push(Epoch { start, databases });
+        Ok(())
+    }
+
+    pub async fn tidy(&self) -> Result<()> {
+        for (database, _) in self.databases() {
+            let table = database.table.read().clone();
+            table.tidy().await?;
+        }
         Ok(())
     }
 
@@ -240,10 +250,22 @@ impl Databases for Local {
         for (database, bounds) in self.databases() {
             if selection.keys.overlaps(bounds.keys) && selection.time.overlaps(bounds.time) {
                 query.record(|stats| stats.databases.extend([database.id]));
-                let unflushed = database.table.read().unflushed(&selection, query)?;
+                let table = database.table.read().clone();
+                let view = table.view().filter(|_| !self.is_remote);
+                let unflushed = match view {
+                    Some(_) => Bytes::new(),
+                    None => table.unflushed(&selection, query)?,
+                };
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);
-                snapshots.push(Snapshot { database: database.id, bounds, files, list, unflushed });
+                snapshots.push(Snapshot {
+                    database: database.id,
+                    bounds,
+                    files,
+                    list,
+                    unflushed,
+                    view,
+                });
             }
         }
         Ok(snapshots)

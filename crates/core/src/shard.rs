@@ -11,7 +11,7 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, wire,
+    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, View, wire,
 };
 
 /// A reply is decoded into something larger, which is then merged with the others, and printed.
@@ -89,6 +89,8 @@ pub struct Snapshot {
     /// From [`crate::Table::unflushed`], asked only for times from the floor on, so that expired
     /// records use up no limit. Empty if the database is dormant.
     pub unflushed: Bytes,
+    /// From [`crate::Table::view`], in place of `unflushed`, if this process owns the database.
+    pub view: Option<View>,
 }
 
 /// The source of a shard's snapshots.

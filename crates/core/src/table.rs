@@ -3,7 +3,7 @@
 //! A database owns the log, the manifest and every deletion. A signal owns the meaning of the
 //! bytes. Work that takes CPU runs inline: the caller picks the runtime.
 
-use std::sync::Arc;
+use std::{any::Any, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -67,8 +67,8 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens a table over its committed files. The log is replayed into it next.
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
 
-    /// One part with the rows of several, in their order, if they can be joined. Each sender is
-    /// told the whole part's outcome, so this suits only a table whose [`Outcome`]s are empty.
+    /// One part with the rows of several, in their order, if they can be joined. This suits only a
+    /// table that wants no row again, and refuses a part's rows for one reason.
     fn join(&self, _parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
         None
     }
@@ -150,6 +150,18 @@ pub trait Table: Send + Sync + 'static {
     /// hold up `write` or `apply` for long. The result counts against `query` while it is built.
     fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes>;
 
+    /// Every unflushed record, frozen ones included, for a reader in this process. It takes
+    /// constant time. A table that gives none is asked for [`Self::unflushed`] instead.
+    fn view(&self) -> Option<View> {
+        None
+    }
+
+    /// Packs what the table holds, as records arrive. It runs in the background, one call at a
+    /// time, and beside anything else.
+    async fn tidy(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
 
@@ -157,6 +169,9 @@ pub trait Table: Send + Sync + 'static {
     /// series, from 0 to 1, has had one (see [`Outcome::introduce`]).
     fn pace_introductions(&self, _share: f32) {}
 }
+
+/// A table's unflushed records at one moment, in a type that only its own signal knows.
+pub type View = Arc<dyn Any + Send + Sync>;
 
 /// What is left of applying a record after [`Table::prepare_replay`].
 pub type Replay = Box<dyn FnOnce() -> Result<()> + Send>;

@@ -1,6 +1,6 @@
 //! A decoded write request on its way to the databases, and what the client is told of it.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -55,6 +55,7 @@ pub enum Reason {
     Unsupported,
     /// Given only by gateways, since versions up to 0.2.0 cannot read it.
     Damaged,
+    StreamLimit,
 }
 
 impl Reason {
@@ -69,6 +70,7 @@ impl Reason {
             Self::SeriesLimit => "series_limit",
             Self::Unsupported => "unsupported",
             Self::Damaged => "damaged",
+            Self::StreamLimit => "stream_limit",
         }
     }
 }
@@ -108,6 +110,18 @@ impl Refusals {
     pub fn merge_part(&mut self, part: Self, rows: &[u32]) {
         self.rows.extend(part.rows.iter().filter_map(|&position| rows.get(position as usize)));
         self.merge(Self { rows: Vec::new(), ..part });
+    }
+
+    /// The share of one of the parts that were joined, whose rows were refused for one reason.
+    #[must_use]
+    pub fn within(&self, rows: Range<u32>) -> Self {
+        let mut own = Self::default();
+        if let Some(Refusal { reason, example, .. }) = self.by_reason.first() {
+            for row in self.rows.iter().filter(|row| rows.contains(row)) {
+                own.add_row(*reason, row - rows.start, || example.clone());
+            }
+        }
+        own
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -13,8 +13,19 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(2);
 /// About the most that a table holds for each byte of its log.
 const MEMORY_PER_LOG_BYTE: u64 = 2;
+const TIDY_EVERY_BYTES: u64 = 1 << 20;
 
 impl Database {
+    pub(super) async fn keep_tidying(self: Arc<Self>, signal: Signal) -> Result<()> {
+        let applied_bytes = |state: &State| state.tables[signal as usize].applied_bytes;
+        loop {
+            let due_bytes = self.state.read(applied_bytes) + TIDY_EVERY_BYTES;
+            self.state.until(|state| applied_bytes(state) >= due_bytes).await;
+            self.tables[signal as usize].tidy().await?;
+            self.measure_memory();
+        }
+    }
+
     pub(super) async fn keep_flushing(self: Arc<Self>, signal: Signal) -> Result<()> {
         let (index, flush_bytes) = (signal as usize, self.cx.config.flush_bytes);
         // An epoch's databases fill alike, and their uploads, if in step, would delay every log.

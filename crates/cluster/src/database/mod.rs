@@ -171,6 +171,7 @@ impl Database {
                 continue;
             }
             database.spawn(Lane::Background, database.clone().keep_flushing(signal));
+            database.spawn(Lane::Background, database.clone().keep_tidying(signal));
             database.spawn(Lane::Background, database.clone().keep_compacting(signal));
         }
         Ok(database)
@@ -218,6 +219,11 @@ impl Database {
     pub fn read(&self, selection: &Selection, query: &Query) -> Result<(Bytes, Arc<Manifest>)> {
         let unflushed = self.tables[selection.signal as usize].unflushed(selection, query)?;
         Ok((unflushed, self.manifest()))
+    }
+
+    /// The manifest must be read after this, as in [`Self::read`].
+    pub fn view(&self, signal: Signal) -> Option<treering_core::View> {
+        self.tables[signal as usize].view()
     }
 
     pub fn pace_introductions(&self, share: f32) {
@@ -308,7 +314,7 @@ impl Database {
         })
     }
 
-    fn manifest(&self) -> Arc<Manifest> {
+    pub fn manifest(&self) -> Arc<Manifest> {
         self.state.read(|state| state.manifest.clone())
     }
 

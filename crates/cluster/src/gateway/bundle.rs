@@ -3,7 +3,7 @@
 //! A small part compresses slowly and badly, and repeats its neighbours' labels and layouts. So
 //! the small parts of one flow are joined first, where their signal can do that.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use treering_core::{Outcome, Result};
@@ -29,8 +29,8 @@ pub(super) type Waiter = (Arc<Tally>, usize);
 pub(super) struct Bundle {
     pub heads: Vec<PartHead>,
     pub parts: Vec<Bytes>,
-    /// By part.
-    waiters: Vec<Vec<Waiter>>,
+    /// By part, each with its rows if the part was joined.
+    waiters: Vec<Vec<(Waiter, Option<Range<u32>>)>>,
 }
 
 impl Bundle {
@@ -62,7 +62,13 @@ impl Bundle {
         };
         self.heads.push(PartHead::new(target, (tenant, signal), newest, &packed));
         self.parts.push(packed.bytes);
-        self.waiters.push(sources.iter_mut().filter_map(|parcel| parcel.waiter.take()).collect());
+        let (is_joined, mut end) = (sources.len() > 1, 0);
+        let waiters = sources.iter_mut().filter_map(|parcel| {
+            let start = end;
+            end += parcel.loose_rows.unwrap_or(0) as u32;
+            Some((parcel.waiter.take()?, is_joined.then_some(start..end)))
+        });
+        self.waiters.push(waiters.collect());
     }
 
     pub fn is_awaited(&self, position: u32) -> bool {
@@ -72,7 +78,15 @@ impl Bundle {
     /// Only a part's first outcome counts.
     pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>) {
         let waiters = self.waiters.get_mut(position as usize).map(std::mem::take);
-        waiters.into_iter().flatten().for_each(|(tally, part)| tally.settle(part, outcome.clone()));
+        for ((tally, part), rows) in waiters.into_iter().flatten() {
+            let own = match (outcome, rows) {
+                (Ok(all), Some(rows)) => {
+                    Ok(Outcome { refusals: all.refusals.within(rows), ..Outcome::default() })
+                }
+                _ => outcome.clone(),
+            };
+            tally.settle(part, own);
+        }
     }
 
     pub fn settle_rest(&mut self, outcome: &Result<Outcome>) {

@@ -133,6 +133,9 @@ pub(crate) struct Listed {
     pub version: u64,
     /// Left out if the reader has this version.
     pub files: Option<FileList>,
+    /// Only for a reader in the owner's process.
+    #[serde(skip)]
+    pub view: Option<treering_core::View>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -204,13 +204,17 @@ impl Writer {
         selection: Selection,
         known_version: Option<u64>,
         query: Query,
+        is_local: bool,
     ) -> Result<(Listed, Bytes)> {
         let read = async {
             let tenure = self.tenure(target).await?;
             let (database, signal) = (tenure.readable().await?, selection.signal);
-            let snapshot =
-                self.cx.run(Lane::Queries, async move { database.read(&selection, &query) });
-            let (unflushed, manifest) = snapshot.await?;
+            let view = is_local.then(|| database.view(signal)).flatten();
+            let (unflushed, manifest) = if view.is_some() {
+                (Bytes::new(), database.manifest())
+            } else {
+                self.cx.run(Lane::Queries, async move { database.read(&selection, &query) }).await?
+            };
             // Both checks come after the snapshot, so that a pause at any point is caught.
             if !self.cx.confirmed_map().await.grants(target.database, target.token) {
                 return Err(moved(target));
@@ -218,7 +222,7 @@ impl Writer {
             tenure.readable().await?;
             let table = &manifest.tables[signal as usize];
             let files = (known_version != Some(table.version)).then(|| table.files.clone());
-            Ok((Listed { version: table.version, files }, unflushed))
+            Ok((Listed { version: table.version, files, view }, unflushed))
         };
         within(READ_DEADLINE, "a database to open and the map to be confirmed", read).await?
     }

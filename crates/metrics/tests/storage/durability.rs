@@ -39,6 +39,7 @@ impl Databases for Stepped {
             bounds: *self.bounds.lock(),
             files: self.files.clone(),
             unflushed: self.table.unflushed(&selection, &Default::default())?,
+            view: None,
             list: self.list.lock().clone(),
         }])
     }

@@ -31,6 +31,7 @@ pub(crate) async fn count_distinct(
         files: files.clone(),
         list: list.to_vec().into(),
         unflushed: Bytes::new(),
+        view: None,
     }));
     let mut count = 0;
     for tenant in tenants {

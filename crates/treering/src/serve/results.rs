@@ -183,6 +183,7 @@ mod tests {
             files: Files::new(Arc::new(InMemory::new()), treering_core::Cache::new(0), "db".into()),
             list: [file("a", 150)].into(),
             unflushed: Bytes::new(),
+            view: None,
         }
     }
 
