@@ -27,12 +27,15 @@ pub enum Error {
     /// Stored bytes are sound, but in a format that came after this version.
     #[error("{0} was written by a newer version of Treering: upgrade this node")]
     Newer(String),
+    /// Refused for load. The client retries later: trying at once or elsewhere would add to it.
+    #[error("{0}")]
+    Overloaded(String),
 }
 
 impl Error {
     /// Whether another attempt may succeed.
     pub fn is_transient(&self) -> bool {
-        matches!(self, Self::Unavailable(_) | Self::Stale(_))
+        matches!(self, Self::Unavailable(_) | Self::Stale(_) | Self::Overloaded(_))
     }
 
     /// Names the object that unreadable bytes came from.
@@ -54,6 +57,12 @@ impl From<object_store::Error> for Error {
             }
             other => Self::Unavailable(format!("object store: {other}")),
         }
+    }
+}
+
+impl From<treering_budget::Refusal> for Error {
+    fn from(refusal: treering_budget::Refusal) -> Self {
+        Self::Overloaded(refusal.to_string())
     }
 }
 

@@ -1,4 +1,5 @@
-//! The encoding of small structures, in messages between nodes and inside checksummed blocks.
+//! The encodings of small structures: a compact one whose layout is fixed, and a tagged one for
+//! messages between nodes, to which a later version can add fields.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -12,5 +13,16 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     postcard::from_bytes(bytes).map_err(|error| {
         Error::Corrupt(format!("cannot decode {}: {error}", std::any::type_name::<T>()))
+    })
+}
+
+/// MessagePack with named fields. Unknown ones are skipped, and new ones need `#[serde(default)]`.
+pub fn encode_tagged<T: Serialize + ?Sized>(value: &T) -> Bytes {
+    rmp_serde::to_vec_named(value).expect("every wire type can be serialised").into()
+}
+
+pub fn decode_tagged<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    rmp_serde::from_slice(bytes).map_err(|error| {
+        Error::Unavailable(format!("cannot read a message from another node: {error}"))
     })
 }

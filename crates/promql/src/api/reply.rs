@@ -93,7 +93,7 @@ impl IntoResponse for Failure {
                 let kind = match error {
                     Error::Invalid(_) => "bad_data",
                     Error::Execution(_) | Error::Limit(_) => "execution",
-                    Error::Unavailable(_) | Error::Stale(_) => "unavailable",
+                    Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) => "unavailable",
                     Error::Corrupt(_) | Error::Newer(_) => "internal",
                 };
                 (status(&error), kind, error.to_string())

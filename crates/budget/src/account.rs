@@ -1,0 +1,249 @@
+//! Whose work a task is: one query's on this node, or a background class's.
+
+use std::{
+    cell::RefCell,
+    fmt,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use tokio::sync::Notify;
+
+use crate::{Budget, Class};
+
+/// A query is heavy once it has used this much.
+const CHEAP_TIME: Duration = Duration::from_millis(100);
+/// What a rule uses counts for this many times less.
+const RULE_DISCOUNT: u64 = 4;
+/// Fetching counts as work, so that 32 MB make a query heavy.
+const NANOS_PER_FETCHED_BYTE: u64 = 3;
+
+thread_local! {
+    static CURRENT: RefCell<Option<Account>> = const { RefCell::new(None) };
+}
+
+/// What decides a query's place in the order. It travels with each call to another node, so that
+/// all nodes serve the same queries first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Rank {
+    /// Tenants take turns.
+    pub tenant: u64,
+    pub is_rule: bool,
+    /// The time since it arrived at its first node.
+    pub age: Duration,
+    pub used: Duration,
+}
+
+/// Why a query was stopped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("overloaded: this node's cores are busy with cheaper or earlier queries")]
+    Cores,
+    #[error("overloaded: this node's link to the store is busy with cheaper or earlier queries")]
+    Link,
+    #[error("overloaded: other queries hold this node's memory for queries")]
+    Memory,
+    #[error("overloaded: this node is near its --memory, and keeps the rest for writes")]
+    Headroom,
+    #[error("the query was cancelled")]
+    Cancelled,
+}
+
+/// Cheap to clone.
+#[derive(Clone)]
+pub struct Account(Arc<Open>);
+
+struct Open {
+    budget: Budget,
+    owner: Owner,
+}
+
+pub(crate) enum Owner {
+    Background(Class),
+    Query(Arc<Usage>),
+}
+
+/// What a query has used on this node.
+pub(crate) struct Usage {
+    pub id: u64,
+    pub tenant: u64,
+    pub is_rule: bool,
+    pub born: Instant,
+    used_nanos: AtomicU64,
+    pub held_bytes: AtomicU64,
+    /// Whether it has ever held much memory.
+    pub was_large: AtomicBool,
+    refusal: OnceLock<Refusal>,
+    refused: Notify,
+}
+
+/// A place in the order: earlier ones are served first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Place {
+    pub class: Class,
+    /// For a cheap query, how many times its use has doubled.
+    pub level: u32,
+    pub born: Option<Instant>,
+}
+
+impl Usage {
+    pub fn new(rank: Rank) -> Self {
+        static LAST_ID: AtomicU64 = AtomicU64::new(0);
+        let now = Instant::now();
+        Self {
+            id: LAST_ID.fetch_add(1, Relaxed),
+            tenant: rank.tenant,
+            is_rule: rank.is_rule,
+            born: now.checked_sub(rank.age).unwrap_or(now),
+            used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
+            held_bytes: AtomicU64::new(0),
+            was_large: AtomicBool::new(false),
+            refusal: OnceLock::new(),
+            refused: Notify::new(),
+        }
+    }
+
+    pub fn spend(&self, time: Duration) {
+        self.used_nanos.fetch_add(time.as_nanos() as u64, Relaxed);
+    }
+
+    pub fn fetch(&self, bytes: u64) {
+        self.used_nanos.fetch_add(bytes * NANOS_PER_FETCHED_BYTE, Relaxed);
+    }
+
+    /// A refused query goes first, since all that is left of it is to free what it holds.
+    pub fn place(&self) -> Place {
+        let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
+        let used = Duration::from_nanos(self.used_nanos.load(Relaxed) / discount);
+        let (class, level) = if self.refusal().is_some() {
+            (Class::Cheap, 0)
+        } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
+            (Class::Heavy, 0)
+        } else {
+            (Class::Cheap, (used.as_millis() + 1).ilog2() + u32::from(!self.is_rule))
+        };
+        Place { class, level, born: Some(self.born) }
+    }
+
+    pub fn refusal(&self) -> Option<Refusal> {
+        self.refusal.get().copied()
+    }
+
+    pub fn refuse(&self, refusal: Refusal) {
+        _ = self.refusal.set(refusal);
+        self.refused.notify_one();
+    }
+}
+
+impl Budget {
+    /// The account of all work in a class other than the queries'.
+    pub fn background(&self, class: Class) -> Account {
+        assert!(!matches!(class, Class::Cheap | Class::Heavy), "a query has its own account");
+        Account(Arc::new(Open { budget: self.clone(), owner: Owner::Background(class) }))
+    }
+
+    /// Opens an account for a query, or for its part on this node.
+    pub fn query(&self, rank: Rank) -> Account {
+        let usage = Arc::new(Usage::new(rank));
+        self.with_queue(|queue| queue.open(usage.clone()));
+        Account(Arc::new(Open { budget: self.clone(), owner: Owner::Query(usage) }))
+    }
+}
+
+impl Account {
+    /// The account of the task that this thread is polling.
+    pub fn current() -> Option<Self> {
+        CURRENT.with_borrow(Clone::clone)
+    }
+
+    pub(crate) fn is_current(&self) -> bool {
+        CURRENT.with_borrow(|now| now.as_ref().is_some_and(|now| Arc::ptr_eq(&now.0, &self.0)))
+    }
+
+    pub(crate) fn enter(&self, work: impl FnOnce()) {
+        CURRENT.set(Some(self.clone()));
+        work();
+        drop(CURRENT.take());
+    }
+
+    pub fn budget(&self) -> &Budget {
+        &self.0.budget
+    }
+
+    pub(crate) fn owner(&self) -> &Owner {
+        &self.0.owner
+    }
+
+    pub(crate) fn usage(&self) -> Option<&Usage> {
+        match self.owner() {
+            Owner::Background(_) => None,
+            Owner::Query(usage) => Some(usage),
+        }
+    }
+
+    pub(crate) fn place(&self) -> Place {
+        match self.owner() {
+            &Owner::Background(class) => Place { class, level: 0, born: None },
+            Owner::Query(usage) => usage.place(),
+        }
+    }
+
+    pub fn class(&self) -> Class {
+        self.place().class
+    }
+
+    /// A query's rank as of now.
+    pub fn rank(&self) -> Option<Rank> {
+        self.usage().map(|usage| Rank {
+            tenant: usage.tenant,
+            is_rule: usage.is_rule,
+            age: usage.born.elapsed(),
+            used: Duration::from_nanos(usage.used_nanos.load(Relaxed)),
+        })
+    }
+
+    /// Runs a query to its end, unless it is refused. Dropping the future stops all its tasks.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        query: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T, Refusal> {
+        struct CancelOnDrop<'a>(&'a Account);
+        impl Drop for CancelOnDrop<'_> {
+            fn drop(&mut self) {
+                self.0.refuse(Refusal::Cancelled);
+            }
+        }
+        let Some(usage) = self.usage() else { return Ok(self.spawn(query).await) };
+        let (mut task, cancel) = (self.spawn(query), CancelOnDrop(self));
+        let outcome = tokio::select! {
+            biased;
+            output = &mut task => Ok(output),
+            () = usage.refused.notified() => Err(usage.refusal().unwrap_or(Refusal::Cancelled)),
+        };
+        std::mem::forget(cancel);
+        outcome
+    }
+
+    fn refuse(&self, refusal: Refusal) {
+        if let Some(usage) = self.usage() {
+            self.budget().with_queue(|queue| queue.refuse(usage.id, refusal));
+        }
+    }
+}
+
+impl fmt::Debug for Account {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("Account").field(&self.class()).finish()
+    }
+}
+
+impl Drop for Open {
+    fn drop(&mut self) {
+        if let Owner::Query(usage) = &self.owner {
+            self.budget.with_queue(|queue| queue.close(usage.id));
+        }
+    }
+}

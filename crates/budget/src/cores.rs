@@ -1,0 +1,206 @@
+//! The threads that poll every account's tasks, on the cores that higher classes leave.
+//!
+//! The kernel cannot keep this order. A priority that is low enough to protect writes also gives
+//! the cores to every other program on the machine, and does nothing about a cgroup's quota.
+
+use std::{
+    io,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    },
+    thread::{self, Thread},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use rustix::time::{ClockId, clock_gettime};
+
+use crate::{Budget, Class, Refusal, queue::Queue, task::Runnable};
+
+/// By class: whatever else runs, it may have one thread for one part in this many of the time.
+const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
+/// How often floors are looked at while tasks wait.
+const BUSY_TICK: Duration = Duration::from_millis(4);
+/// How often queues and memory are looked at for queries to refuse.
+const REVIEW_EVERY: Duration = Duration::from_millis(50);
+
+/// Counts the threads that are busy with writes. Cheap to clone.
+#[derive(Clone, Default)]
+pub struct WriteThreads(Arc<(AtomicUsize, OnceLock<Budget>)>);
+
+impl WriteThreads {
+    /// Makes a runtime of so many threads report here.
+    pub fn watch(&self, runtime: &mut tokio::runtime::Builder, threads: usize) {
+        let (parking, unparking) = (self.clone(), self.clone());
+        self.0.0.fetch_add(threads, SeqCst);
+        runtime.worker_threads(threads);
+        runtime.on_thread_unpark(move || _ = unparking.0.0.fetch_add(1, SeqCst));
+        runtime.on_thread_park(move || {
+            let (busy, budget) = &*parking.0;
+            busy.fetch_sub(1, SeqCst);
+            if let Some(budget) = budget.get().filter(|b| b.0.cores.has_waiting.load(SeqCst)) {
+                budget.dispatch(&mut budget.0.cores.state.lock());
+            }
+        });
+    }
+}
+
+impl std::fmt::Debug for WriteThreads {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.0.fmt(f)
+    }
+}
+
+pub(crate) struct Cores {
+    count: usize,
+    write_threads: WriteThreads,
+    has_waiting: AtomicBool,
+    state: Mutex<State>,
+}
+
+/// No account may be dropped while this is locked.
+struct State {
+    queue: Queue,
+    /// By class.
+    running: [usize; 5],
+    floor_due: [Instant; 5],
+    used: [Duration; 5],
+    /// The last to stop is the next to start, so that spare threads stay cold.
+    idle: Vec<Arc<Worker>>,
+}
+
+struct Worker {
+    thread: Thread,
+    next: Mutex<Option<(Class, Runnable)>>,
+}
+
+impl Cores {
+    pub fn new(count: usize, write_threads: WriteThreads) -> Self {
+        let state = State {
+            queue: Queue::new(count),
+            running: [0; 5],
+            floor_due: [Instant::now(); 5],
+            used: [Duration::ZERO; 5],
+            idle: Vec::new(),
+        };
+        Self { count, write_threads, has_waiting: false.into(), state: state.into() }
+    }
+}
+
+impl Budget {
+    /// The CPU time that each class has used, in the order of [`Class::ALL`].
+    pub fn cpu_time(&self) -> [Duration; 5] {
+        self.0.cores.state.lock().used
+    }
+
+    pub(crate) fn with_queue<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
+        action(&mut self.0.cores.state.lock().queue)
+    }
+
+    pub(crate) fn schedule(&self, runnable: Runnable, can_wait: bool) {
+        let state = &mut *self.0.cores.state.lock();
+        state.queue.push(runnable);
+        if !can_wait {
+            self.dispatch(state);
+        }
+    }
+
+    /// There are more threads than cores, so that a class need not wait for a lower one's poll.
+    pub(crate) fn start_threads(&self) -> io::Result<()> {
+        _ = self.0.cores.write_threads.0.1.set(self.clone());
+        for _ in 0..2 * self.0.cores.count + FLOORS.len() {
+            let budget = self.clone();
+            thread::Builder::new().name("budget".into()).spawn(move || budget.work())?;
+        }
+        let budget = self.clone();
+        thread::Builder::new().name("budget-clock".into()).spawn(move || budget.tick()).map(drop)
+    }
+
+    /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
+    fn next(&self, state: &mut State) -> Option<(Class, Runnable)> {
+        let (Cores { count, write_threads, .. }, now) = (&self.0.cores, Instant::now());
+        let mut ahead = write_threads.0.0.load(SeqCst);
+        Class::ALL.into_iter().find_map(|class| {
+            let index = class as usize;
+            ahead += state.running[index];
+            let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
+            let may_start = is_due || ahead < *count;
+            let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
+            state.running[index] += 1;
+            Some((class, runnable))
+        })
+    }
+
+    fn dispatch(&self, state: &mut State) {
+        // Set first, so that a write thread that parks meanwhile is seen here or comes here.
+        self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
+        while !state.queue.is_empty()
+            && !state.idle.is_empty()
+            && let Some(next) = self.next(state)
+            && let Some(worker) = state.idle.pop()
+        {
+            *worker.next.lock() = Some(next);
+            worker.thread.unpark();
+        }
+        self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
+    }
+
+    fn work(&self) {
+        let _timers = self.0.transfers.enter();
+        let worker = Arc::new(Worker { thread: thread::current(), next: Mutex::default() });
+        let (mut ended, mut cpu_time) = (None::<(Class, Instant, Duration)>, thread_time());
+        loop {
+            let mut state = self.0.cores.state.lock();
+            if let Some((class, started, used)) = ended.take() {
+                let index = class as usize;
+                state.running[index] -= 1;
+                state.floor_due[index] = started + started.elapsed() * FLOORS[index];
+                state.used[index] += used;
+            }
+            let mut next = self.next(&mut state);
+            if next.is_none() {
+                state.idle.push(worker.clone());
+            }
+            self.dispatch(&mut state);
+            drop(state);
+            let (class, runnable) = loop {
+                match next.take().or_else(|| worker.next.lock().take()) {
+                    Some(next) => break next,
+                    None => thread::park(),
+                }
+            };
+            let (account, started) = (runnable.metadata().clone(), Instant::now());
+            account.enter(|| _ = runnable.run());
+            // Not the time that passed, or a busy machine would make every query heavy.
+            let used = thread_time() - cpu_time;
+            cpu_time += used;
+            account.usage().inspect(|usage| usage.spend(used));
+            ended = Some((class, started, used));
+        }
+    }
+
+    fn tick(&self) {
+        let mut reviewed = Instant::now();
+        loop {
+            let is_busy = self.0.cores.has_waiting.load(SeqCst);
+            thread::sleep(if is_busy { BUSY_TICK } else { REVIEW_EVERY });
+            let is_due = reviewed.elapsed() >= REVIEW_EVERY;
+            let for_link = is_due.then(|| self.0.downloads.waiting_queries());
+            let state = &mut *self.0.cores.state.lock();
+            if let Some(for_link) = for_link {
+                // A pause of the whole process is no query's fault.
+                state.queue.shed(&for_link, reviewed.elapsed().min(2 * REVIEW_EVERY));
+                if self.0.memory.is_exhausted() {
+                    state.queue.refuse_heavy(Refusal::Headroom);
+                }
+                reviewed = Instant::now();
+            }
+            self.dispatch(state);
+        }
+    }
+}
+
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}

@@ -1,0 +1,83 @@
+//! Tasks that run in their account's place in the order.
+
+use std::{
+    pin::Pin,
+    task::{Context, Poll, ready},
+};
+
+use async_task::{Builder, ScheduleInfo, WithInfo};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::Account;
+
+pub(crate) type Runnable = async_task::Runnable<Account>;
+
+/// Gives its future's output. Dropping it cancels the future.
+#[must_use]
+pub struct Task<T>(Handle<T>);
+
+enum Handle<T> {
+    Budget(async_task::Task<T, Account>),
+    Tokio(AbortOnDropHandle<T>),
+}
+
+/// Starts a task on the current task's account, or on tokio if there is none. It should yield every
+/// millisecond or two, since only then can it be cancelled or make way.
+pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> Task<T> {
+    match Account::current() {
+        Some(account) => account.spawn(future),
+        None => tokio::spawn(future).into(),
+    }
+}
+
+impl Account {
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        future: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        let schedule = |runnable: Runnable, info: ScheduleInfo| {
+            let account = runnable.metadata().clone();
+            // This thread looks for more work as soon as its poll ends, which a query's soon does.
+            // Until then it is cheaper to wake no other.
+            let can_wait =
+                info.woken_while_running || account.usage().is_some() && account.is_current();
+            account.budget().schedule(runnable, can_wait);
+        };
+        let builder = Builder::new().propagate_panic(true).metadata(self.clone());
+        let (runnable, task) = builder.spawn(|_| future, WithInfo(schedule));
+        runnable.schedule();
+        Task(Handle::Budget(task))
+    }
+}
+
+impl<T> Task<T> {
+    /// Lets the future run to its end.
+    pub fn detach(self) {
+        match self.0 {
+            Handle::Budget(task) => task.detach(),
+            Handle::Tokio(task) => drop(task.detach()),
+        }
+    }
+}
+
+impl<T> From<tokio::task::JoinHandle<T>> for Task<T> {
+    fn from(task: tokio::task::JoinHandle<T>) -> Self {
+        Self(Handle::Tokio(AbortOnDropHandle::new(task)))
+    }
+}
+
+impl<T> Future for Task<T> {
+    type Output = T;
+
+    fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<T> {
+        match &mut self.0 {
+            Handle::Budget(task) => Pin::new(task).poll(context),
+            Handle::Tokio(task) => match ready!(Pin::new(task).poll(context)) {
+                Ok(output) => Poll::Ready(output),
+                Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and the process with it.
+                Err(_) => Poll::Pending,
+            },
+        }
+    }
+}
