@@ -4,7 +4,10 @@ use std::{cell::Cell, sync::Arc};
 
 use treering_core::{Batch, Refusals, Tenant, Timestamp};
 
-use crate::counts::Origins;
+use crate::{
+    counts::Origins,
+    otlp::{Claim, Moves},
+};
 
 /// The metadata that this gateway stored lately, as hashes.
 pub(crate) type SeenMetadata = quick_cache::sync::Cache<u64, ()>;
@@ -15,6 +18,9 @@ pub(crate) struct Context<'a> {
     pub now: Timestamp,
     pub seen_metadata: &'a SeenMetadata,
     pub otlp_suffixes: bool,
+    pub otlp_promoted: &'a [String],
+    /// What came of the claims of an earlier decoding.
+    pub moves: &'a Moves,
     /// Those of `--replica-labels` that the request may have.
     pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
@@ -31,6 +37,8 @@ pub(crate) struct Decoded {
     pub metadata: Option<(Arc<dyn Batch>, Vec<u64>)>,
     pub refusals: Refusals,
     pub origins: Origins,
+    /// To be settled before any record is stored.
+    pub claims: Vec<Claim>,
     /// The bytes of labels and text that the batches copied.
     pub expanded_bytes: usize,
 }
@@ -38,7 +46,8 @@ pub(crate) struct Decoded {
 impl Decoded {
     pub fn new(records: impl Batch, refusals: Refusals, expanded_bytes: usize) -> Self {
         let (records, origins) = (Arc::new(records), Origins::default());
-        Self { records, exemplars: None, metadata: None, refusals, origins, expanded_bytes }
+        let (exemplars, metadata, claims) = Default::default();
+        Self { records, exemplars, metadata, refusals, origins, claims, expanded_bytes }
     }
 }
 

@@ -1,6 +1,6 @@
 //! Collects labels in any order and packs them, reusing its buffers from record to record.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use treering_core::{Labels, LabelsRef};
 
@@ -12,6 +12,8 @@ pub(crate) struct LabelSet {
     order: Vec<usize>,
     joined: String,
     packed: String,
+    /// That of the labels added next.
+    pub origin: Origin,
 }
 
 #[derive(Clone)]
@@ -20,14 +22,28 @@ struct Pair {
     head: u64,
     name: Range<usize>,
     value: Range<usize>,
+    /// The name as it was sent.
+    key: Range<usize>,
+    origin: Origin,
+}
+
+/// What a label describes. Of those that share a name, the first in this order keeps it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Origin {
+    #[default]
+    Record,
+    Scope,
+    Resource,
 }
 
 /// What becomes of labels that share a name.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Clash {
     LastWins,
-    /// Their values are joined with `;`.
+    /// Their values are joined with `;`, in the order of their names as they were sent.
     Join,
+    /// One keeps it. Another value gets `scope_` or `resource_` before it, or `_2`, `_3`… after.
+    Rename,
 }
 
 impl LabelSet {
@@ -64,7 +80,17 @@ impl LabelSet {
         let middle = self.text.len();
         value(&mut self.text);
         let head = head_of(&self.text.as_bytes()[start..middle]);
-        self.pairs.push(Pair { head, name: start..middle, value: middle..self.text.len() });
+        let (name, value, origin) = (start..middle, middle..self.text.len(), self.origin);
+        self.pairs.push(Pair { head, key: name.clone(), name, value, origin });
+    }
+
+    /// Adds a label whose name is `key` with `_` for all but letters and digits.
+    #[inline]
+    pub fn push_key(&mut self, key: &str, value: impl FnOnce(&mut String)) {
+        self.push_with(|name| push_sanitized(name, key), value);
+        let (start, last) = (self.text.len(), self.pairs.len() - 1);
+        self.text.push_str(key);
+        self.pairs[last].key = start..self.text.len();
     }
 
     /// The last value given for `name`, unless it is empty.
@@ -76,19 +102,23 @@ impl LabelSet {
         Some(&self.text[pair.value.clone()]).filter(|value| !value.is_empty())
     }
 
-    /// A name that was given twice.
+    /// A name that was sent twice.
     pub fn repeated_name(&mut self) -> Option<&str> {
         if self.sort() {
             return None;
         }
-        let mut names = self.order.iter().map(|&at| &self.text[self.pairs[at].name.clone()]);
-        names.clone().zip(names.by_ref().skip(1)).find(|(a, b)| a == b).map(|(name, _)| name)
+        let mut keys: Vec<_> = self.pairs.iter().map(|pair| &self.text[pair.key.clone()]).collect();
+        keys.sort_unstable();
+        keys.windows(2).find(|pair| pair[0] == pair[1]).map(|pair| pair[0])
     }
 
     /// The labels in name order, without empty values.
     pub fn pack(&mut self, clash: Clash) -> LabelsRef<'_> {
         let distinct = self.sort();
         self.packed.clear();
+        if !distinct && clash == Clash::Rename {
+            return self.pack_renamed();
+        }
         let (text, pairs) = (|range: &Range<usize>| &self.text[range.clone()], &self.pairs);
         for same in
             self.order.chunk_by(|&a, &b| !distinct && text(&pairs[a].name) == text(&pairs[b].name))
@@ -96,16 +126,54 @@ impl LabelSet {
             let last = &pairs[same[same.len() - 1]];
             let mut value = text(&last.value);
             if same.len() > 1 && clash == Clash::Join {
-                let mut values: Vec<_> = same.iter().map(|&at| text(&pairs[at].value)).collect();
+                let sent = |&at: &usize| (text(&pairs[at].key), text(&pairs[at].value));
+                let mut values: Vec<_> = same.iter().map(sent).collect();
                 // Senders order attributes freely, and a series' identity must not depend on it.
                 values.sort_unstable();
-                self.joined = values.join(";");
+                let values = values.iter().map(|sent| sent.1).filter(|value| !value.is_empty());
+                self.joined = Vec::from_iter(values).join(";");
                 value = &self.joined;
             }
             if !value.is_empty() {
                 Labels::pack(&mut self.packed, text(&last.name), value);
             }
         }
+        LabelsRef::from_packed(&self.packed)
+    }
+
+    #[cold]
+    fn pack_renamed(&mut self) -> LabelsRef<'_> {
+        let text = |range: &Range<usize>| &self.text[range.clone()];
+        let mut labels: Vec<_> = (self.pairs.iter().filter(|pair| !pair.value.is_empty()))
+            .map(|pair| {
+                // A protocol's own field, such as the trace id, comes before any attribute.
+                let (name, key) = (text(&pair.name), text(&pair.key));
+                (name, pair.origin, pair.key != pair.name, key != name, key, text(&pair.value))
+            })
+            .collect();
+        labels.sort_unstable();
+        let runs = || labels.chunk_by(|a, b| a.0 == b.0);
+        let mut named: BTreeMap<_, _> = runs().map(|run| (run[0].0.to_owned(), run[0].5)).collect();
+        for run in runs() {
+            let (mut number, (.., first_key, first_value)) = (1, run[0]);
+            for &(name, origin, .., key, value) in &run[1..] {
+                if (key, value) == (first_key, first_value) {
+                    continue;
+                }
+                let stem = match origin {
+                    _ if origin == run[0].1 => name.to_owned(),
+                    Origin::Resource => format!("resource_{name}"),
+                    _ => format!("scope_{name}"),
+                };
+                let mut free = stem.clone();
+                while named.contains_key(&free) {
+                    number += 1;
+                    free = format!("{stem}_{number}");
+                }
+                named.insert(free, value);
+            }
+        }
+        named.iter().for_each(|(name, value)| Labels::pack(&mut self.packed, name, value));
         LabelsRef::from_packed(&self.packed)
     }
 
@@ -141,11 +209,11 @@ fn head_of(name: &[u8]) -> u64 {
     }
 }
 
-/// Appends `key` as a classic label name: other characters become `_`, and a leading digit
-/// gains `key_`.
+/// Appends `key` as a label name. Letters and digits of any script stay, other characters become
+/// `_`, and one that begins with a digit, or is empty, gains `key_`.
 #[inline]
-pub(crate) fn push_sanitized(name: &mut String, key: &str) {
-    if key.starts_with(|c: char| c.is_ascii_digit()) {
+fn push_sanitized(name: &mut String, key: &str) {
+    if key.as_bytes().first().is_none_or(u8::is_ascii_digit) {
         name.push_str("key_");
     }
     if key.is_ascii() {
@@ -153,5 +221,5 @@ pub(crate) fn push_sanitized(name: &mut String, key: &str) {
         // SAFETY: every byte is ASCII.
         return unsafe { name.as_mut_vec() }.extend(legal);
     }
-    name.extend(key.chars().map(|c| if c.is_ascii_alphanumeric() { c } else { '_' }));
+    name.extend(key.chars().map(|c| if c.is_alphanumeric() { c } else { '_' }));
 }

@@ -55,7 +55,7 @@ impl<'a> Lines<'a> {
         }
         let level = level::FIELDS.iter().find_map(|name| labels.get(name));
         let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
-        let packed = labels.pack(Clash::LastWins);
+        let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
         self.stream = check_label_limits(&packed, packed.clone().count()).map(|()| level);
         if self.stream.is_ok() {
@@ -85,7 +85,7 @@ impl<'a> Lines<'a> {
         if metadata.get(level::LABEL).is_none() {
             add_level(metadata, stream_level, line);
         }
-        let packed: LabelsRef<'_> = metadata.pack(Clash::LastWins);
+        let packed: LabelsRef<'_> = metadata.pack(Clash::Rename);
         let bytes = line.len() + packed.packed().len();
         if time.0 == 0 {
             let example = || format!("the line {:?} has no timestamp", excerpt(line));

@@ -40,6 +40,8 @@ pub struct Config {
     pub tenant_records_per_sec: u64,
     /// Whether OTLP metric names gain their unit and `_total`.
     pub otlp_suffixes: bool,
+    /// The OTLP resource attributes that become labels of every series.
+    pub otlp_promoted: Vec<String>,
     /// The labels that tell the members of an HA pair apart.
     pub replica_labels: Vec<String>,
     /// Where requests are decoded, apart from the threads that serve sockets and leases.
@@ -122,8 +124,19 @@ impl Ingest {
         mut permit: Permit,
     ) -> Result<Stored> {
         let (started, signal) = (Instant::now(), permit.signal().as_str());
-        let decoded = self.decode(format, encodings, body, &mut permit)?;
-        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes } =
+        let unmoved = otlp::Moves::default();
+        let mut decoded = self.decode(format, encodings, body.clone(), &unmoved, &mut permit)?;
+        let body = (!decoded.claims.is_empty()).then_some(body);
+        if let Some(body) = body {
+            // Its turn on a core ends here, since claims take a round trip to the bucket.
+            permit.decoded(decoded.expanded_bytes, 0, started);
+            let write = |claims| self.write(Some(claims));
+            let moves = otlp::settle(permit.tenant(), &decoded.claims, write).await?;
+            if !moves.is_empty() {
+                decoded = self.decode(format, encodings, body, &moves, &mut permit)?;
+            }
+        }
+        let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, .. } =
             decoded;
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
@@ -159,6 +172,7 @@ impl Ingest {
         format: Format,
         encodings: &[Encoding],
         mut body: Bytes,
+        moves: &otlp::Moves,
         permit: &mut Permit,
     ) -> Result<Decoded> {
         for encoding in encodings {
@@ -177,6 +191,8 @@ impl Ingest {
             now: (self.config.now)(),
             seen_metadata: &self.seen_metadata,
             otlp_suffixes: self.config.otlp_suffixes,
+            otlp_promoted: &self.config.otlp_promoted,
+            moves,
             replica_labels: &replica_labels,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };
@@ -186,7 +202,7 @@ impl Ingest {
             Format::LokiProtobuf => loki::decode_protobuf(&context, &body),
             Format::LokiJson => loki::decode_json(&context, &body),
             Format::OtlpProtobuf => otlp::decode(&context, signal, body),
-            Format::OtlpJson => otlp::decode(&context, signal, otlp::to_protobuf(signal, &body)?),
+            Format::OtlpJson => otlp::decode_json(&context, signal, &body),
         }
     }
 

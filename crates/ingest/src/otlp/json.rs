@@ -4,16 +4,16 @@
 //! whole metric without a word when one of its points does not parse, and a tree of
 //! `prost-reflect`'s messages takes forty times the memory of its text.
 
-use std::{fmt, sync::LazyLock};
+use std::{collections::BTreeMap, fmt, sync::LazyLock};
 
 use base64::{
     Engine, alphabet,
     engine::{DecodePaddingMode, GeneralPurpose, GeneralPurposeConfig},
 };
-use bytes::Bytes;
 use prost::encoding::{self as wire, WireType};
 use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor};
 use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, Unexpected, Visitor};
+use serde_json::value::RawValue;
 use treering_core::{Error, Result, Signal};
 
 use crate::{decoded::excerpt, lines::text};
@@ -27,26 +27,80 @@ const BASE64: GeneralPurpose = GeneralPurpose::new(
     GeneralPurposeConfig::new().with_decode_padding_mode(DecodePaddingMode::Indifferent),
 );
 
-pub(crate) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Bytes> {
+/// The messages that are refused alone if they cannot be read: records, and what holds them.
+const RECORDS: [&str; 3] = ["data_points", "log_records", "spans"];
+const HOLDERS: [&str; 7] = [
+    "resource_metrics",
+    "resource_logs",
+    "resource_spans",
+    "scope_metrics",
+    "scope_logs",
+    "scope_spans",
+    "metrics",
+];
+
+#[derive(Default)]
+pub(super) struct Transcoded {
+    pub protobuf: Vec<u8>,
+    /// How many records were left out, and why the first was.
+    pub refused: u64,
+    pub cause: Option<String>,
+}
+
+pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
     let name = match signal {
         Signal::Metrics => "opentelemetry.proto.metrics.v1.MetricsData",
         Signal::Logs => "opentelemetry.proto.logs.v1.LogsData",
         Signal::Traces => "opentelemetry.proto.trace.v1.TracesData",
     };
     if json.is_empty() {
-        return Ok(Bytes::new());
+        return Ok(Transcoded::default());
     }
     let descriptor = &DESCRIPTORS.get_message_by_name(name).expect("OTLP has this message");
-    let (mut reader, mut out) = (serde_json::Deserializer::from_slice(json), Vec::new());
-    (reader.deserialize_map(Message { descriptor, out: &mut out }).and_then(|()| reader.end()))
-        .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))?;
-    Ok(out.into())
+    let transcode = |json: &[u8], isolates| {
+        let (mut reader, mut out) =
+            (serde_json::Deserializer::from_slice(json), Default::default());
+        reader.deserialize_map(Message { descriptor, isolates, out: &mut out })?;
+        reader.end().map(|()| out)
+    };
+    // Reading each record apart scans the text once for each level, so it is the second try.
+    let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
+    (transcode(json, false).or_else(|_| transcode(text(json).as_bytes(), true)))
+        .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))
+}
+
+fn field_named(message: &MessageDescriptor, name: &str) -> Option<FieldDescriptor> {
+    message.get_field_by_json_name(name).or_else(|| message.get_field_by_name(name))
+}
+
+/// The records in a value of `field`, as far as they can be found.
+fn count_records(field: &FieldDescriptor, json: &RawValue) -> u64 {
+    let Kind::Message(message) = field.kind() else { return 0 };
+    if RECORDS.contains(&field.name()) {
+        return 1;
+    }
+    let fields: BTreeMap<String, &RawValue> = serde_json::from_str(json.get()).unwrap_or_default();
+    let within = |(name, json): (String, &RawValue)| {
+        let field = field_named(&message, &name)?;
+        let is_data = field.containing_oneof().is_some() && message.name() == "Metric";
+        let items: Vec<&RawValue> = match field.name() {
+            _ if is_data => vec![json],
+            name if RECORDS.contains(&name) || HOLDERS.contains(&name) => {
+                serde_json::from_str(json.get()).ok()?
+            }
+            _ => return None,
+        };
+        Some(items.into_iter().map(|item| count_records(&field, item)).sum::<u64>())
+    };
+    fields.into_iter().filter_map(within).sum()
 }
 
 /// Writes the fields of one JSON object.
 struct Message<'a> {
     descriptor: &'a MessageDescriptor,
-    out: &'a mut Vec<u8>,
+    /// Whether a record that cannot be read is left out, instead of failing the whole.
+    isolates: bool,
+    out: &'a mut Transcoded,
 }
 
 impl<'de> Visitor<'de> for Message<'_> {
@@ -57,11 +111,12 @@ impl<'de> Visitor<'de> for Message<'_> {
     }
 
     fn visit_map<A: de::MapAccess<'de>>(self, mut entries: A) -> Result<(), A::Error> {
-        let Self { descriptor, out } = self;
+        let Self { descriptor, isolates, out } = self;
         while let Some(name) = entries.next_key::<String>()? {
-            let by_json_name = descriptor.get_field_by_json_name(&name);
-            match &by_json_name.or_else(|| descriptor.get_field_by_name(&name)) {
-                Some(field) => entries.next_value_seed(Field { field, is_item: false, out })?,
+            match &field_named(descriptor, &name) {
+                Some(field) => {
+                    entries.next_value_seed(Field { field, is_item: false, isolates, out })?
+                }
                 None => drop(entries.next_value::<IgnoredAny>()?),
             }
         }
@@ -73,12 +128,13 @@ impl<'de> Visitor<'de> for Message<'_> {
 struct Field<'a> {
     field: &'a FieldDescriptor,
     is_item: bool,
-    out: &'a mut Vec<u8>,
+    isolates: bool,
+    out: &'a mut Transcoded,
 }
 
 impl Field<'_> {
     fn put_integer(&mut self, number: i128) -> Option<()> {
-        let (tag, out) = (self.field.number(), &mut *self.out);
+        let (tag, out) = (self.field.number(), &mut self.out.protobuf);
         match self.field.kind() {
             Kind::Double => wire::double::encode(tag, &(number as f64), out),
             Kind::Int32 | Kind::Enum(_) => wire::int32::encode(tag, &number.try_into().ok()?, out),
@@ -96,16 +152,16 @@ impl Field<'_> {
 
     fn put_float(&mut self, number: f64) -> Option<()> {
         if self.field.kind() == Kind::Double {
-            wire::double::encode(self.field.number(), &number, self.out);
+            wire::double::encode(self.field.number(), &number, &mut self.out.protobuf);
             return Some(());
         }
         self.put_integer((number.fract() == 0.0).then_some(number as i128)?)
     }
 
     fn put_bytes(&mut self, bytes: &[u8]) {
-        wire::encode_key(self.field.number(), WireType::LengthDelimited, self.out);
-        wire::encode_varint(bytes.len() as u64, self.out);
-        self.out.extend_from_slice(bytes);
+        wire::encode_key(self.field.number(), WireType::LengthDelimited, &mut self.out.protobuf);
+        wire::encode_varint(bytes.len() as u64, &mut self.out.protobuf);
+        self.out.protobuf.extend_from_slice(bytes);
     }
 
     fn put_text(&mut self, text: &str) -> Option<()> {
@@ -177,8 +233,21 @@ impl<'de> Visitor<'de> for Field<'_> {
         if !self.field.is_list() || self.is_item {
             return Err(self.refuse(Unexpected::Seq));
         }
-        let Self { field, out, .. } = self;
-        while items.next_element_seed(Field { field, is_item: true, out })?.is_some() {}
+        let Self { field, isolates, out, .. } = self;
+        if !isolates || !RECORDS.iter().chain(&HOLDERS).any(|name| *name == field.name()) {
+            while items.next_element_seed(Field { field, is_item: true, isolates, out })?.is_some()
+            {
+            }
+            return Ok(());
+        }
+        while let Some(item) = items.next_element::<&RawValue>()? {
+            let (length, refused) = (out.protobuf.len(), out.refused);
+            if let Err(error) = (Field { field, is_item: true, isolates, out }).deserialize(item) {
+                out.protobuf.truncate(length);
+                out.refused = refused + count_records(field, item).max(1);
+                out.cause.get_or_insert_with(|| format!("{error} of {}", excerpt(item.get())));
+            }
+        }
         Ok(())
     }
 
@@ -186,13 +255,13 @@ impl<'de> Visitor<'de> for Field<'_> {
         let Kind::Message(descriptor) = &self.field.kind() else {
             return Err(self.refuse(Unexpected::Map));
         };
-        wire::encode_key(self.field.number(), WireType::LengthDelimited, self.out);
-        let start = self.out.len();
-        Message { descriptor, out: self.out }.visit_map(entries)?;
+        wire::encode_key(self.field.number(), WireType::LengthDelimited, &mut self.out.protobuf);
+        let start = self.out.protobuf.len();
+        Message { descriptor, isolates: self.isolates, out: self.out }.visit_map(entries)?;
         // The length is known only now, so it is appended and then moved to the front.
-        let length = self.out.len() - start;
-        wire::encode_varint(length as u64, self.out);
-        self.out[start..].rotate_left(length);
+        let length = self.out.protobuf.len() - start;
+        wire::encode_varint(length as u64, &mut self.out.protobuf);
+        self.out.protobuf[start..].rotate_left(length);
         Ok(())
     }
 
@@ -208,7 +277,7 @@ impl<'de> Visitor<'de> for Field<'_> {
         if self.field.kind() != Kind::Bool {
             return Err(self.refuse(Unexpected::Bool(flag)));
         }
-        wire::bool::encode(self.field.number(), &flag, self.out);
+        wire::bool::encode(self.field.number(), &flag, &mut self.out.protobuf);
         Ok(())
     }
 

@@ -5,10 +5,13 @@ use treering_core::{
     proto::{Fields, Value},
 };
 
-use super::value::{push_attribute, push_flattened, push_id, timestamp, write_text};
+use super::{
+    isolated,
+    value::{push_attribute, push_flattened, push_id, timestamp, write_text},
+};
 use crate::{
     decoded::{Context, Decoded},
-    label_set::LabelSet,
+    label_set::{LabelSet, Origin},
     lines::{Lines, text},
 };
 
@@ -34,44 +37,79 @@ const STREAM_ATTRIBUTES: [&str; 18] = [
     "k8s.job.name",
 ];
 
+struct Reader<'a> {
+    lines: Lines<'a>,
+    labels: LabelSet,
+    metadata: LabelSet,
+    line: String,
+}
+
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let mut lines = Lines::new(context, body.len());
-    let (mut labels, mut metadata, mut line) =
-        (LabelSet::default(), LabelSet::default(), String::new());
+    let (labels, metadata, line) = Default::default();
+    let mut reader = Reader { lines: Lines::new(context, body.len()), labels, metadata, line };
     for resource_logs in Fields(body).repeated(1) {
-        let resource_logs = Fields(resource_logs?);
-        labels.clear();
-        metadata.clear();
-        for attribute in Fields(resource_logs.bytes(1)?).repeated(1) {
+        let read = reader.push_resource(Fields(resource_logs?));
+        reader.refuse_malformed(read)?;
+    }
+    Ok(reader.lines.finish())
+}
+
+impl Reader<'_> {
+    /// Counts what could not be read as one refused record, and passes on any other error.
+    fn refuse_malformed(&mut self, read: Result<()>) -> Result<()> {
+        isolated(read)?.into_iter().for_each(|cause| self.lines.malformed_line(|| cause));
+        Ok(())
+    }
+
+    fn push_resource(&mut self, resource_logs: Fields<'_>) -> Result<()> {
+        let of_resource = isolated(self.start_stream(resource_logs.bytes(1)?))?;
+        let resource_length = self.metadata.len();
+        for scope_logs in resource_logs.repeated(2) {
+            let scope_logs = Fields(scope_logs?);
+            self.metadata.truncate(resource_length);
+            self.metadata.origin = Origin::Scope;
+            let of_scope = isolated(push_scope(&mut self.metadata, &scope_logs))?;
+            let scope_length = self.metadata.len();
+            self.metadata.origin = Origin::Record;
+            for record in scope_logs.repeated(2) {
+                if let Some(cause) = of_resource.as_ref().or(of_scope.as_ref()) {
+                    self.lines.malformed_line(|| cause.clone());
+                    continue;
+                }
+                self.metadata.truncate(scope_length);
+                let read = record.map_err(Into::into).and_then(|record| self.push_record(record));
+                self.refuse_malformed(read)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn start_stream(&mut self, resource: &[u8]) -> Result<()> {
+        self.labels.clear();
+        self.metadata.clear();
+        self.metadata.origin = Origin::Resource;
+        for attribute in Fields(resource).repeated(1) {
             let attribute = attribute?;
             let (key, _) = Fields(attribute).pair()?;
             if STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key) {
-                push_attribute(&mut labels, attribute)?;
+                push_attribute(&mut self.labels, attribute)?;
             } else {
-                push_flattened(&mut metadata, "", attribute, 0)?;
+                push_flattened(&mut self.metadata, "", attribute, 0)?;
             }
         }
-        lines.stream(&mut labels);
-
-        let of_resource = metadata.len();
-        for scope_logs in resource_logs.repeated(2) {
-            let scope_logs = Fields(scope_logs?);
-            metadata.truncate(of_resource);
-            push_scope(&mut metadata, Fields(scope_logs.bytes(1)?))?;
-            let of_scope = metadata.len();
-            for record in scope_logs.repeated(2) {
-                metadata.truncate(of_scope);
-                line.clear();
-                let nanos = read_record(record?, &mut line, &mut metadata)?;
-                lines.push(timestamp(nanos), &line, &mut metadata)?;
-            }
-        }
+        self.lines.stream(&mut self.labels);
+        Ok(())
     }
-    Ok(lines.finish())
+
+    fn push_record(&mut self, record: &[u8]) -> Result<()> {
+        self.line.clear();
+        let nanos = read_record(record, &mut self.line, &mut self.metadata)?;
+        self.lines.push(timestamp(nanos), &self.line, &mut self.metadata)
+    }
 }
 
-fn push_scope(metadata: &mut LabelSet, scope: Fields<'_>) -> Result<()> {
-    for field in scope {
+fn push_scope(metadata: &mut LabelSet, scope_logs: &Fields<'_>) -> Result<()> {
+    for field in Fields(scope_logs.bytes(1)?) {
         match field? {
             (1, Value::Bytes(name)) => metadata.push("scope_name", &text(name)),
             (2, Value::Bytes(version)) => metadata.push("scope_version", &text(version)),

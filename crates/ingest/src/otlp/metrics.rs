@@ -5,21 +5,20 @@
 
 use std::collections::hash_map::Entry;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use treering_core::{
-    METRIC_NAME, Result,
+    Result,
     annex::Metadata,
     proto::{Fields, Value},
 };
 
 use super::{
-    names,
-    point::{Points, Shape},
-    value::{push_value, write_text},
+    isolated, names,
+    point::{Instrument, Points, Shape},
+    value::text_hash,
 };
 use crate::{
     decoded::{Context, Decoded},
-    label_set::{Clash, LabelSet},
     lines::text,
     samples::Samples,
 };
@@ -30,51 +29,59 @@ const TYPICAL_BODY_BYTES_PER_SERIES: usize = 80;
 const TYPICAL_LABEL_BYTES: usize = 256;
 const MAX_RESERVED_SERIES: usize = 16 << 10;
 
-/// Translated names, by name, unit, help and type. Most resources of a request repeat the others'.
-type Names<'a> = HashMap<([&'a [u8]; 3], &'static str), String>;
+/// By name, unit, help, type and shape. Most resources of a request repeat the others'.
+type Instruments<'a> = HashMap<([&'a [u8]; 3], &'static str, Shape, bool), Instrument>;
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let mut points = Points::new(Samples::new(context));
-    let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
-    points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
-    let (mut target, mut names) = (LabelSet::default(), Names::default());
-    for resource_metrics in Fields(body).repeated(1) {
-        let resource_metrics = Fields(resource_metrics?);
-        (points.job, points.instance) = read_resource(resource_metrics.bytes(1)?, &mut target)?;
-        points.times.clear();
-        for scope_metrics in resource_metrics.repeated(2) {
-            for metric in Fields(scope_metrics?).repeated(2) {
-                push_metric(&mut points, &mut names, metric?, context.otlp_suffixes)?;
-            }
-        }
-        if target.len() > 0 && !(points.job.is_empty() && points.instance.is_empty()) {
-            push_target_info(&mut points, &mut target)?;
-        }
+    let mut points = read(context, body, HashSet::default())?;
+    // Every stream of a collision is marked, so that the order of the points does not matter.
+    if !points.collisions.is_empty() {
+        let collisions = std::mem::take(&mut points.collisions);
+        drop(points);
+        points = read(context, body, collisions)?;
     }
-    Ok(points.samples.finish())
+    Ok(Decoded { claims: points.claims, ..points.samples.finish() })
 }
 
-/// Returns a resource's job and instance, and leaves its other attributes in `others`.
-fn read_resource(resource: &[u8], others: &mut LabelSet) -> Result<(String, String)> {
-    let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
-    others.clear();
-    for attribute in Fields(resource).repeated(1) {
-        match Fields(attribute?).pair()? {
-            (b"service.namespace", value) => write_text(&mut namespace, value)?,
-            (b"service.name", value) => write_text(&mut service, value)?,
-            (b"service.instance.id", value) => write_text(&mut instance, value)?,
-            (key, value) => push_value(others, &text(key), value)?,
+fn read<'a>(context: &'a Context<'a>, body: &[u8], marked: HashSet<u64>) -> Result<Points<'a>> {
+    let mut points = Points::new(Samples::new(context), context.moves, marked);
+    let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
+    points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
+    let mut instruments = Instruments::default();
+    for resource_metrics in Fields(body).repeated(1) {
+        let read = push_resource(context, &mut points, &mut instruments, Fields(resource_metrics?));
+        points.refuse_malformed(read)?;
+    }
+    Ok(points)
+}
+
+fn push_resource<'a>(
+    context: &Context<'_>,
+    points: &mut Points<'_>,
+    instruments: &mut Instruments<'a>,
+    resource_metrics: Fields<'a>,
+) -> Result<()> {
+    let (resource, promote) = (resource_metrics.bytes(1)?, context.otlp_promoted);
+    let of_resource = isolated(points.source.read_resource(resource, promote))?;
+    points.times.clear();
+    for scope_metrics in resource_metrics.repeated(2) {
+        let scope_metrics = Fields(scope_metrics?);
+        let of_scope = isolated(points.source.read_scope(&scope_metrics))?;
+        points.samples.expand(points.source.shared_bytes())?;
+        points.source_fault = of_resource.clone().or(of_scope);
+        for metric in scope_metrics.repeated(2) {
+            let read = metric
+                .map_err(Into::into)
+                .and_then(|metric| push_metric(points, instruments, metric, context.otlp_suffixes));
+            points.refuse_malformed(read)?;
         }
     }
-    if !namespace.is_empty() && !service.is_empty() {
-        service = format!("{namespace}/{service}");
-    }
-    Ok((service, instance))
+    points.push_target_info()
 }
 
 fn push_metric<'a>(
     points: &mut Points<'_>,
-    names: &mut Names<'a>,
+    instruments: &mut Instruments<'a>,
     metric: &'a [u8],
     suffixes: bool,
 ) -> Result<()> {
@@ -100,12 +107,13 @@ fn push_metric<'a>(
         10 => (Shape::Exponential, "histogram"),
         _ => (Shape::Summary, "summary"),
     };
-    let delta = data.number(2)? == DELTA;
-    let kind = if delta { "unknown" } else { kind };
-    let name = match names.entry(([name, unit, help], kind)) {
+    let is_delta = data.number(2)? == DELTA;
+    let instrument = match instruments.entry(([name, unit, help], kind, shape, is_delta)) {
         Entry::Occupied(known) => known.into_mut(),
         Entry::Vacant(new) => {
-            let unit = text(unit);
+            let sent_as = format!("{kind} {} {is_delta} {}", shape as u8, text(unit));
+            let sent_hash = text_hash(name, sent_as.as_bytes());
+            let (unit, kind) = (text(unit), if is_delta { "unknown" } else { kind });
             let name = names::metric(&text(name), &unit, kind, suffixes);
             if !name.is_empty() {
                 points.samples.describe(Metadata {
@@ -115,28 +123,12 @@ fn push_metric<'a>(
                     unit: &names::unit(&unit),
                 })?;
             }
-            new.insert(name)
+            new.insert(Instrument::new(name, shape, is_delta, sent_hash))
         }
     };
-    data.repeated(1).try_for_each(|point| points.push(name, shape, delta, Fields(point?)))
-}
-
-/// Writes `target_info` at each time that the resource has a point, so that it does not depend
-/// on how the points were batched.
-fn push_target_info(points: &mut Points<'_>, labels: &mut LabelSet) -> Result<()> {
-    let mut target = LabelSet::default();
-    labels.pack(Clash::Join).for_each(|(name, value)| target.push(name, value));
-    target.push(METRIC_NAME, "target_info");
-    target.push("job", &points.job);
-    target.push("instance", &points.instance);
-    let count = target.len();
-    points.samples.series(&target.pack(Clash::LastWins), count)?;
-    points.times.sort_unstable();
-    points.times.dedup();
-    points
-        .times
-        .iter()
-        .filter(|&&millis| millis != 0)
-        .for_each(|&millis| points.samples.float(millis, 1.0));
+    for point in data.repeated(1) {
+        let read = points.push(instrument, Fields(point?));
+        points.refuse_malformed(read)?;
+    }
     Ok(())
 }

@@ -1,18 +1,21 @@
 //! OTLP requests and replies, whichever transport carries them.
 
+mod deltas;
+mod exponential;
 mod json;
 mod logs;
 mod metrics;
 mod names;
 mod point;
+mod source;
 mod value;
 
 use bytes::Bytes;
 use prost::Message;
-use treering_core::{Result, Signal};
+use treering_core::{Error, Reason, Result, Signal};
 use treering_traces::SpanBatch;
 
-pub(crate) use self::json::to_protobuf;
+pub(crate) use self::deltas::{Claim, Moves, settle};
 use crate::{
     decoded::{Context, Decoded},
     service::Stored,
@@ -29,6 +32,25 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
             let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
             Ok(Decoded::new(spans, refusals, bytes))
         }
+    }
+}
+
+/// Decodes one in JSON.
+pub(crate) fn decode_json(context: &Context<'_>, signal: Signal, body: &[u8]) -> Result<Decoded> {
+    let json::Transcoded { protobuf, refused, cause } = json::to_protobuf(signal, body)?;
+    let mut decoded = decode(context, signal, protobuf.into())?;
+    if let Some(cause) = cause {
+        decoded.refusals.add(Reason::Malformed, refused, || cause);
+        decoded.origins.refused_points += refused;
+    }
+    Ok(decoded)
+}
+
+/// Why one part of a request could not be read. Any other error is the whole request's.
+pub(crate) fn isolated(read: Result<()>) -> Result<Option<String>> {
+    match read {
+        Err(Error::Invalid(cause)) => Ok(Some(cause)),
+        other => other.map(|()| None),
     }
 }
 

@@ -41,7 +41,7 @@ const PER_UNITS: [(&str, &str); 7] = [
 ];
 
 fn words(text: &str) -> impl Iterator<Item = &str> {
-    text.split(|c: char| !c.is_ascii_alphanumeric() && c != ':').filter(|word| !word.is_empty())
+    text.split(|c: char| !c.is_alphanumeric() && c != ':').filter(|word| !word.is_empty())
 }
 
 /// A unit's two parts, such as `bytes` and `per_second`. Either may be empty.
@@ -99,6 +99,7 @@ mod tests {
             ("requests", "{request}", "counter", "requests_total"),
             ("cpu..utilization", "1", "gauge", "cpu_utilization_ratio"),
             ("5xx", "{error}/s", "gauge", "_5xx_per_second"),
+            ("cpu.温度", "µs", "gauge", "cpu_温度_µs"),
         ] {
             assert_eq!(metric(name, unit, kind, true), expected);
         }

@@ -2,27 +2,34 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value},
-    varint::unzigzag,
 };
-use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, Span};
+use treering_metrics::STALE_NAN;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
-use super::value::{push_attribute, push_id, timestamp};
+use super::{
+    deltas::{Claim, Moves},
+    exponential::exponential,
+    isolated,
+    source::Source,
+    value::{push_attribute, push_id, push_identifying, timestamp},
+};
 use crate::{
     decoded::excerpt,
     label_set::{Clash, LabelSet},
-    native::{SCHEMAS, merge_buckets},
     samples::{Refused, Samples},
 };
 
 const NO_RECORDED_VALUE: u64 = 1;
-/// Prometheus's own width for the zero bucket, where OTLP states none.
-const DEFAULT_ZERO_THRESHOLD: f64 = 1e-128;
+/// Tells apart the streams of one request that would otherwise have the same labels.
+const STREAM_ID: &str = "otel_stream_id";
+/// What a point takes in the tables that find collisions and repeats.
+const BYTES_PER_STREAM: usize = 64;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Shape {
     Number,
     Histogram,
@@ -40,12 +47,51 @@ impl Shape {
             Self::Summary => (7, 8, 0),
         }
     }
+
+    /// The suffixes of those of its series that have no label beyond the point's, and the label
+    /// that the others add.
+    fn series(self) -> (&'static [&'static str], &'static str) {
+        match self {
+            Self::Number | Self::Exponential => (&[""], ""),
+            Self::Histogram => (&["_count", "_sum"], "le"),
+            Self::Summary => (&["_count", "_sum"], "quantile"),
+        }
+    }
+}
+
+/// What all points of one metric share.
+pub(super) struct Instrument {
+    name: String,
+    shape: Shape,
+    is_delta: bool,
+    /// Of its name, unit and type as they were sent.
+    sent_hash: u64,
+    /// Of its name with each suffix.
+    name_hashes: Vec<u64>,
+}
+
+impl Instrument {
+    pub fn new(name: String, shape: Shape, is_delta: bool, sent_hash: u64) -> Self {
+        let hash = |suffix| xxh3_64(format!("{name}{suffix}").as_bytes());
+        let name_hashes = shape.series().0.iter().map(hash).collect();
+        Self { name, shape, is_delta, sent_hash, name_hashes }
+    }
 }
 
 pub(super) struct Points<'a> {
     pub samples: Samples<'a>,
-    pub job: String,
-    pub instance: String,
+    pub source: Source,
+    /// Why the current resource or scope cannot be read.
+    pub source_fault: Option<String>,
+    /// The hash of each stream as it was sent, by the hash of the series that it becomes.
+    streams: HashMap<u64, u64>,
+    /// The series that several streams became, in this reading and in the one before.
+    pub collisions: HashSet<u64>,
+    marked: HashSet<u64>,
+    pub claims: Vec<Claim>,
+    moves: &'a Moves,
+    /// How often each delta that nothing tells from its copies has come.
+    copies: HashMap<(u128, u64), u64>,
     /// The milliseconds of the current resource's points.
     pub times: Vec<i64>,
     attributes: LabelSet,
@@ -65,11 +111,17 @@ pub(super) struct Points<'a> {
 }
 
 impl<'a> Points<'a> {
-    pub fn new(samples: Samples<'a>) -> Self {
+    pub fn new(samples: Samples<'a>, moves: &'a Moves, marked: HashSet<u64>) -> Self {
         Self {
             samples,
-            job: String::new(),
-            instance: String::new(),
+            source: Source::default(),
+            source_fault: None,
+            streams: HashMap::default(),
+            collisions: HashSet::default(),
+            marked,
+            claims: Vec::new(),
+            moves,
+            copies: HashMap::default(),
             times: Vec::new(),
             attributes: LabelSet::default(),
             common: String::new(),
@@ -85,33 +137,17 @@ impl<'a> Points<'a> {
         }
     }
 
-    pub fn push(&mut self, name: &str, shape: Shape, delta: bool, point: Fields<'_>) -> Result<()> {
-        self.read_common(shape, point.clone())?;
+    /// An error for malformed bytes comes before any sample is added.
+    pub fn push(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
         let first_row = self.samples.start_point();
-        match shape {
-            Shape::Number => match number(point, 4, 6)? {
-                None if !self.stale => {
-                    let cause = format!("a point of {} has no value", excerpt(name));
-                    self.refuse((Reason::Malformed, cause))?;
-                }
-                value => self.float(name, "", None, value.unwrap_or_default(), f64::INFINITY)?,
-            },
-            Shape::Histogram => self.push_buckets(name, &point)?,
-            Shape::Exponential => match exponential(&point, delta, self.stale)? {
-                Ok(histogram) => {
-                    self.start_series(name, "", None, f64::INFINITY)?;
-                    self.samples.histogram(self.millis, &histogram)?;
-                }
-                Err(refused) => self.refuse(refused)?,
-            },
-            Shape::Summary => {
-                // A summary always has a sum, so protobuf leaves out one of zero.
-                self.push_totals(name, &point, Some(0.0))?;
-                for quantile in point.repeated(6) {
-                    let quantile = Fields(quantile?);
-                    let [rank, value] =
-                        [quantile.number(1)?, quantile.number(2)?].map(f64::from_bits);
-                    self.float(name, "", Some(("quantile", rank)), value, f64::NAN)?;
+        match &self.source_fault {
+            Some(cause) => self.samples.refuse_sample((Reason::Malformed, cause.clone())),
+            None => {
+                let sent_hash = self.read_common(instrument.shape, point.clone())?;
+                self.keep_apart(instrument, sent_hash)?;
+                match self.place(instrument, &point)? {
+                    Ok(()) => self.push_samples(instrument, point)?,
+                    Err(refused) => self.refuse(refused)?,
                 }
             }
         }
@@ -119,13 +155,71 @@ impl<'a> Points<'a> {
         Ok(())
     }
 
+    /// Counts what could not be read as one refused point, and passes on any other error.
+    pub fn refuse_malformed(&mut self, read: Result<()>) -> Result<()> {
+        if let Some(cause) = isolated(read)? {
+            let first_row = self.samples.start_point();
+            self.samples.refuse_sample((Reason::Malformed, cause));
+            self.samples.end_point(first_row);
+        }
+        Ok(())
+    }
+
+    /// Writes `target_info` at each time that the resource has a point, so that it does not depend
+    /// on how the points were batched.
+    pub fn push_target_info(&mut self) -> Result<()> {
+        self.times.sort_unstable();
+        self.times.dedup();
+        self.times.retain(|&millis| millis != 0);
+        if !self.times.is_empty() && self.source.target_info(&mut self.series) {
+            let labels = LabelsRef::from_packed(&self.series);
+            self.samples.series(&labels, labels.clone().count())?;
+            self.times.iter().for_each(|&millis| self.samples.float(millis, 1.0));
+        }
+        Ok(())
+    }
+
+    fn push_samples(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+        let name = &instrument.name;
+        match instrument.shape {
+            Shape::Number => match number(point, 4, 6)? {
+                None if !self.stale => {
+                    let cause = format!("a point of {} has no value", excerpt(name));
+                    self.refuse((Reason::Malformed, cause))
+                }
+                value => self.float(name, "", None, value.unwrap_or_default(), f64::INFINITY),
+            },
+            Shape::Histogram => self.push_buckets(name, &point),
+            Shape::Exponential => match exponential(&point, instrument.is_delta, self.stale)? {
+                Ok(histogram) => {
+                    self.start_series(name, "", None, f64::INFINITY)?;
+                    self.samples.histogram(self.millis, &histogram)
+                }
+                Err(refused) => self.refuse(refused),
+            },
+            Shape::Summary => {
+                let quantiles = point.repeated(6).map(|quantile| {
+                    let quantile = Fields(quantile?);
+                    Ok([quantile.number(1)?, quantile.number(2)?].map(f64::from_bits))
+                });
+                let quantiles = quantiles.collect::<Result<Vec<_>, Malformed>>()?;
+                // A summary always has a sum, so protobuf leaves out one of zero.
+                self.push_totals(name, &point, Some(0.0))?;
+                quantiles.into_iter().try_for_each(|[rank, value]| {
+                    self.float(name, "", Some(("quantile", rank)), value, f64::NAN)
+                })
+            }
+        }
+    }
+
     fn refuse(&mut self, refused: Refused) -> Result<()> {
         self.samples.refuse_sample(refused);
         self.samples.expand(self.common.len())
     }
 
-    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<()> {
-        let (attributes, flags, exemplars) = shape.fields();
+    /// Returns a hash of the attributes as they were sent.
+    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<u64> {
+        let ((attributes, flags, exemplars), mut sent_hash) = (shape.fields(), 0u64);
         (self.millis, self.stale) = (0, false);
         self.attributes.clear();
         self.exemplars.clear();
@@ -136,11 +230,15 @@ impl<'a> Points<'a> {
                     self.stale = bits & NO_RECORDED_VALUE != 0
                 }
                 (n, Value::Bytes(pair)) if n == attributes => {
-                    push_attribute(&mut self.attributes, pair)?
+                    let hash = push_identifying(&mut self.attributes, "", pair)?;
+                    sent_hash = sent_hash.wrapping_add(hash);
                 }
                 (n, Value::Bytes(message)) if n == exemplars => {
                     self.samples.expand(size_of::<LabelSet>())?;
-                    self.exemplars.push(exemplar(Fields(message))?);
+                    let read = exemplar(Fields(message)).map(|read| self.exemplars.push(read));
+                    if let Some(cause) = isolated(read)? {
+                        self.samples.refuse_exemplar((Reason::Malformed, cause));
+                    }
                 }
                 _ => {}
             }
@@ -148,16 +246,64 @@ impl<'a> Points<'a> {
         if self.times.last() != Some(&self.millis) {
             self.times.push(self.millis);
         }
-        (self.common_count, self.suffix) = (self.attributes.len(), None);
-        self.attributes.pack(Clash::Join).packed().clone_into(&mut self.common);
-        for (name, value) in [("instance", &self.instance), ("job", &self.job)] {
-            if !value.is_empty() {
-                set_label(&self.common, place_of(&self.common, name), name, value, &mut self.named);
-                std::mem::swap(&mut self.common, &mut self.named);
-                self.common_count += 1;
+        (self.common_count, self.suffix) = (self.attributes.len() + self.source.shared_count, None);
+        let attributes = self.attributes.pack(Clash::Join);
+        self.source.label(&attributes, shape.series().1, &mut self.common);
+        Ok(sent_hash)
+    }
+
+    /// Notes streams that differ only in what the translation drops, such as `a.b` and `a_b`, or 1
+    /// and "1". Those that an earlier reading noted get a label.
+    fn keep_apart(&mut self, instrument: &Instrument, attributes_hash: u64) -> Result<()> {
+        let stream = attributes_hash ^ instrument.sent_hash ^ self.source.scope_hash.rotate_left(1);
+        let (labels, mut is_marked) = (xxh3_64(self.common.as_bytes()), false);
+        for series in instrument.name_hashes.iter().map(|name| name ^ labels) {
+            if *self.streams.entry(series).or_insert(stream) != stream {
+                self.collisions.insert(series);
             }
+            is_marked |= !self.marked.is_empty() && self.marked.contains(&series);
         }
-        Ok(())
+        if is_marked {
+            let id = format!("{stream:016x}");
+            set_label(
+                &self.common,
+                place_of(&self.common, STREAM_ID),
+                STREAM_ID,
+                &id,
+                &mut self.named,
+            );
+            std::mem::swap(&mut self.common, &mut self.named);
+            self.common_count += 1;
+        }
+        self.samples.expand(BYTES_PER_STREAM)
+    }
+
+    /// Makes a delta's claim to its millisecond, and moves it if an earlier reading's was lost.
+    fn place(
+        &mut self,
+        instrument: &Instrument,
+        point: &Fields<'_>,
+    ) -> Result<Result<(), Refused>> {
+        if !instrument.is_delta || self.stale || self.millis == 0 {
+            return Ok(Ok(()));
+        }
+        // Its interval, and its value or its count and sum.
+        let [start, end] = [point.number(2)?, point.number(3)?];
+        let as_integer = if instrument.shape == Shape::Number { 6 } else { 0 };
+        let value = number(point.clone(), 4, as_integer)?.unwrap_or_default().to_bits();
+        let fields = [start, end, value, point.number(5)?].map(u64::to_le_bytes);
+        let mut fingerprint = xxh3_64(fields.as_flattened());
+        let name = instrument.name_hashes[0];
+        let series = xxh3_128(self.common.as_bytes()) ^ u128::from(name);
+        // With a coarse clock and no interval, equal points in one request are separate events.
+        if end % 1_000_000 == 0 && (start == 0 || start == end) {
+            let copies = self.copies.entry((series, fingerprint)).or_default();
+            fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
+        }
+        let (moved, fingerprint) = (self.moves.of(self.claims.len()), fingerprint as u32);
+        self.claims.push(Claim { name, series, millis: self.millis, fingerprint });
+        self.samples.expand(2 * BYTES_PER_STREAM)?;
+        Ok(moved.cloned().map_or(Ok(()), |moved| moved.map(|millis| self.millis = millis)))
     }
 
     fn push_totals(
@@ -174,9 +320,10 @@ impl<'a> Points<'a> {
     }
 
     fn push_buckets(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
+        let (counts, bounds) = (point.fixed64s(6)?, point.fixed64s(7)?);
         self.push_totals(name, point, None)?;
         let mut below = 0.0;
-        for (count, bound) in point.fixed64s(6)?.into_iter().zip(point.fixed64s(7)?) {
+        for (count, bound) in counts.into_iter().zip(bounds) {
             let bound = f64::from_bits(bound);
             below += count as f64;
             if bound != f64::INFINITY {
@@ -224,6 +371,7 @@ impl<'a> Points<'a> {
         if let Some((label, number)) = extra {
             let text = self.numbers.entry(number.to_bits()).or_insert_with(|| match number {
                 f64::INFINITY => "+Inf".to_owned(),
+                f64::NEG_INFINITY => "-Inf".to_owned(),
                 _ => number.to_string(),
             });
             let place = self.extra_place.get_or_insert_with(|| place_of(&self.named, label));
@@ -240,7 +388,7 @@ impl<'a> Points<'a> {
             self.exemplars.extract_if(.., |(_, value, _)| belongs(*value))
         {
             let millis = if millis == 0 { self.millis } else { millis };
-            self.samples.exemplar(&series, millis, value, &labels.pack(Clash::LastWins))?;
+            self.samples.exemplar(&series, millis, value, &labels.pack(Clash::Rename))?;
         }
         Ok(())
     }
@@ -281,45 +429,9 @@ fn number(message: Fields<'_>, as_double: u32, as_integer: u32) -> Result<Option
 
 fn exemplar(message: Fields<'_>) -> Result<(i64, f64, LabelSet)> {
     let mut labels = LabelSet::default();
-    message.repeated(7).try_for_each(|attribute| push_attribute(&mut labels, attribute?))?;
     push_id(&mut labels, "span_id", message.bytes(4)?);
     push_id(&mut labels, "trace_id", message.bytes(5)?);
+    message.repeated(7).try_for_each(|attribute| push_attribute(&mut labels, attribute?))?;
     let millis = timestamp(message.number(2)?).millis();
     Ok((millis, number(message, 3, 6)?.unwrap_or_default(), labels))
-}
-
-fn exponential(point: &Fields<'_>, delta: bool, stale: bool) -> Result<Result<Histogram, Refused>> {
-    if stale {
-        return Ok(Ok(Histogram { sum: STALE_NAN, ..Histogram::default() }));
-    }
-    let scale = unzigzag(point.number(6)?) as i32;
-    if scale < *SCHEMAS.start() {
-        let cause = format!("an exponential histogram's scale is {scale}, and the least is -4");
-        return Ok(Err((Reason::Unsupported, cause)));
-    }
-    let schema = scale.min(*SCHEMAS.end());
-    let halvings = (scale - schema).min(63) as u32;
-    let (positive_spans, positive_buckets) = buckets(Fields(point.bytes(8)?), halvings)?;
-    let (negative_spans, negative_buckets) = buckets(Fields(point.bytes(9)?), halvings)?;
-    let zero_threshold = f64::from_bits(point.number(14)?);
-    Ok(Ok(Histogram {
-        counter_reset_hint: if delta { CounterResetHint::Gauge } else { CounterResetHint::Unknown },
-        schema,
-        count: point.number(4)? as f64,
-        sum: f64::from_bits(point.number(5)?),
-        zero_count: point.number(7)? as f64,
-        zero_threshold: if zero_threshold == 0.0 { DEFAULT_ZERO_THRESHOLD } else { zero_threshold },
-        positive_spans,
-        positive_buckets,
-        negative_spans,
-        negative_buckets,
-        custom_values: Vec::new(),
-    }))
-}
-
-fn buckets(side: Fields<'_>, halvings: u32) -> Result<(Vec<Span>, Vec<f64>)> {
-    // OTLP numbers a bucket by its lower bound, and Prometheus by its upper.
-    let first = i64::from(unzigzag(side.number(1)?) as i32) + 1;
-    let counts = side.varints(2)?.into_iter().map(|count| count as f64);
-    Ok(merge_buckets((first..).zip(counts), halvings))
 }

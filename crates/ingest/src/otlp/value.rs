@@ -1,6 +1,6 @@
 //! OTLP attribute values as text.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::fmt::Write;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use treering_core::{
@@ -8,10 +8,9 @@ use treering_core::{
     proto::{Fields, Value},
 };
 
-use crate::{
-    label_set::{LabelSet, push_sanitized},
-    lines::text,
-};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{label_set::LabelSet, lines::text};
 
 const MAX_NESTING: usize = 64;
 /// Each repeats the keys of the maps around it, so a few bytes can give a long name.
@@ -27,10 +26,39 @@ pub(super) fn push_attribute(labels: &mut LabelSet, attribute: &[u8]) -> Result<
 #[inline]
 pub(super) fn push_value(labels: &mut LabelSet, key: &str, value: &[u8]) -> Result<()> {
     let mut written = Ok(());
-    if !key.is_empty() {
-        labels.push_with(|name| push_sanitized(name, key), |out| written = write_text(out, value));
-    }
+    labels.push_key(key, |out| written = write_text(out, value));
     written
+}
+
+/// Adds a `KeyValue` as one label, and returns its [`attribute_hash`].
+#[inline]
+pub(super) fn push_identifying(labels: &mut LabelSet, prefix: &str, pair: &[u8]) -> Result<u64> {
+    let (key, value) = Fields(pair).pair()?;
+    let (mut name, mut hash) = (text(key), Ok(0));
+    if !prefix.is_empty() {
+        name = format!("{prefix}{name}").into();
+    }
+    labels.push_key(&name, |out| {
+        let start = out.len();
+        hash = write_text(out, value).map(|()| attribute_hash(key, value, &out[start..]));
+    });
+    hash
+}
+
+/// Covers all that a label loses: the key's punctuation, the value's type, and bytes that are not
+/// UTF-8. Labels are made from it, so it never changes.
+#[inline]
+pub(super) fn attribute_hash(key: &[u8], value: &[u8], written: &str) -> u64 {
+    match Fields(value).next() {
+        Some(Ok((1, Value::Bytes(string)))) => text_hash(key, string),
+        Some(Ok((kind, _))) => text_hash(key, written.as_bytes()).rotate_left(kind),
+        _ => !text_hash(key, &[]),
+    }
+}
+
+#[inline]
+pub(super) fn text_hash(key: &[u8], value: &[u8]) -> u64 {
+    xxh3_64_with_seed(value, xxh3_64(key))
 }
 
 /// Adds a `KeyValue`, with each entry of a nested map as a label of its own.
@@ -45,12 +73,12 @@ pub(super) fn push_flattened(
     if !prefix.is_empty() {
         if labels.len() >= MAX_FLATTENED {
             let cause = format!("a log record has more than {MAX_FLATTENED} nested attributes");
-            return Err(Error::Limit(cause));
+            return Err(Error::Invalid(cause));
         }
         key = format!("{}_{key}", crate::decoded::excerpt(prefix)).into();
     }
     match Fields(value).next().transpose()? {
-        Some((6, Value::Bytes(map))) => {
+        Some((6, Value::Bytes(map @ [_, ..]))) => {
             check_depth(depth)?;
             Fields(map)
                 .repeated(1)
@@ -81,7 +109,11 @@ fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
         Some((1, Value::Bytes(string))) => text(string).into(),
         Some((2, Value::Varint(flag))) => (flag != 0).into(),
         Some((3, Value::Varint(number))) => (number as i64).into(),
-        Some((4, Value::Fixed64(bits))) => f64::from_bits(bits).into(),
+        Some((4, Value::Fixed64(bits))) => match f64::from_bits(bits) {
+            number if number.is_finite() => number.into(),
+            // JSON has no such numbers.
+            number => number.to_string().into(),
+        },
         Some((5, Value::Bytes(list))) => {
             out.push('[');
             for (index, item) in Fields(list).repeated(1).enumerate() {
@@ -92,15 +124,16 @@ fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
             return Ok(());
         }
         Some((6, Value::Bytes(map))) => {
-            let mut entries = BTreeMap::new();
+            let mut entries = Vec::new();
             for entry in Fields(map).repeated(1) {
                 let (key, value) = Fields(entry?).pair()?;
-                entries.insert(text(key), value);
+                entries.push((key, value));
             }
+            entries.sort_by_key(|&(key, _)| key);
             out.push('{');
             for (index, (key, value)) in entries.into_iter().enumerate() {
                 out.extend((index > 0).then_some(','));
-                _ = write!(out, "{}:", serde_json::Value::from(key));
+                _ = write!(out, "{}:", serde_json::Value::from(text(key)));
                 write_json(out, value, depth + 1)?;
             }
             out.push('}');

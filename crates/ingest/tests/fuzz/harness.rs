@@ -126,6 +126,7 @@ impl Gateway {
             write_wait: Default::default(),
             tenant_records_per_sec: u64::MAX,
             otlp_suffixes: true,
+            otlp_promoted: vec!["a".into()],
             replica_labels: vec!["prometheus_replica".into()],
             runtime: runtime.handle().clone(),
             now: Arc::new(|| NOW),

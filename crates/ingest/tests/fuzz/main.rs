@@ -89,3 +89,30 @@ fn a_line_cut_inside_a_surrogate_pair_is_stored() {
         assert!(String::from_utf8_lossy(&reply.parts[0]).contains("cut \u{fffd}"), "{reply:?}");
     }
 }
+
+#[test]
+fn an_odd_record_in_protobuf_refuses_only_itself() {
+    let gateway = Gateway::new();
+    let cut_short = vec![0x32, 0x7f];
+    let deep = (0..70).fold(Vec::new(), |inner, _| bytes(5, bytes(1, inner)));
+    let among = |field, good: Vec<u8>, odd: &[Vec<u8>]| {
+        let odd = odd.iter().flat_map(|odd| message(field, &[good.clone(), odd.clone()]));
+        [bytes(field, &good), odd.collect(), bytes(field, &good)].concat()
+    };
+    let attribute = |field| message(field, &[bytes(1, "a"), bytes(2, &deep)]);
+    let records =
+        among(2, fixed64(1, 1 << 40), &[cut_short.clone(), attribute(6), bytes(5, &deep)]);
+    let point = [fixed64(3, 1 << 40), fixed64(6, 1)].concat();
+    let points = among(1, point, &[cut_short.clone(), attribute(7)]);
+    let metrics = [bytes(2, &cut_short), message(2, &[bytes(1, "a"), bytes(5, points)])].concat();
+    let entries = among(2, bytes(1, bodies::varint(1, 1)), &[bytes(3, &cut_short), cut_short]);
+    for (endpoint, body, refused) in [
+        (Endpoint::Otlp(Signal::Logs), bytes(1, bytes(2, records)), "3 refused"),
+        (Endpoint::Otlp(Signal::Metrics), bytes(1, bytes(2, metrics)), "3 refused"),
+        (Endpoint::Loki, message(1, &[bytes(1, r#"{a="b"}"#), entries]), "2 refused"),
+    ] {
+        let encoding = endpoint.encodings()[0];
+        let reply = gateway.post(endpoint, encoding, harness::compress(encoding, &body));
+        assert!(reply.places.len() == 2 && reply.text.contains(refused), "{reply:?}");
+    }
+}

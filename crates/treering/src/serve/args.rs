@@ -90,6 +90,10 @@ pub struct Args {
     /// Whether OTLP metric names gain their unit and _total, as in Prometheus. Mimir adds none.
     #[arg(long, env = "TREERING_OTLP_SUFFIXES", default_value_t = true, action = ArgAction::Set, help_heading = "Storage")]
     pub otlp_suffixes: bool,
+    /// The OTLP resource attributes, such as k8s.pod.name, that become labels of every series, or
+    /// * for all [default: none; they are on target_info].
+    #[arg(long, env = "TREERING_OTLP_PROMOTE", value_delimiter = ',', help_heading = "Storage")]
+    pub otlp_promote: Vec<String>,
     /// The labels that tell the members of a Prometheus HA pair apart. __replica__ always does.
     #[arg(
         long,

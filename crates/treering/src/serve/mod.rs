@@ -157,6 +157,7 @@ fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node) ->
         write_wait: budget.write_wait.clone(),
         tenant_records_per_sec: args.tenant_rate,
         otlp_suffixes: args.otlp_suffixes,
+        otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
         runtime: threads.gateway.handle().clone(),
         now: Arc::new(move || dating.time()),

@@ -72,18 +72,19 @@ fn prometheus_scrapes_and_remote_writes_and_promtool_reads_it_back() {
     assert_eq!(only_value(&failed), 0.0);
 }
 
+pub fn python_with_sdk() -> Option<std::path::PathBuf> {
+    let python = client("python3")?;
+    let import = ["-c", "import opentelemetry.exporter.otlp.proto.grpc"];
+    if Command::new(&python).args(import).output().unwrap().status.success() {
+        return Some(python);
+    }
+    skip("the OpenTelemetry Python SDK");
+    None
+}
+
 #[test]
 fn the_opentelemetry_python_sdk_sends_all_three_signals_over_http_and_grpc() {
-    let Some(python) = client("python3") else { return };
-    if !Command::new(&python)
-        .args(["-c", "import opentelemetry.exporter.otlp.proto.grpc"])
-        .output()
-        .unwrap()
-        .status
-        .success()
-    {
-        return skip("the OpenTelemetry Python SDK");
-    }
+    let Some(python) = python_with_sdk() else { return };
     let cluster = Cluster::start(3, &[]);
     for protocol in ["http", "grpc"] {
         let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/send_otlp.py");

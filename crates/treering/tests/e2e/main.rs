@@ -18,4 +18,5 @@ mod reads;
 mod remote_write;
 mod senders;
 mod startup;
+mod translation;
 mod writes;

@@ -48,8 +48,9 @@ fn each_kind_of_point_gets_prometheus_names() {
 
     let result = promql(url, r#"{job="shop/api", __name__!="fine"}"#, millis);
     let describe = |series: &Value| {
-        let labels =
-            series["metric"].as_object().unwrap().iter().filter(|(name, _)| *name != "job");
+        let of_resource = ["job", "instance", "otel_resource_id"];
+        let labels = series["metric"].as_object().unwrap().iter();
+        let labels = labels.filter(|(name, _)| !of_resource.contains(&name.as_str()));
         let labels: BTreeMap<_, _> =
             labels.map(|(name, value)| (name, value.as_str().unwrap())).collect();
         format!(
@@ -64,7 +65,7 @@ fn each_kind_of_point_gets_prometheus_names() {
         found,
         [
             "odd NaN",
-            "sent_bytes_total 1;2 z 7",
+            "sent_bytes_total 2;1 z 7",
             "size 0.99 2",
             "size_count 2",
             "size_sum 3",

@@ -1,0 +1,143 @@
+//! Loki push in JSON. Each stream and entry is read apart, so that a bad one refuses only itself.
+
+use std::{borrow::Cow, fmt};
+
+use serde::{Deserialize, Deserializer, de};
+use serde_json::value::RawValue;
+use treering_core::{Error, Result, Timestamp};
+
+use super::{push_metadata, start_stream};
+use crate::{
+    decoded::{Context, Decoded, excerpt},
+    label_set::LabelSet,
+    lines::{Lines, text},
+};
+
+#[derive(Deserialize)]
+struct Push<'a> {
+    #[serde(borrow)]
+    streams: Vec<Option<&'a RawValue>>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "a stream of the form {\"stream\": {labels}, \"values\": [entries]}")]
+struct Stream<'a> {
+    #[serde(borrow, default)]
+    stream: Option<&'a RawValue>,
+    /// Go writes an empty list as null. Only its absence is an error, since that may be a misspelling.
+    #[serde(borrow, deserialize_with = "Option::deserialize")]
+    values: Option<Vec<Option<&'a RawValue>>>,
+}
+
+#[derive(Deserialize)]
+#[serde(expecting = "an entry of the form [\"<nanoseconds>\", \"line\", {metadata}?]")]
+struct Entry<'a>(
+    #[serde(borrow)] &'a RawValue,
+    #[serde(borrow, deserialize_with = "string")] Cow<'a, str>,
+    #[serde(borrow, default)] Option<&'a RawValue>,
+);
+
+pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
+    let body = text(body);
+    let push: Push<'_> = serde_json::from_str(body.trim_start_matches('\u{feff}'))
+        .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
+    let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
+    let cause = |error, json: &RawValue| format!("{error} of {}", excerpt(json.get()));
+    for json in push.streams.into_iter().flatten() {
+        let Stream { stream, values } = match Stream::deserialize(json) {
+            Ok(stream) => stream,
+            Err(error) => {
+                lines.malformed_line(|| cause(error, json));
+                continue;
+            }
+        };
+        match read_labels(stream, &mut labels) {
+            Ok(()) => start_stream(&mut lines, &mut labels),
+            Err(error) => lines.malformed_stream(cause(error, stream.unwrap_or(json))),
+        }
+        for json in values.into_iter().flatten().flatten() {
+            match read_entry(json, &mut labels) {
+                Ok((time, line)) => lines.push(time, &line, &mut labels)?,
+                Err(error) => lines.malformed_line(|| cause(error, json)),
+            }
+        }
+    }
+    Ok(lines.finish())
+}
+
+fn read_entry<'a>(
+    json: &'a RawValue,
+    metadata: &mut LabelSet,
+) -> serde_json::Result<(Timestamp, Cow<'a, str>)> {
+    let Entry(time, line, pairs) = Entry::deserialize(json)?;
+    read_labels(pairs, metadata)?;
+    // A sender that multiplies a float of seconds writes 1.8e+18.
+    let whole = |nanos: &f64| nanos.fract() == 0.0 && nanos.abs() < i64::MAX as f64;
+    let float = || time.get().parse().ok().filter(whole).map(|nanos| nanos as i64);
+    let written = scalar(time)?;
+    let nanos = written.parse().ok().or_else(float).ok_or_else(|| {
+        let time = excerpt(&written);
+        de::Error::custom(format!("the timestamp {time:?} is not whole nanoseconds since 1970"))
+    })?;
+    Ok((Timestamp(nanos), line))
+}
+
+fn read_labels(json: Option<&RawValue>, labels: &mut LabelSet) -> serde_json::Result<()> {
+    struct Visitor<'a>(&'a mut LabelSet);
+
+    impl<'de> de::Visitor<'de> for Visitor<'_> {
+        type Value = ();
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object of labels")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
+            while let Some((Name(name), value)) = map.next_entry::<_, &RawValue>()? {
+                let value = scalar(value).map_err(|_| {
+                    de::Error::custom(format!("the value of {:?} is no string", excerpt(&name)))
+                })?;
+                push_metadata(self.0, &name, &value);
+            }
+            Ok(())
+        }
+    }
+
+    #[derive(Deserialize)]
+    struct Name<'a>(#[serde(borrow, deserialize_with = "string")] Cow<'a, str>);
+
+    labels.clear();
+    json.map_or(Ok(()), |json| json.deserialize_map(Visitor(labels)))
+}
+
+/// A string, or a number or boolean that a hand-written sender left unquoted, as it was written.
+fn scalar(json: &RawValue) -> serde_json::Result<Cow<'_, str>> {
+    match json.get() {
+        "null" => Ok("".into()),
+        written if written.starts_with(['"', '[', '{']) => string(json),
+        written => Ok(written.into()),
+    }
+}
+
+/// Read as bytes, because JavaScript senders cut long strings between the halves of a surrogate.
+fn string<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Cow<'de, str>, D::Error> {
+    struct Visitor;
+
+    impl<'de> de::Visitor<'de> for Visitor {
+        type Value = Cow<'de, str>;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("a string")
+        }
+
+        fn visit_borrowed_bytes<E>(self, value: &'de [u8]) -> Result<Self::Value, E> {
+            Ok(text(value))
+        }
+
+        fn visit_bytes<E>(self, value: &[u8]) -> Result<Self::Value, E> {
+            Ok(text(value).into_owned().into())
+        }
+    }
+
+    deserializer.deserialize_bytes(Visitor)
+}

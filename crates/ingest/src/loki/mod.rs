@@ -1,0 +1,140 @@
+//! Loki push, in protobuf and JSON.
+
+mod json;
+
+use std::borrow::Cow;
+
+use treering_core::{
+    Result, Timestamp, literal,
+    proto::{Fields, Value},
+};
+
+pub(crate) use self::json::decode_json;
+use crate::{
+    decoded::{Context, Decoded, excerpt},
+    label_set::LabelSet,
+    lines::{Lines, text},
+    otlp::isolated,
+};
+
+pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
+    let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
+    for stream in Fields(body).repeated(1) {
+        let read = push_stream(&mut lines, &mut labels, Fields(stream?));
+        isolated(read)?.into_iter().for_each(|cause| lines.malformed_line(|| cause));
+    }
+    Ok(lines.finish())
+}
+
+fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>) -> Result<()> {
+    let written = text(stream.bytes(1)?);
+    match parse_labels(&written, labels) {
+        Some(()) => start_stream(lines, labels),
+        None => lines.malformed_stream(format!(
+            "the labels {:?} are not in the form {{name=\"value\", ...}}",
+            excerpt(&written)
+        )),
+    }
+    for entry in stream.repeated(2) {
+        let read = push_entry(lines, labels, Fields(entry?));
+        isolated(read)?.into_iter().for_each(|cause| lines.malformed_line(|| cause));
+    }
+    Ok(())
+}
+
+fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>) -> Result<()> {
+    let (mut time, mut line) = (Timestamp(0), &[][..]);
+    metadata.clear();
+    for field in entry {
+        match field? {
+            (1, Value::Bytes(stamp)) => time = timestamp(stamp)?,
+            (2, Value::Bytes(bytes)) => line = bytes,
+            (3, Value::Bytes(pair @ [_, ..])) => {
+                let (name, value) = Fields(pair).pair()?;
+                push_metadata(metadata, &text(name), &text(value));
+            }
+            _ => {}
+        }
+    }
+    lines.push(time, &text(line), metadata)
+}
+
+fn timestamp(message: &[u8]) -> Result<Timestamp> {
+    let (mut secs, mut nanos) = (0, 0);
+    for field in Fields(message) {
+        match field? {
+            (1, Value::Varint(value)) => secs = value as i64,
+            (2, Value::Varint(value)) => nanos = value as i64,
+            _ => {}
+        }
+    }
+    Ok(Timestamp::from_secs(secs).plus_nanos(nanos))
+}
+
+fn start_stream(lines: &mut Lines<'_>, labels: &mut LabelSet) {
+    if labels.len() == 0 {
+        lines.malformed_stream("a stream needs at least one label".into());
+    } else if let Some(name) = labels.repeated_name() {
+        lines.malformed_stream(format!("a stream has the label {:?} twice", excerpt(name)));
+    } else {
+        lines.stream(labels);
+    }
+}
+
+fn push_metadata(metadata: &mut LabelSet, name: &str, value: &str) {
+    metadata.push_key(name, |text| text.push_str(value));
+}
+
+/// Reads `{a="b", "c.d"="e"}`.
+fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<()> {
+    labels.clear();
+    let mut rest = written.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
+    while !rest.is_empty() {
+        let name = if rest.starts_with('"') {
+            unquote(&mut rest)?
+        } else {
+            let (name, after) = rest.split_at(rest.find(|c: char| c == '=' || c.is_whitespace())?);
+            rest = after;
+            name.into()
+        };
+        rest = rest.trim_start().strip_prefix('=')?.trim_start();
+        let value = unquote(&mut rest).filter(|_| !name.is_empty())?;
+        push_metadata(labels, &name, &value);
+        rest = rest.trim_start();
+        if !rest.is_empty() {
+            rest = rest.strip_prefix(',')?.trim_start();
+        }
+    }
+    Some(())
+}
+
+/// Takes a string in Go's double-quoted syntax from the front of `rest`.
+fn unquote<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
+    let inside = rest.strip_prefix('"')?;
+    let (plain, after) = inside.split_at(memchr::memchr2(b'"', b'\\', inside.as_bytes())?);
+    if let Some(after) = after.strip_prefix('"') {
+        *rest = after;
+        return Some(plain.into());
+    }
+    let (unescaped, length) = literal::quoted(rest).ok()?;
+    *rest = &rest[length..];
+    Some(text(&unescaped).into_owned().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::label_set::Clash;
+
+    #[test]
+    fn label_strings_are_read_with_gos_escapes() {
+        let mut labels = LabelSet::default();
+        parse_labels(r#"{ b = "x\"\\\n\u00e9\xc3\xa9,}" ,"k8s.pod"="p", }"#, &mut labels).unwrap();
+        let pairs: Vec<_> = labels.pack(Clash::LastWins).collect();
+        assert_eq!(pairs, [("b", "x\"\\\néé,}"), ("k8s_pod", "p")]);
+        for bad in ["", "{a}", "{a=b}", r#"{a="b" c="d"}"#, r#"{a="\q"}"#, r#"{="b"}"#, r#"{a="b}"#]
+        {
+            assert_eq!(parse_labels(bad, &mut labels), None, "{bad}");
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Gives each delta point a millisecond of its own.
+//!
+//! A sample is known by its series and millisecond, so two equal deltas in one would pass for a
+//! retry. Each delta therefore first claims its millisecond: it writes a fingerprint of itself as a
+//! sample of a hidden series. A retry finds its own fingerprint there. Another point gets a
+//! conflict, and tries an earlier millisecond that its fingerprint chooses. Claims never change, so
+//! a point ends in the same place however often and with whatever neighbours it is sent.
+
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashSet};
+use treering_core::{Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant};
+use treering_metrics::SampleBatch;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::samples::Refused;
+
+/// Part of the storage format, like the labels and the value of a claim.
+const ANNEX: &str = "deltas";
+/// How far back each attempt may move a point. Each costs a round trip to the bucket.
+const REACHES_MS: [u64; 4] = [0, 16, 128, 1024];
+
+#[derive(Clone, Copy)]
+pub(crate) struct Claim {
+    /// The hash of the point's metric name, which spreads claims over databases as names do.
+    pub name: u64,
+    pub series: u128,
+    pub millis: i64,
+    pub fingerprint: u32,
+}
+
+/// The deltas that did not get their own millisecond, by their number in the request.
+#[derive(Default)]
+pub(crate) struct Moves(HashMap<usize, Result<i64, Refused>>);
+
+impl Moves {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn of(&self, delta: usize) -> Option<&Result<i64, Refused>> {
+        self.0.get(&delta)
+    }
+}
+
+impl Claim {
+    fn millis_at(&self, attempt: usize) -> i64 {
+        let draw = xxh3_64_with_seed(&self.fingerprint.to_le_bytes(), attempt as u64);
+        let back = draw.checked_rem(REACHES_MS[attempt]).map_or(0, |back| back + 1);
+        self.millis - back as i64
+    }
+
+    fn labels(&self) -> Labels {
+        let (name, series) = (format!("{:x}", self.name), format!("{:x}", self.series));
+        Labels::from_sorted([(METRIC_NAME, name), ("series", series)])
+    }
+}
+
+/// Stores the claims, and returns the points that have to move.
+pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
+    tenant: &Tenant,
+    claims: &[Claim],
+    write: impl Fn(Arc<dyn Batch>) -> F,
+) -> Result<Moves> {
+    let (mut moves, mut pending) = (Moves::default(), Vec::from_iter(0..claims.len()));
+    for attempt in 0..REACHES_MS.len() {
+        if pending.is_empty() {
+            break;
+        }
+        let mut batch = SampleBatch::new(&tenant.annex(ANNEX));
+        for claim in pending.iter().map(|&delta| &claims[delta]) {
+            batch.series(claim.labels().iter());
+            batch.float(claim.millis_at(attempt), claim.fingerprint.into());
+        }
+        let refusals = write(Arc::new(batch)).await?;
+        let lost: HashSet<_> = refusals.rows.iter().map(|&row| pending[row as usize]).collect();
+        if attempt > 0 {
+            moves.0.extend(pending.iter().map(|&at| (at, Ok(claims[at].millis_at(attempt)))));
+        }
+        pending.retain(|delta| lost.contains(delta));
+        // Rows are named without their reasons, so all try again if any had a conflict.
+        let has_conflict = refusals.iter().any(|refusal| refusal.reason == Reason::Conflict);
+        let refused = match refusals.iter().find(|refusal| refusal.reason != Reason::Conflict) {
+            Some(refusal) => (refusal.reason, refusal.example.clone()),
+            None => {
+                let cause = "a series has more delta points than milliseconds to keep them in: \
+                             add them up in the sender";
+                (Reason::Conflict, cause.to_owned())
+            }
+        };
+        moves.0.extend(pending.iter().map(|&delta| (delta, Err(refused.clone()))));
+        if !has_conflict {
+            break;
+        }
+    }
+    Ok(moves)
+}

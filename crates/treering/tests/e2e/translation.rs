@@ -1,0 +1,239 @@
+//! No translation merges two sources or loses a value, and an odd record refuses only itself.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::{
+    clients::python_with_sdk,
+    harness::{Cluster, HTTP, get_json, now_millis, only_value, output, promql},
+    senders::{deliver, loki_push, nanos, remote_write, series},
+};
+
+fn attributes(pairs: &[(&str, &str)]) -> Value {
+    pairs.iter().map(|(key, value)| json!({"key": key, "value": {"stringValue": value}})).collect()
+}
+
+fn resource(pairs: &[(&str, &str)], metrics: Value) -> Value {
+    json!({"resource": {"attributes": attributes(pairs)}, "scopeMetrics": [{"metrics": metrics}]})
+}
+
+fn post(url: &str, signal: &str, body: &Value) -> Value {
+    let (status, reply) = deliver(HTTP.post(format!("{url}/v1/{signal}")).json(body));
+    assert_eq!(status, 200, "{reply}");
+    serde_json::from_str(&reply).unwrap()
+}
+
+fn export(url: &str, resources: Value) {
+    assert_eq!(post(url, "metrics", &json!({"resourceMetrics": resources})), json!({}));
+}
+
+fn gauge(name: &str, millis: i64, points: &[(Value, i64)]) -> Value {
+    let point = |(attributes, value): &(Value, i64)| json!({"timeUnixNano": nanos(millis), "attributes": attributes, "asInt": value});
+    json!({"name": name, "gauge": {"dataPoints": Value::from_iter(points.iter().map(point))}})
+}
+
+/// Each line of a service, with its labels and metadata.
+fn lines(url: &str, service: &str) -> Vec<(String, Value)> {
+    let query = format!(r#"{{service_name="{service}"}}"#);
+    let reply = get_json(url, "/loki/api/v1/query_range", &[("query", &query)]);
+    let mut lines = Vec::new();
+    for stream in reply["data"]["result"].as_array().unwrap() {
+        let texts = stream["values"].as_array().unwrap().iter().map(|entry| &entry[1]);
+        lines.extend(texts.map(|text| (text.as_str().unwrap().into(), stream["stream"].clone())));
+    }
+    lines.sort_by(|a: &(String, Value), b| a.0.cmp(&b.0));
+    lines
+}
+
+#[test]
+fn the_sdks_pods_and_scopes_stay_apart_and_join_target_info() {
+    let Some(python) = python_with_sdk() else { return };
+    let cluster = Cluster::start(1, &[]);
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/clients/send_pods.py");
+    output(Command::new(python).args([script, cluster.url(0)]));
+    let value = |query| only_value(&promql(cluster.url(0), query, now_millis()));
+    assert_eq!(value("sum(calls_total)"), 2002.0);
+    assert_eq!(value(r#"sum(calls_total{otel_scope_name="grpc"})"#), 1001.0);
+    let join =
+        r#"sum(calls_total * on (job, instance) group_left target_info{k8s_pod_name="cart-2"})"#;
+    assert_eq!(value(join), 2000.0);
+}
+
+#[test]
+fn sources_that_differ_in_anything_stay_apart() {
+    let cluster = Cluster::start(1, &[("TREERING_OTLP_PROMOTE", "k8s.pod.name")]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let one = |name: &str| json!([gauge(name, now, &[(json!([]), 1)])]);
+    let same_id =
+        |pod| [("service.name", "a"), ("service.instance.id", "i"), ("k8s.pod.name", pod)];
+    for pairs in [
+        &same_id("p1")[..],
+        &same_id("p2"),
+        &[("service.name", "a"), ("x.y", "1")],
+        &[("service.name", "a"), ("x_y", "1")],
+        &[("x_y", "1"), ("service.name", "a")],
+        &[("service.namespace", "a"), ("service.name", "b")],
+        &[("service.name", "a/b")],
+        &[("service.namespace", "c")],
+        &[],
+    ] {
+        export(url, json!([resource(pairs, one("sources"))]));
+    }
+    let value = |query| only_value(&promql(url, query, now));
+    assert_eq!(value("sum(sources)"), 8.0);
+    assert_eq!(value(r#"sum(sources{k8s_pod_name="p2", instance="i"})"#), 1.0);
+    assert_eq!(value("sum(sources * on (job, instance, otel_resource_id) target_info)"), 5.0);
+
+    let mut points: Vec<_> = [
+        &[("a.b", "1")][..],
+        &[("a_b", "1")],
+        &[("a_b", "1"), ("a.b", "2")],
+        &[("a_b", "2"), ("a.b", "1")],
+        &[("名前", "1")],
+        &[("住所", "1")],
+        &[("job", "x")],
+        &[("job", "y")],
+        &[("__name__", "x")],
+        &[("", "x")],
+        &[("empty", "")],
+        &[],
+    ]
+    .map(|pairs| (attributes(pairs), 1))
+    .into();
+    points.push((json!([{"key": "a.b", "value": {"intValue": 1}}]), 1));
+    // Sent again in another order, every point finds its series.
+    for _ in 0..2 {
+        let mut metrics = vec![gauge("points", now, &points)];
+        let names = ["m.n", "m_n", "m.温度", "m.湿度"];
+        metrics.extend(names.map(|name| gauge(name, now, &[(json!([]), 1)])));
+        export(url, json!([resource(&[("service.name", "a")], metrics.into())]));
+        points.reverse();
+    }
+    assert_eq!(value("sum(points)"), 13.0);
+    assert_eq!(value(r#"points{job="a", exported_job="y"}"#), 1.0);
+    assert_eq!(value(r#"sum({__name__=~"m_.*"})"#), 4.0);
+}
+
+#[test]
+fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
+    let cluster = Cluster::start(2, &[]);
+    let now = now_millis();
+    let send = |node: usize, micros: &[i64]| {
+        let point = |micros| json!({"timeUnixNano": (now * 1000 + micros) * 1000, "asInt": 1});
+        let points = Value::from_iter(micros.iter().map(point));
+        let sum = json!({"isMonotonic": true, "aggregationTemporality": 1, "dataPoints": points});
+        export(cluster.url(node), json!([resource(&[], json!([{"name": "jobs", "sum": sum}]))]));
+        only_value(&promql(cluster.url(1 - node), "sum_over_time(jobs[1m])", now + 1))
+    };
+    assert_eq!(send(0, &[100]), 1.0);
+    assert_eq!(send(1, &[400]), 2.0);
+    assert_eq!(send(0, &[700, 400, 800, 100, 900]), 5.0);
+    assert_eq!(send(1, &[900, 700]), 5.0);
+    // A clock of whole milliseconds gives equal points for separate events.
+    assert_eq!(send(0, &[0, 0]), 7.0);
+    assert_eq!(send(1, &[0, 0]), 7.0);
+}
+
+#[test]
+fn a_kube_prometheus_pair_counts_once() {
+    let cluster = Cluster::start(2, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let scrape = |replica, pod: u32| {
+        let labels =
+            [("__name__", "up"), ("pod", &pod.to_string()), ("prometheus_replica", replica)];
+        series(&labels, &[(now, 1.0)])
+    };
+    for replica in ["prometheus-k8s-0", "prometheus-k8s-1"] {
+        assert_eq!(
+            deliver(remote_write(url, (0..50).map(|p| scrape(replica, p)).collect())).0,
+            204
+        );
+    }
+    assert_eq!(only_value(&promql(url, "sum(up)", now)), 50.0);
+    assert_eq!(only_value(&promql(url, r#"sum(up{prometheus_replica!=""})"#, now)), 100.0);
+    assert_eq!(
+        promql(url, r#"up{pod="7"}"#, now)[0]["metric"],
+        json!({"__name__": "up", "pod": "7"})
+    );
+}
+
+#[test]
+fn a_line_keeps_every_attribute_whose_name_collides() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, time) = (cluster.url(0), nanos(now_millis() - 1000));
+    let mut own = [
+        ("cart.item_id", "1"),
+        ("cart.item.id", "2"),
+        ("cart_item_id_2", "3"),
+        ("host.name", "peer"),
+        ("trace.id", "mine"),
+        ("名前", "4"),
+        ("住所", "5"),
+    ];
+    let trace = format!("{:032x}", 7);
+    for _ in 0..2 {
+        let record =
+            json!({"timeUnixNano": time, "traceId": trace, "attributes": attributes(&own)});
+        let scope = json!({"attributes": attributes(&[("host.name", "library")])});
+        let resource = attributes(&[("service.name", "otlp"), ("host.name", "self")]);
+        let logs = json!({"resource": {"attributes": resource}, "scopeLogs": [{"scope": scope, "logRecords": [record]}]});
+        assert_eq!(post(url, "logs", &json!({"resourceLogs": [logs]})), json!({}));
+        own.reverse();
+    }
+    let expected = json!({
+        "cart_item_id": "2", "cart_item_id_2": "3", "cart_item_id_3": "1", "名前": "4", "住所": "5",
+        "host_name": "peer", "scope_host_name": "library", "resource_host_name": "self",
+        "trace_id": trace, "trace_id_2": "mine", "service_name": "otlp", "detected_level": "unknown",
+    });
+    assert_eq!(lines(url, "otlp"), [(String::new(), expected)]);
+
+    let stream = json!({"service_name": "loki", "a.b": "1", "a_b": "2"});
+    let values = json!([[time, "x", {"c.d": "3", "c-d": "4", "none": null}]]);
+    assert_eq!(deliver(loki_push(url, json!([{"stream": stream, "values": values}]))).0, 204);
+    let expected = json!({"service_name": "loki", "a_b": "2", "a_b_2": "1", "c_d": "4", "c_d_2": "3",
+        "detected_level": "unknown"});
+    assert_eq!(lines(url, "loki"), [("x".into(), expected)]);
+}
+
+#[test]
+fn an_odd_record_in_json_refuses_only_itself() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let (time, texts) = (nanos(now), |service| lines(url, service).into_iter().map(|line| line.0));
+    let values = json!([
+        [time, "a"], [time, "x", {"o": {"k": 1}}], [time, {"o": 1}], [time], "x", [time, "x", {}, 4],
+        [time, "b", {"n": 1}],
+    ]);
+    let streams = json!([
+        {"stream": {"app": ["x"]}, "values": [[time, "x"], [time, "y"]]},
+        {"stream": {"app": "loki"}, "values": values},
+        {"stream": {"app": "loki"}, "values": 3},
+    ]);
+    let (status, reply) = deliver(loki_push(url, streams));
+    assert!(status == 400 && reply.starts_with("8 refused, the rest stored"), "{reply}");
+    assert!(texts("loki").eq(["a", "b"]));
+
+    let deep = (0..70).fold(json!({}), |inner, _| json!({"arrayValue": {"values": [inner]}}));
+    let good = |text| json!({"timeUnixNano": time, "body": {"stringValue": text}});
+    let records = json!([
+        good("a"), {"timeUnixNano": "soon"}, {"timeUnixNano": time, "traceId": "?"}, 5,
+        {"timeUnixNano": time, "body": deep}, good("b"),
+    ]);
+    let logs = |attributes, records| json!({"scopeLogs": [{"logRecords": records}], "resource": {"attributes": attributes}});
+    let resources = [
+        logs(json!({"not": "a list"}), json!([good("x"), good("y")])),
+        logs(attributes(&[("service.name", "otlp")]), records),
+    ];
+    let reply = post(url, "logs", &json!({"resourceLogs": resources}));
+    assert_eq!(reply["partialSuccess"]["rejectedLogRecords"], "6", "{reply}");
+    assert!(texts("otlp").eq(["a", "b"]));
+
+    let mut odd = gauge("odd", now, &[(json!([]), 1), (json!(7), 2)]);
+    let reply = post(url, "metrics", &json!({"resourceMetrics": [resource(&[], json!([odd]))]}));
+    assert_eq!(reply["partialSuccess"]["rejectedDataPoints"], "1", "{reply}");
+    assert_eq!(only_value(&promql(url, "odd", now)), 1.0);
+    odd["unit"] = json!({});
+    let reply = post(url, "metrics", &json!({"resourceMetrics": [resource(&[], json!([odd]))]}));
+    assert_eq!(reply["partialSuccess"]["rejectedDataPoints"], "2", "{reply}");
+}
