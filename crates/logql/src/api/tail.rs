@@ -8,7 +8,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    hash::BuildHasher,
     ops::Range,
     time::Duration,
 };
@@ -20,7 +19,6 @@ use axum::{
     },
     response::Response,
 };
-use foldhash::quality::RandomState;
 use itertools::Itertools;
 use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::{
@@ -64,7 +62,7 @@ pub async fn open(upgrade: WebSocketUpgrade, request: Request) -> Response {
 struct Second {
     /// The count that was taken before it was last read.
     stored: f64,
-    /// Each line that was read: its time, and a hash of it and its place among equal lines.
+    /// Each line that was read: its time, and its origin plus its place among equal lines.
     seen: BTreeSet<(Timestamp, u64)>,
     /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
     known_from: Option<Timestamp>,
@@ -89,7 +87,6 @@ struct Tail {
     /// The next poll counts the older seconds that come before this one.
     swept_down_to: i64,
     seconds: BTreeMap<i64, Second>,
-    hasher: RandomState,
 }
 
 impl Tail {
@@ -110,7 +107,6 @@ impl Tail {
             floor: start.max(now().plus_nanos(-FOLLOWED_PAST_SECONDS * SECOND)),
             swept_down_to: i64::MAX,
             seconds: BTreeMap::new(),
-            hasher: RandomState::default(),
         })
     }
 
@@ -240,7 +236,7 @@ impl Tail {
 
     /// Keeps the entries, which are sorted, that are known to be new, and remembers them.
     fn keep_unseen(&mut self, entries: &mut Vec<Entry>) {
-        let mut is_new = Vec::with_capacity(entries.len());
+        let (mut is_new, mut copies) = (Vec::with_capacity(entries.len()), BTreeMap::new());
         for instant in entries.chunk_by(|a, b| a.time == b.time) {
             let time = instant[0].time;
             if time < self.floor {
@@ -249,18 +245,11 @@ impl Tail {
                 continue;
             }
             let second = self.seconds.entry(time.0.div_euclid(SECOND)).or_default();
-            // A template that reads the clock gives a line another hash at each read.
-            let mut gained = match second.known_from {
-                Some(from) if time < from => 0,
-                _ => {
-                    instant.len().saturating_sub(second.seen.range((time, 0)..=(time, !0)).count())
-                }
-            };
-            for copy in instant.chunk_by(Entry::eq).flat_map(|equal| equal.iter().enumerate()) {
-                let is_unseen =
-                    gained > 0 && second.seen.insert((time, self.hasher.hash_one(copy)));
-                gained -= usize::from(is_unseen);
-                is_new.push(is_unseen);
+            let is_known = second.known_from.is_none_or(|from| from <= time);
+            copies.clear();
+            for Entry { origin, .. } in instant {
+                let copy = *copies.entry(*origin).and_modify(|copy| *copy += 1).or_insert(0);
+                is_new.push(is_known && second.seen.insert((time, origin.wrapping_add(copy))));
             }
         }
         let mut is_new = is_new.into_iter();

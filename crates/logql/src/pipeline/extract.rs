@@ -7,6 +7,7 @@ use super::record::{CLASH_SUFFIX, Origin, Record};
 
 /// A line with more labels than this fails to parse, which bounds the search for repeated names.
 const MAX_LABELS: usize = 4096;
+const MAX_CLASHES: usize = 63;
 
 /// The labels that can affect a query's answer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -21,9 +22,7 @@ impl Wanted {
     #[inline]
     fn includes_field(&self, name: &str) -> bool {
         self.any(|wanted| {
-            wanted == name
-                || (wanted.len() == name.len() + CLASH_SUFFIX.len()
-                    && wanted.strip_suffix(CLASH_SUFFIX) == Some(name))
+            wanted == name || wanted.len() > name.len() && stems(wanted).contains(&name)
         })
     }
 
@@ -42,7 +41,7 @@ impl Wanted {
     pub fn metadata(&self, in_stream: impl Fn(&str) -> bool) -> Option<Vec<String>> {
         let Self::Only(names) = self else { return None };
         let own = names.iter().map(String::as_str).filter(|name| !in_stream(name));
-        let clashing = names.iter().filter_map(|name| name.strip_suffix(CLASH_SUFFIX));
+        let clashing = names.iter().flat_map(|name| stems(name));
         Some(own.chain(clashing).sorted().dedup().map(str::to_owned).collect())
     }
 
@@ -66,25 +65,36 @@ pub enum Stop<'a> {
     Malformed(&'a str),
 }
 
-/// Stores a wanted field. The first value that any parser finds for a name stays.
+/// The names that become `name` by clashing once or more.
+fn stems(name: &str) -> impl Iterator<Item = &str> {
+    std::iter::successors(name.strip_suffix(CLASH_SUFFIX), |name| name.strip_suffix(CLASH_SUFFIX))
+}
+
+/// Stores a wanted field, whose `key` is empty if it is nested. The first value that any parser
+/// finds for a key stays. A different key that comes to the same name gains a suffix.
 #[inline]
 pub fn store<'a>(
     record: &mut Record<'a>,
     wanted: &Wanted,
-    name: &'a str,
+    (name, key): (&'a str, &'a str),
     value: impl FnOnce() -> &'a str,
 ) -> Result<(), Stop<'a>> {
     if name.is_empty() || !wanted.includes_field(name) {
         return Ok(());
     }
-    let name = record.parsed_name(name);
-    if record.has(name, Origin::Parsed) {
-        return Ok(());
+    let (mut name, value, mut clashes) = (record.parsed_name(name), value(), 0);
+    while let Some(other) = record.parsed(name) {
+        if other.value == value || !key.is_empty() && other.key == key {
+            return Ok(());
+        } else if clashes == MAX_CLASHES {
+            return Err(Stop::Malformed("over 64 of the line's keys come to one label name"));
+        }
+        (name, clashes) = (record.parsed_name(record.clashing(name)), clashes + 1);
     }
     if record.added_count() >= MAX_LABELS {
         return Err(Stop::Malformed("the line has more than 4096 fields"));
     }
-    record.set(name, value());
+    record.set_field(name, key, value);
     if wanted.is_met(record) { Err(Stop::Done) } else { Ok(()) }
 }
 

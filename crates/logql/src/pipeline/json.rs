@@ -47,7 +47,10 @@ fn flatten<'a>(
         }
         match scanner.value()? {
             Value::Null | Value::Nested(_) => Ok(()),
-            value => store(record, wanted, name, || text(value, arena)),
+            value => {
+                let key = if depth == 0 { key } else { "" };
+                store(record, wanted, (name, key), || text(value, arena))
+            }
         }
     })
 }
@@ -151,7 +154,7 @@ pub fn unpack<'a>(record: &mut Record<'a>) {
     let outcome = Scanner::new(record.line).object(arena, |scanner, key| {
         match scanner.value()? {
             value @ Value::String(_) if key == PACKED_LINE => line = Some(text(value, arena)),
-            value @ Value::String(_) => fields.push((label_name(arena, "", key), value)),
+            value @ Value::String(_) => fields.push((key, value)),
             _ => {}
         }
         Ok(())
@@ -159,8 +162,9 @@ pub fn unpack<'a>(record: &mut Record<'a>) {
     let outcome = outcome.and_then(|()| {
         let Some(line) = line else { return Ok(()) };
         record.line = line;
-        (fields.iter())
-            .try_for_each(|&(name, value)| store(record, &Wanted::All, name, || text(value, arena)))
+        (fields.iter()).try_for_each(|&(key, value)| {
+            store(record, &Wanted::All, (label_name(arena, "", key), key), || text(value, arena))
+        })
     });
     finish(record, FAILURE, outcome);
 }

@@ -44,7 +44,7 @@ impl Logfmt {
                     record.set(record.parsed_name(label), value);
                 }
             } else if (self.keep_empty || !value.is_empty()) && wanted.may_start_with(key) {
-                store(record, wanted, label_name(arena, "", key), || value)?;
+                store(record, wanted, (label_name(arena, "", key), key), || value)?;
             }
         }
         Ok(())

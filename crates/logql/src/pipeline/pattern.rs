@@ -68,7 +68,7 @@ impl Pattern {
         for (name, closing) in &self.captures {
             let end = closing.find(rest.as_bytes()).filter(|_| !closing.needle().is_empty());
             if name != UNNAMED {
-                store(record, wanted, name, || &rest[..end.unwrap_or(rest.len())])?;
+                store(record, wanted, (name, name), || &rest[..end.unwrap_or(rest.len())])?;
             }
             let Some(end) = end else { break };
             rest = &rest[end + closing.needle().len()..];

@@ -27,6 +27,8 @@ pub struct Label<'a> {
     pub name: &'a str,
     pub value: &'a str,
     pub origin: Origin,
+    /// The name as the line spells it. Empty for a nested field.
+    pub key: &'a str,
 }
 
 /// Text parted into labels, once for a stream.
@@ -73,9 +75,14 @@ impl<'a> Record<'a> {
     }
 
     pub fn add_metadata(&mut self, metadata: LabelsRef<'a>) {
-        for (name, value) in metadata {
-            let name = if self.in_stream(name) { self.clashing(name) } else { name };
-            self.put(Label { name, value, origin: Origin::Metadata });
+        for (key, value) in metadata.clone() {
+            let mut name = key;
+            if self.in_stream(key) {
+                while self.is_stored(name) || metadata.get(name).is_some() {
+                    name = self.clashing(name);
+                }
+            }
+            self.put(Label { name, value, origin: Origin::Metadata, key });
         }
     }
 
@@ -100,10 +107,15 @@ impl<'a> Record<'a> {
     }
 
     pub fn set(&mut self, name: &'a str, value: &'a str) {
+        self.set_field(name, name, value);
+    }
+
+    #[inline]
+    pub fn set_field(&mut self, name: &'a str, key: &'a str, value: &'a str) {
         if self.in_stream(name) {
             self.hidden.push(name);
         }
-        self.put(Label { name, value, origin: Origin::Parsed });
+        self.put(Label { name, value, origin: Origin::Parsed, key });
     }
 
     pub fn remove(&mut self, name: &'a str) {
@@ -126,9 +138,26 @@ impl<'a> Record<'a> {
     }
 
     /// The name under which a parser stores its field `name`.
-    pub fn parsed_name(&self, name: &'a str) -> &'a str {
-        let clashes = self.in_stream(name) || self.has(name, Origin::Metadata);
-        if clashes { self.clashing(name) } else { name }
+    pub fn parsed_name(&self, mut name: &'a str) -> &'a str {
+        let key = name;
+        while self.is_stored(name) {
+            name = self.clashing(name);
+            // Loki's tests require that a field takes the place of metadata of the same key.
+            if self.added.iter().any(|own| own.name == name && own.key == key) {
+                break;
+            }
+        }
+        name
+    }
+
+    fn is_stored(&self, name: &str) -> bool {
+        self.in_stream(name) || self.has(name, Origin::Metadata)
+    }
+
+    #[inline]
+    pub fn parsed(&self, name: &str) -> Option<Label<'a>> {
+        let is_it = |label: &&Label<'_>| label.origin == Origin::Parsed && label.name == name;
+        self.may_have(name).then(|| self.added.iter().find(is_it).copied())?
     }
 
     pub fn has(&self, name: &str, origin: Origin) -> bool {
@@ -159,7 +188,7 @@ impl<'a> Record<'a> {
     pub fn labels(&self) -> Vec<'a, Label<'a>> {
         let mut labels =
             Vec::with_capacity_in(self.stream.len() + self.added.len() + 2, self.arena);
-        let label = |origin| move |(name, value)| Label { name, value, origin };
+        let label = |origin| move |(name, value)| Label { name, value, origin, key: name };
         let stream = self.stream.iter().copied().filter(|(name, _)| !self.hidden.contains(name));
         labels.extend(stream.map(label(Origin::Stream)));
         let failure = [(ERROR, self.error), (ERROR_DETAILS, self.error_details)];
@@ -196,7 +225,7 @@ impl<'a> Record<'a> {
         self.may_have(name) && self.stream.iter().any(|(own, _)| *own == name)
     }
 
-    fn clashing(&self, name: &str) -> &'a str {
+    pub fn clashing(&self, name: &str) -> &'a str {
         bumpalo::format!(in self.arena, "{}{}", name, CLASH_SUFFIX).into_bump_str()
     }
 

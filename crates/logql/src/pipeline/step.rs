@@ -202,7 +202,7 @@ fn capture<'a>(regex: &'a Regex, record: &mut Record<'a>, wanted: &Wanted) -> Re
     let Some(found) = regex.captures(record.line) else { return Ok(()) };
     for (name, group) in regex.capture_names().zip(found.iter()) {
         let name = label_name(record.arena, "", name.unwrap_or_default());
-        store(record, wanted, name, || group.map_or("", |group| group.as_str()))?;
+        store(record, wanted, (name, name), || group.map_or("", |group| group.as_str()))?;
     }
     Ok(())
 }

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp};
 use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{LINES_PER_TURN, Source, Task, each_unit};
 use crate::{
@@ -47,10 +48,12 @@ pub struct Entry {
     pub line: String,
     pub metadata: Labels,
     pub parsed: Labels,
+    /// A hash of the line as it is stored, which a template that reads the clock cannot change.
+    pub origin: u64,
 }
 
 impl Entry {
-    fn new(record: &Record<'_>, stored: &Labels) -> Self {
+    fn new(record: &Record<'_>, stored: &Labels, origin: u64) -> Self {
         let labels = record.labels();
         let mut packed = String::new();
         let [stream, metadata, parsed] =
@@ -65,7 +68,7 @@ impl Entry {
                     Labels::from_packed(&packed)
                 }
             });
-        Self { time: record.time, stream, line: record.line.into(), metadata, parsed }
+        Self { time: record.time, stream, line: record.line.into(), metadata, parsed, origin }
     }
 
     fn bytes(&self) -> usize {
@@ -228,7 +231,9 @@ impl Search {
                 let mut record = Record::new(arena, &stream, time, line);
                 record.add_metadata(block.metadata(row));
                 if self.pipeline.run(&mut record)? {
-                    self.offer(Entry::new(&record, stored))?;
+                    let parts = [stored.packed(), line, block.metadata(row).packed()];
+                    let hash = |seed, part: &&str| xxh3_64_with_seed(part.as_bytes(), seed);
+                    self.offer(Entry::new(&record, stored, parts.iter().fold(0, hash)))?;
                 }
             }
             if count % LINES_PER_TURN == 0 {

@@ -182,3 +182,38 @@ async fn a_tenant_sees_only_its_own_lines() {
     assert_eq!(other.range("{app=`shop`}", &[]).await, Ok(json!([])));
     assert_eq!(other.call("labels", &[("start", "0")]).await.unwrap()["data"], json!([]));
 }
+
+#[tokio::test]
+async fn no_value_is_lost_where_two_names_become_one() {
+    let text = r#"{"a.b":"1","a":{"b":"2"},"a_b":"3","a_b":"again","名前":"4","住所":"5","k":"6"}"#;
+    let line = Line::new(
+        r#"app="s" k="s" k_extracted="t""#,
+        START + 1,
+        text,
+        r#"app="m" app_extracted="own""#,
+    );
+    let suffixed = |name: &str, times| format!("{name}{}", "_extracted".repeat(times));
+    let expected = [
+        ("a_b", &["1", "2", "3"][..]),
+        ("__", &["4", "5"]),
+        ("app", &["s", "own", "m"]),
+        ("k", &["s", "t", "6"]),
+    ];
+    let expected = expected.iter().flat_map(|(name, values)| {
+        values.iter().enumerate().map(|(times, value)| (suffixed(name, times), json!(value)))
+    });
+    let expected: serde_json::Map<_, _> = expected.collect();
+    for layout in Layout::ALL {
+        let store = Store::new(layout, std::slice::from_ref(&line)).await;
+        let found = store.range("{app=`s`} | json | json", &[]).await.unwrap();
+        assert_eq!(found[0]["stream"].as_object().unwrap(), &expected);
+        for (name, value) in &expected {
+            let query = format!("sum by ({name}) (count_over_time({{app=`s`}} | json [1h]))");
+            assert_eq!(
+                store.range(&query, &[]).await.unwrap()[0]["metric"][name],
+                *value,
+                "{name}"
+            );
+        }
+    }
+}

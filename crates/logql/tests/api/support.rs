@@ -63,8 +63,10 @@ pub struct Store {
 
 impl Store {
     pub async fn new(layout: Layout, lines: &[Line]) -> Self {
-        let local =
-            Local::new(Arc::new(LogEngine)).await.unwrap().with_worker(treering_logql::work);
+        let local = Local::new(Arc::new(LogEngine::default()))
+            .await
+            .unwrap()
+            .with_worker(treering_logql::work);
         let store = Self { local, tenant: Tenant::default(), limits: QueryLimits::default() };
         let mut times: Vec<_> = lines.iter().map(|line| line.time).collect();
         times.sort_unstable();

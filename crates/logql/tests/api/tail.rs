@@ -139,6 +139,11 @@ async fn a_line_is_sent_once_even_if_its_template_reads_the_clock() {
     assert_eq!(until(&mut socket, "first").await, ["first"]);
     store.write(&[line(2, "second")]).await;
     assert_eq!(until(&mut socket, "second").await, ["second"]);
+    // Whichever way the lines of an instant are sorted, the new one is sent.
+    for text in ["a twin", "z twin", "m twin"] {
+        store.write(&[line(2, text)]).await;
+        assert_eq!(until(&mut socket, text).await, [text]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
