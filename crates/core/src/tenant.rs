@@ -35,6 +35,10 @@ impl Tenant {
         Self(format!("{}/{purpose}", self.0).into())
     }
 
+    pub fn is_annex(&self) -> bool {
+        self.0.contains('/')
+    }
+
     pub fn as_str(&self) -> &str {
         &self.0
     }

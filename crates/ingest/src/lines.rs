@@ -103,7 +103,7 @@ impl<'a> Lines<'a> {
     }
 
     pub fn finish(self) -> Decoded {
-        Decoded::new(self.batch.finish(), self.refusals, self.expanded_bytes)
+        Decoded::new(self.batch.finish_request(), self.refusals, self.expanded_bytes)
     }
 }
 

@@ -117,7 +117,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let flushes: i64 = arguments.next().map_or(Ok(16), |text| text.parse())?;
     let share = arguments.next().map_or(Ok(1.0 / 12.0), |text| text.parse())?;
     let world = World::new(Spec::larkspur(share, START_NS));
-    let local = Local::new(Arc::new(LogEngine)).await?;
+    let local = Local::new(Arc::new(LogEngine::default())).await?;
 
     let [mut build, mut write, mut flush, mut compact, mut close] = [Duration::ZERO; 5];
     let (mut lines, mut line_bytes, mut trace_id, mut word) = (0.0, 0.0, None, None);

@@ -8,6 +8,7 @@ use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
     entry::put_text,
+    ordinal,
     part::{EntryWriter, PartWriter},
     stream::StreamId,
 };
@@ -31,11 +32,11 @@ pub struct LogBatch {
     places: Vec<(Key, Timestamp)>,
 }
 
-struct Row {
-    stream: u32,
-    ordinal: u32,
-    time: Timestamp,
-    text: Range<usize>,
+pub(crate) struct Row {
+    pub stream: u32,
+    pub ordinal: u64,
+    pub time: Timestamp,
+    pub text: Range<usize>,
 }
 
 impl LogBatchBuilder {
@@ -77,18 +78,19 @@ impl LogBatchBuilder {
         self.batch.rows.push(Row { stream, ordinal: 0, time, text: start..texts.len() });
     }
 
-    /// Numbers identical entries, so that they all survive while a retry collapses onto them.
+    /// Ends a request of log lines, whose clocks may have only whole seconds.
+    pub fn finish_request(mut self) -> LogBatch {
+        let LogBatch { rows, texts, streams, .. } = &mut self.batch;
+        rows.sort_by_key(|row| row.stream);
+        ordinal::set_origins(rows, texts, |stream| streams[stream as usize].0.0);
+        self.finish()
+    }
+
+    /// Ends a batch in which an entry that another batch also has is always a repeat.
     pub fn finish(self) -> LogBatch {
         let mut batch = self.batch;
         batch.rows.sort_by_key(|row| (row.stream, row.time));
-        let mut counts = HashMap::new();
-        let instants = batch.rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
-        for row in instants.filter(|rows| rows.len() > 1).flatten() {
-            let identity = (row.stream, row.time, &batch.texts[row.text.clone()]);
-            let count = counts.entry(identity).or_insert(0);
-            row.ordinal = std::mem::replace(count, *count + 1);
-        }
-        drop(counts);
+        ordinal::count_identical(&mut batch.rows, &batch.texts);
         let place = |row: &Row| (batch.streams[row.stream as usize].0, row.time);
         batch.places = batch.rows.iter().map(place).collect();
         batch

@@ -64,7 +64,7 @@ impl Draft {
             && let Some(entry) = entries.split_off_first()
         {
             self.times.push(entry.time);
-            self.ordinals.push(entry.ordinal.into());
+            self.ordinals.push(entry.ordinal as i64);
             self.texts.push(entry.text);
             line_bytes += form.line_bytes(entry.text);
         }
@@ -141,8 +141,8 @@ impl Rows {
     }
 
     #[inline]
-    pub fn ordinal(&self, row: usize) -> u32 {
-        self.ordinals.get(row).map_or(0, |&ordinal| ordinal as u32)
+    pub fn ordinal(&self, row: usize) -> u64 {
+        self.ordinals.get(row).map_or(0, |&ordinal| ordinal as u64)
     }
 
     /// The texts of `rows`, which rise strictly.

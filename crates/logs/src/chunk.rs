@@ -52,7 +52,7 @@ pub(crate) struct Place {
 #[derive(Clone, Copy)]
 pub(crate) struct Gist {
     pub time: i64,
-    pub ordinal: u32,
+    pub ordinal: u64,
     pub summary: [u8; SUMMARY_BYTES],
     /// Entries with equal metadata have one kind.
     pub kind: u32,

@@ -123,7 +123,7 @@ struct Pending {
 struct DecodedRun {
     texts: Arc<Strings>,
     /// Each entry's time, ordinal and place in `texts`.
-    entries: Vec<(i64, u32, u32)>,
+    entries: Vec<(i64, u64, u32)>,
 }
 
 impl DecodedRun {

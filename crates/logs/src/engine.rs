@@ -10,14 +10,29 @@ use treering_core::{
     Table, tiers::Tiers,
 };
 
-use crate::{compact::compact, entry::Form, source::Source, table::LogTable};
+use crate::{
+    active::ActiveStreams, compact::compact, entry::Form, source::Source, table::LogTable,
+};
 
 const TIERS: Tiers = Tiers { fan_in: 8, max_job_bytes: 4 << 30 };
 const VERIFIED_AT_ONCE: usize = 32;
 
 /// The engine to register for [`Signal::Logs`].
-#[derive(Clone, Copy, Debug, Default)]
-pub struct LogEngine;
+#[derive(Clone, Debug)]
+pub struct LogEngine(Arc<ActiveStreams>);
+
+impl LogEngine {
+    /// A tenant may have this many active streams in all of the engine's tables together.
+    pub fn new(max_streams_per_tenant: usize) -> Self {
+        Self(Arc::new(ActiveStreams::new(max_streams_per_tenant)))
+    }
+}
+
+impl Default for LogEngine {
+    fn default() -> Self {
+        Self::new(usize::MAX)
+    }
+}
 
 #[async_trait]
 impl Engine for LogEngine {
@@ -26,7 +41,7 @@ impl Engine for LogEngine {
     }
 
     async fn open(&self, _files: Files, _list: FileList) -> Result<Arc<dyn Table>> {
-        Ok(Arc::new(LogTable::default()))
+        Ok(Arc::new(LogTable::new(self.0.clone())))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {

@@ -16,8 +16,8 @@ pub(crate) const SUMMARY_BYTES: usize = DIGEST_BYTES + 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Entry<'a> {
     pub time: i64,
-    /// How many identical entries came before it in its request.
-    pub ordinal: u32,
+    /// Tells it from identical entries: see [`crate::ordinal`].
+    pub ordinal: u64,
     pub text: &'a [u8],
 }
 

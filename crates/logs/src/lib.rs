@@ -7,6 +7,8 @@
 //! an entry twice. Between files, and between files and unflushed data, `overlap` finds repeats
 //! for readers and for compaction alike.
 
+mod active;
+mod admit;
 mod batch;
 mod block;
 mod catalog;
@@ -17,6 +19,7 @@ mod engine;
 mod entry;
 mod head;
 mod index;
+mod ordinal;
 mod output;
 mod overlap;
 mod part;

@@ -3,7 +3,7 @@
 //! A part is a tenant, then sections. A section is one stream's labels and some of its entries.
 
 use treering_columns::cursor::{
-    damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count, take_signed,
+    damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_signed, take_varint,
     take_version,
 };
 use treering_core::{Key, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
@@ -48,6 +48,13 @@ impl PartWriter {
         }
     }
 
+    pub fn copy(&mut self, section: &Section<'_>) {
+        let Section { key, first, last, body } = *section;
+        let header = [key.0, first.0 as u64, last.0 as u64, body.len() as u64];
+        self.0.extend(header.map(u64::to_le_bytes).as_flattened());
+        self.0.extend_from_slice(body);
+    }
+
     pub fn finish(self) -> bytes::Bytes {
         self.0.into()
     }
@@ -75,12 +82,12 @@ pub(crate) struct EntryWriter {
 impl EntryWriter {
     /// Adds an entry whose text is in two halves.
     #[inline]
-    pub fn push(&mut self, time: i64, ordinal: u32, [start, end]: [&[u8]; 2]) {
+    pub fn push(&mut self, time: i64, ordinal: u64, [start, end]: [&[u8]; 2]) {
         if self.is_empty() {
             (self.first, self.last, self.previous) = (time, time, 0);
         }
         put_signed(&mut self.bytes, time.wrapping_sub(self.previous));
-        put_varint(&mut self.bytes, ordinal.into());
+        put_varint(&mut self.bytes, ordinal);
         put_varint(&mut self.bytes, (start.len() + end.len()) as u64);
         if !start.is_empty() {
             self.bytes.extend_from_slice(start);
@@ -173,7 +180,7 @@ impl<'a> Body<'a> {
     #[inline]
     fn entry(&mut self) -> Result<Entry<'a>> {
         self.time = self.time.wrapping_add(take_signed(&mut self.rest)?);
-        let ordinal = take_count(&mut self.rest, u32::MAX as usize)? as u32;
+        let ordinal = take_varint(&mut self.rest)?;
         Ok(Entry { time: self.time, ordinal, text: take_bytes(&mut self.rest)? })
     }
 }

@@ -5,22 +5,20 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_columns::cursor::damaged;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
-    TimeRange, Timestamp, wire,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, wire,
 };
 
 use crate::{
+    active::ActiveStreams,
+    admit::{Admitted, admit},
     chunk::{Chunk, Place},
     head,
-    part::{Body, Gathered, Part},
-    stream::StreamId,
+    part::Gathered,
     writer::SegmentWriter,
 };
 
-#[derive(Default)]
-pub(crate) struct LogTable(Mutex<Head>);
+pub(crate) struct LogTable(Mutex<Head>, Arc<ActiveStreams>);
 
 #[derive(Default)]
 struct Head {
@@ -38,34 +36,20 @@ impl Head {
     }
 }
 
-/// Once in the log, a part must flush, so all of it is checked first.
-fn check(part: &[u8], bounds: Bounds) -> Result<TimeRange> {
-    let (part, mut times) = (Part::parse(part)?, TimeRange::EMPTY);
-    let seed = Tenant::from_stored(part.tenant).seed();
-    for section in part {
-        let section = section?;
-        times = times.hull(section.time());
-        let body = Body::parse(section.body)?;
-        if StreamId::new(seed, &body.labels).key() != section.key {
-            return Err(damaged("a stream's key"));
-        }
-        for entry in body {
-            let time = Timestamp(entry?.time);
-            bounds.check(section.key, time)?;
-            if !section.time().contains(time) {
-                return Err(damaged("a section's times"));
-            }
-        }
+impl LogTable {
+    pub fn new(active: Arc<ActiveStreams>) -> Self {
+        Self(Mutex::default(), active)
     }
-    Ok(times)
 }
 
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let time = check(&part, bounds)?;
-        log.append(part, time).await?;
-        Ok(Outcome::default())
+        let Admitted { record, time, refusals } = admit(part, bounds, &self.1)?;
+        if !time.is_empty() {
+            log.append(record, time).await?;
+        }
+        Ok(Outcome { refusals, ..Outcome::default() })
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {

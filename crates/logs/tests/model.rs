@@ -282,7 +282,7 @@ async fn every_read_agrees_with_a_set_of_identities() {
     let seeds = std::env::var("SEEDS").map_or(24, |count| count.parse().unwrap());
     for seed in 0..seeds {
         println!("seed {seed}");
-        let local = Local::new(Arc::new(LogEngine)).await.unwrap();
+        let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
         let ticks = [3, 200, 10_000_000][seed as usize % 3];
         if seed % 2 == 1 {
             local.scale(Timestamp(START + ticks / 2 * TICK), 3).await.unwrap();

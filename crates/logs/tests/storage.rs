@@ -32,7 +32,7 @@ fn requests(numbers: Range<i64>) -> Arc<LogBatch> {
 }
 
 async fn stored(flushes: impl IntoIterator<Item = Arc<LogBatch>>) -> Local {
-    let local = Local::new(Arc::new(LogEngine)).await.unwrap();
+    let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
     for batch in flushes {
         local.write(batch).await.unwrap();
         local.flush().await.unwrap();
@@ -123,7 +123,7 @@ impl Log for DirectLog {
 #[tokio::test]
 async fn a_bad_or_misrouted_part_is_refused_before_it_can_block_a_flush() {
     let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
-    let log = DirectLog(LogEngine.open(files.clone(), Arc::default()).await.unwrap());
+    let log = DirectLog(LogEngine::default().open(files.clone(), Arc::default()).await.unwrap());
     let part = requests(0..3).encode(&[0, 1, 2], &[]);
     let later = Bounds { time: TimeRange::new(Timestamp(1), Timestamp::MAX), ..Bounds::ALL };
     assert!(matches!(log.0.write(part.clone(), later, &log).await, Err(Error::Stale(_))));
@@ -137,7 +137,7 @@ async fn a_bad_or_misrouted_part_is_refused_before_it_can_block_a_flush() {
     assert!(refused > 500);
     log.0.freeze();
     let list = log.0.flush(1, &files.writer("1".into())).await.unwrap();
-    assert!(LogEngine.verify(&files, &list, Bounds::ALL).await.unwrap() >= 3);
+    assert!(LogEngine::default().verify(&files, &list, Bounds::ALL).await.unwrap() >= 3);
 }
 
 #[tokio::test]
@@ -206,7 +206,9 @@ fn joined_parts_hold_the_same_sections_unless_they_are_damaged_or_of_two_tenants
         builder.finish()
     };
     let (own, other) = (of_tenant(&Tenant::default()), of_tenant(&Tenant::from_stored("other")));
-    let join = |first: Bytes| LogEngine.join(&mut [first, own.encode(&[2, 3, 4, 5], &[])].iter());
+    let join = |first: Bytes| {
+        LogEngine::default().join(&mut [first, own.encode(&[2, 3, 4, 5], &[])].iter())
+    };
     assert_eq!(join(own.encode(&[0, 1], &[])), Some(own.encode(&[0, 1, 2, 3, 4, 5], &[])));
     assert_eq!(join(other.encode(&[0, 1], &[])), None);
     assert_eq!(join(own.encode(&[0, 1], &[]).slice(..4)), None);

@@ -4,14 +4,11 @@ use std::sync::Arc;
 
 use treering_cluster::Engines;
 use treering_core::{Signal, Worker};
+use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;
 
-pub fn engines(metrics: MetricsEngine) -> Engines {
-    [
-        Arc::new(metrics),
-        Arc::new(treering_logs::LogEngine),
-        Arc::new(treering_traces::SpanEngine::default()),
-    ]
+pub fn engines(metrics: MetricsEngine, logs: LogEngine) -> Engines {
+    [Arc::new(metrics), Arc::new(logs), Arc::new(treering_traces::SpanEngine::default())]
 }
 
 pub fn worker(signal: Signal) -> Worker {

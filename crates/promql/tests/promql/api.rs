@@ -169,7 +169,8 @@ async fn autocomplete_lists_names_values_and_series() {
 
 #[tokio::test]
 async fn exemplars_and_metadata_come_from_their_annexes() {
-    let local = Local::new(Arc::new(LogEngine)).await.unwrap().with_worker(treering_logql::work);
+    let local =
+        Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
     let series = Labels::from_pairs([("__name__", "wait_bucket"), ("le", "1")]);
     let exemplar =
         Exemplar { series, labels: Labels::from_pairs([("trace_id", "ab")]), value: 0.25 };

@@ -53,5 +53,6 @@ async fn check(Args { store, target }: &Args) -> Result<FsckReport> {
     };
     let store = bucket.connect(Traffic::Command)?;
     bucket.probe(&store).await?;
-    Ok(treering_cluster::fsck(store, &signals::engines(Default::default())).await?)
+    Ok(treering_cluster::fsck(store, &signals::engines(Default::default(), Default::default()))
+        .await?)
 }

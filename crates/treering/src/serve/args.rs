@@ -135,6 +135,10 @@ pub struct Args {
     /// GiB of --memory].
     #[arg(long, env = "TREERING_TENANT_SERIES", help_heading = "Limits")]
     pub tenant_series: Option<usize>,
+    /// The active log streams that one tenant may have on one writer, and one of its services half
+    /// as many [default: 131,072 for each GiB of --memory].
+    #[arg(long, env = "TREERING_TENANT_STREAMS", help_heading = "Limits")]
+    pub tenant_streams: Option<usize>,
     /// The longest that a query may run.
     #[arg(long, env = "TREERING_QUERY_TIMEOUT", value_parser = parse_duration, default_value = "2m", help_heading = "Limits")]
     pub query_timeout: Duration,
@@ -205,6 +209,11 @@ impl Args {
     /// No flush frees a series, so enough of them would shut a writer to all samples.
     pub fn tenant_series(&self) -> usize {
         self.tenant_series.unwrap_or((self.budget().tables / TABLE_BYTES_PER_SERIES) as usize)
+    }
+
+    pub fn tenant_streams(&self) -> usize {
+        const MEMORY_PER_STREAM: u64 = 8 << 10;
+        self.tenant_streams.unwrap_or((self.budget().total / MEMORY_PER_STREAM) as usize)
     }
 
     pub fn query_limits(&self, budget: &Budget) -> QueryLimits {

@@ -142,9 +142,10 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
         }),
         seed: rand::random(),
         cache,
-        engines: signals::engines(treering_metrics::MetricsEngine {
-            max_series_per_tenant: args.tenant_series(),
-        }),
+        engines: signals::engines(
+            treering_metrics::MetricsEngine { max_series_per_tenant: args.tenant_series() },
+            treering_logs::LogEngine::new(args.tenant_streams()),
+        ),
     })
 }
 

@@ -1,0 +1,45 @@
+//! The limit on streams.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use treering_core::{
+    Labels, LabelsRef, Query, Reason, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp,
+    local::Local,
+};
+use treering_logs::{LogBatchBuilder, LogEngine, volumes};
+
+/// Sends two lines for each stream, and returns how many were refused.
+async fn send(local: &Local, tenant: &str, streams: &[(&str, Range<u32>)]) -> u64 {
+    let mut builder = LogBatchBuilder::new(&Tenant::from_stored(tenant));
+    for (service, ids) in streams {
+        for id in ids.clone() {
+            let labels = Labels::from_pairs([(SERVICE_NAME, *service), ("id", &id.to_string())]);
+            builder.stream(labels.iter());
+            (1..3).for_each(|time| builder.push(Timestamp(time), "line", LabelsRef::default()));
+        }
+    }
+    let refusals = local.write(Arc::new(builder.finish())).await.unwrap();
+    assert_eq!(refusals.rows.len() as u64, refusals.count());
+    for refusal in refusals.iter() {
+        assert_eq!(refusal.reason, Reason::StreamLimit);
+        assert!(refusal.example.contains("--tenant-streams"), "{refusal:?}");
+    }
+    refusals.count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_new_streams_of_the_service_that_runs_away_are_refused() {
+    let local = Local::new(Arc::new(LogEngine::new(100))).await.unwrap();
+    assert_eq!(send(&local, "anonymous", &[("wild", 0..1000), ("calm", 0..10)]).await, 2 * 950);
+    assert_eq!(send(&local, "anonymous", &[("wild", 0..50), ("calm", 0..20)]).await, 0);
+    assert_eq!(send(&local, "other", &[("wild", 0..50)]).await, 0);
+    let stored = volumes(&local.shard(&Query::default()), &[], TimeRange::ALL).await.unwrap();
+    assert_eq!(stored.iter().map(|stream| stream.entries).sum::<u64>(), 2 * 70);
+
+    // Streams that go on stay, and the others make room.
+    for _ in 0..2 {
+        tokio::time::advance(Duration::from_secs(601)).await;
+        assert_eq!(send(&local, "anonymous", &[("wild", 0..10)]).await, 0);
+    }
+    assert_eq!(send(&local, "anonymous", &[("wild", 2000..2050)]).await, 2 * 10);
+}
