@@ -136,10 +136,13 @@ pub struct Args {
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration, help_heading = "Sending")]
     pub give_up: Duration,
 
-    /// Dashboard queries a second, while sending on schedule
-    #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u32).range(..=10_000), help_heading = "Queries")]
-    pub dashboards: u32,
-    /// How far dashboards stay behind the acknowledged data [default: 0s; 45s for peers]
+    /// This generator's queries a second, while sending on schedule [default: its share of 200 times --scale, and at least 5]
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..=10_000), help_heading = "Queries")]
+    pub dashboards: Option<u32>,
+    /// How many times as many queries arrive during --incident
+    #[arg(long, default_value_t = 5.0, help_heading = "Queries")]
+    pub query_surge: f64,
+    /// How long an acknowledged record may take to show in dashboards [default: 0s; 45s for peers]
     #[arg(long, value_parser = humantime::parse_duration, help_heading = "Queries")]
     pub dashboard_lag: Option<Duration>,
     /// The audit's queries in flight, over all parts [default: 2 for each address that is up, and at least 4]
@@ -209,6 +212,7 @@ struct Cluster {
     nodes: Vec<Process>,
 }
 
+const LARKSPUR_QUERIES_PER_SECOND: f64 = 200.0;
 const FALL_NS: i64 = 20 * SECOND_NS;
 const LONGEST: Duration = Duration::from_secs(3650 * 86_400);
 
@@ -216,6 +220,7 @@ impl Args {
     /// Checks the flags, and fills in those that follow from others.
     pub(super) fn complete(mut self) -> anyhow::Result<Self> {
         ensure!(self.scale > 0.0 && self.scale <= 30.0, "--scale must be above 0 and at most 30");
+        ensure!((1.0..=100.0).contains(&self.query_surge), "--query-surge must be from 1 to 100");
         ensure!(self.duration.as_secs() >= 1, "--duration must be at least 1s");
         let times = [
             Some(self.duration),
@@ -364,6 +369,11 @@ impl Args {
         let otlp =
             matches!(self.protocols[signal as usize], Protocol::OtlpHttp | Protocol::OtlpGrpc);
         if otlp && !self.otlp_url.is_empty() { &self.otlp_url } else { self.urls(signal) }
+    }
+
+    pub(super) fn dashboards_per_second(&self) -> f64 {
+        let usual = (LARKSPUR_QUERIES_PER_SECOND * self.scale).max(5.0) / self.part.of as f64;
+        self.dashboards.map_or(usual, f64::from)
     }
 
     /// Treering promises that an acknowledged record is visible. The peers do not.

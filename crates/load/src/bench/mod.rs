@@ -2,6 +2,7 @@
 
 mod args;
 mod bill;
+mod dashboards;
 mod ingest;
 mod meeting;
 mod meter;

@@ -1,27 +1,23 @@
-//! Asks the checked questions: dashboards while data is sent, then the audit and the timed suite.
+//! Asks the checked questions once the data is in: the audit and the timed suite.
 
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::task::{JoinSet, spawn_blocking};
-use tokio::time::MissedTickBehavior;
+use tokio::task::spawn_blocking;
 
 use super::Bench;
 use super::args::Caches;
-use super::meeting::Meeting;
 use super::meter::read_stores;
-use super::record::{Audit, Entry, Second};
+use super::record::{Audit, Entry};
 use super::report::Report;
-use crate::check::{self, Ask, DASHBOARD, Question, SUITE, Scope, Verdict};
-use crate::data::{Random, SECOND_NS, Signal, now_ns};
-use crate::send::{Latencies, Sender};
+use crate::check::{self, Ask, Question, SUITE, Scope, Verdict};
+use crate::data::{Random, Signal, now_ns};
+use crate::send::Latencies;
 use crate::target::Pool;
 
-const DASHBOARD_WINDOW_NS: i64 = 300 * SECOND_NS;
 const AUDIT_QUERIES_PER_ADDRESS: usize = 2;
 const FEWEST_AUDIT_QUERIES: usize = 4;
 const BACK_OFF_S: [u64; 6] = [1, 2, 4, 8, 16, 32];
@@ -35,6 +31,12 @@ pub struct Verdicts {
     /// Of those that failed, which are among the others too.
     pub failed: Latencies,
     pub wrong: u64,
+    /// Answers that could not be known, or that there was no time to recompute.
+    #[serde(default)]
+    pub unchecked: u64,
+    /// Queries that were asked twice.
+    #[serde(default)]
+    pub retried: u64,
     #[serde(default)]
     moved_on: u64,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -64,21 +66,24 @@ impl Verdicts {
         self.latencies.add(&other.latencies);
         self.failed.add(&other.failed);
         self.wrong += other.wrong;
+        self.unchecked += other.unchecked;
+        self.retried += other.retried;
         self.moved_on += other.moved_on;
         self.first_failed = self.first_failed.take().or_else(|| other.first_failed.clone());
         self.first_wrong = self.first_wrong.take().or_else(|| other.first_wrong.clone());
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.latencies.count() == 0
     }
 
     /// Adds these verdicts, beside `figures`, to the report.
     pub fn report(&self, name: &str, mut figures: Value, report: &mut Report) {
         let failed = self.failed.count();
         figures["ms"] = self.latencies.summary();
-        figures["right"] = self.latencies.count().saturating_sub(failed + self.wrong).into();
-        figures["moved_on"] = (self.moved_on > 0).then_some(self.moved_on).into();
+        figures["right"] =
+            self.latencies.count().saturating_sub(failed + self.wrong + self.unchecked).into();
+        for (name, count) in
+            [("unchecked", self.unchecked), ("retried", self.retried), ("moved_on", self.moved_on)]
+        {
+            figures[name] = (count > 0).then_some(count).into();
+        }
         for (kind, count, first) in
             [("failed", failed, &self.first_failed), ("wrong", self.wrong, &self.first_wrong)]
         {
@@ -116,7 +121,7 @@ async fn ask_patiently(
 
 impl Bench {
     /// Questions differ from run to run, so that a second run does not meet the first one's cached results.
-    fn scope(&self, signal: Signal) -> Scope {
+    pub(super) fn scope(&self, signal: Signal) -> Scope {
         Scope {
             world: self.world.clone(),
             product: self.args.product,
@@ -125,51 +130,6 @@ impl Bench {
             data_end_ns: self.end_ns,
             random: Random::new(now_ns() as u64),
         }
-    }
-
-    /// Loads panels at a fixed rate, each up to the newest second that is wholly acknowledged, until the senders finish.
-    pub(super) async fn dashboards(
-        &self,
-        senders: &[Arc<Sender>],
-        meeting: &Meeting,
-    ) -> anyhow::Result<()> {
-        if self.args.dashboards == 0 || self.args.flat_out {
-            return Ok(());
-        }
-        if !self.args.knows_all_parts() {
-            eprintln!("no dashboards are loaded: a part can only check them with --meet");
-            return Ok(());
-        }
-        let mut panels =
-            DASHBOARD.iter().filter(|(_, signal, _)| self.args.signals.contains(signal)).cycle();
-        let (mut ticks, mut asking) =
-            (tokio::time::interval(Duration::from_secs(1) / self.args.dashboards), JoinSet::new());
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
-        let record = |(unix_s, dashboards)| {
-            self.record
-                .lock()
-                .add(Entry::Second(unix_s, Second { dashboards, ..Second::default() }))
-        };
-        while senders.iter().any(|sender| sender.answered_ns() < self.end_ns)
-            && let Some(&(_, signal, ask)) = panels.next()
-        {
-            ticks.tick().await;
-            while let Some(answered) = asking.try_join_next() {
-                record(answered?)?;
-            }
-            let end_ns = (meeting.answered_ns(signal) - 1 - self.args.dashboard_lag_ns())
-                / SECOND_NS
-                * SECOND_NS;
-            let window_ns = self.world.spec.start_ns.max(end_ns - DASHBOARD_WINDOW_NS)..end_ns;
-            if !window_ns.is_empty() {
-                let scope = Scope { window_ns, ..self.scope(signal) };
-                let (pool, unix_s) = (self.pool(signal).clone(), self.clock.second());
-                asking.spawn(
-                    async move { (unix_s, prepare(scope, ask).await.ask(&pool).await.into()) },
-                );
-            }
-        }
-        asking.join_all().await.into_iter().try_for_each(record)
     }
 
     pub(super) async fn audit(&self, report: &mut Report) -> anyhow::Result<()> {

@@ -40,9 +40,9 @@ pub struct Run {
 pub struct Second {
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub flows: BTreeMap<Signal, Flow>,
-    /// By the time when they were asked.
-    #[serde(skip_serializing_if = "Verdicts::is_empty")]
-    pub dashboards: Verdicts,
+    /// By kind, in the second when they were due.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub dashboards: BTreeMap<String, Verdicts>,
     /// By part.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub generators: BTreeMap<usize, Generator>,
@@ -71,7 +71,9 @@ impl Second {
         for (signal, flow) in &other.flows {
             self.flows.entry(*signal).or_default().add(flow);
         }
-        self.dashboards.add(&other.dashboards);
+        for (kind, verdicts) in &other.dashboards {
+            self.dashboards.entry(kind.clone()).or_default().add(verdicts);
+        }
         self.writing_nodes = other.writing_nodes.or(self.writing_nodes);
         for (part, more) in &other.generators {
             let generator = self.generators.entry(*part).or_default();
@@ -93,6 +95,13 @@ impl Second {
     pub fn flow(&self) -> Flow {
         let mut sum = Flow::default();
         self.flows.values().for_each(|flow| sum.add(flow));
+        sum
+    }
+
+    /// All kinds together.
+    pub fn dashboards(&self) -> Verdicts {
+        let mut sum = Verdicts::default();
+        self.dashboards.values().for_each(|verdicts| sum.add(verdicts));
         sum
     }
 

@@ -145,7 +145,7 @@ impl Record {
         need(self.run.on_schedule, "it was not sent on schedule".into());
         need(self.is_sent(), "not everything was sent".into());
         need(whole.all.flow().dropped == 0, "records were dropped".into());
-        need(whole.all.dashboards.wrong == 0, "dashboards were wrong".into());
+        need(whole.all.dashboards().wrong == 0, "dashboards were wrong".into());
         for signal in &self.run.signals {
             let (records, audit) = (signal.records(), self.audits.get(signal));
             let Some((_, audit)) = audit.filter(|(parts, _)| parts.are_all()) else {
@@ -179,7 +179,7 @@ impl Stretch<'_> {
     }
 
     fn missed_limits(&self) -> Vec<String> {
-        let (acks, dashboards) = (self.all.flow().latencies, &self.all.dashboards);
+        let (acks, dashboards) = (self.all.flow().latencies, self.all.dashboards());
         // A dashboard that fails never loads, however quickly it fails.
         let quick_failures =
             dashboards.failed.count() - dashboards.failed.count_above(DASHBOARD_P99);
@@ -217,7 +217,15 @@ impl Stretch<'_> {
         });
         self.add(report, "all writes", figures);
         if !self.all.dashboards.is_empty() {
-            self.all.dashboards.report(&format!("{}dashboards", self.prefix), json!({}), report);
+            self.all.dashboards().report(&format!("{}dashboards", self.prefix), json!({}), report);
+        }
+        if self.is_whole() {
+            // Their faults are among those above.
+            let fault_count = report.faults.len();
+            for (kind, verdicts) in &self.all.dashboards {
+                verdicts.report(&format!("dashboards: {kind}"), json!({}), report);
+            }
+            report.faults.truncate(fault_count);
         }
         self.report_generators(report);
         self.report_stores(report);

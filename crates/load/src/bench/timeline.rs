@@ -10,7 +10,7 @@ fn columns(second: &Second) -> [(&'static str, f64); 24] {
     let (flow, nodes, stores) = (second.flow(), second.nodes_use(), second.stores_use());
     let acknowledged =
         |signal| second.flows.get(&signal).map_or(0, |flow| flow.acknowledged) as f64;
-    let (dashboards, generators) = (&second.dashboards, second.generators.values());
+    let (dashboards, generators) = (second.dashboards(), second.generators.values());
     let most = |values: Vec<f64>| values.into_iter().fold(0.0, f64::max);
     [
         ("samples", acknowledged(Signal::Metrics)),

@@ -16,10 +16,25 @@ const ROUNDING: f64 = 1e-9;
 /// More than any dashboard has.
 const MOST_ROWS_SHOWN: usize = 500;
 /// The labels that tell one pod's series apart, in every write protocol.
-pub const SERIES_LABELS: [&str; 6] = ["__name__", "code", "le", "method", "operation", "route"];
+const SERIES_LABELS: [&str; 6] = ["__name__", "code", "le", "method", "operation", "route"];
 
 #[derive(Default, Debug)]
 pub struct Answer(BTreeMap<String, f64>);
+
+impl Answer {
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.0.keys().map(String::as_str)
+    }
+
+    pub(super) fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn keep_points_at(&mut self, times_ns: &[i64]) {
+        let endings = times_ns.iter().map(|time_ns| point([""], time_ns / 1_000_000)).collect_vec();
+        self.0.retain(|name, _| endings.iter().any(|ending| name.ends_with(ending)));
+    }
+}
 
 impl FromIterator<(String, f64)> for Answer {
     fn from_iter<I: IntoIterator<Item = (String, f64)>>(numbers: I) -> Self {
@@ -60,6 +75,13 @@ where
 }
 
 impl Expected {
+    /// The numbers of both.
+    pub fn and(mut self, other: Self) -> Self {
+        self.required.0.extend(other.required.0);
+        self.equally_right.extend(other.equally_right);
+        self
+    }
+
     pub fn total(&self) -> f64 {
         self.required.0.values().sum()
     }
@@ -141,6 +163,8 @@ pub enum Format {
     TempoSearch,
     TempoTagValues,
     TempoCounts,
+    /// The counts of a range query that are not zero, named by the time.
+    TempoSamples,
     JaegerTrace,
     JaegerSearch,
 }
@@ -166,6 +190,9 @@ fn number(value: &Value) -> anyhow::Result<f64> {
 }
 
 impl Format {
+    /// The raw samples of one pod.
+    pub const SERIES: Self = Self::Points(&SERIES_LABELS);
+
     pub fn is_trace(self) -> bool {
         matches!(self, Self::TempoTrace | Self::JaegerTrace)
     }
@@ -237,6 +264,14 @@ impl Format {
                     ))
                 })
                 .collect(),
+            Self::TempoSamples => items(&reply["series"])
+                .flat_map(|series| items(&series["samples"]))
+                .filter(|sample| sample["value"].as_f64().is_some_and(|count| count != 0.0))
+                .map(|sample| {
+                    let time_ms = number(&sample["timestampMs"])? as i64;
+                    anyhow::Ok((point([""], time_ms), number(&sample["value"])?))
+                })
+                .try_collect()?,
             Self::JaegerTrace => items(data)
                 .flat_map(|trace| items(&trace["spans"]))
                 .map(|span| {

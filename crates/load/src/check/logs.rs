@@ -11,8 +11,8 @@ use crate::data::{Line, MILLISECOND_NS, SECOND_NS, Service};
 use crate::send::{Part, Protocol};
 use crate::target::Product;
 
-const PAGE_LINES: usize = 100;
-const SEARCH_PHRASE: &str = "circuit breaker is open";
+pub(super) const PAGE_LINES: usize = 100;
+pub(super) const SEARCH_PHRASE: &str = "circuit breaker is open";
 /// A search covers about this many lines, so that its answer can be recomputed in a moment.
 const SEARCHED_LINES: u64 = 2_000_000;
 const STREAMS_PER_COUNT: usize = 5000;
@@ -25,7 +25,7 @@ fn service_label(scope: &Scope) -> &'static str {
     }
 }
 
-fn selector(scope: &Scope, services: &Range<usize>) -> String {
+pub(super) fn selector(scope: &Scope, services: &Range<usize>) -> String {
     let (label, all) = (service_label(scope), &scope.world.services);
     match services.len() {
         1 => format!("{{{label}=\"{}\"}}", all[services.start].name),
@@ -37,7 +37,7 @@ fn selector(scope: &Scope, services: &Range<usize>) -> String {
     }
 }
 
-fn line_count(scope: &Scope, service: &Service, window_ns: &Range<i64>) -> u64 {
+pub(super) fn line_count(scope: &Scope, service: &Service, window_ns: &Range<i64>) -> u64 {
     let numbers = service
         .slots
         .iter()
@@ -45,19 +45,18 @@ fn line_count(scope: &Scope, service: &Service, window_ns: &Range<i64>) -> u64 {
     numbers.map(|numbers| numbers.end - numbers.start).sum()
 }
 
-fn entry(line: &Line) -> String {
+pub(super) fn entry(line: &Line) -> String {
     format!("{} {}", line.time_ns, line.text)
 }
 
 /// Asks for the newest page of the lines that contain a phrase.
-fn page(
+pub(super) fn page(
     scope: &Scope,
-    services: &Range<usize>,
+    selector: String,
     phrase: Option<&str>,
     window_ns: &Range<i64>,
     expected: Expected,
 ) -> Question {
-    let selector = selector(scope, services);
     if scope.product == Product::Victoria {
         let filter = phrase.map_or(selector.clone(), |phrase| format!("{selector} \"{phrase}\""));
         let pipes = format!("| fields _time, _msg | sort by (_time desc) limit {PAGE_LINES}");
@@ -99,12 +98,7 @@ fn newest_page(
         entry(&line)
     };
     let expected = lines.into_iter().k_largest(PAGE_LINES).map(written).collect();
-    page(scope, &(service..service + 1), phrase, window_ns, expected)
-}
-
-pub fn newest(scope: &mut Scope) -> Question {
-    let service = scope.ordinary_service();
-    newest_page(scope, service, None, &scope.window_ns)
+    page(scope, selector(scope, &(service..service + 1)), phrase, window_ns, expected)
 }
 
 /// A page from anywhere in any service's history.
@@ -144,7 +138,13 @@ pub fn rare_token(scope: &mut Scope, in_all_streams: bool) -> Question {
     let (service, token, found) =
         (0..1000).find_map(|_| draw()).unwrap_or((0, "0123456789abcdef".to_owned(), None));
     let services = if in_all_streams { 0..world.services.len() } else { service..service + 1 };
-    page(scope, &services, Some(&token), &scope.window_ns, found.into_iter().collect())
+    page(
+        scope,
+        selector(scope, &services),
+        Some(&token),
+        &scope.window_ns,
+        found.into_iter().collect(),
+    )
 }
 
 fn count(scope: &Scope, services: &Range<usize>, window_ns: &Range<i64>) -> Question {
@@ -171,11 +171,6 @@ fn count(scope: &Scope, services: &Range<usize>, window_ns: &Range<i64>) -> Ques
         .collect();
     let parameters = vec![("query", query), ("time", window_ns.end.to_string())];
     Question::new("/loki/api/v1/query", parameters, Format::Points(&["service_name"]), expected)
-}
-
-pub fn volume(scope: &mut Scope) -> Question {
-    let service = scope.ordinary_service();
-    count(scope, &(service..service + 1), &scope.window_ns)
 }
 
 /// Leaves out a few seconds at the start, so that queries differ.

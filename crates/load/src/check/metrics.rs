@@ -7,14 +7,14 @@ use std::ops::Range;
 use itertools::Itertools;
 use rayon::prelude::*;
 
-use super::answer::{Expected, Format, SERIES_LABELS, point};
+use super::answer::{Expected, Format, point};
 use super::{Question, Scope, left_open, seconds};
 use crate::data::{BUCKET_BOUNDS, MILLISECOND_NS, Pod, SECOND_NS, SERIES_PER_POD, Scrape, Series};
 use crate::send::Part;
 use crate::target::Product;
 
-const BUCKETS: &str = "http_request_duration_seconds_bucket";
-const REQUESTS: &str = "http_requests_total";
+pub(super) const BUCKETS: &str = "http_request_duration_seconds_bucket";
+pub(super) const REQUESTS: &str = "http_requests_total";
 const QUANTILE: f64 = 0.9;
 const LAST_DIGITS: f64 = 1e-13;
 /// A counting query reads at most about this many samples, well within every product's default limit.
@@ -25,10 +25,10 @@ const SERIES_PER_COUNT: usize = 280_000;
 const SAMPLES_PER_WHOLE_COUNT: usize = 1_000_000_000;
 
 /// A function of one series over a window: it gets the series' samples, as milliseconds and values, and those of them in it.
-type OverTime = fn(&[(i64, f64)], Range<usize>, Range<i64>) -> Option<f64>;
+pub(super) type OverTime = fn(&[(i64, f64)], Range<usize>, Range<i64>) -> Option<f64>;
 
 /// The steps of a range query, each of which looks back over `range_ns`.
-struct Grid {
+pub(super) struct Grid {
     times_ns: Vec<i64>,
     step_ns: i64,
     range_ns: i64,
@@ -43,6 +43,10 @@ impl Grid {
         let steps = (0..=(window_ns.end - window_ns.start) / step_ns).rev();
         let times_ns = steps.map(|step| window_ns.end - step * step_ns).collect();
         Self { times_ns, step_ns, range_ns: step_ns.max(whole_seconds(5 * interval_ns)) }
+    }
+
+    pub(super) fn instant(time_ns: i64, range_ns: i64) -> Self {
+        Self { times_ns: vec![time_ns], step_ns: SECOND_NS, range_ns }
     }
 
     /// The newest 120 scrapes, less a few seconds so that no two queries are the same.
@@ -68,7 +72,7 @@ impl Grid {
         api(scope, "query_range", parameters, Format::Points(labels), expected)
     }
 
-    fn points(
+    pub(super) fn points(
         &self,
         label: &str,
         values: impl IntoIterator<Item = Option<f64>>,
@@ -80,7 +84,7 @@ impl Grid {
     }
 }
 
-fn api(
+pub(super) fn api(
     scope: &Scope,
     call: &str,
     mut parameters: Vec<(&'static str, String)>,
@@ -95,12 +99,20 @@ fn api(
     Question::new(format!("{prefix}/api/v1/{call}"), parameters, format, expected)
 }
 
-fn jobs(scope: &Scope, services: &Range<usize>) -> String {
+pub(super) fn jobs(scope: &Scope, services: &Range<usize>) -> String {
     let operator = if services.len() == 1 { "=" } else { "=~" };
     format!(
         "job{operator}\"{}\"",
         scope.world.services[services.clone()].iter().map(|service| &service.job).join("|")
     )
+}
+
+fn slots_of(scope: &Scope, services: &Range<usize>) -> Vec<usize> {
+    scope.world.services[services.clone()]
+        .iter()
+        .flat_map(|service| &service.slots)
+        .copied()
+        .collect()
 }
 
 fn indexes_of(scope: &Scope, name: &str) -> Vec<usize> {
@@ -121,10 +133,10 @@ fn pods(scope: &Scope, slot: usize, window_ns: Range<i64>) -> Vec<Vec<Scrape>> {
         .collect()
 }
 
-/// `sum by (label) (function(name{services}[range]))` at each step.
-fn sum_by(
+/// `sum by (label) (function(name[range]))` of some slots, at each step.
+pub(super) fn sum_by(
     scope: &Scope,
-    services: &Range<usize>,
+    slots: &[usize],
     name: &str,
     grid: &Grid,
     function: OverTime,
@@ -140,9 +152,7 @@ fn sum_by(
                 .zip(values)
                 .for_each(|(sum, value)| *sum = sum.iter().copied().chain(value).sum1());
         };
-    let slots =
-        scope.world.services[services.clone()].par_iter().flat_map(|service| &service.slots);
-    let of_slots = slots.fold(BTreeMap::new, |mut sums, &slot| {
+    let of_slots = slots.par_iter().fold(BTreeMap::new, |mut sums, &slot| {
         for (scrapes, &index) in
             pods(scope, slot, window_ns.clone()).iter().cartesian_product(&indexes)
         {
@@ -178,7 +188,9 @@ fn prometheus_rate(
     let sampled_ms = (last_ms - first_ms) as f64;
     let interval_ms = sampled_ms / (inside.len() - 1) as f64;
     let extension = |gap_ms: i64| {
-        if gap_ms as f64 >= interval_ms * 1.1 { interval_ms / 2.0 } else { gap_ms as f64 }
+        // In seconds, as Prometheus compares them, since a tie can round the other way in milliseconds.
+        let limit_s = sampled_ms / 1000.0 / (inside.len() - 1) as f64 * 1.1;
+        if gap_ms as f64 / 1000.0 >= limit_s { interval_ms / 2.0 } else { gap_ms as f64 }
     };
     let to_zero_ms = if last > first { sampled_ms * first / (last - first) } else { f64::INFINITY };
     let covered_ms = sampled_ms
@@ -204,7 +216,7 @@ fn victoria_rate(
     Some((last - first) / (last_ms - first_ms) as f64 * 1000.0)
 }
 
-fn rate(scope: &Scope) -> OverTime {
+pub(super) fn rate(scope: &Scope) -> OverTime {
     if scope.product == Product::Victoria { victoria_rate } else { prometheus_rate }
 }
 
@@ -228,7 +240,8 @@ fn rates(scope: &Scope, services: Range<usize>, name: &str, grid: &Grid) -> Ques
         jobs(scope, &services),
         seconds(grid.range_ns)
     );
-    let sums = sum_by(scope, &services, name, grid, rate(scope), |series| series.code);
+    let sums =
+        sum_by(scope, &slots_of(scope, &services), name, grid, rate(scope), |series| series.code);
     grid.question(
         scope,
         query,
@@ -242,17 +255,8 @@ pub fn sum_of_rates(scope: &mut Scope, series: usize) -> Question {
     rates(scope, services, BUCKETS, &grid)
 }
 
-pub fn requests_by_code(scope: &mut Scope) -> Question {
-    let service = scope.ordinary_service();
-    rates(scope, service..service + 1, REQUESTS, &Grid::new(scope, scope.window_ns.clone(), 60))
-}
-
-fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
-    let (jobs, range) = (jobs(scope, &services), seconds(grid.range_ns));
-    let query = format!(
-        "histogram_quantile({QUANTILE}, sum by (le) (rate({BUCKETS}{{{jobs}}}[{range}s])))"
-    );
-    let sums = sum_by(scope, &services, BUCKETS, grid, rate(scope), |series| series.le);
+pub(super) fn quantile_of(scope: &Scope, slots: &[usize], quantile: f64, grid: &Grid) -> Expected {
+    let sums = sum_by(scope, slots, BUCKETS, grid, rate(scope), |series| series.le);
     let at_step = |step: usize, rounding: f64| {
         let buckets = BUCKET_BOUNDS
             .iter()
@@ -262,7 +266,7 @@ fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
         // Extrapolation can leave a bucket below the one before it.
         (1..buckets.len())
             .for_each(|index| buckets[index].1 = buckets[index].1.max(buckets[index - 1].1));
-        let rank = QUANTILE * buckets[buckets.len() - 1].1;
+        let rank = quantile * buckets[buckets.len() - 1].1;
         let (&(low, below), &(high, up_to)) =
             buckets.iter().tuple_windows().find(|(_, (_, up_to))| *up_to >= rank * rounding)?;
         Some(if high.is_finite() {
@@ -276,18 +280,17 @@ fn quantile(scope: &Scope, services: Range<usize>, grid: &Grid) -> Question {
     let points =
         |rounding| grid.points("", (0..grid.times_ns.len()).map(|step| at_step(step, rounding)));
     let equally_right = points(1.0 + LAST_DIGITS).into_iter().collect();
-    let expected = Expected { equally_right, ..points(1.0 - LAST_DIGITS).into_iter().collect() };
-    grid.question(scope, query, &["le"], expected)
+    Expected { equally_right, ..points(1.0 - LAST_DIGITS).into_iter().collect() }
 }
 
 pub fn wide_quantile(scope: &mut Scope) -> Question {
     let (services, grid) = (services_with(scope, BUCKETS, 10_000), Grid::recent(scope));
-    quantile(scope, services, &grid)
-}
-
-pub fn service_quantile(scope: &mut Scope) -> Question {
-    let service = scope.ordinary_service();
-    quantile(scope, service..service + 1, &Grid::new(scope, scope.window_ns.clone(), 60))
+    let (jobs, range) = (jobs(scope, &services), seconds(grid.range_ns));
+    let query = format!(
+        "histogram_quantile({QUANTILE}, sum by (le) (rate({BUCKETS}{{{jobs}}}[{range}s])))"
+    );
+    let expected = quantile_of(scope, &slots_of(scope, &services), QUANTILE, &grid);
+    grid.question(scope, query, &["le"], expected)
 }
 
 /// Covers the whole window, and depends on every sample in it.
@@ -302,7 +305,7 @@ pub fn one_metric(scope: &mut Scope) -> Question {
         seconds(grid.range_ns)
     );
     let sum: OverTime = |samples, inside, _| samples[inside].iter().map(|(_, value)| *value).sum1();
-    let sums = sum_by(scope, &services, NAME, &grid, sum, |_| "");
+    let sums = sum_by(scope, &slots_of(scope, &services), NAME, &grid, sum, |_| "");
     grid.question(
         scope,
         query,
@@ -347,29 +350,9 @@ pub fn one_pod(scope: &mut Scope) -> Question {
     };
     // A surge's pods have no samples at first, and a tiny run may have none at all.
     let (pod, window_ns) = (0..1000).find_map(|_| draw()).unwrap_or((Pod::default(), &slices[0]));
-    // Among thousands of pods, two of one service may have the same address.
-    let (world, mut other) = (&scope.world, Pod::default());
-    let had_address = |&&slot: &&usize| {
-        let mut time_ns = window_ns.start - world.spec.scrape_interval_ns;
-        while time_ns <= window_ns.end {
-            world.pod(slot, time_ns, &mut other);
-            if other.instance == pod.instance {
-                return true;
-            }
-            time_ns = other.life_ns.end;
-        }
-        false
-    };
-    let slots = world.services[pod.service].slots.iter().filter(had_address).collect_vec();
-    let scrapes = slots.into_iter().flat_map(|&slot| pods(scope, slot, left_open(window_ns)));
-    let scrapes = scrapes.flatten().filter(|scrape| scrape.pod.instance == pod.instance);
-    let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {
-        let Series { name, code, le, method, operation, route, .. } =
-            scope.world.series(pod.service, index);
-        (point([name, code, le, method, operation, route], scrape.time_ms), scrape.values[index])
-    });
+    let samples = samples_of_pod(scope, &pod, window_ns, |pod| &pod.instance);
     // VictoriaMetrics keeps about 12 digits of a value.
-    let expected = Expected { exact: scope.product != Product::Victoria, ..samples.collect() };
+    let expected = Expected { exact: scope.product != Product::Victoria, ..samples };
     let (jobs, range) =
         (jobs(scope, &(pod.service..pod.service + 1)), seconds(window_ns.end - window_ns.start));
     let query =
@@ -378,9 +361,40 @@ pub fn one_pod(scope: &mut Scope) -> Question {
         scope,
         "query",
         vec![("query", query), ("time", seconds(window_ns.end))],
-        Format::Points(&SERIES_LABELS),
+        Format::SERIES,
         expected,
     )
+}
+
+/// The raw samples in a window of the pods that have the same `label` as this one.
+pub(super) fn samples_of_pod(
+    scope: &Scope,
+    pod: &Pod,
+    window_ns: &Range<i64>,
+    label: fn(&Pod) -> &String,
+) -> Expected {
+    // Among thousands of pods, two of one service may have the same address or name.
+    let (world, mut other) = (&scope.world, Pod::default());
+    let had_label = |&&slot: &&usize| {
+        let mut time_ns = window_ns.start - world.spec.scrape_interval_ns;
+        while time_ns <= window_ns.end {
+            world.pod(slot, time_ns, &mut other);
+            if label(&other) == label(pod) {
+                return true;
+            }
+            time_ns = other.life_ns.end;
+        }
+        false
+    };
+    let slots = world.services[pod.service].slots.iter().filter(had_label).collect_vec();
+    let scrapes = slots.into_iter().flat_map(|&slot| pods(scope, slot, left_open(window_ns)));
+    let scrapes = scrapes.flatten().filter(|scrape| label(&scrape.pod) == label(pod));
+    let samples = scrapes.cartesian_product(0..SERIES_PER_POD).map(|(scrape, index)| {
+        let Series { name, code, le, method, operation, route, .. } =
+            scope.world.series(pod.service, index);
+        (point([name, code, le, method, operation, route], scrape.time_ms), scrape.values[index])
+    });
+    samples.collect()
 }
 
 /// The series that one counting query covers.
@@ -508,6 +522,14 @@ mod tests {
     use super::*;
     use crate::data::{Random, Spec, World};
     use crate::send::Protocol;
+
+    /// The gap before the first sample is 1.1 intervals exactly. The value is Prometheus's own.
+    #[test]
+    fn a_gap_at_the_limit_of_extrapolation_rounds_as_in_prometheus() {
+        let samples = [(2589, 1000.0), (8559, 1010.0), (14_559, 1020.0), (20_559, 1030.0)];
+        let rate = prometheus_rate(&samples, 0..4, -4000..26_000).unwrap();
+        assert!((rate - 1.469_449_081_803_005).abs() < 1e-12, "{rate}");
+    }
 
     #[test]
     fn whole_counts_their_pieces_and_a_peers_counts_each_cover_every_sample() {

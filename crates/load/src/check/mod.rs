@@ -3,8 +3,10 @@
 mod answer;
 mod logs;
 mod metrics;
+pub mod panels;
 mod traces;
 
+use std::borrow::Borrow;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -15,7 +17,7 @@ use reqwest::StatusCode;
 use crate::data::{Random, SECOND_NS, Service, Signal, World};
 use crate::send::{Part, Protocol};
 use crate::target::{Pool, Product};
-use answer::{Expected, Format};
+use answer::{Answer, Expected, Format};
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 const SPOT_CHECKS: usize = 50;
@@ -54,15 +56,6 @@ pub const SUITE: [(&str, Signal, Ask); 15] = [
     ("trace by id, absent", Signal::Traces, traces::absent),
     ("trace search", Signal::Traces, traces::search),
     ("trace tag values", Signal::Traces, traces::tag_values),
-];
-
-/// The panels of one service's dashboard.
-pub const DASHBOARD: [(&str, Signal, Ask); 5] = [
-    ("requests by code", Signal::Metrics, metrics::requests_by_code),
-    ("latency quantile", Signal::Metrics, metrics::service_quantile),
-    ("log volume", Signal::Logs, logs::volume),
-    ("newest lines", Signal::Logs, logs::newest),
-    ("trace by id", Signal::Traces, traces::present),
 ];
 
 /// A part's share of the questions that together count every record of a signal, and then some that read records back whole.
@@ -142,6 +135,15 @@ pub struct Question {
     pub pieces: Vec<Question>,
     /// Off by default, so that a repeated query is run again.
     pub allows_result_cache: bool,
+    pub timeout: Duration,
+}
+
+pub struct Reply {
+    /// The last address that was tried.
+    url: String,
+    asked_at: jiff::Timestamp,
+    pub moved_on: bool,
+    pub body: anyhow::Result<bytes::Bytes>,
 }
 
 pub enum Verdict {
@@ -169,6 +171,7 @@ impl Question {
             counts: 0,
             pieces: Vec::new(),
             allows_result_cache: false,
+            timeout: QUERY_TIMEOUT,
         }
     }
 
@@ -192,38 +195,52 @@ impl Question {
         Self { counts: self.expected.total() as u64, ..self }
     }
 
-    /// The time runs until the last byte of the reply, and leaves out the checking. A wrong answer is printed at once.
+    /// The time runs until the last byte of the reply, and leaves out the checking.
     pub async fn ask(&self, pool: &Pool) -> (Duration, Verdict) {
+        let began = Instant::now();
+        let reply = self.fetch(pool).await;
+        (began.elapsed(), self.judge(reply, |_| &self.expected))
+    }
+
+    pub async fn fetch(&self, pool: &Pool) -> Reply {
+        let (asked_at, mut moved_on) = (jiff::Timestamp::now(), false);
+        let (url, body) = self.fetch_anywhere(pool, &mut moved_on).await;
+        Reply { url: url.to_owned(), asked_at, moved_on, body }
+    }
+
+    pub fn describe(&self, error: &anyhow::Error) -> String {
+        format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
+    }
+
+    /// A wrong answer is printed at once.
+    pub fn judge<E: Borrow<Expected>>(
+        &self,
+        reply: Reply,
+        expect: impl FnOnce(&mut Answer) -> E,
+    ) -> Verdict {
         static WRONG_ANSWERS: AtomicUsize = AtomicUsize::new(0);
-        let (began, asked_at) = (Instant::now(), jiff::Timestamp::now());
-        let mut moved_on = false;
-        let (url, reply) = self.fetch_anywhere(pool, &mut moved_on).await;
-        let latency = began.elapsed();
-        let describe = |error| {
-            format!("{error:#}; asked {} {:.600}", self.path, format!("{:?}", self.parameters))
-        };
-        let body = match reply {
+        let Reply { url, asked_at, moved_on, body } = reply;
+        let body = match body {
             Ok(body) => body,
-            Err(error) => return (latency, Verdict::Failed(describe(error))),
+            Err(error) => return Verdict::Failed(self.describe(&error)),
         };
-        let (error, answer) = match self.format.parse(&body) {
-            Err(error) => (error, None),
-            Ok(answer) => match self.expected.check(&answer) {
-                Ok(()) => return (latency, Verdict::Right { moved_on }),
-                Err(error) => (error, Some(answer)),
-            },
+        let (error, details) = match self.format.parse(&body) {
+            Err(error) => (error, format!("  the reply: {:.2000}", String::from_utf8_lossy(&body))),
+            Ok(mut answer) => {
+                let expected = expect(&mut answer);
+                match expected.borrow().check(&answer) {
+                    Ok(()) => return Verdict::Right { moved_on },
+                    Err(error) => (error, expected.borrow().beside(&answer)),
+                }
+            }
         };
         if WRONG_ANSWERS.fetch_add(1, Relaxed) < MOST_WRONG_ANSWERS_SHOWN {
-            let details = answer.map_or_else(
-                || format!("  the reply: {:.2000}", String::from_utf8_lossy(&body)),
-                |answer| self.expected.beside(&answer),
-            );
             eprintln!(
                 "WRONG ANSWER at {asked_at}: {error:#}\n  asked {url}{} {:?}\n{details}",
                 self.path, self.parameters
             );
         }
-        (latency, Verdict::Wrong(describe(error)))
+        Verdict::Wrong(self.describe(&error))
     }
 
     /// Moves on from an address that is dead or paused, as a load balancer does. Returns the last one that it tried.
@@ -236,7 +253,7 @@ impl Question {
         loop {
             let member = pool.next();
             tries_left -= 1;
-            let (error, is_gone) = match member.unless_silent(self.fetch(pool, &member.url)).await {
+            let (error, is_gone) = match member.unless_silent(self.get(pool, &member.url)).await {
                 Some(Ok((status, body))) => return (&member.url, self.accept(status, body)),
                 None => {
                     *moved_on = true;
@@ -254,13 +271,13 @@ impl Question {
         }
     }
 
-    async fn fetch(&self, pool: &Pool, url: &str) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
+    async fn get(&self, pool: &Pool, url: &str) -> reqwest::Result<(StatusCode, bytes::Bytes)> {
         let request = pool.client.get(format!("{url}{}", self.path)).query(&self.parameters);
         let mut request = request.header("accept", self.format.media_type());
         if !self.allows_result_cache {
             request = request.header("cache-control", "no-store");
         }
-        let reply = request.timeout(QUERY_TIMEOUT).send().await?;
+        let reply = request.timeout(self.timeout).send().await?;
         Ok((reply.status(), reply.bytes().await?))
     }
 

@@ -14,10 +14,10 @@ use crate::target::Product;
 use crate::wire::encode_spans;
 
 /// No span starts or ends this long after its trace's root starts.
-const LONGEST_TRACE_NS: i64 = 30 * SECOND_NS;
+pub(super) const LONGEST_TRACE_NS: i64 = 30 * SECOND_NS;
 /// A search covers about this many spans, so that its answer can be recomputed in a moment.
 const SEARCHED_SPANS: f64 = 10e6;
-const SLOW_MS: i64 = 500;
+pub(super) const SLOW_MS: i64 = 500;
 const SEARCH_LIMIT: usize = 100;
 const MOST_COUNTING_QUERIES: i64 = 16;
 
@@ -41,7 +41,7 @@ fn fold_traces<T: Send>(
 }
 
 /// The wanted spans of each service that has any, in the traces whose roots start in a window.
-fn spans_by_service<F: Fn(&Span) -> bool + Sync>(
+pub(super) fn spans_by_service<F: Fn(&Span) -> bool + Sync>(
     scope: &Scope,
     window_ns: Range<i64>,
     is_wanted: F,

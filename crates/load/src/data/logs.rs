@@ -15,15 +15,16 @@ const STATEMENTS_PER_SERVICE: u64 = 40;
 const LINES_PER_REQUEST: u64 = 2;
 
 #[derive(Clone, Copy)]
-enum Format {
+pub enum LineFormat {
     Logfmt,
     Json,
     Access,
     Java,
     Klog,
 }
-use Format::{Access, Java, Json, Klog, Logfmt};
-const FORMATS: [Format; 10] = [Json, Logfmt, Access, Java, Json, Logfmt, Klog, Json, Logfmt, Java];
+use LineFormat::{Access, Java, Json, Klog, Logfmt};
+const FORMATS: [LineFormat; 10] =
+    [Json, Logfmt, Access, Java, Json, Logfmt, Klog, Json, Logfmt, Java];
 
 /// One log line. It is reused as a buffer.
 #[derive(Clone, Debug, Default)]
@@ -59,6 +60,10 @@ impl World {
         &self.slots[slot].lines
     }
 
+    pub fn line_format(&self, service: usize) -> LineFormat {
+        FORMATS[service % FORMATS.len()]
+    }
+
     /// A pod's stream labels, sorted by name.
     pub fn stream_labels<'a>(&'a self, pod: &'a Pod) -> [(&'static str, &'a str); 6] {
         let service = &self.services[pod.service];
@@ -82,11 +87,12 @@ impl World {
         line.unique_word = None;
         line.level = match random.below(1000) {
             0..20 => "error",
+            500.. if self.is_failing(slot, line.time_ns) => "error",
             20..70 => "warn",
             _ if statement.at(1).chance(0.15) => "debug",
             _ => "info",
         };
-        let format = FORMATS[self.slots[slot].service % FORMATS.len()];
+        let format = self.line_format(self.slots[slot].service);
         line.trace_id =
             (matches!(format, Json | Logfmt | Java) && request.chance(0.5)).then(|| {
                 let first_ns = cadence.time_ns(number - number % LINES_PER_REQUEST);

@@ -14,7 +14,7 @@ mod words;
 mod world;
 
 pub use cadence::Cadence;
-pub use logs::Line;
+pub use logs::{Line, LineFormat};
 pub use metrics::{BUCKET_BOUNDS, Kind, SERIES_PER_POD, Scrape, Series};
 pub use random::Random;
 pub use spans::Value;

@@ -5,11 +5,28 @@
 pub struct Random(u64);
 
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+const KEY_FACTOR: u64 = 0xd6e8_feb8_6659_fd93;
+const MIX_FACTORS: [u64; 2] = [0xbf58_476d_1ce4_e5b9, 0x94d0_49bb_1331_11eb];
 
 fn mix(mut bits: u64) -> u64 {
-    bits = (bits ^ (bits >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    bits = (bits ^ (bits >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    bits = (bits ^ (bits >> 30)).wrapping_mul(MIX_FACTORS[0]);
+    bits = (bits ^ (bits >> 27)).wrapping_mul(MIX_FACTORS[1]);
     bits ^ (bits >> 31)
+}
+
+fn unmix(mut bits: u64) -> u64 {
+    let unshift = |bits: u64, by: u32| bits ^ (bits >> by) ^ (bits >> (2 * by));
+    bits = unshift(bits, 31).wrapping_mul(const { inverse(MIX_FACTORS[1]) });
+    unshift(unshift(bits, 27).wrapping_mul(const { inverse(MIX_FACTORS[0]) }), 30)
+}
+
+/// Of an odd number, modulo 2^64, by Newton's method.
+const fn inverse(odd: u64) -> u64 {
+    let mut guess = odd;
+    while odd.wrapping_mul(guess) != 1 {
+        guess = guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess)));
+    }
+    guess
 }
 
 impl Random {
@@ -19,7 +36,22 @@ impl Random {
 
     #[must_use]
     pub fn at(self, key: u64) -> Self {
-        Self(mix(self.0 ^ key.wrapping_add(1).wrapping_mul(0xd6e8_feb8_6659_fd93)))
+        Self(mix(self.0 ^ key.wrapping_add(1).wrapping_mul(KEY_FACTOR)))
+    }
+
+    /// The sequence whose first number is this.
+    pub(super) fn before_bits(bits: u64) -> Self {
+        Self(unmix(bits).wrapping_sub(GOLDEN_RATIO))
+    }
+
+    /// The sequence that gives this one at `key`.
+    pub(super) fn before_at(self, key: u64) -> Self {
+        Self(unmix(self.0) ^ key.wrapping_add(1).wrapping_mul(KEY_FACTOR))
+    }
+
+    /// The key at which this sequence gives another.
+    pub(super) fn key_of(self, derived: Self) -> u64 {
+        (unmix(derived.0) ^ self.0).wrapping_mul(const { inverse(KEY_FACTOR) }).wrapping_sub(1)
     }
 
     pub fn bits(&mut self) -> u64 {

@@ -65,6 +65,16 @@ impl World {
         u128::from(random.bits()) << 64 | u128::from(random.bits())
     }
 
+    /// The lane and number of the trace with an id.
+    pub fn place_of_trace(&self, id: u128) -> Option<(usize, u64)> {
+        let of_number = Random::before_bits((id >> 64) as u64).before_at(1);
+        let places =
+            (0..self.lanes.len()).map(|lane| (lane, self.traces(lane).random.key_of(of_number)));
+        places
+            .into_iter()
+            .find(|&(lane, number)| number < 1 << 40 && self.trace_id(lane, number) == id)
+    }
+
     /// Appends a trace's spans, parents before children.
     pub fn trace(&self, lane: usize, number: u64, spans: &mut Vec<Span>) {
         let cadence = self.traces(lane);
@@ -100,8 +110,7 @@ impl Walk<'_> {
 
     fn choose_slot(&mut self, service: usize, time_ns: i64) -> usize {
         let slots = &self.world.services[service].slots;
-        let running =
-            slots.partition_point(|&slot| self.world.slots[slot].life_ns.contains(&time_ns));
+        let running = slots.partition_point(|&slot| self.world.is_running(slot, time_ns));
         self.connections.at(service as u64).at(self.random.below(2)).pick(&slots[..running])
     }
 

@@ -1,6 +1,9 @@
 //! The company's services and pods, and how busy each one is.
 
+use std::cmp::Reverse;
 use std::ops::Range;
+
+use itertools::Itertools;
 
 use super::words::{METHODS, NOUNS, REGIONS, ROLES, address};
 use super::{Cadence, Random, SECOND_NS, SERIES_PER_POD, Signal, put};
@@ -9,6 +12,10 @@ pub(super) const ROUTES_PER_SERVICE: usize = 6;
 const PODS_PER_SERVICE: usize = 15;
 const PODS_PER_NODE: usize = 30;
 const PODS_PER_CLUSTER: usize = 2250;
+const FAILING_SERVICES: usize = 3;
+const FAILING_SERVICE_SERIES: usize = 100_000;
+/// How much more than its usual pods a failing service's added ones log.
+const STORM_FACTOR: f64 = 8.0;
 const TRACES_PER_LANE_PER_SECOND: f64 = 40.0;
 
 /// Everything that the data depends on.
@@ -90,7 +97,8 @@ pub struct Service {
     /// Method and path template.
     pub(super) routes: [(&'static str, String); ROUTES_PER_SERVICE],
     pub(super) own_metrics: Vec<String>,
-    pub(super) lanes: Vec<usize>,
+    /// The usual lanes whose traces start in it.
+    pub lanes: Vec<usize>,
     pub(super) random: Random,
     lifetime_ns: i64,
 }
@@ -161,6 +169,8 @@ pub struct World {
     pub spec: Spec,
     /// The busiest come first.
     pub services: Vec<Service>,
+    /// The few large services that an incident is about.
+    pub failing: Vec<usize>,
     pub(super) slots: Vec<Slot>,
     pub(super) lanes: Vec<Lane>,
     usual_lanes: usize,
@@ -177,8 +187,15 @@ impl World {
         let usual_lanes = ((spec.spans_per_second / 10.0 / TRACES_PER_LANE_PER_SECOND) as usize)
             .max(service_count / 8)
             .max(4);
-        let mut world =
-            Self { spec, services, slots: Vec::new(), lanes: Vec::new(), usual_lanes, random };
+        let mut world = Self {
+            spec,
+            services,
+            failing: Vec::new(),
+            slots: Vec::new(),
+            lanes: Vec::new(),
+            usual_lanes,
+            random,
+        };
         world.add_slots();
         world.add_lanes();
         world
@@ -195,9 +212,22 @@ impl World {
             self.random.at(3).at(service_of(slot) as u64).spread(1.0)
                 * self.random.at(4).at((slot % usual) as u64).spread(0.3)
         };
-        let total: f64 = (0..usual).map(chattiness).sum();
+        let pods = (0..usual).map(service_of).counts();
+        let large =
+            pods.values().filter(|&pods| pods * SERIES_PER_POD > FAILING_SERVICE_SERIES).count();
+        let largest = (0..service_count).sorted_by_key(|service| Reverse(pods[service]));
+        let drawn = largest
+            .take(large.max(FAILING_SERVICES))
+            .sorted_by_key(|&service| self.random.at(13).at(service as u64).bits());
+        self.failing = drawn.take(FAILING_SERVICES).collect();
+        let storms = |slot: usize| slot >= usual && self.failing.contains(&service_of(slot));
+        let loudness =
+            |slot: usize| chattiness(slot) * if storms(slot) { STORM_FACTOR } else { 1.0 };
+        // Each block of added pods logs as much in all as the usual ones.
+        let totals = [0, usual].map(|first| (first..first + usual).map(loudness).sum::<f64>());
         let slots = self.spec.lives_ns(usual).enumerate().map(|(slot, life_ns)| {
-            let rate = self.spec.lines_per_second * chattiness(slot) / total;
+            let rate =
+                self.spec.lines_per_second * loudness(slot) / totals[usize::from(slot >= usual)];
             let lines = Cadence::new(
                 life_ns.clone(),
                 rate,
@@ -258,6 +288,30 @@ impl World {
         self.usual_lanes
     }
 
+    /// From the start of the surge until it calms.
+    pub fn is_incident(&self, time_ns: i64) -> bool {
+        self.spec.surge.as_ref().is_some_and(|Surge { ramp_ns, fall_ns, .. }| {
+            ramp_ns.start <= time_ns
+                && fall_ns.as_ref().is_none_or(|fall_ns| time_ns < fall_ns.start)
+        })
+    }
+
+    pub(super) fn is_failing(&self, slot: usize, time_ns: i64) -> bool {
+        self.is_incident(time_ns) && self.failing.contains(&self.slots[slot].service)
+    }
+
+    pub fn is_running(&self, slot: usize, time_ns: i64) -> bool {
+        self.slots[slot].life_ns.contains(&time_ns)
+    }
+
+    pub fn cluster_count(&self) -> u64 {
+        (self.spec.pods / PODS_PER_CLUSTER).clamp(3, 40) as u64
+    }
+
+    pub fn cluster_of(&self, slot: usize) -> u64 {
+        self.random.at(10).at(slot as u64).below(self.cluster_count())
+    }
+
     pub fn service_of(&self, slot: usize) -> &Service {
         &self.services[self.slots[slot].service]
     }
@@ -290,8 +344,7 @@ impl World {
         pod.name.extend((0..5).map(|_| char::from(random.pick(NAME_LETTERS))));
         put!(&mut pod.instance, "{}:8080", address(10 << 24 | random.below(1 << 24)));
 
-        let clusters = (self.spec.pods / PODS_PER_CLUSTER).clamp(3, 40) as u64;
-        let cluster = self.random.at(10).at(slot as u64).below(clusters);
+        let (clusters, cluster) = (self.cluster_count(), self.cluster_of(slot));
         pod.region = REGIONS[cluster as usize % REGIONS.len()];
         put!(&mut pod.cluster, "prod-{}-{cluster:02}", pod.region);
         let node = random.below((self.spec.pods / PODS_PER_NODE) as u64 / clusters + 1);

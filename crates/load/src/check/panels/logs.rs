@@ -1,0 +1,143 @@
+//! Panels and searches in LogQL.
+
+use std::ops::Range;
+
+use itertools::Itertools;
+
+use super::{Focus, Panel, STEP_NS};
+use crate::check::answer::{Answer, Expected, Format, point};
+use crate::check::logs::{PAGE_LINES, SEARCH_PHRASE, entry, line_count, page, selector};
+use crate::check::{Question, Scope, left_open};
+use crate::data::{Line, LineFormat, MILLISECOND_NS, Pod};
+
+fn service_selector(focus: &Focus) -> String {
+    selector(&focus.scope, &(focus.service..focus.service + 1))
+}
+
+/// Calls `take` with each line of some slots in a window.
+fn each_line(scope: &Scope, slots: &[usize], window_ns: Range<i64>, mut take: impl FnMut(&Line)) {
+    let (window_ns, mut line) = (scope.sent(window_ns), Line::default());
+    for &slot in slots {
+        for number in scope.world.lines(slot).within(&window_ns) {
+            scope.world.line(slot, number, &mut line);
+            take(&line);
+        }
+    }
+}
+
+/// A page must hold every acknowledged line that is newer than its last, and only lines that were sent.
+fn expect_page(
+    scope: &Scope,
+    slots: &[usize],
+    window_ns: Range<i64>,
+    phrase: &str,
+    answer: &Answer,
+) -> Expected {
+    let times_ns = answer.names().filter_map(|name| name.split(' ').next()?.parse::<i64>().ok());
+    let oldest_ns = times_ns.min().filter(|_| answer.len() == PAGE_LINES);
+    let (mut required, mut optional) = (Vec::new(), Vec::new());
+    let from_ns = oldest_ns.unwrap_or(i64::MIN).max(window_ns.start);
+    each_line(scope, slots, from_ns..window_ns.end, |line| {
+        if line.text.contains(phrase) {
+            let is_due = line.time_ns <= scope.window_ns.end && Some(line.time_ns) != oldest_ns;
+            if is_due { &mut required } else { &mut optional }.push(entry(line));
+        }
+    });
+    Expected { optional: optional.into_iter().collect(), ..required.into_iter().collect() }
+}
+
+fn newest_with(mut focus: Focus, phrase: Option<&'static str>, one_in: u64) -> Panel {
+    let (window_ns, selector) = (focus.window_ns(), service_selector(&focus));
+    let Focus { scope, service, .. } = focus;
+    let question = page(&scope, selector, phrase, &window_ns, Expected::default());
+    let records = PAGE_LINES as u64 * one_in + scope.world.services[service].slots.len() as u64;
+    Panel::new(question, records * LINE_COST, move |answer| {
+        let slots = &scope.world.services[service].slots;
+        expect_page(&scope, slots, window_ns, phrase.unwrap_or_default(), answer)
+    })
+}
+
+/// Making a line takes as long as so many samples.
+const LINE_COST: u64 = 20;
+
+pub fn newest(focus: Focus) -> Panel {
+    newest_with(focus, None, 1)
+}
+
+pub fn filtered(focus: Focus) -> Panel {
+    newest_with(focus, Some(SEARCH_PHRASE), 200)
+}
+
+/// Names no service.
+pub fn of_pod(mut focus: Focus) -> Panel {
+    let (slot, window_ns, mut pod) = (focus.some_slot(), focus.window_ns(), Pod::default());
+    let scope = focus.scope;
+    scope.world.pod(slot, scope.window_ns.end, &mut pod);
+    let selector = format!("{{pod=\"{}\"}}", pod.name);
+    let question = page(&scope, selector, None, &window_ns, Expected::default());
+    let lived_ns = window_ns.start.max(pod.life_ns.start)..window_ns.end.min(pod.life_ns.end);
+    Panel::new(question, 2000, move |answer| expect_page(&scope, &[slot], lived_ns, "", answer))
+}
+
+/// Looks for an id that one line has, and names no service.
+pub fn id_in_namespace(mut focus: Focus) -> Panel {
+    let (window_ns, mut line) = (focus.window_ns(), Line::default());
+    let mut draw = || {
+        let slot = focus.some_slot();
+        let Scope { world, random, window_ns: known_ns, .. } = &mut focus.scope;
+        let numbers = world.lines(slot).within(&(window_ns.start..known_ns.end));
+        let number = numbers.start + random.below(numbers.end.checked_sub(numbers.start)?);
+        world.line(slot, number, &mut line);
+        let word = line.unique_word.clone().filter(|_| numbers.contains(&number))?;
+        Some((line.text[word].to_owned(), Some(entry(&line))))
+    };
+    let (id, found) = (0..20).find_map(|_| draw()).unwrap_or(("0123456789abcdef".to_owned(), None));
+    let namespace = &focus.scope.world.services[focus.service].namespace;
+    let selector = format!("{{namespace=\"{namespace}\"}}");
+    page(&focus.scope, selector, Some(&id), &window_ns, found.into_iter().collect()).into()
+}
+
+/// Counts the lines of each step that `group` has a name for.
+fn counts(
+    mut focus: Focus,
+    query: String,
+    labels: &'static [&'static str],
+    group: fn(&Line) -> Option<&'static str>,
+) -> Panel {
+    let steps = focus.steps();
+    let times_ns = focus.steps_to_check(&steps);
+    let Focus { scope, service, .. } = focus;
+    let parameters = [("query", query)].into_iter().chain(steps.parameters()).collect();
+    let (path, format) = ("/loki/api/v1/query_range", Format::Points(labels));
+    let question = Question::new(path, parameters, format, Expected::default());
+    let last_step_ns = scope.window_ns.end - STEP_NS..scope.window_ns.end;
+    let records = line_count(&scope, &scope.world.services[service], &last_step_ns) * LINE_COST;
+    Panel::at_times(question, times_ns, records, move |time_ns| {
+        let (slots, mut groups) = (&scope.world.services[service].slots, Vec::new());
+        let window_ns = left_open(&(time_ns - STEP_NS..time_ns));
+        each_line(&scope, slots, window_ns, |line| groups.extend(group(line)));
+        let counted = groups.into_iter().counts().into_iter();
+        counted
+            .map(|(name, count)| (point([name], time_ns / MILLISECOND_NS), count as f64))
+            .collect()
+    })
+}
+
+/// Grafana's histogram above the lines. Products differ on a line's level, so the levels are checked as a sum.
+pub fn volume(focus: Focus) -> Panel {
+    let query =
+        format!("sum by (detected_level) (count_over_time({}[15s]))", service_selector(&focus));
+    counts(focus, query, &["none"], |_| Some(""))
+}
+
+pub fn parsed_errors(focus: Focus) -> Panel {
+    let stages = match focus.scope.world.line_format(focus.service) {
+        LineFormat::Json => r#"| json | level="error""#,
+        LineFormat::Logfmt => r#"| logfmt | level="error""#,
+        LineFormat::Java => r#"| pattern `<_> <_> <severity> <_>` | severity="ERROR""#,
+        LineFormat::Klog => r#"| regexp `^(?P<severity>[A-Z])` | severity="E""#,
+        LineFormat::Access => r#"| pattern `<_>HTTP/1.1" <status> <_>` | status>=500"#,
+    };
+    let query = format!("sum(count_over_time({} {stages} [15s]))", service_selector(&focus));
+    counts(focus, query, &["none"], |line| (line.level == "error").then_some(""))
+}
