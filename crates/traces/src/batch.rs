@@ -1,7 +1,7 @@
 //! An OTLP request, checked and shredded at the gateway.
 
 use bytes::Bytes;
-use treering_core::{Batch, Key, Refusals, Result, Signal, Tenant, Timestamp, proto::Malformed};
+use treering_core::{Batch, Key, Refusals, Result, Signal, Tenant, Timestamp};
 
 use crate::{
     otlp::shred::{Fault, Shredder, check_text, repeated},
@@ -33,8 +33,8 @@ struct Decoder<'a> {
 }
 
 impl SpanBatch {
-    /// Decodes an uncompressed OTLP `ExportTraceServiceRequest`. Only bytes that are not protobuf
-    /// fail it: bad spans are refused one by one.
+    /// Decodes an uncompressed OTLP `ExportTraceServiceRequest`. It fails only if its spans
+    /// cannot be told apart: bad ones are refused one by one.
     pub fn decode(tenant: Tenant, body: Bytes) -> Result<(Self, Refusals)> {
         let mut refusals = Refusals::default();
         let mut decoder = Decoder {
@@ -55,7 +55,6 @@ impl SpanBatch {
                     let span = span?;
                     match decoder.span(span, resource, scope) {
                         Ok(()) => {}
-                        Err((_, Fault::Protobuf)) => return Err(Malformed.into()),
                         Err((subject, fault)) => refusals.add(fault.reason(), 1, || {
                             format!("span {:?}: {subject} {}", shown_name(span), fault.describe())
                         }),

@@ -13,6 +13,7 @@ mod engine;
 mod field;
 mod filter;
 mod head;
+mod identity;
 mod index;
 mod names;
 mod otlp;

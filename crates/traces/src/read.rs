@@ -49,9 +49,9 @@ impl Reader {
         // The reply lives until the query ends.
         self.query()
             .charge(OTLP_GROWTH * all.rows.iter().map(|row| row.length as usize).sum::<usize>())?;
-        let trace_of = |row: &crate::rows::Row| (row.key, all.span(row).header.trace_id);
+        let trace_of = |row: &crate::rows::Row| all.span(row).header.trace_id;
         let each = ids.iter().map(|id| {
-            let wanted = (self.key(id), *id);
+            let wanted = *id;
             let rows = &all.rows[all.rows.partition_point(|row| trace_of(row) < wanted)..];
             assemble(&all, &rows[..rows.partition_point(|row| trace_of(row) == wanted)])
         });

@@ -1,5 +1,5 @@
-//! The canonical form of a span, resource or scope: a layout, which lists each value's place, type
-//! and key, and the values themselves. Equal content has equal bytes, however it was sent.
+//! The stored form of a span, resource or scope: a layout, which lists each value's place, type
+//! and key, and the values themselves. Protobuf's spelling is gone, but attributes keep their order.
 
 use treering_columns::cursor::put_bytes;
 

@@ -1,12 +1,11 @@
 //! Spans in row form, which is how they travel, wait for a flush, and meet in a merge.
 
-use std::cmp::Ordering;
-
 use bytes::Bytes;
 use treering_core::{Key, Timestamp};
 
 use crate::{
     TraceId,
+    identity::sort_and_drop_repeats,
     record::Record,
     value::{Type, take_sized},
     values::Interner,
@@ -159,26 +158,10 @@ impl Rows {
         self.rows.push(Row { key, shared, buffer, offset: offset as u32, length });
     }
 
-    /// Orders rows by key, trace and start. Equal only for repeats of one span.
-    pub fn compare(&self, a: &Row, b: &Row) -> Ordering {
-        a.key.cmp(&b.key).then_with(|| self.compare_spans(&self.span(a), &self.span(b)))
-    }
-
-    /// The order depends on content alone, not on catalog ids.
-    #[inline]
-    pub fn compare_spans(&self, a: &Span, b: &Span) -> Ordering {
-        let content = |span: &Span| {
-            let Shared { resource, scope, layout } = span.shared;
-            (self.catalog.layout(layout), self.catalog.origin(resource), self.catalog.origin(scope))
-        };
-        let rest = || a.values.cmp(b.values).then_with(|| content(a).cmp(&content(b)));
-        a.header.cmp(&b.header).then_with(rest)
-    }
-
+    /// Orders the rows by trace, start and content.
     pub fn sort_and_drop_repeats(&mut self) {
         let mut rows = std::mem::take(&mut self.rows);
-        rows.sort_unstable_by(|a, b| self.compare(a, b));
-        rows.dedup_by(|a, b| self.compare(a, b).is_eq());
+        sort_and_drop_repeats(&self.catalog, &mut rows, |row| self.span(row));
         self.rows = rows;
     }
 

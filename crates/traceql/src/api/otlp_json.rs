@@ -1,8 +1,9 @@
 //! Writes spans and values as protobuf's JSON, which leaves out every field that has its default.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use itertools::Itertools;
 use opentelemetry_proto::tonic::{
-    common::v1::{AnyValue, KeyValue, any_value::Value as Otlp},
+    common::v1::{AnyValue, EntityRef, KeyValue, any_value::Value as Otlp},
     trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData, span::SpanKind, status::StatusCode},
 };
 use prost::Message;
@@ -56,7 +57,12 @@ pub fn plain_json(value: &AnyValue) -> Json {
         Some(Otlp::ArrayValue(array)) => array.values.iter().map(plain_json).collect(),
         Some(Otlp::KvlistValue(map)) => {
             let plain = |pair: &KeyValue| pair.value.as_ref().map_or(Json::Null, plain_json);
-            map.values.iter().map(|pair| (&*pair.key, plain(pair))).collect()
+            // An object would keep one value of a key that stands twice.
+            if map.values.iter().map(|pair| &pair.key).all_unique() {
+                map.values.iter().map(|pair| (&*pair.key, plain(pair))).collect()
+            } else {
+                map.values.iter().map(|pair| json!({ &pair.key: plain(pair) })).collect()
+            }
         }
         _ => Json::Null,
     }
@@ -84,6 +90,15 @@ fn attributes(pairs: &[KeyValue]) -> Json {
         message([("key", pair.key.as_str().into()), ("value", value.into())])
     };
     pairs.iter().map(pair).collect()
+}
+
+fn entity(entity: &EntityRef) -> Json {
+    message([
+        ("schemaUrl", entity.schema_url.as_str().into()),
+        ("type", entity.r#type.as_str().into()),
+        ("idKeys", entity.id_keys.as_slice().into()),
+        ("descriptionKeys", entity.description_keys.as_slice().into()),
+    ])
 }
 
 fn otlp_value(datum: &Datum) -> AnyValue {
@@ -121,6 +136,7 @@ impl Dialect {
                 message([
                     ("attributes", attributes(&resource.attributes)),
                     ("droppedAttributesCount", resource.dropped_attributes_count.into()),
+                    ("entityRefs", resource.entity_refs.iter().map(entity).collect()),
                 ])
             });
             let schema = batch.schema_url.as_str().into();

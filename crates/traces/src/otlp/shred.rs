@@ -27,7 +27,6 @@ pub const MAX_SPAN_VALUES: usize = 100_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Fault {
-    /// Not protobuf, which fails the whole request.
     Protobuf,
     TraceId,
     SpanId,

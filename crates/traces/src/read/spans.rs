@@ -7,7 +7,8 @@ use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh};
 
 use super::{Hits, hits::Keys};
 use crate::{
-    Column, Field, TraceId, column::NO_VALUE, rows::Rows, source::duration_nanos, values::Interner,
+    Column, Field, TraceId, column::NO_VALUE, identity::sort_and_drop_repeats, rows::Rows,
+    source::duration_nanos, values::Interner,
 };
 
 /// A result's row, and what it takes to sort one.
@@ -174,8 +175,7 @@ fn settle_ties(
                 continue;
             }
             let mut run = run.to_vec();
-            run.sort_by(|a, b| full.compare(content(a), content(b)));
-            run.dedup_by(|a, b| full.compare(content(a), content(b)).is_eq());
+            sort_and_drop_repeats(&full.catalog, &mut run, |pick| full.span(content(pick)));
             kept.extend(run);
         }
         *rows = first..kept.len();

@@ -13,6 +13,7 @@ use super::{
     tree::TreeWriter,
 };
 use crate::{
+    identity::sort_and_drop_repeats,
     names::Names,
     rows::{Catalog, Row, Rows, Span},
     summary::{SEGMENT, Summary},
@@ -111,8 +112,7 @@ impl SectionWriter<'_> {
             }
             spans.clear();
             spans.extend(of_key.iter().map(|row| from.span(row)));
-            spans.sort_unstable_by(|a, b| from.compare_spans(a, b));
-            spans.dedup();
+            sort_and_drop_repeats(&from.catalog, &mut spans, |span| *span);
             for trace in spans.chunk_by(|a, b| a.header.trace_id == b.header.trace_id) {
                 self.write_trace(&from.catalog, of_key[0].key, trace);
             }

@@ -1,12 +1,15 @@
 //! What a request may hold, and how it may be spelled.
 
 use opentelemetry_proto::tonic::{
-    common::v1::{AnyValue, ArrayValue, any_value::Value},
-    trace::v1::Span,
+    common::v1::{AnyValue, ArrayValue, KeyValueList, any_value::Value},
+    trace::v1::{
+        Span,
+        span::{Event, Link},
+    },
 };
 use prost::{Message, encoding};
-use treering_core::{Batch, Engine, Error, Reason, Tenant};
-use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, SpanBatch, SpanEngine};
+use treering_core::{Batch, Engine, Error, Phase, Reason, Tenant};
+use treering_traces::{MAX_NESTING, MAX_SPAN_BYTES, Search, SpanBatch, SpanEngine};
 
 use crate::support::*;
 
@@ -42,6 +45,8 @@ async fn bad_spans_are_refused_one_by_one_with_their_cause() {
         (encode(Span { attributes: huge, ..good() }), Reason::TooLarge, "8 MiB"),
         (encode(nested(MAX_NESTING + 1)), Reason::TooLarge, "16 deep"),
         (with(&field(9, &[]).repeat(100_001)), Reason::TooLarge, "100000"),
+        (with(b"\x0a\x20cut"), Reason::Malformed, "protobuf"),
+        (with(&field(9, &field(2, &field(3, b"text")))), Reason::Malformed, "protobuf"),
         (with(&field(5, b"\xff")), Reason::Malformed, "UTF-8"),
         (with(&field(9, &field(1, b"\xff"))), Reason::Malformed, "UTF-8"),
         (with(&field(9, &field(2, &field(1, b"\xc3")))), Reason::Malformed, "UTF-8"),
@@ -58,7 +63,7 @@ async fn bad_spans_are_refused_one_by_one_with_their_cause() {
 
 #[test]
 fn bytes_that_are_not_protobuf_fail_the_request() {
-    for body in [b"{\"resourceSpans\":[]}".to_vec(), request_of(b"\x0a\x20cut")] {
+    for body in [b"{\"resourceSpans\":[]}".to_vec(), field(1, &field(2, b"\x12\x20cut"))] {
         assert!(matches!(
             SpanBatch::decode(Tenant::default(), body.into()),
             Err(Error::Invalid(_))
@@ -112,4 +117,45 @@ fn joined_parts_are_the_part_of_one_request_unless_they_are_damaged_or_of_two_te
     assert_eq!(join(first.clone()), Some(part("own", &spans)));
     assert_eq!(join(part("other", &spans[..5])), None);
     (0..first.len()).for_each(|length| assert_eq!(join(first.slice(..length)), None));
+}
+
+/// A span with a map and two other attributes in each place. Bit `n` of `turned` reverses place `n`.
+fn shuffled(turned: u8, value: &str) -> Single {
+    let set = |bit: u8| {
+        let ordered = |mut pairs: Vec<_>, bit: u8| {
+            pairs.rotate_left(usize::from(turned >> bit & 1));
+            pairs
+        };
+        let values = ordered(vec![text("x", "1"), text("y", value)], 5);
+        let map = pair("map", Some(Value::KvlistValue(KeyValueList { values })));
+        ordered(vec![text("service.name", "a"), text("service.name", "b"), map], bit)
+    };
+    let events = vec![Event { attributes: set(1), ..Event::default() }];
+    let links = vec![Link { attributes: set(2), ..Link::default() }];
+    let mut single =
+        Single::new("", Span { attributes: set(0), events, links, ..span(1, 1, START) });
+    single.0.resource.as_mut().unwrap().attributes = set(3);
+    single.0.scope_spans[0].scope.as_mut().unwrap().attributes = set(4);
+    single
+}
+
+#[tokio::test]
+async fn a_span_resent_with_any_attributes_in_another_order_counts_once() {
+    let local = store().await;
+    write(&local, &[shuffled(0, "2"), shuffled(0, "another value")]).await;
+    for turned in 1..64 {
+        write(&local, &[shuffled(turned, "2")]).await;
+        match turned % 9 {
+            0 | 3 | 4 => local.flush().await.unwrap(),
+            8 => local.compact(Phase::Closed).await.unwrap(),
+            _ => {}
+        }
+        assert_eq!(split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0)).len(), 2);
+        let mut count = 0;
+        for unit in reader(&local).search(Search::default()).await.unwrap() {
+            count += unit.read().await.unwrap().starts.len();
+        }
+        assert_eq!(count, 2);
+    }
+    assert_eq!(local.verify().await.unwrap(), 2);
 }

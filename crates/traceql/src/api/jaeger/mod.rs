@@ -122,7 +122,7 @@ fn has_tag(key: &str, value: &str) -> Expr {
         "otel.status_description" => Some(is_text(Intrinsic::StatusMessage, value)),
         "otel.scope.name" => Some(is_text(Intrinsic::InstrumentationName, value)),
         "otel.scope.version" => Some(is_text(Intrinsic::InstrumentationVersion, value)),
-        "event" => Some(is_text(Intrinsic::EventName, value)),
+        "event" | model::EVENT_NAME => Some(is_text(Intrinsic::EventName, value)),
         _ => None,
     };
     let readings = typed_readings(value).into_iter().chain([Literal::Text(value.into())]);

@@ -19,6 +19,10 @@ use crate::api::{plain_json, push_array};
 const SERVICE: &str = "service.name";
 /// The name that OpenTelemetry's own translator gives a resource without one.
 const NO_SERVICE: &str = "OTLPResourceNoServiceName";
+/// Holds an event's name where an attribute has taken `event`.
+pub const EVENT_NAME: &str = "otel.event.name";
+const DROPPED_ATTRIBUTES: &str = "otel.dropped_attributes_count";
+const REFERENCE_TYPE: &str = "opentracing.ref_type";
 const MAX_EXACT_IN_JAVASCRIPT: u64 = (1 << 53) - 1;
 
 /// A 64-bit trace id has 16 digits.
@@ -53,8 +57,12 @@ fn text_of<'a>(attributes: &'a [KeyValue], key: &str) -> Option<&'a str> {
 }
 
 fn process(attributes: &[KeyValue]) -> Json {
-    let tags: Json = attributes.iter().filter(|pair| pair.key != SERVICE).map(tag).collect();
-    json!({ "serviceName": text_of(attributes, SERVICE).unwrap_or(NO_SERVICE), "tags": tags })
+    let service = text_of(attributes, SERVICE);
+    // A name that is not text, or a second one, stays among the tags.
+    let shown = service.and_then(|_| attributes.iter().position(|pair| pair.key == SERVICE));
+    let others = attributes.iter().enumerate().filter(|&(position, _)| Some(position) != shown);
+    let tags: Json = others.map(|(_, pair)| tag(pair)).collect();
+    json!({ "serviceName": service.unwrap_or(NO_SERVICE), "tags": tags })
 }
 
 fn tag(pair: &KeyValue) -> Json {
@@ -79,6 +87,18 @@ fn text_tag(key: &str, text: &str) -> Option<Json> {
     (!text.is_empty()).then(|| json!({ "key": key, "type": "string", "value": text }))
 }
 
+fn count_tag(key: &str, count: u32) -> Option<Json> {
+    (count != 0).then(|| json!({ "key": key, "type": "int64", "value": count }))
+}
+
+/// Jaeger's references have no attributes, so a link's become tags of its span.
+fn link_tags((position, link): (usize, &Link)) -> impl Iterator<Item = Json> {
+    let key = move |key: &str| format!("otel.link.{position}.{key}");
+    let own = link.attributes.iter().filter(|pair| pair.key != REFERENCE_TYPE);
+    own.map(move |pair| tag(&KeyValue { key: key(&pair.key), ..pair.clone() }))
+        .chain(text_tag(&key("w3c.tracestate"), &link.trace_state))
+}
+
 fn tags(span: &Span, scope: Option<&InstrumentationScope>) -> Json {
     let status = span.status.clone().unwrap_or_default();
     let code = match status.code() {
@@ -97,14 +117,20 @@ fn tags(span: &Span, scope: Option<&InstrumentationScope>) -> Json {
         unmarked_error.then(|| json!({ "key": "error", "type": "bool", "value": true })),
         text_tag("otel.status_description", &status.message),
         text_tag("w3c.tracestate", &span.trace_state),
+        count_tag(DROPPED_ATTRIBUTES, span.dropped_attributes_count),
+        count_tag("otel.dropped_events_count", span.dropped_events_count),
+        count_tag("otel.dropped_links_count", span.dropped_links_count),
+        span.links.iter().enumerate().flat_map(link_tags),
     )
     .collect()
 }
 
 fn log(event: &Event) -> Json {
-    let unnamed = event.attributes.iter().all(|pair| pair.key != "event");
-    let name = text_tag("event", &event.name).filter(|_| unnamed);
-    let fields: Json = name.into_iter().chain(event.attributes.iter().map(tag)).collect();
+    let is_taken = event.attributes.iter().any(|pair| pair.key == "event");
+    let name = text_tag(if is_taken { EVENT_NAME } else { "event" }, &event.name)
+        .filter(|_| text_of(&event.attributes, "event") != Some(&event.name));
+    let dropped = count_tag(DROPPED_ATTRIBUTES, event.dropped_attributes_count);
+    let fields: Json = itertools::chain!(name, event.attributes.iter().map(tag), dropped).collect();
     json!({ "timestamp": event.time_unix_nano / 1_000, "fields": fields })
 }
 
@@ -117,7 +143,7 @@ fn span(span: &Span, scope: Option<&InstrumentationScope>, process_id: &str) -> 
     let has_parent = span.parent_span_id.iter().any(|&byte| byte != 0);
     let parent = has_parent.then(|| reference(true, &span.trace_id, &span.parent_span_id));
     let link = |link: &Link| {
-        let is_child = text_of(&link.attributes, "opentracing.ref_type") == Some("child_of");
+        let is_child = text_of(&link.attributes, REFERENCE_TYPE) == Some("child_of");
         reference(is_child, &link.trace_id, &link.span_id)
     };
     json!({
@@ -132,4 +158,38 @@ fn span(span: &Span, scope: Option<&InstrumentationScope>, process_id: &str) -> 
         "processID": process_id,
         "warnings": null,
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use opentelemetry_proto::tonic::common::v1::KeyValueList;
+
+    use super::*;
+
+    fn pair(key: &str, value: Otlp) -> KeyValue {
+        KeyValue {
+            key: key.into(),
+            value: Some(AnyValue { value: Some(value) }),
+            ..KeyValue::default()
+        }
+    }
+
+    #[test]
+    fn names_that_clash_lose_no_value() {
+        let text = |key, text: &str| pair(key, Otlp::StringValue(text.into()));
+        let twice = KeyValueList { values: vec![text("k", "v1"), text("k", "v2")] };
+        let event =
+            Event { name: "v3".into(), attributes: vec![text("event", "v4")], ..Event::default() };
+        let link = Link { attributes: vec![text("why", "v5")], ..Link::default() };
+        let attributes = vec![pair("map", Otlp::KvlistValue(twice))];
+        let whole = Span { attributes, events: vec![event], links: vec![link], ..Span::default() };
+        let services = [
+            process(&[text(SERVICE, "v6"), text(SERVICE, "v7")]),
+            process(&[pair(SERVICE, Otlp::IntValue(888))]),
+        ];
+        let shown = json!([span(&whole, None, "p1"), services]).to_string();
+        for value in ["v1", "v2", "v3", "v4", "v5", "v6", "v7", "888"] {
+            assert_eq!(shown.matches(value).count(), 1, "{value} in {shown}");
+        }
+    }
 }
