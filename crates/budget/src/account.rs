@@ -10,6 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
 use crate::{Budget, Class};
@@ -27,7 +28,7 @@ thread_local! {
 
 /// What decides a query's place in the order. It travels with each call to another node, so that
 /// all nodes serve the same queries first.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rank {
     /// Tenants take turns.
     pub tenant: u64,

@@ -73,6 +73,7 @@ struct State {
 struct Worker {
     thread: Thread,
     next: Mutex<Option<(Class, Runnable)>>,
+    chore: Mutex<Option<fn()>>,
 }
 
 impl Cores {
@@ -92,6 +93,14 @@ impl Budget {
     /// The CPU time that each class has used, in the order of [`Class::ALL`].
     pub fn cpu_time(&self) -> [Duration; 5] {
         self.0.cores.state.lock().used
+    }
+
+    /// Has the threads that are idle now do a chore of their own, such as freeing their pages.
+    pub fn on_each_idle_thread(&self, chore: fn()) {
+        for worker in &self.0.cores.state.lock().idle {
+            *worker.chore.lock() = Some(chore);
+            worker.thread.unpark();
+        }
     }
 
     pub(crate) fn with_queue<T>(&self, action: impl FnOnce(&mut Queue) -> T) -> T {
@@ -148,7 +157,8 @@ impl Budget {
 
     fn work(&self) {
         let _timers = self.0.transfers.enter();
-        let worker = Arc::new(Worker { thread: thread::current(), next: Mutex::default() });
+        let (next, chore) = Default::default();
+        let worker = Arc::new(Worker { thread: thread::current(), next, chore });
         let (mut ended, mut cpu_time) = (None::<(Class, Instant, Duration)>, thread_time());
         loop {
             let mut state = self.0.cores.state.lock();
@@ -168,6 +178,11 @@ impl Budget {
                 match next.take().or_else(|| worker.next.lock().take()) {
                     Some(next) => break next,
                     None => thread::park(),
+                }
+                let chore = worker.chore.lock().take();
+                if let Some(chore) = chore {
+                    chore();
+                    cpu_time = thread_time();
                 }
             };
             let (account, started) = (runnable.metadata().clone(), Instant::now());
@@ -190,7 +205,11 @@ impl Budget {
             let state = &mut *self.0.cores.state.lock();
             if let Some(for_link) = for_link {
                 // A pause of the whole process is no query's fault.
-                state.queue.shed(&for_link, reviewed.elapsed().min(2 * REVIEW_EVERY));
+                state.queue.shed(
+                    state.running,
+                    &for_link,
+                    reviewed.elapsed().min(2 * REVIEW_EVERY),
+                );
                 if self.0.memory.is_exhausted() {
                     state.queue.refuse_heavy(Refusal::Headroom);
                 }

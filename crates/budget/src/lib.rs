@@ -61,6 +61,13 @@ pub struct Config {
     pub write_threads: WriteThreads,
 }
 
+impl Default for Config {
+    fn default() -> Self {
+        let (headroom, write_threads) = Default::default();
+        Self { cores: 1, query_bytes: 1 << 30, link_bytes: 16 << 20, headroom, write_threads }
+    }
+}
+
 /// Cheap to clone. Its threads last as long as the process.
 #[derive(Clone)]
 pub struct Budget(Arc<Shared>);

@@ -168,9 +168,11 @@ impl Queue {
     }
 
     /// Counts `time` against the queries that have no seat at the cores or the link, and refuses
-    /// those whose patience is spent. `for_link` is in order.
-    pub fn shed(&mut self, for_link: &[Id], time: Duration) {
-        let for_cores = self.ready.values().flat_map(|ready| ready.iter().skip(self.seats));
+    /// those whose patience is spent. `for_link` is in order, and `running` counts each class's polls.
+    pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], time: Duration) {
+        let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
+            ready.iter().skip(self.seats.saturating_sub(running[class as usize]))
+        });
         let mut waiting: HashMap<_, _> = for_cores.map(|&(_, id)| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
         self.backlog_age =

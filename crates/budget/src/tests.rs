@@ -1,1 +1,193 @@
+use std::{
+    future::pending,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+    time::{Duration, Instant},
+};
 
+use futures::{FutureExt, future::join_all};
+use parking_lot::Mutex;
+use tokio::{sync::oneshot, task::yield_now, time::sleep};
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+
+fn budget(config: Config) -> Budget {
+    Budget::start(config, Handle::current()).unwrap()
+}
+
+fn query(budget: &Budget, used_millis: u64) -> Account {
+    budget.query(Rank { used: Duration::from_millis(used_millis), ..Rank::default() })
+}
+
+/// Computes for about so many milliseconds.
+async fn compute(polls: u64) {
+    for _ in 0..polls {
+        let started = Instant::now();
+        while started.elapsed() < Duration::from_millis(1) {}
+        yield_now().await;
+    }
+}
+
+/// Keeps a class's one thread in one poll, until the sender is dropped.
+async fn block(account: &Account) -> std::sync::mpsc::Sender<()> {
+    let ((release, released), (start, started)) = (std::sync::mpsc::channel(), oneshot::channel());
+    account.spawn(async move { (start.send(()), released.recv()) }).detach();
+    started.await.unwrap();
+    release
+}
+
+async fn eventually(condition: impl Fn() -> bool) {
+    let started = Instant::now();
+    while !condition() {
+        assert!(started.elapsed() < Duration::from_secs(30));
+        sleep(Duration::from_millis(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
+    let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
+    let release = block(&query(&budget, 0)).await;
+    let ranks = [(0, false, 60), (0, false, 10), (0, false, 0), (0, true, 0), (7, false, 90)];
+    let tasks = ranks.map(|(tenant, is_rule, used)| {
+        let rank = Rank { tenant, is_rule, used: Duration::from_millis(used), ..Rank::default() };
+        let order = order.clone();
+        budget.query(rank).spawn(async move { order.lock().push((used, is_rule)) })
+    });
+    drop(release);
+    join_all(tasks).await;
+    assert_eq!(*order.lock(), [(90, false), (0, true), (0, false), (10, false), (60, false)]);
+}
+
+#[tokio::test]
+async fn a_class_does_not_wait_for_a_lower_one_and_none_starves() {
+    let budget = budget(Config::default());
+    let accounts = [Class::Takeover, Class::Flush, Class::Compaction].map(|c| budget.background(c));
+    let [takeover, flush, compaction] = accounts;
+    let accounts = [takeover, flush, query(&budget, 0), query(&budget, 1000), compaction];
+    for blocked in 0..accounts.len() {
+        let _release = block(&accounts[blocked]).await;
+        for (_, other) in accounts.iter().enumerate().filter(|(index, _)| *index != blocked) {
+            other.spawn(compute(3)).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
+    let (write_threads, mut writes) =
+        (WriteThreads::default(), tokio::runtime::Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 2);
+    let (writes, budget) =
+        (writes.build().unwrap(), budget(Config { cores: 2, write_threads, ..Config::default() }));
+    // Asleep and not computing, so that the outcome does not depend on the machine's cores.
+    let share_of_a_thread = async || {
+        let nap = || async {
+            let mut asleep = Duration::ZERO;
+            for _ in 0..10 {
+                let started = Instant::now();
+                std::thread::sleep(Duration::from_millis(10));
+                asleep += started.elapsed();
+                yield_now().await;
+            }
+            asleep
+        };
+        let started = Instant::now();
+        let naps = join_all([(); 4].map(|()| query(&budget, 1000).spawn(nap()))).await;
+        naps.into_iter().sum::<Duration>().div_duration_f64(started.elapsed())
+    };
+    let idle = share_of_a_thread().await;
+    let (is_over, busy) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
+    for count in 1..=2 {
+        let (is_over, started) = (is_over.clone(), busy.clone());
+        writes.spawn(async move {
+            started.fetch_add(1, SeqCst);
+            while !is_over.load(SeqCst) {
+                std::thread::sleep(Duration::from_millis(1));
+            }
+        });
+        eventually(|| busy.load(SeqCst) == count).await;
+    }
+    let crowded = share_of_a_thread().await;
+    is_over.store(true, SeqCst);
+    writes.shutdown_background();
+    assert!(idle > 1.0 && crowded < 0.3, "{idle} of a thread alone, {crowded} beside writes");
+}
+
+#[tokio::test]
+async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
+    let budget = budget(Config::default());
+    let heavy: Vec<_> = (0..10).map(|_| query(&budget, 1000)).collect();
+    let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(u64::MAX)))).collect();
+    runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
+    assert_eq!(query(&budget, 0).run(compute(5)).await, Ok(()));
+    assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a burst was refused");
+    assert_eq!(join_all(runs.split_off(4)).await, [Err(Refusal::Cores); 6]);
+    assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a seated query was refused");
+}
+
+#[tokio::test]
+async fn dropping_a_query_stops_its_tasks_however_late_their_place() {
+    let (budget, token) = (budget(Config::default()), Arc::new(()));
+    let (heavy, held) = (query(&budget, 1000), token.clone());
+    let (start, started) = oneshot::channel();
+    let mut run = Box::pin(heavy.run(async {
+        _ = spawn(async move { (held, start.send(()), pending::<()>().await) }).await;
+    }));
+    assert!((&mut run).now_or_never().is_none());
+    started.await.unwrap();
+    let _release = block(&query(&budget, 1000)).await;
+    drop(run);
+    eventually(|| Arc::strong_count(&token) == 1).await;
+}
+
+#[tokio::test]
+async fn younger_large_queries_pause_and_then_give_their_memory_up() {
+    let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
+    let [old, young, small] = [(); 3].map(|()| query(&budget, 0));
+    assert_eq!((old.hold(100 * MIB), young.hold(100 * MIB)), (Ok(()), Ok(())));
+    assert_eq!((young.class(), small.class()), (Class::Heavy, Class::Cheap));
+    let mut paused = young.spawn(async {});
+    old.spawn(compute(20)).await;
+    assert!((&mut paused).now_or_never().is_none());
+
+    assert_eq!(young.hold(200 * MIB), Err(Refusal::Memory));
+    assert_eq!((young.hold(0), old.hold(200 * MIB)), (Ok(()), Ok(())));
+    assert_eq!(young.hold(0), Err(Refusal::Memory));
+    young.release(100 * MIB);
+    assert_eq!(small.hold(10 * MIB), Ok(()));
+    assert_eq!(budget.query_bytes(), 310 * MIB);
+}
+
+#[tokio::test]
+async fn as_the_process_fills_heavy_queries_are_stopped_first() {
+    let headroom = Headroom::default();
+    let budget = budget(Config { headroom: headroom.clone(), ..Config::default() });
+    headroom.set(100 * MIB);
+    assert_eq!(query(&budget, 1000).run(pending::<()>()).await, Err(Refusal::Headroom));
+    assert_eq!(query(&budget, 0).hold(MIB), Ok(()));
+    headroom.set(0);
+    assert_eq!(query(&budget, 0).hold(1), Err(Refusal::Headroom));
+}
+
+#[tokio::test]
+async fn a_heavy_query_fills_the_link_only_to_its_window_and_a_cheap_one_passes_it() {
+    let budget = budget(Config { link_bytes: 4 * MIB, ..Config::default() });
+    let started = Arc::new(AtomicUsize::new(0));
+    let get = || {
+        let started = started.clone();
+        download(MIB, async move { (started.fetch_add(1, SeqCst), pending::<()>().await) })
+    };
+    let heavy = query(&budget, 1000);
+    let mut gets: Vec<_> = (0..20).map(|_| get().map(drop).boxed().shared()).collect();
+    let all = heavy.spawn(join_all(gets.clone()));
+    eventually(|| started.load(SeqCst) == 4).await;
+    assert_eq!(query(&budget, 0).spawn(download(MIB, async { 7 })).await, 7);
+    assert_eq!(started.load(SeqCst), 4);
+
+    let joined = query(&budget, 0).spawn(gets.pop().unwrap());
+    eventually(|| started.load(SeqCst) == 5).await;
+    drop((all, joined, gets));
+    assert_eq!(heavy.spawn(download(64 * MIB, async { 8 })).await, 8);
+}

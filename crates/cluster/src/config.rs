@@ -1,9 +1,9 @@
 //! What an operator may set on a node. The protocol's own timers are in `timers.rs`.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Headroom, MemoryPool, WriteWait};
+use treering_core::Headroom;
 
 /// The kinds of work that a node takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,10 +40,6 @@ pub struct Config {
     pub memory_bytes: u64,
     /// As this runs out, compactions wait, tables flush early, and then writes are refused.
     pub headroom: Headroom,
-    /// Told how long parts wait for a core.
-    pub write_wait: WriteWait,
-    /// Other nodes' reads of unflushed records count against this.
-    pub query_memory: Arc<MemoryPool>,
     /// How many compactions this node computes at once.
     pub compactions: usize,
     /// How long a file outlives its manifest entry. Longer than any query may run.
@@ -67,8 +63,6 @@ impl Config {
             flush_interval: Duration::from_secs(120),
             memory_bytes: 2 << 30,
             headroom: Headroom::default(),
-            write_wait: WriteWait::default(),
-            query_memory: MemoryPool::new(u64::MAX),
             compactions: 2,
             delete_after: Duration::from_secs(150),
             quiet_after: Duration::from_secs(120),

@@ -119,7 +119,10 @@ impl Context {
         let chunks = std::iter::once(message::head(request)).chain(tail).collect();
         let own = self.loopback.get().filter(|_| address == self.config.address);
         let transport = own.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
-        let unreachable = |error| Error::Stale(format!("cannot reach {address}: {error}"));
+        let unreachable = |error| match error {
+            Error::Overloaded(_) => error,
+            _ => Error::Stale(format!("cannot reach {address}: {error}")),
+        };
         let call = match request {
             Request::Write(_) | Request::Await { .. } => transport.call_writer(address, chunks),
             _ => transport.call(address, chunks),

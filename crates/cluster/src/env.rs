@@ -7,7 +7,6 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use rustix::time::{ClockId, clock_gettime};
-use tokio::runtime::Handle;
 use treering_core::{Cache, Engine, Result, Timestamp};
 
 /// One engine for each signal, in the order of [`treering_core::Signal::ALL`].
@@ -67,44 +66,22 @@ impl Clock for SystemClock {
     }
 }
 
-/// Kinds of task that must not hold each other up.
+/// Kinds of task, in the order in which they get a core.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Lane {
     /// Map polls, heartbeats and the coordinator: little work, but a delay of seconds costs leases.
     Control,
-    /// The log, replay, and messages to writers.
+    /// Checking parts, the log, and messages to writers. No poll may take more than milliseconds.
     Ingest,
-    /// Checking parts, and opening databases. Both take enough CPU to hold up logs and heartbeats.
-    Tables,
-    /// Flushes, compactions and deletions.
-    Background,
-    /// Encoding unflushed records for readers.
+    /// Opening databases, and replaying their logs.
+    Takeover,
+    Flush,
+    /// Encoding unflushed records for a reader, on its query's account.
     Queries,
+    /// Compactions, and other work that can wait.
+    Compaction,
 }
 
 pub trait Spawner: Send + Sync + 'static {
     fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>);
-}
-
-/// A runtime for each [`Lane`]. Several lanes may share one.
-#[derive(Clone, Debug)]
-pub struct Runtimes {
-    pub control: Handle,
-    pub ingest: Handle,
-    pub tables: Handle,
-    pub background: Handle,
-    pub queries: Handle,
-}
-
-impl Spawner for Runtimes {
-    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
-        let runtime = match lane {
-            Lane::Control => &self.control,
-            Lane::Ingest => &self.ingest,
-            Lane::Tables => &self.tables,
-            Lane::Background => &self.background,
-            Lane::Queries => &self.queries,
-        };
-        runtime.spawn(task);
-    }
 }

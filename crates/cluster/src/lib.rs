@@ -33,7 +33,7 @@ mod watched;
 mod writer;
 
 pub use config::{Config, Roles};
-pub use env::{Clock, Engines, Env, Lane, Runtimes, Spawner, SystemClock, Transport};
+pub use env::{Clock, Engines, Env, Lane, Spawner, SystemClock, Transport};
 pub use fsck::{FsckReport, fsck};
 pub use node::Node;
 pub use protocol::bootstrap::init;

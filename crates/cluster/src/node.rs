@@ -307,9 +307,9 @@ impl Parts {
             Request::Write(heads) => written(writer.write_all(heads, tail).await),
             Request::Await { ticket } => written(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
-                let pool = &self.cx.config.query_memory;
-                let read = writer.read(target, selection, known_version, pool.guest(), false).await;
-                pool.count_until_sent(reply_with_tail(read))
+                let read =
+                    writer.read(target, selection, known_version, Query::guest(), false).await;
+                reply_with_tail(read)
             }
             Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
             Request::Hold(target) => reply(writer.keep_holding(target).await),

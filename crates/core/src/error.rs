@@ -30,6 +30,9 @@ pub enum Error {
     /// Refused for load. The client retries later: trying at once or elsewhere would add to it.
     #[error("{0}")]
     Overloaded(String),
+    /// A query's deadline has passed.
+    #[error("{0}")]
+    Timeout(String),
 }
 
 impl Error {

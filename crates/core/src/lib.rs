@@ -16,7 +16,6 @@ pub mod literal;
 #[cfg(feature = "local")]
 pub mod local;
 mod matcher;
-mod pool;
 pub mod proto;
 mod query;
 pub mod re2;
@@ -30,7 +29,6 @@ mod time;
 pub mod varint;
 pub mod wire;
 mod write;
-mod write_wait;
 
 pub use cache::{Cache, Disk, Weigh};
 pub use changes::{Changes, Revision, Survey};
@@ -40,7 +38,6 @@ pub use files::{FileWriter, Files};
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
-pub use pool::MemoryPool;
 pub use query::{Charge, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table, View};
@@ -48,4 +45,3 @@ pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp};
 pub use treering_budget::{self as budget, Headroom};
 pub use write::{Batch, Reason, Refusal, Refusals, Sink};
-pub use write_wait::WriteWait;

@@ -1,8 +1,5 @@
 //! One running query: whose it is, what it may use, and what it has used.
 
-#[cfg(test)]
-mod tests;
-
 use std::{
     collections::BTreeSet,
     sync::{
@@ -14,19 +11,9 @@ use std::{
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{
-    sync::RwLock,
-    time::{sleep, timeout},
-};
+use treering_budget::{Account, Rank, Task};
 
-use crate::{DatabaseId, Error, KeySet, MemoryPool, Result, Tenant, pool::Standing};
-
-/// How often a waiting query looks whether it must give its memory up.
-const MEMORY_CHECK: Duration = Duration::from_millis(50);
-/// How long a large or wide task waits for other queries' turns.
-const MAX_WAIT_FOR_TURN: Duration = Duration::from_secs(10);
-/// The pauses before the attempts of one turn, in which others' memory can go back.
-const TURN_PAUSES: [Duration; 3] = [Duration::ZERO, MEMORY_CHECK, Duration::from_millis(500)];
+use crate::{DatabaseId, Error, Result, Tenant};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
@@ -50,6 +37,7 @@ impl Default for QueryLimits {
 
 /// What a query pruned and read, over all nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Stats {
     pub databases: BTreeSet<DatabaseId>,
     pub files_pruned: u64,
@@ -83,25 +71,28 @@ pub struct Query {
     usage: Arc<Usage>,
 }
 
-/// The memory of a query outside its tasks, or of one attempt at a task.
+/// The memory of a query outside its tasks, or of one task, which is freed with its last handle.
 #[derive(Debug, Default)]
 struct Usage {
+    whole: Arc<Whole>,
     held_bytes: AtomicU64,
-    /// The part of `held_bytes` that the pool granted.
-    pooled_bytes: AtomicU64,
-    pool: Option<Arc<MemoryPool>>,
-    standing: Standing,
-    /// An attempt's query, which holds the replies of its other tasks meanwhile.
-    parent: Option<Arc<Usage>>,
-    /// Shared by the first attempts of a query's tasks. One that runs again has it alone.
-    tasks: RwLock<()>,
-    stats: Arc<Mutex<Stats>>,
+    /// The part of `held_bytes` that the account granted.
+    granted_bytes: AtomicU64,
+}
+
+/// What a query's tasks on one node share.
+#[derive(Debug, Default)]
+struct Whole {
+    account: Option<Account>,
+    held_bytes: AtomicU64,
+    stats: Mutex<Stats>,
 }
 
 impl Drop for Usage {
     fn drop(&mut self) {
-        if let Some(pool) = &self.pool {
-            pool.release(self.standing, *self.pooled_bytes.get_mut());
+        self.whole.held_bytes.fetch_sub(*self.held_bytes.get_mut(), Ordering::Relaxed);
+        if let Some(account) = &self.whole.account {
+            account.release(*self.granted_bytes.get_mut());
         }
     }
 }
@@ -111,68 +102,77 @@ impl Query {
         Self { tenant, limits, usage: Arc::default() }
     }
 
-    /// A query whose memory also counts against `pool`.
-    pub fn pooled(tenant: Tenant, limits: QueryLimits, pool: Arc<MemoryPool>) -> Self {
-        let mut usage = Usage::default();
-        usage.pool = Some(pool);
-        Self { tenant, limits, usage: Arc::new(usage) }
+    /// Stands for the query whose task is running, where only its account is known.
+    pub fn guest() -> Self {
+        let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
+        let account = Account::current().filter(|account| account.rank().is_some());
+        Self::new(Tenant::default(), limits).on(account)
     }
 
-    /// Runs the query's task for some keys, and runs it again in its turn if memory was short. Each
-    /// attempt gets a handle of its own, whose memory is freed when it ends.
-    pub async fn run_task<T, F>(&self, keys: &KeySet, work: impl Fn(Self) -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let is_refused = |result: &Result<T>| result.as_ref().is_err_and(MemoryPool::refused);
-        let together = self.usage.tasks.read().await;
-        let mut result = work(self.attempt(Standing::Trial)).await;
-        drop(together);
-        let Some(pool) = self.usage.pool.as_ref().filter(|_| is_refused(&result)) else {
-            return result;
-        };
-        // With its other tasks out of the way, a query is refused only for its own size or for
-        // other queries' memory, and waits for no turn of its own.
-        let _alone = self.usage.tasks.write().await;
-        // Dashboards and alerts name what they want, and wait for as long as it takes. Other tasks
-        // join that queue a few at a time, and soon outgrow their turn if they are heavy.
-        let mut wide_place = None;
-        if !keys.is_named() {
-            let Ok(place) = timeout(MAX_WAIT_FOR_TURN, pool.wide_places.acquire()).await else {
-                return result;
-            };
-            wide_place = Some(place);
-        }
-        let modest_turn = pool.modest_turns.acquire().await;
-        result = work(self.attempt(Standing::Modest)).await;
-        drop((modest_turn, wide_place));
-        if is_refused(&result)
-            && let Ok(_turn) = timeout(MAX_WAIT_FOR_TURN, pool.large_turn.acquire()).await
-        {
-            for pause in TURN_PAUSES {
-                sleep(pause).await;
-                result = work(self.attempt(Standing::Large)).await;
-                if !is_refused(&result) {
-                    break;
-                }
-            }
-        }
-        result
+    /// A query like this one that holds nothing yet, and whose work and memory go to `account`.
+    #[must_use]
+    pub fn on(&self, account: Option<Account>) -> Self {
+        self.sharing(Arc::new(Whole { account, ..Whole::default() }))
     }
 
-    fn attempt(&self, standing: Standing) -> Self {
-        let mut usage = Usage::default();
-        (usage.pool, usage.stats) = (self.usage.pool.clone(), self.usage.stats.clone());
-        (usage.standing, usage.parent) = (standing, Some(self.usage.clone()));
+    /// Another query like this one, on the same node, that has used nothing yet.
+    #[must_use]
+    pub fn renewed(&self) -> Self {
+        let rank = Rank { age: Duration::ZERO, used: Duration::ZERO, ..self.rank() };
+        self.on(self.account().map(|account| account.budget().query(rank)))
+    }
+
+    /// A handle for one of the query's tasks. What the task still holds at its end is freed.
+    #[must_use]
+    pub fn for_task(&self) -> Self {
+        self.sharing(self.usage.whole.clone())
+    }
+
+    fn sharing(&self, whole: Arc<Whole>) -> Self {
+        let usage = Usage { whole, held_bytes: 0.into(), granted_bytes: 0.into() };
         Self { tenant: self.tenant.clone(), limits: self.limits, usage: Arc::new(usage) }
     }
 
-    /// Another query like this one, in the same pool, that holds nothing yet.
-    #[must_use]
-    pub fn renewed(&self) -> Self {
-        let mut usage = Usage::default();
-        usage.pool = self.usage.pool.clone();
-        Self { usage: Arc::new(usage), ..self.clone() }
+    fn account(&self) -> Option<&Account> {
+        self.usage.whole.account.as_ref()
+    }
+
+    pub fn has_account(&self) -> bool {
+        self.account().is_some()
+    }
+
+    pub fn rank(&self) -> Rank {
+        self.account().and_then(Account::rank).unwrap_or_default()
+    }
+
+    /// Runs the whole of the query's work on this node, unless it is refused for load.
+    pub async fn run<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Result<T> {
+        match self.account() {
+            Some(account) => Ok(account.run(work).await?),
+            None => Ok(work.await),
+        }
+    }
+
+    /// Starts a task on the query's account, from any thread.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = T> + Send + 'static,
+    ) -> Task<T> {
+        match self.account() {
+            Some(account) => account.spawn(work),
+            None => treering_budget::spawn(work),
+        }
+    }
+
+    /// The deadline is counted from the query's arrival at its first node.
+    pub async fn until_deadline<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let limit = self.limits.timeout;
+        tokio::time::timeout(limit.saturating_sub(self.rank().age), work).await.map_err(|_| {
+            Error::Timeout(format!("the query ran for more than {limit:?} (--query-timeout)"))
+        })
     }
 
     /// The same query, reading one of its tenant's annexes.
@@ -192,49 +192,40 @@ impl Query {
     /// Counts memory that the query is about to hold, until `release` or the query's end.
     pub fn charge(&self, bytes: usize) -> Result<()> {
         let (usage, bytes) = (&*self.usage, bytes as u64);
-        let own = usage.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
-        let beside = usage.parent.as_ref().map_or(0, |all| all.held_bytes.load(Ordering::Relaxed));
-        if own.saturating_add(beside) > self.limits.memory_bytes {
+        usage.held_bytes.fetch_add(bytes, Ordering::Relaxed);
+        let held = usage.whole.held_bytes.fetch_add(bytes, Ordering::Relaxed).saturating_add(bytes);
+        if held > self.limits.memory_bytes {
             return Err(Error::Limit(format!(
                 "the query needs more than {} MiB on one node (--query-memory): \
                  narrow its selector or time range",
                 self.limits.memory_bytes >> 20
             )));
         }
-        let Some(pool) = &usage.pool else { return Ok(()) };
-        pool.grant(usage.standing, bytes, own)?;
-        usage.pooled_bytes.fetch_add(bytes, Ordering::Relaxed);
+        if let Some(account) = self.account() {
+            account.hold(bytes)?;
+            usage.granted_bytes.fetch_add(bytes, Ordering::Relaxed);
+        }
         Ok(())
     }
 
-    /// Runs `work` until memory is short. Work holds more than it counts, and may go long without
-    /// counting anything, so this looks before each of its turns and while it waits.
-    pub async fn while_there_is_room<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
-        let (mut work, mut checks) = (std::pin::pin!(work), tokio::time::interval(MEMORY_CHECK));
-        checks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
-        let turn = |context: &mut std::task::Context<'_>| {
-            while checks.poll_tick(context).is_ready() {}
-            self.charge(0)?;
-            work.as_mut().poll(context)
-        };
-        std::future::poll_fn(turn).await
-    }
-
     pub fn release(&self, bytes: usize) {
-        self.usage.held_bytes.fetch_sub(bytes as u64, Ordering::Relaxed);
-        if let Some(pool) = &self.usage.pool {
-            let less = |pooled: u64| pooled.saturating_sub(bytes as u64);
-            let pooled = self.usage.pooled_bytes.update(Ordering::Relaxed, Ordering::Relaxed, less);
-            pool.release(self.usage.standing, pooled.min(bytes as u64));
+        let (usage, bytes) = (&*self.usage, bytes as u64);
+        let take = |count: &AtomicU64| {
+            let less = |count: u64| count.saturating_sub(bytes);
+            count.update(Ordering::Relaxed, Ordering::Relaxed, less).min(bytes)
+        };
+        usage.whole.held_bytes.fetch_sub(take(&usage.held_bytes), Ordering::Relaxed);
+        if let Some(account) = self.account() {
+            account.release(take(&usage.granted_bytes));
         }
     }
 
     pub fn record(&self, change: impl FnOnce(&mut Stats)) {
-        change(&mut self.usage.stats.lock());
+        change(&mut self.usage.whole.stats.lock());
     }
 
     pub fn stats(&self) -> Stats {
-        self.usage.stats.lock().clone()
+        self.usage.whole.stats.lock().clone()
     }
 }
 

@@ -42,7 +42,7 @@ pub struct Scope {
 #[async_trait]
 pub trait Backend: Send + Sync + 'static {
     /// Splits the scope's keys into disjoint shards, runs the signal's [`Worker`] with `task` on
-    /// each, and returns every reply, in key order, or an error. A task may be run again.
+    /// each, and returns every reply, or an error. A task may be run again.
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>>;
 }
 

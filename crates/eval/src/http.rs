@@ -85,7 +85,7 @@ pub fn status(error: &Error) -> StatusCode {
     match error {
         Error::Invalid(_) => StatusCode::BAD_REQUEST,
         Error::Execution(_) | Error::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
-        Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) => {
+        Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) | Error::Timeout(_) => {
             StatusCode::SERVICE_UNAVAILABLE
         }
         Error::Corrupt(_) | Error::Newer(_) => StatusCode::INTERNAL_SERVER_ERROR,

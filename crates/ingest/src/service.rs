@@ -6,9 +6,7 @@ use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
 use tokio::{runtime::Handle, time::Instant};
-use treering_core::{
-    Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp, WriteWait,
-};
+use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 
 use crate::{
     admission::{Admission, Permit},
@@ -34,8 +32,6 @@ pub struct Config {
     /// For all requests in flight.
     pub memory_bytes: usize,
     pub headroom: Headroom,
-    /// Told how long requests wait to be decoded.
-    pub write_wait: WriteWait,
     /// For each tenant and signal, on this node.
     pub tenant_records_per_sec: u64,
     /// Whether OTLP metric names gain their unit and `_total`.
@@ -106,13 +102,9 @@ impl Ingest {
         body: Bytes,
         mut permit: Permit,
     ) -> Result<Stored> {
-        let queued = Instant::now();
         permit.take_turn(|permit| self.sink.check_room(permit.tenant(), permit.signal())).await?;
         let ingest = self.clone();
-        let store = async move {
-            ingest.config.write_wait.report(queued.elapsed());
-            ingest.store(format, &encodings, body, permit).await
-        };
+        let store = async move { ingest.store(format, &encodings, body, permit).await };
         self.config.runtime.spawn(store).await?
     }
 

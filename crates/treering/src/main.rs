@@ -5,6 +5,7 @@ mod bucket;
 mod client;
 mod dev;
 mod history;
+mod query;
 mod serve;
 mod signals;
 

@@ -150,8 +150,8 @@ impl Coordinator {
                 tracing::info!("elected coordinator");
                 cx.count(|counters| counters.elections_won += 1);
                 cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
-                cx.spawn_until(&in_office, Lane::Background, janitor::keep_tidying(cx.clone()));
-                cx.spawn_until(&in_office, Lane::Background, spare::keep_a_spare(cx.clone()));
+                cx.spawn_until(&in_office, Lane::Compaction, janitor::keep_tidying(cx.clone()));
+                cx.spawn_until(&in_office, Lane::Compaction, spare::keep_a_spare(cx.clone()));
             }
             cx.sleep_until(sent_at + MAP_WRITE_EVERY).await;
         }

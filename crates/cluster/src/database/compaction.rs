@@ -58,7 +58,7 @@ impl Compactor {
         let task = async move {
             engine.compact(&work.job, &files.passing(), &files.writer(work.stem)).await
         };
-        self.cx.run(Lane::Background, task).await
+        self.cx.run(Lane::Compaction, task).await
     }
 
     /// Prefers a node that takes no writes, then this one, then any other with room.

@@ -38,8 +38,6 @@ use crate::{
 
 /// Writes are refused once a table's flushes are this many behind, which bounds a replay.
 const MAX_FLUSHES_BEHIND: f64 = 3.0;
-/// A flush that is still running halfway to the next needs the cores more than queries do.
-const FLUSHES_BEHIND_WHEN_LATE: f64 = 1.5;
 
 pub(crate) struct Database {
     cx: Arc<Context>,
@@ -164,15 +162,15 @@ impl Database {
         }
 
         database.start_log();
-        database.spawn(Lane::Background, database.clone().keep_sweeping());
+        database.spawn(Lane::Flush, database.clone().keep_sweeping());
         for signal in Signal::ALL {
             if database.state.read(|state| state.tables[signal as usize].is_damaged) {
-                database.spawn(Lane::Background, database.clone().await_repair(signal));
+                database.spawn(Lane::Flush, database.clone().await_repair(signal));
                 continue;
             }
-            database.spawn(Lane::Background, database.clone().keep_flushing(signal));
-            database.spawn(Lane::Background, database.clone().keep_tidying(signal));
-            database.spawn(Lane::Background, database.clone().keep_compacting(signal));
+            database.spawn(Lane::Flush, database.clone().keep_flushing(signal));
+            database.spawn(Lane::Flush, database.clone().keep_tidying(signal));
+            database.spawn(Lane::Flush, database.clone().keep_compacting(signal));
         }
         Ok(database)
     }
@@ -188,9 +186,6 @@ impl Database {
         let index = signal as usize;
         let unflushed = self.state.read(|state| state.tables[index].unflushed_bytes());
         let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
-        if flushes_behind > FLUSHES_BEHIND_WHEN_LATE {
-            self.cx.config.write_wait.report(Duration::MAX);
-        }
         if flushes_behind >= MAX_FLUSHES_BEHIND + modesty {
             self.cx.count(|counters| counters.overload_refusals += 1);
             return Err(Error::Unavailable(format!(

@@ -68,7 +68,7 @@ pub(super) async fn fill(
     let mut turn_began = loaded_at;
     let prepare = |section| {
         let table = table.clone();
-        cx.run(Lane::Tables, async move { prepare(table, section) })
+        cx.run(Lane::Takeover, async move { prepare(table, section) })
     };
     let sections = stream::poll_fn(|waker| sections.poll_recv(waker));
     let mut sections = sections.map(prepare).buffered(SECTIONS_AHEAD);
@@ -184,7 +184,7 @@ impl Reader {
             let (path, size) = (layout::slot(id, token, slot), listed.sizes.get(&slot).copied());
             let wanted = replay_from.map(|from| Position { token, slot } >= from);
             let (bucket, fetcher, is_stored) = (cx.data.clone(), fetcher.clone(), is_stored(&slot));
-            cx.run(Lane::Tables, async move {
+            cx.run(Lane::Takeover, async move {
                 match is_stored {
                     true => fetcher.fetch(&path, size, wanted).await,
                     false => seal(&bucket, &path, wanted).await,

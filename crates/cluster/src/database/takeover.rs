@@ -57,7 +57,7 @@ impl Prepared {
             let (feed, sections) = mpsc::unbounded_channel();
             let table =
                 (load_table(cx.clone(), id, signal, entry.files.clone()), is_loading.clone());
-            tables.push(cx.run(Lane::Tables, replay::fill(cx.clone(), table, sections)).boxed());
+            tables.push(cx.run(Lane::Takeover, replay::fill(cx.clone(), table, sections)).boxed());
             feeds.push(feed);
         }
         let reader = std::future::ready(Ok(Reader::new(cx.clone(), id, &stored.manifest, feeds)));
@@ -74,7 +74,7 @@ impl Prepared {
             let _ = reader.read_stored(&manifest.logs).await;
             Ok(reader)
         };
-        self.reader = cx.run(Lane::Tables, read).boxed();
+        self.reader = cx.run(Lane::Takeover, read).boxed();
     }
 
     /// Waits for the tables, and then reads after a live owner until little is left, or until that

@@ -72,7 +72,7 @@ impl Writer {
         let outcomes = Vec::with_capacity(unfinished);
         let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
         let (writer, progress) = (self.clone(), pending.clone());
-        self.cx.spawn(Lane::Tables, async move {
+        self.cx.spawn(Lane::Ingest, async move {
             let mut batches = writes.ready_chunks(unfinished.max(1));
             // One poll takes each part as far as the log's queue, unless it has to wait.
             let first = futures::poll!(batches.next());

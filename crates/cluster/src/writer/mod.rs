@@ -106,7 +106,7 @@ impl Writer {
                 let tenure = old.remove(&target).unwrap_or_else(|| {
                     let tenure = Arc::new(Tenure::new(target, self.cx.stop.child_token()));
                     let run = tenure.clone().run(self.clone());
-                    self.cx.spawn_until(&tenure.stop, Lane::Tables, run);
+                    self.cx.spawn_until(&tenure.stop, Lane::Takeover, run);
                     tenure
                 });
                 if let Some(open) = tenure.database() {
@@ -142,7 +142,6 @@ impl Writer {
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {
             let waited = writer.cx.now().saturating_sub(arrived_at);
-            writer.cx.config.write_wait.report(waited);
             let refusal = match admitted {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.modesty).await;

@@ -40,8 +40,8 @@ impl Writer {
             prepared.read_ahead(&cx);
             Ok(prepared)
         };
-        standbys.insert(id, self.cx.run(Lane::Tables, prepare).boxed());
-        self.cx.spawn(Lane::Tables, async move {
+        standbys.insert(id, self.cx.run(Lane::Takeover, prepare).boxed());
+        self.cx.spawn(Lane::Takeover, async move {
             tokio::time::sleep(KEEP_FOR).await;
             // Freed after the lock is released.
             let _unused = writer.standbys.0.lock().remove(&id);

@@ -123,7 +123,6 @@ impl Gateway {
             max_request_bytes: MAX_REQUEST_BYTES,
             memory_bytes: 1 << 30,
             headroom: Default::default(),
-            write_wait: Default::default(),
             tenant_records_per_sec: u64::MAX,
             otlp_suffixes: true,
             otlp_promoted: vec!["a".into()],

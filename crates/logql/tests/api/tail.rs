@@ -14,7 +14,10 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, future::join_all};
 use serde_json::{Value, json};
 use tokio_tungstenite::{connect_async, tungstenite};
-use treering_core::{Backend, MemoryPool, Query, Result, Scope, Timestamp};
+use treering_core::{
+    Backend, Query, Result, Scope, Timestamp,
+    budget::{self, Budget},
+};
 use treering_eval::http::now;
 
 use crate::support::{Layout, Line, SECOND, Store, encoded, items};
@@ -149,9 +152,12 @@ async fn a_line_is_sent_once_even_if_its_template_reads_the_clock() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_tail_waits_for_room_in_its_nodes_memory_for_queries() {
     let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, now().0, "line", "")]).await;
-    let pool = MemoryPool::new(1 << 20);
-    let full = pool.count_until_sent(vec![0; 2 << 20].into());
-    let query = Extension(Query::pooled(store.tenant.clone(), store.limits, pool));
+    let config = budget::Config { query_bytes: 1 << 20, ..Default::default() };
+    let budget = Budget::start(config, tokio::runtime::Handle::current()).unwrap();
+    let full = budget.hold_until_sent(vec![0; 2 << 20].into());
+    let query = Extension(
+        Query::new(store.tenant.clone(), store.limits).on(Some(budget.query(Default::default()))),
+    );
     let router = treering_logql::router(Arc::new(store.local)).layer(query);
     let mut socket = open(router, &[("query", "{app=`a`}")]).await;
     let early = tokio::time::timeout(std::time::Duration::from_secs(1), socket.next()).await;

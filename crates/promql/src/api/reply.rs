@@ -94,6 +94,7 @@ impl IntoResponse for Failure {
                     Error::Invalid(_) => "bad_data",
                     Error::Execution(_) | Error::Limit(_) => "execution",
                     Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) => "unavailable",
+                    Error::Timeout(_) => "timeout",
                     Error::Corrupt(_) | Error::Newer(_) => "internal",
                 };
                 (status(&error), kind, error.to_string())

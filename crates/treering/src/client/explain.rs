@@ -8,7 +8,7 @@ use serde_json::json;
 use treering_core::Stats;
 
 use super::{print, question::Question, table};
-use crate::serve::STATS_HEADER;
+use crate::query::STATS_HEADER;
 
 /// S3's list price. Queries only read.
 const DOLLARS_PER_MILLION_GETS: f64 = 0.4;

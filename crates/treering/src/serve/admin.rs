@@ -11,22 +11,22 @@ use axum::{
 };
 use serde::Serialize;
 use treering_cluster::{Env, Lane, Node, Scaling};
-use treering_core::{Error, MemoryPool, Result};
+use treering_core::{Error, Result, budget::Budget};
 
 use super::telemetry::Telemetry;
 
 pub struct Admin {
     node: Node,
     env: Env,
-    pool: Arc<MemoryPool>,
+    budget: Budget,
     telemetry: Telemetry,
 }
 
 type Shared = State<Arc<Admin>>;
 
 impl Admin {
-    pub fn new(node: Node, env: Env, pool: Arc<MemoryPool>, telemetry: Telemetry) -> Arc<Self> {
-        Arc::new(Self { node, env, pool, telemetry })
+    pub fn new(node: Node, env: Env, budget: Budget, telemetry: Telemetry) -> Arc<Self> {
+        Arc::new(Self { node, env, budget, telemetry })
     }
 
     /// The routes that probes and scrapers call without credentials.
@@ -57,8 +57,8 @@ async fn ready(State(admin): Shared) -> Response {
 
 async fn metrics(State(admin): Shared) -> String {
     metrics::gauge!("treering_cache_bytes").set(admin.env.cache.used_bytes() as f64);
-    metrics::gauge!("treering_query_memory_bytes").set(admin.pool.held_bytes() as f64);
-    admin.telemetry.render(&admin.node.counters())
+    metrics::gauge!("treering_query_memory_bytes").set(admin.budget.query_bytes() as f64);
+    admin.telemetry.render(&admin.node.counters(), &admin.budget)
 }
 
 async fn status(State(admin): Shared) -> Response {
@@ -85,7 +85,7 @@ async fn fsck(State(admin): Shared) -> Response {
             () = sender.closed() => {}
         }
     };
-    spawner.spawn(Lane::Queries, Box::pin(check));
+    spawner.spawn(Lane::Compaction, Box::pin(check));
     reply(
         receiver
             .await

@@ -1,19 +1,21 @@
 //! A node's flags, and the budgets that follow from them.
 
-use std::{net::SocketAddr, num::NonZero, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZero, path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use clap::{ArgAction, ValueEnum};
 use humantime::parse_duration;
 use treering_cluster::Roles;
-use treering_core::{Headroom, MemoryPool, QueryLimits, WriteWait};
+use treering_core::{Headroom, QueryLimits};
 
 use super::{caches::DiskArgs, default_memory_bytes};
 use crate::bucket::Bucket;
 
 /// More cache than this rarely pays for itself unless it is asked for.
 const MAX_DEFAULT_CACHE_BYTES: u64 = 2 << 30;
+/// Enough in flight for a gigabyte a second from a store that takes 130 ms to answer.
+const MAX_LINK_BYTES: u64 = 128 << 20;
 /// A node runs one compaction at a time for each this much memory.
 const BYTES_PER_COMPACTION: u64 = 2 << 30;
 /// Query results get one part in this many of `--cache-size`.
@@ -159,16 +161,16 @@ pub struct Args {
 
 /// How a node's memory is shared out, in bytes. What is left is for flushes, compactions and the
 /// allocator.
-pub struct Budget {
+pub struct Shares {
     pub total: u64,
     pub headroom: Headroom,
-    pub write_wait: WriteWait,
     pub requests: u64,
     pub tables: u64,
     pub cache: u64,
     pub results: u64,
     pub queries: u64,
-    pub query_pool: Arc<MemoryPool>,
+    /// Of files on their way from the store, and again to it.
+    pub link: u64,
 }
 
 impl Args {
@@ -187,47 +189,45 @@ impl Args {
         self.cores.or(std::thread::available_parallelism().ok()).map_or(1, NonZero::get)
     }
 
-    pub fn budget(&self) -> Budget {
+    pub fn shares(&self) -> Shares {
         let total = self.memory.map_or_else(default_memory_bytes, |size| size.0);
         let caches =
             self.cache_size.map_or((total / 5).min(MAX_DEFAULT_CACHE_BYTES), |size| size.0);
         let queries = self.query_memory.map_or(0, |size| size.0).max(total / 5);
-        let headroom = Headroom::default();
-        Budget {
+        Shares {
             total,
-            query_pool: MemoryPool::within(queries, headroom.clone()),
-            headroom,
-            write_wait: WriteWait::default(),
+            headroom: Headroom::default(),
             requests: total * 15 / 100,
             tables: total * 25 / 100,
             cache: caches - caches / RESULTS_SHARE,
             results: caches / RESULTS_SHARE,
             queries,
+            link: (total / 32).min(MAX_LINK_BYTES),
         }
     }
 
     /// No flush frees a series, so enough of them would shut a writer to all samples.
     pub fn tenant_series(&self) -> usize {
-        self.tenant_series.unwrap_or((self.budget().tables / TABLE_BYTES_PER_SERIES) as usize)
+        self.tenant_series.unwrap_or((self.shares().tables / TABLE_BYTES_PER_SERIES) as usize)
     }
 
     pub fn tenant_streams(&self) -> usize {
         const MEMORY_PER_STREAM: u64 = 8 << 10;
-        self.tenant_streams.unwrap_or((self.budget().total / MEMORY_PER_STREAM) as usize)
+        self.tenant_streams.unwrap_or((self.shares().total / MEMORY_PER_STREAM) as usize)
     }
 
-    pub fn query_limits(&self, budget: &Budget) -> QueryLimits {
-        let memory_bytes = self.query_memory.map_or(budget.queries, |size| size.0);
+    pub fn query_limits(&self, shares: &Shares) -> QueryLimits {
+        let memory_bytes = self.query_memory.map_or(shares.queries, |size| size.0);
         QueryLimits { memory_bytes, timeout: self.query_timeout, ..QueryLimits::default() }
     }
 
     pub fn cluster_config(
         &self,
         bound: SocketAddr,
-        budget: &Budget,
+        shares: &Shares,
     ) -> Result<treering_cluster::Config> {
         let defaults = treering_cluster::Config::new(self.own_url(bound)?);
-        let affordable_compactions = (budget.total / BYTES_PER_COMPACTION).max(1) as usize;
+        let affordable_compactions = (shares.total / BYTES_PER_COMPACTION).max(1) as usize;
         Ok(treering_cluster::Config {
             roles: self.roles(),
             retention: self.retention,
@@ -235,12 +235,10 @@ impl Args {
             log_interval: self.log_interval,
             flush_interval: self.flush_interval,
             quiet_after: self.quiet_after,
-            memory_bytes: budget.tables,
-            headroom: budget.headroom.clone(),
-            write_wait: budget.write_wait.clone(),
-            query_memory: budget.query_pool.clone(),
+            memory_bytes: shares.tables,
+            headroom: shares.headroom.clone(),
             // So that one table can fill while the last is being flushed.
-            flush_bytes: defaults.flush_bytes.min(budget.tables / 4),
+            flush_bytes: defaults.flush_bytes.min(shares.tables / 4),
             compactions: self.cores().div_ceil(2).min(4).min(affordable_compactions),
             delete_after: self.query_timeout + DELETION_MARGIN,
             ..defaults

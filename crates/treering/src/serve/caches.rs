@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use treering_cluster::Node;
 use treering_core::Cache;
 
-use super::{args::Budget, disk_cache::DiskCache, results::Results};
+use super::{args::Shares, disk_cache::DiskCache, results::Results};
 
 tokio::task_local! {
     static MAY_REUSE_RESULTS: bool;
@@ -59,8 +59,8 @@ struct Emptying {
 }
 
 impl Caches {
-    pub fn new(budget: &Budget) -> Self {
-        Self { files: Cache::new(budget.cache), results: Arc::new(Results::new(budget.results)) }
+    pub fn new(shares: &Shares) -> Self {
+        Self { files: Cache::new(shares.cache), results: Arc::new(Results::new(shares.results)) }
     }
 
     pub fn attach_disk(&self, disk: Option<DiskCache>, node: &Node) {

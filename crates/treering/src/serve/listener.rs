@@ -1,15 +1,35 @@
 //! The node's one port: HTTP/1.1 and HTTP/2, plain or over TLS.
 
-use std::{net::SocketAddr, path::Path, time::Duration};
+use std::{net::SocketAddr, ops::Range, path::Path, pin::pin, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use axum::Router;
-use axum_server::{
-    Handle,
-    accept::NoDelayAcceptor,
-    tls_rustls::{RustlsAcceptor, RustlsConfig},
+use axum::{
+    Router,
+    http::{HeaderValue, Request, StatusCode, Version, header},
 };
-use tokio::net::TcpSocket;
+use futures::TryFutureExt;
+use hyper::service::service_fn;
+use hyper_util::{
+    rt::{TokioExecutor, TokioIo},
+    server::conn::auto,
+};
+use tokio::{
+    io::{AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpSocket},
+    time::{Instant, sleep, timeout},
+};
+use tokio_rustls::{
+    TlsAcceptor,
+    rustls::{
+        ServerConfig,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+    },
+};
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+use tower::Service;
+
+use super::socket::Socket;
 
 /// Every sender reconnects at once when another node stops.
 const BACKLOG: u32 = 4096;
@@ -17,39 +37,41 @@ const BACKLOG: u32 = 4096;
 const MAX_STREAMS: u32 = 4096;
 /// An idle connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
 const BUFFER_BYTES: usize = 72 << 10;
+/// A client is asked to reconnect after this long, or behind a balancer of connections new nodes
+/// would get no senders. It is drawn for each connection, so that they do not all leave at once.
+const MAX_AGE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
+const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
 /// Longer than a write is held, so none is cut off.
 const DRAIN_TIME: Duration = Duration::from_secs(10);
+/// While the process is out of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A client that stops reading is cut off after this, since its reply holds memory for queries.
 #[cfg(target_os = "linux")]
 const MAX_STALL: Duration = Duration::from_secs(60);
 
 pub struct Listener {
-    socket: std::net::TcpListener,
-    tls: Option<RustlsConfig>,
+    socket: TcpListener,
+    tls: Option<TlsAcceptor>,
+    max_age: Range<Duration>,
 }
 
 impl Listener {
     /// `tls` is a certificate chain and its key.
-    pub async fn bind(address: SocketAddr, tls: Option<(&Path, &Path)>) -> Result<Self> {
-        let tls = match tls {
-            Some((cert, key)) => {
-                Some(RustlsConfig::from_pem_file(cert, key).await.with_context(|| {
-                    format!(
-                        "cannot load {} and {} as a PEM certificate and its key",
-                        cert.display(),
-                        key.display()
-                    )
-                })?)
-            }
-            None => None,
-        };
+    pub fn bind(address: SocketAddr, tls: Option<(&Path, &Path)>) -> Result<Self> {
+        let tls = tls.map(|(cert, key)| {
+            load_tls(cert, key).with_context(|| {
+                let (cert, key) = (cert.display(), key.display());
+                format!("cannot load {cert} and {key} as a PEM certificate and its key")
+            })
+        });
+        let tls = tls.transpose()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         socket.set_reuseaddr(true)?;
         socket.set_keepalive(true)?;
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_user_timeout(&socket, MAX_STALL.as_millis() as u32)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { socket: socket.listen(BACKLOG)?.into_std()?, tls })
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls, max_age: MAX_AGE })
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
@@ -57,29 +79,124 @@ impl Listener {
     }
 
     /// Serves until `leave` has finished, then lets the requests in flight end.
-    pub async fn serve(self, routes: Router, leave: impl Future<Output = ()>) -> Result<()> {
-        let handle = Handle::new();
-        let mut server = axum_server::from_tcp(self.socket)?.handle(handle.clone());
-        server.http_builder().http1().max_buf_size(BUFFER_BYTES);
-        server.http_builder().http2().max_concurrent_streams(MAX_STREAMS);
-        let service = routes.into_make_service();
-        let serving = async {
-            match self.tls {
-                Some(tls) => {
-                    server
-                        .acceptor(RustlsAcceptor::new(tls).acceptor(NoDelayAcceptor))
-                        .serve(service)
-                        .await
-                }
-                None => server.acceptor(NoDelayAcceptor).serve(service).await,
+    pub async fn serve(self, routes: Router, leave: impl Future<Output = ()>) {
+        let (connections, stop) = (TaskTracker::new(), CancellationToken::new());
+        // Readies each route once, and not for each request.
+        let routes = routes.with_state(());
+        let accept = async {
+            loop {
+                let Ok((stream, _)) = self.socket.accept().await else {
+                    sleep(ACCEPT_PAUSE).await;
+                    continue;
+                };
+                _ = stream.set_nodelay(true);
+                let (routes, end) = (routes.clone(), stop.child_token());
+                let until = Instant::now() + rand::random_range(self.max_age.clone());
+                match self.tls.clone() {
+                    None => connections.spawn(converse(Socket::new(stream), routes, until, end)),
+                    Some(tls) => connections.spawn(async move {
+                        let handshake = timeout(HANDSHAKE_TIME, tls.accept(Socket::new(stream)));
+                        if let Ok(Ok(stream)) = handshake.await {
+                            converse(stream, routes, until, end).await;
+                        }
+                    }),
+                };
             }
         };
-        let draining = async {
-            leave.await;
-            handle.graceful_shutdown(Some(DRAIN_TIME));
-            Ok(())
-        };
-        tokio::try_join!(serving, draining)?;
-        Ok(())
+        tokio::select! { () = leave => {}, () = accept => {} }
+        drop(self);
+        stop.cancel();
+        connections.close();
+        _ = timeout(DRAIN_TIME, connections.wait()).await;
+    }
+}
+
+fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(cert)?.collect::<Result<_, _>>()?;
+    let key = PrivateKeyDer::from_pem_file(key)?;
+    let config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into());
+    let mut config = config
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    Ok(Arc::new(config).into())
+}
+
+/// Serves a connection until its client or `end` closes it, or a reply leaves after `until`.
+async fn converse(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    routes: Router,
+    until: Instant,
+    end: CancellationToken,
+) {
+    let service = service_fn(|request: Request<_>| {
+        let is_old = Instant::now() > until;
+        if is_old && request.version() == Version::HTTP_2 {
+            end.cancel();
+        }
+        // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
+        let closes = is_old && request.version() < Version::HTTP_2;
+        routes.clone().call(request).map_ok(move |mut response| {
+            if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
+    });
+    let mut builder = auto::Builder::new(TokioExecutor::new());
+    builder.http1().max_buf_size(BUFFER_BYTES);
+    builder.http2().max_concurrent_streams(MAX_STREAMS).enable_connect_protocol();
+    let mut connection =
+        pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = end.cancelled() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use axum::routing::post;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn busy_clients_of_either_protocol_reconnect_and_lose_no_request() {
+        for is_http2 in [false, true] {
+            let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+            listener.max_age = Duration::from_millis(20)..Duration::from_millis(40);
+            let node = listener.address().unwrap();
+            let routes = Router::new().route("/", post(async |body: String| body));
+            tokio::spawn(listener.serve(routes, std::future::pending()));
+
+            let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let url = format!("http://{}", balancer.local_addr().unwrap());
+            let connections = Arc::new(AtomicUsize::new(0));
+            let counted = connections.clone();
+            tokio::spawn(async move {
+                while let Ok((mut near, _)) = balancer.accept().await {
+                    counted.fetch_add(1, Ordering::Relaxed);
+                    let mut far = tokio::net::TcpStream::connect(node).await.unwrap();
+                    tokio::spawn(async move {
+                        _ = tokio::io::copy_bidirectional(&mut near, &mut far).await;
+                    });
+                }
+            });
+            let client = reqwest::Client::builder().no_proxy();
+            let client = if is_http2 { client.http2_prior_knowledge() } else { client };
+            let (client, started) = (client.build().unwrap(), Instant::now());
+            while connections.load(Ordering::Relaxed) < 5 {
+                let reply = client.post(&url).body("records").send().await.unwrap();
+                assert_eq!(reply.text().await.unwrap(), "records");
+                assert!(started.elapsed() < Duration::from_secs(30), "the connection stayed");
+            }
+        }
     }
 }

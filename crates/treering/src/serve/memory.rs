@@ -11,7 +11,7 @@ use sysinfo::System;
 use tokio::runtime::Handle;
 use treering_core::Cache;
 
-use super::{args::Budget, slack::Slack, threads::Threads};
+use super::{args::Shares, slack::Slack, threads::Threads};
 use crate::allocator;
 
 /// Resident memory is measured more often as the headroom shrinks, between these two.
@@ -57,10 +57,14 @@ fn cgroup_limit_bytes(groups: &str, mount: &Path) -> Option<u64> {
 }
 
 /// Keeps the budget's headroom true, on a thread of its own so that no queue can delay it.
-pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()> {
-    let (total, cache_bytes, headroom) = (budget.total, budget.cache, budget.headroom.clone());
+pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()> {
+    let (total, cache_bytes, headroom) = (shares.total, shares.cache, shares.headroom.clone());
     let [usable, comfortable] = [USABLE_PERCENT, COMFORTABLE_PERCENT].map(|p| total / 100 * p);
-    let (runtimes, cores) = (threads.handles(), threads.queries.metrics().num_workers() as u64);
+    let (runtimes, cores) = (
+        [&threads.writes, &threads.transfers].map(|runtime| runtime.handle().clone()),
+        threads.writes.metrics().num_workers() as u64,
+    );
+    let workers = threads.budget.clone();
     let resident_bytes = || memory_stats::memory_stats().map_or(0, |own| own.physical_mem as u64);
     allocator::keep_free_pages();
     allocator::allow_requested_huge_pages();
@@ -71,6 +75,7 @@ pub fn watch(budget: &Budget, cache: Cache, threads: &Threads) -> io::Result<()>
             headroom.set(usable.saturating_sub(resident));
             if slack.should_give_back(started.elapsed(), resident, live, resident > comfortable) {
                 give_back_free_pages(&runtimes);
+                workers.on_each_idle_thread(allocator::give_back);
             }
             let affordable = (cache.used_bytes() + comfortable).saturating_sub(slack.needed(live));
             cache.resize(affordable.clamp(cache_bytes / 4, cache_bytes));

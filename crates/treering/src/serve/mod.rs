@@ -5,17 +5,13 @@ mod admin;
 mod args;
 mod caches;
 mod disk_cache;
-mod governor;
 mod listener;
 mod memory;
 mod page;
 mod peers;
-mod pipe;
-mod placement;
-mod queries;
 mod results;
-mod scatter;
 mod slack;
+mod socket;
 mod telemetry;
 mod threads;
 
@@ -23,26 +19,30 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::Router;
-use treering_cluster::{Clock, Env, Node, Runtimes, SystemClock};
+use treering_cluster::{Clock, Env, Node, SystemClock};
 use treering_core::{Backend, Cache, Timestamp};
 use treering_ingest::Ingest;
+use treering_rpc::Client;
 
 pub use self::{
-    access::TENANT_HEADER, args::Args, memory::default_memory_bytes, queries::STATS_HEADER,
+    access::TENANT_HEADER, args::Args, caches::may_reuse_results, memory::default_memory_bytes,
+    results::Results,
 };
 use self::{
     access::{Access, Right},
     admin::Admin,
-    args::Budget,
+    args::Shares,
     caches::{Caches, reusing_results},
     listener::Listener,
-    peers::Peers,
-    queries::Queries,
-    scatter::Scatter,
+    peers::{Incoming, Outgoing},
     telemetry::Telemetry,
     threads::Threads,
 };
-use crate::{bucket::Traffic, signals};
+use crate::{
+    bucket::Traffic,
+    query::{Frontend, Scatter, Worker},
+    signals,
+};
 
 pub fn run(args: Args) -> Result<()> {
     ensure!(
@@ -51,64 +51,53 @@ pub fn run(args: Args) -> Result<()> {
          anyone read, write and administer",
         args.listen
     );
-    let threads = Threads::start(args.cores())?;
-    let outcome = threads.sockets.block_on(serve(&args, &threads));
+    let shares = args.shares();
+    let threads = Threads::start(args.cores(), &shares)?;
+    let outcome = threads.writes.block_on(serve(&args, &shares, &threads));
     threads.abandon();
     outcome
 }
 
-async fn serve(args: &Args, threads: &Threads) -> Result<()> {
+async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let stop = crate::stop_requested()?;
     tokio::pin!(stop);
     let telemetry = Telemetry::install()?;
     let access = Access::load(args.credentials.as_deref())?;
     let listener =
-        Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref())).await?;
-    let budget = args.budget();
-    let config = args.cluster_config(listener.address()?, &budget)?;
+        Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
+    let config = args.cluster_config(listener.address()?, shares)?;
     let url = config.address.clone();
 
-    let peers = Arc::new(Peers::new(args.tls_ca.as_deref(), budget.query_pool.clone())?);
-    let caches = Caches::new(&budget);
+    let http = crate::client::http_builder(args.tls_ca.as_deref())?;
+    let peers = Arc::new(Client::new(http, threads.runtimes())?);
+    let caches = Caches::new(shares);
     let env = environment(args, threads, caches.files.clone(), peers.clone())?;
-    memory::watch(&budget, env.cache.clone(), threads)?;
-    threads
-        .control
-        .spawn(governor::govern(budget.write_wait.clone(), threads.queries.handle().clone()));
-    let disk = args.disk.open(threads.queries.handle()).await?;
+    memory::watch(shares, env.cache.clone(), threads)?;
+    let disk = args.disk.open(threads.transfers.handle()).await?;
     let join = args.store.once_usable(|| {
         // A new seed, so that a second attempt does not meet the first one's probe.
         Node::start(config.clone(), Env { seed: rand::random(), ..env.clone() })
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
-    peers.admit(&node.secret(), &args.store);
+    peers.join(&node.secret(), &args.store.to_string());
     caches.attach_disk(disk, &node);
 
-    let pool = budget.query_pool.clone();
-    let scatter = Arc::new(Scatter::new(
-        node.clone(),
-        peers.clone(),
-        pool.clone(),
-        caches.results.clone(),
-        threads.queries.handle().clone(),
-    ));
-    let admin = Admin::new(node.clone(), env.clone(), pool.clone(), telemetry);
-    let mut routes = peers.routes(node.clone(), scatter.clone()).merge(admin.open_routes());
+    let worker = Worker::new(node.clone(), caches.results.clone());
+    let scatter = Arc::new(Scatter::new(node.clone(), peers.clone(), worker.clone()));
+    let admin = Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry);
+    let incoming = Incoming { node: node.clone(), worker };
+    let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
     routes = routes.merge(access.require(Right::Admin, admin.routes().merge(usage)));
     routes = routes.merge(access.require(Right::Admin, caches.routes()));
     routes = routes.merge(page::files());
     if args.roles().gateway {
         routes =
-            routes.merge(access.require(Right::Write, write_routes(args, threads, &budget, &node)));
+            routes.merge(access.require(Right::Write, write_routes(args, threads, shares, &node)));
     }
     if args.roles().querier {
-        let queries = Queries::new(
-            args.query_limits(&budget),
-            pool,
-            threads.queries.handle().clone(),
-            args.cores(),
-        );
+        let queries =
+            Frontend { limits: args.query_limits(shares), budget: threads.budget.clone() };
         routes = routes.merge(
             access.require(Right::Read, queries.govern(reusing_results(read_routes(scatter)))),
         );
@@ -120,10 +109,11 @@ async fn serve(args: &Args, threads: &Threads) -> Result<()> {
         tracing::info!("handing over and stopping");
         node.shutdown().await;
     };
-    listener.serve(routes, leave).await
+    listener.serve(routes, leave).await;
+    Ok(())
 }
 
-fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) -> Result<Env> {
+fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Client>) -> Result<Env> {
     let control_store = {
         let _on_control_thread = threads.control.enter();
         args.store.connect(Traffic::Control)?
@@ -131,15 +121,9 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
     Ok(Env {
         store: args.store.connect(Traffic::Data)?,
         control_store,
-        transport: peers,
+        transport: Arc::new(Outgoing::new(peers)),
         clock: Arc::new(SkewedClock(args.clock_skew_secs)),
-        spawner: Arc::new(Runtimes {
-            control: threads.control.handle().clone(),
-            ingest: threads.sockets.handle().clone(),
-            tables: threads.tables.handle().clone(),
-            background: threads.background.handle().clone(),
-            queries: threads.queries.handle().clone(),
-        }),
+        spawner: Arc::new(threads.lanes()),
         seed: rand::random(),
         cache,
         engines: signals::engines(
@@ -149,18 +133,17 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Peers>) 
     })
 }
 
-fn write_routes(args: &Args, threads: &Threads, budget: &Budget, node: &Node) -> Router {
+fn write_routes(args: &Args, threads: &Threads, shares: &Shares, node: &Node) -> Router {
     let dating = node.clone();
     let config = treering_ingest::Config {
         max_request_bytes: args.max_request_size.0 as usize,
-        memory_bytes: budget.requests as usize,
-        headroom: budget.headroom.clone(),
-        write_wait: budget.write_wait.clone(),
+        memory_bytes: shares.requests as usize,
+        headroom: shares.headroom.clone(),
         tenant_records_per_sec: args.tenant_rate,
         otlp_suffixes: args.otlp_suffixes,
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
-        runtime: threads.gateway.handle().clone(),
+        runtime: threads.writes.handle().clone(),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

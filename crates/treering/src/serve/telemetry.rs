@@ -6,7 +6,10 @@ use anyhow::Result;
 use metrics::{counter, describe_counter, describe_gauge, describe_histogram, gauge, histogram};
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
 use treering_cluster::Counters;
-use treering_core::{Reason, Signal};
+use treering_core::{
+    Reason, Signal,
+    budget::{Budget, Class},
+};
 
 const DURATION_BUCKETS_SECS: [f64; 15] =
     [0.005, 0.01, 0.02, 0.05, 0.1, 0.25, 0.35, 0.5, 0.75, 1.0, 2.0, 5.0, 10.0, 30.0, 120.0];
@@ -15,7 +18,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// The metrics that are recorded where their events happen, with their help.
 #[rustfmt::skip]
-const RECORDED_ELSEWHERE: [(&str, &str); 18] = [
+const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
@@ -23,12 +26,11 @@ const RECORDED_ELSEWHERE: [(&str, &str); 18] = [
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
-    ("treering_query_task_retries_total", "Query tasks run here because their worker failed."),
+    ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
     ("treering_result_cache_hits_total", "Query tasks answered from a remembered result."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
-    ("treering_query_slowdown", "From 1 to 8: while writes wait for cores, each query thread may use one core divided by this."),
     ("treering_memory_allocated_bytes", "Memory in use on the heap. Resident memory also has free pages that are kept for reuse."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),
     ("treering_cache_bytes", "Memory that caches files."),
@@ -51,7 +53,7 @@ impl Telemetry {
                 upkeep.run_upkeep();
             }
         });
-        for (name, help) in RECORDED_ELSEWHERE {
+        for &(name, help) in RECORDED_ELSEWHERE {
             match name.rsplit('_').next() {
                 Some("total") => describe_counter!(name, help),
                 Some("seconds") => describe_histogram!(name, help),
@@ -62,7 +64,7 @@ impl Telemetry {
         Ok(Self { recorder })
     }
 
-    pub fn render(&self, cluster: &Counters) -> String {
+    pub fn render(&self, cluster: &Counters, budget: &Budget) -> String {
         for (signal, bytes) in Signal::ALL.into_iter().zip(cluster.memory_bytes) {
             gauge!("treering_table_memory_bytes", "signal" => signal.as_str()).set(bytes as f64);
         }
@@ -71,6 +73,11 @@ impl Telemetry {
         for (name, value, help) in readings(cluster) {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
+        }
+        let (name, help) = ("treering_class_cpu_seconds_total", "CPU time, by class of work.");
+        _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} counter");
+        for (class, time) in Class::ALL.into_iter().zip(budget.cpu_time()) {
+            _ = writeln!(text, "{name}{{class=\"{}\"}} {}", class.as_str(), time.as_secs_f64());
         }
         text
     }

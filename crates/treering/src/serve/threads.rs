@@ -1,69 +1,88 @@
-//! A runtime for each kind of work, so that none waits in another's queue. All keep the process's
-//! priority: see [`super::governor`].
+//! A node's threads. All keep the process's priority: the [`Budget`] decides who runs.
 
 use std::io;
 
-use tokio::runtime::{Builder, Handle, Runtime};
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Runtime};
+use treering_cluster::{Lane, Spawner};
+use treering_core::budget::{self, Account, Budget, Class, Rank, WriteThreads};
+
+use super::args::Shares;
+
+/// A busy thread looks at sockets and timers after so many tasks, which may take milliseconds each.
+const TASKS_BETWEEN_POLLS: u32 = 8;
+const CORES_PER_TRANSFER_THREAD: usize = 4;
 
 pub struct Threads {
     /// The map and the leases.
     pub control: Runtime,
-    /// Every socket, and the writers' logs.
-    pub sockets: Runtime,
-    /// Checking the parts that gateways send.
-    pub tables: Runtime,
-    /// Decompressing, decoding and routing write requests.
-    pub gateway: Runtime,
-    /// Flushes and compactions.
-    pub background: Runtime,
-    pub queries: Runtime,
+    /// Clients' connections, and a write's whole way from there to the log.
+    pub writes: Runtime,
+    /// The connections that carry files, and queries between nodes.
+    pub transfers: Runtime,
+    /// Everything else.
+    pub budget: Budget,
 }
 
 impl Threads {
-    pub fn start(cores: usize) -> io::Result<Self> {
+    pub fn start(cores: usize, shares: &Shares) -> io::Result<Self> {
+        let (write_threads, mut writes) = (WriteThreads::default(), builder("writes"));
+        write_threads.watch(&mut writes, cores.max(2));
+        let transfers = builder("transfers")
+            .worker_threads(cores.div_ceil(CORES_PER_TRANSFER_THREAD))
+            .build()?;
+        let config = budget::Config {
+            cores,
+            query_bytes: shares.queries,
+            link_bytes: shares.link,
+            headroom: shares.headroom.clone(),
+            write_threads,
+        };
         Ok(Self {
-            control: runtime("control", 1)?,
-            sockets: runtime("sockets", cores.div_ceil(2).clamp(2, 8))?,
-            tables: runtime("tables", cores)?,
-            gateway: runtime("gateway", cores)?,
-            background: runtime("background", cores.max(2))?,
-            queries: runtime("queries", cores.max(2))?,
+            control: builder("control").worker_threads(1).build()?,
+            writes: writes.event_interval(TASKS_BETWEEN_POLLS).build()?,
+            budget: Budget::start(config, transfers.handle().clone())?,
+            transfers,
         })
     }
 
-    /// Of the runtimes that move data.
-    pub fn handles(&self) -> Vec<Handle> {
-        [&self.sockets, &self.tables, &self.gateway, &self.background, &self.queries]
-            .map(|runtime| runtime.handle().clone())
-            .into()
+    pub fn runtimes(&self) -> treering_rpc::Runtimes {
+        let [control, writes, queries] =
+            [&self.control, &self.writes, &self.transfers].map(|runtime| runtime.handle().clone());
+        treering_rpc::Runtimes { control, writes, queries }
+    }
+
+    pub fn lanes(&self) -> Lanes {
+        Lanes(self.runtimes(), self.budget.clone())
     }
 
     /// Stops without waiting for work that nobody needs any more.
     pub fn abandon(self) {
-        let Self { control, sockets, tables, gateway, background, queries } = self;
-        [control, sockets, tables, gateway, background, queries]
+        [self.control, self.writes, self.transfers]
             .into_iter()
             .for_each(Runtime::shutdown_background);
     }
 }
 
-fn runtime(name: &str, threads: usize) -> io::Result<Runtime> {
-    Builder::new_multi_thread().thread_name(name).worker_threads(threads).enable_all().build()
+fn builder(name: &str) -> Builder {
+    let mut builder = Builder::new_multi_thread();
+    builder.thread_name(name).enable_all();
+    builder
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+pub struct Lanes(treering_rpc::Runtimes, Budget);
 
-    #[test]
-    fn no_work_yields_its_cores_to_other_programs() {
-        let threads = Threads::start(2).unwrap();
-        let niceness = || rustix::process::getpriority_process(None).unwrap();
-        for runtime in threads.handles() {
-            let found = runtime.spawn(async move {
-                [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()]
-            });
-            assert_eq!(runtime.block_on(found).unwrap(), [niceness(); 2]);
-        }
+impl Spawner for Lanes {
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        let Self(runtimes, budget) = self;
+        let account = match lane {
+            Lane::Control => return drop(runtimes.control.spawn(task)),
+            Lane::Ingest => return drop(runtimes.writes.spawn(task)),
+            Lane::Takeover => budget.background(Class::Takeover),
+            Lane::Flush => budget.background(Class::Flush),
+            Lane::Compaction => budget.background(Class::Compaction),
+            Lane::Queries => Account::current().unwrap_or_else(|| budget.query(Rank::default())),
+        };
+        account.spawn(task).detach();
     }
 }

@@ -76,7 +76,7 @@ fn a_tenant_sees_only_its_own_records_and_each_right_is_needed() {
         (get("/api/v1/labels").bearer_auth("admin-token"), 403),
         (get("/admin/status").bearer_auth("red-token"), 403),
         (get("/admin/status").bearer_auth("admin-token"), 200),
-        (HTTP.post(format!("{url}/internal/v1/task")).bearer_auth("admin-token"), 401),
+        (HTTP.get(format!("{url}/internal/v2/tasks")).bearer_auth("admin-token"), 401),
         (get("/ready"), 200),
     ] {
         assert_eq!(deliver(request).0, status);

@@ -1,7 +1,9 @@
 //! Cuts a query's keys into shards, and picks for each the worker that most likely has its data.
 
+use std::collections::BTreeMap;
+
 use treering_cluster::{Map, MemberId, Placement};
-use treering_core::{KeySet, Scope};
+use treering_core::{KeyRange, KeySet, Scope};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A query is about history when it meets this many dormant databases for each of its shards.
@@ -10,8 +12,8 @@ const HISTORY_DATABASES_PER_SHARD: usize = 2;
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
 
-/// The shards, in key order, with their workers. They follow the scope's newest epoch.
-pub fn shards(map: &Map, scope: &Scope) -> Vec<(KeySet, Option<MemberId>)> {
+/// One shard for each worker, other than the `failed` ones. They follow the scope's newest epoch.
+pub fn shards(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<(KeySet, Option<MemberId>)> {
     if map.epochs.is_empty() {
         return Vec::new();
     }
@@ -22,9 +24,14 @@ pub fn shards(map: &Map, scope: &Scope) -> Vec<(KeySet, Option<MemberId>)> {
     let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
     let workers = (map.members.iter())
         .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
+        .filter(|(id, _)| !failed.contains(id))
         .map(|(&id, member)| (member.address.as_str(), id));
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
-    place(&scope.keys, &ranges, workers.collect(), dormant)
+    let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
+    for (keys, worker) in place(&scope.keys, &ranges, workers.collect(), dormant) {
+        by_worker.entry(worker).or_default().extend(keys.ranges());
+    }
+    by_worker.into_iter().map(|(worker, keys)| (keys.into_iter().collect(), worker)).collect()
 }
 
 fn place(
@@ -65,7 +72,7 @@ fn usual_worker<'a>(workers: &'a [Worker<'a>], database: &Placement) -> Option<&
 #[cfg(test)]
 mod tests {
     use treering_cluster::{Holding, Lease, Token};
-    use treering_core::{Bounds, DatabaseId, Key, KeyRange, Tenant};
+    use treering_core::{Bounds, DatabaseId, Key, Tenant};
 
     use super::*;
 

@@ -1,0 +1,91 @@
+//! The calling side: one pipe for each peer and channel, opened when it is first needed.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::ensure;
+use axum::http::{StatusCode, header};
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use treering_core::{Error, Query, Result};
+
+use crate::{
+    Channel, PROTOCOL, Runtimes,
+    pipe::Pipe,
+    proof::{self, Proof},
+};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection to a peer that has gone silent fails after about three of these.
+const KEEPALIVE: Duration = Duration::from_secs(3);
+
+pub struct Client {
+    http: reqwest::Client,
+    pub(crate) runtimes: Runtimes,
+    pub(crate) proof: OnceLock<Proof>,
+    /// By channel and address.
+    pipes: [Mutex<HashMap<String, Arc<Pipe>>>; 4],
+}
+
+impl Client {
+    pub fn new(http: reqwest::ClientBuilder, runtimes: Runtimes) -> reqwest::Result<Self> {
+        let http = (http.no_proxy().http1_only().pool_max_idle_per_host(0))
+            .connect_timeout(CONNECT_TIMEOUT)
+            .tcp_keepalive(KEEPALIVE)
+            .tcp_keepalive_interval(KEEPALIVE)
+            .tcp_keepalive_retries(2);
+        Ok(Self {
+            http: http.build()?,
+            runtimes,
+            proof: OnceLock::new(),
+            pipes: Default::default(),
+        })
+    }
+
+    /// Until this is called, the node makes no calls and takes none.
+    pub fn join(&self, secret: &[u8; 32], bucket: &str) {
+        self.proof.get_or_init(|| Proof::new(secret, bucket));
+    }
+
+    /// Sends the chunks as one request, on behalf of `query`, which a large reply counts against.
+    pub async fn call(
+        &self,
+        address: &str,
+        channel: Channel,
+        mut request: Vec<Bytes>,
+        query: &Query,
+    ) -> Result<Bytes> {
+        if channel.is_for_queries() {
+            request.insert(0, crate::put_rank(query.rank()));
+        }
+        self.pipe(address, channel)?.call(request, query).await
+    }
+
+    fn pipe(&self, address: &str, channel: Channel) -> Result<Arc<Pipe>> {
+        let mut pipes = self.pipes[channel as usize].lock();
+        if let Some(pipe) = pipes.get(address).filter(|pipe| pipe.is_current()) {
+            return Ok(pipe.clone());
+        }
+        pipes.retain(|_, pipe| !pipe.is_closed());
+        let starting = || Error::Unavailable("this node is starting".into());
+        let request = (self.http.get(format!("{address}{}", channel.path())))
+            .header(proof::HEADER, &self.proof.get().ok_or_else(starting)?.0)
+            .header(header::CONNECTION, "upgrade")
+            .header(header::UPGRADE, PROTOCOL);
+        let pipe = Arc::new(Pipe::open(self.runtimes.of(channel), address.to_owned(), async {
+            let response = request.send().await.map_err(reqwest::Error::without_url)?;
+            let status = response.status();
+            ensure!(
+                status == StatusCode::SWITCHING_PROTOCOLS,
+                "it answered {status}: nodes must be of one cluster, with no proxy between them \
+                 that refuses an HTTP upgrade"
+            );
+            Ok(response.upgrade().await?)
+        }));
+        pipes.insert(address.to_owned(), pipe.clone());
+        Ok(pipe)
+    }
+}

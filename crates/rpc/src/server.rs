@@ -1,0 +1,69 @@
+//! The answering side: routes that turn a peer's connection into a pipe.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    extract::Request,
+    http::{StatusCode, header},
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use bytes::Bytes;
+use hyper_util::rt::TokioIo;
+use treering_core::{Result, budget::Budget};
+
+use crate::{Channel, Client, PROTOCOL, pipe};
+
+pub trait Handler: Clone + Send + Sync + 'static {
+    /// A query's request is handled on an account of the caller's rank.
+    fn handle(self, channel: Channel, request: Bytes) -> impl Future<Output = Bytes> + Send;
+}
+
+impl Client {
+    /// The routes at which other nodes' clients connect.
+    pub fn routes(self: &Arc<Self>, budget: &Budget, handler: impl Handler) -> Router {
+        Channel::ALL.into_iter().fold(Router::new(), |routes, channel| {
+            let (client, budget, handler) = (self.clone(), budget.clone(), handler.clone());
+            let accept = async move |request| client.accept(channel, request, budget, handler);
+            routes.route(&channel.path(), get(accept))
+        })
+    }
+
+    fn accept(
+        &self,
+        channel: Channel,
+        request: Request,
+        budget: Budget,
+        handler: impl Handler,
+    ) -> Response {
+        if !self.proof.get().is_some_and(|proof| proof.is_in(request.headers())) {
+            let message = "only this cluster's nodes may call this path\n";
+            return (StatusCode::UNAUTHORIZED, message).into_response();
+        }
+        if request.headers().get(header::UPGRADE).is_none_or(|asked| asked != PROTOCOL) {
+            return StatusCode::UPGRADE_REQUIRED.into_response();
+        }
+        self.runtimes.of(channel).spawn(async move {
+            let Ok(connection) = hyper::upgrade::on(request).await else { return };
+            let answer = |request| answer(channel, request, &budget, handler.clone());
+            // The caller sees any failure too, and is the one that can act on it.
+            _ = pipe::serve(TokioIo::new(connection), answer).await;
+        });
+        let headers = [(header::CONNECTION, "upgrade"), (header::UPGRADE, PROTOCOL)];
+        (StatusCode::SWITCHING_PROTOCOLS, headers).into_response()
+    }
+}
+
+async fn answer(
+    channel: Channel,
+    mut request: Bytes,
+    budget: &Budget,
+    handler: impl Handler,
+) -> Result<Bytes> {
+    if !channel.is_for_queries() {
+        return Ok(handler.handle(channel, request).await);
+    }
+    let account = budget.query(crate::take_rank(&mut request)?);
+    Ok(budget.hold_until_sent(account.run(handler.handle(channel, request)).await?))
+}

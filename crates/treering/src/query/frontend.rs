@@ -1,0 +1,93 @@
+//! What surrounds every query: its account, its deadline and its figures.
+
+use std::time::Instant;
+
+use axum::{
+    Extension, Json, Router,
+    extract::{Request, State},
+    http::{HeaderValue, StatusCode, header},
+    middleware::{self, Next},
+    response::{IntoResponse, Response},
+};
+use metrics::histogram;
+use treering_core::{
+    Charge, Error, Query, QueryLimits, Result, Tenant,
+    budget::{Budget, Rank},
+};
+
+/// A request with this header gets it back, holding its [`treering_core::Stats`] as JSON.
+pub const STATS_HEADER: &str = "x-treering-stats";
+/// Grafana sets this to `true` on its alert rules' queries.
+const RULE_HEADER: &str = "fromalert";
+/// What a query holds before it has read anything, with its connection. It bounds how many wait.
+const QUERY_BYTES: usize = 64 << 10;
+
+#[derive(Clone)]
+pub struct Frontend {
+    pub limits: QueryLimits,
+    pub budget: Budget,
+}
+
+impl Frontend {
+    /// Gives each of the routes' requests a [`Query`].
+    pub fn govern(self, routes: Router) -> Router {
+        routes.route_layer(middleware::from_fn_with_state(self, govern))
+    }
+
+    async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
+        let mut charge = Charge::new(query);
+        charge.add(QUERY_BYTES)?;
+        request.extensions_mut().insert(query.clone());
+        let response = query.until_deadline(query.run(next.run(request))).await??;
+        // A client may take its time over a reply, long after the query has ended.
+        let (head, body) = response.into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await;
+        let body = body.map_err(|_| Error::Unavailable("the query stopped early".into()))?;
+        Ok(Response::from_parts(head, self.budget.hold_until_sent(body).into()))
+    }
+}
+
+async fn govern(
+    State(frontend): State<Frontend>,
+    Extension(tenant): Extension<Tenant>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let started = Instant::now();
+    let api = match request.uri().path() {
+        path if path.starts_with("/loki/") => "loki",
+        path if path.starts_with("/api/v1/") => "prometheus",
+        path if path.starts_with("/jaeger/") => "jaeger",
+        _ => "tempo",
+    };
+    let wants_stats = request.headers().contains_key(STATS_HEADER);
+    let is_rule = request.headers().get(RULE_HEADER).is_some_and(|value| value == "true");
+    let account = frontend.budget.query(Rank { tenant: tenant.seed(), is_rule, ..Rank::default() });
+    let query = Query::new(tenant, frontend.limits).on(Some(account));
+
+    let outcome = frontend.run(&query, request, next).await;
+    let mut response = outcome.unwrap_or_else(|error| refusal(api, &error));
+    if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+    }
+    let status = response.status().as_str().to_owned();
+    histogram!("treering_query_duration_seconds", "api" => api, "status" => status)
+        .record(started.elapsed());
+    if wants_stats
+        && let Ok(stats) = HeaderValue::try_from(serde_json::json!(query.stats()).to_string())
+    {
+        response.headers_mut().insert(STATS_HEADER, stats);
+    }
+    response
+}
+
+fn refusal(api: &str, error: &Error) -> Response {
+    let status = treering_eval::http::status(error);
+    if api != "prometheus" {
+        return (status, format!("{error}\n")).into_response();
+    }
+    let kind = if matches!(error, Error::Timeout(_)) { "timeout" } else { "unavailable" };
+    let body =
+        serde_json::json!({"status": "error", "errorType": kind, "error": error.to_string()});
+    (status, Json(body)).into_response()
+}
