@@ -1,25 +1,41 @@
 //! Bounds the bytes of files on their way from the store and to it, so that logs, writes and
 //! heartbeats, which need no permit, do not queue behind them.
+//!
+//! A node is not told its link's speed. As in LEDBAT, the bound is a window that grows until round
+//! trips to other nodes show a standing queue, and is then cut.
 
 use std::{
     collections::{BTreeMap, HashSet},
     future::poll_fn,
     pin::Pin,
     sync::Arc,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Account, Shared, Task, account::Place};
+use crate::{Account, Budget, Shared, Task, account::Place};
 
-/// A request counts for at least this, which bounds the requests in flight too.
-const LEAST_BYTES: u64 = 128 << 10;
+/// A request counts for at least one part in this many of the window, however small it is.
+const MAX_REQUESTS: u64 = 256;
+const FIRST_WINDOW_BYTES: u64 = 8 << 20;
+const LEAST_WINDOW_BYTES: u64 = 1 << 20;
+/// A longer queue on the link cuts the window.
+const TARGET_DELAY: Duration = Duration::from_millis(10);
+/// What was in flight at a cut takes about this long to arrive, and is no reason for another.
+const CUT_TAKES: Duration = Duration::from_millis(250);
+/// For this long after a cut, the link's speed is taken to be near.
+const CAUTIOUS_FOR: Duration = Duration::from_secs(10);
+/// The window grows by one part in this many at each measurement: boldly, and with caution.
+const GROWTH_PARTS: [u64; 2] = [4, 100];
 
 pub(crate) struct Link(Arc<Mutex<State>>);
 
 struct State {
     window_bytes: u64,
+    most_bytes: u64,
+    cut_at: Option<Instant>,
     /// By class.
     flying_bytes: [u64; 5],
     waiting: [BTreeMap<Ticket, Waiter>; 5],
@@ -66,7 +82,7 @@ async fn transfer<T: Send + 'static>(
     let Some(account) = Account::current() else { return request.await };
     account.usage().inspect(|usage| usage.fetch(bytes));
     let shared = &*account.budget().0;
-    let (permit, start) = link(shared).join(&account, bytes.max(LEAST_BYTES));
+    let (permit, start) = link(shared).join(&account, bytes);
     let waiting = Arc::downgrade(&permit);
     let mut task = Task::from(shared.transfers.spawn(async move {
         let (_permit, _) = (permit, start.await);
@@ -84,15 +100,34 @@ async fn transfer<T: Send + 'static>(
     .await
 }
 
+impl Budget {
+    /// Whether any file is on its way.
+    pub fn is_transferring(&self) -> bool {
+        [&self.0.downloads, &self.0.uploads].iter().any(|link| link.0.lock().flying_bytes != [0; 5])
+    }
+
+    /// Takes a measurement, some twenty times a second, of how much longer than usual round trips are.
+    pub fn observe_link(&self, delay: Duration) {
+        [&self.0.downloads, &self.0.uploads].iter().for_each(|link| link.0.lock().adapt(delay));
+    }
+
+    pub fn download_window_bytes(&self) -> u64 {
+        self.0.downloads.0.lock().window_bytes
+    }
+}
+
 impl Link {
-    pub fn new(window_bytes: u64) -> Self {
-        let (flying_bytes, waiting, last_number) = Default::default();
-        Self(Arc::new(Mutex::new(State { window_bytes, flying_bytes, waiting, last_number })))
+    pub fn new(most_bytes: u64) -> Self {
+        let (cut_at, flying_bytes, waiting, last_number) = Default::default();
+        let window_bytes = FIRST_WINDOW_BYTES.min(most_bytes);
+        let state = State { window_bytes, most_bytes, cut_at, flying_bytes, waiting, last_number };
+        Self(Arc::new(Mutex::new(state)))
     }
 
     fn join(&self, account: &Account, bytes: u64) -> (Arc<Permit>, oneshot::Receiver<()>) {
         let ((start, started), mut state) = (oneshot::channel(), self.0.lock());
         state.last_number += 1;
+        let bytes = bytes.max(state.window_bytes / MAX_REQUESTS);
         let (ticket, query) = ((account.place(), state.last_number), account.usage().map(|u| u.id));
         state.wait(ticket, Waiter { bytes, query, start });
         (Arc::new(Permit { link: self.0.clone(), ticket: ticket.into(), bytes }), started)
@@ -107,6 +142,22 @@ impl Link {
 }
 
 impl State {
+    fn adapt(&mut self, delay: Duration) {
+        let flying: u64 = self.flying_bytes.iter().sum();
+        let was_cut_within = |time| self.cut_at.is_some_and(|at| at.elapsed() < time);
+        if delay <= TARGET_DELAY {
+            if self.waiting.iter().any(|waiting| !waiting.is_empty()) {
+                let parts = GROWTH_PARTS[usize::from(was_cut_within(CAUTIOUS_FOR))];
+                self.window_bytes += self.window_bytes / parts;
+            }
+        } else if flying > LEAST_WINDOW_BYTES && !was_cut_within(CUT_TAKES) {
+            self.window_bytes = (self.window_bytes.min(flying) / 2).max(LEAST_WINDOW_BYTES);
+            self.cut_at = Some(Instant::now());
+        }
+        self.window_bytes = self.window_bytes.min(self.most_bytes);
+        self.admit();
+    }
+
     fn wait(&mut self, ticket: Ticket, waiter: Waiter) {
         self.waiting[ticket.0.class as usize].insert(ticket, waiter);
         self.admit();

@@ -191,3 +191,20 @@ async fn a_heavy_query_fills_the_link_only_to_its_window_and_a_cheap_one_passes_
     drop((all, joined, gets));
     assert_eq!(heavy.spawn(download(64 * MIB, async { 8 })).await, 8);
 }
+
+#[tokio::test]
+async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
+    let budget = budget(Config { link_bytes: 64 * MIB, ..Config::default() });
+    let gets = (0..200).map(|_| download(MIB, pending::<()>()));
+    let (mut gets, (sent, all_sent)) = (join_all(gets).boxed(), oneshot::channel());
+    let _task = query(&budget, 0).spawn(async move {
+        _ = (futures::poll!(&mut gets), sent.send(()));
+        gets.await
+    });
+    all_sent.await.unwrap();
+    let after = |count, millis| {
+        (0..count).for_each(|_| budget.observe_link(Duration::from_millis(millis)));
+        budget.download_window_bytes() / MIB
+    };
+    assert_eq!([after(0, 0), after(10, 1), after(1, 50), after(10, 1)], [8, 64, 32, 35]);
+}

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use treering_core::{Error, Result};
 
-use crate::admission::Permit;
+use crate::{admission::Permit, gzip};
 
 /// No sender waits longer than this, so a slower body only holds memory.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
@@ -58,7 +58,15 @@ impl Encoding {
                 let plain = snap::raw::Decoder::new().decompress_vec(&body);
                 return Ok(plain.map_err(|e| invalid(&e))?.into());
             }
-            Self::Gzip => Box::new(flate2::bufread::MultiGzDecoder::new(&body[..])),
+            Self::Gzip => {
+                if let Some(length) = gzip::stated_length(&body).filter(|&n| n <= max_bytes) {
+                    permit.grow(length)?;
+                    if let Some(plain) = gzip::inflate(&body, length) {
+                        return Ok(plain.into());
+                    }
+                }
+                Box::new(flate2::bufread::MultiGzDecoder::new(&body[..]))
+            }
             Self::Zlib => Box::new(flate2::bufread::ZlibDecoder::new(&body[..])),
             Self::RawDeflate => Box::new(flate2::bufread::DeflateDecoder::new(&body[..])),
             Self::Zstd => Box::new(zstd::Decoder::with_buffer(&body[..]).map_err(|e| invalid(&e))?),
@@ -112,7 +120,7 @@ pub(crate) async fn read(body: Body, max_bytes: usize, permit: &mut Permit) -> R
     let slow = |_| Error::Unavailable("the body took too long to arrive".into());
     let read = tokio::time::timeout(READ_TIMEOUT, read).await.map_err(slow)?;
     if read.as_ref().is_err_and(Error::is_transient) {
-        permit.linger().await;
+        permit.delay_refusal().await;
     }
     read
 }

@@ -68,7 +68,7 @@ async fn export(
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
         let (is_compressed, message) = unframe(body::read(body, max_bytes, &mut permit).await?)?;
         let encodings = Vec::from_iter(is_compressed.then_some(encoding));
-        ingest.offload(Format::OtlpProtobuf, encodings, message, permit).await
+        ingest.take(Format::OtlpProtobuf, encodings, message, permit).await
     };
     match stored.await.inspect_err(|error| count_failure(signal, error)) {
         Ok(stored) => succeed(&otlp::reply_protobuf(signal, &stored)),

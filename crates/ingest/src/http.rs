@@ -164,7 +164,7 @@ async fn receive(
     let stored = async {
         let mut permit = ingest.permit(tenant, signal);
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
-        ingest.offload(format, encodings, body, permit).await
+        ingest.take(format, encodings, body, permit).await
     };
     stored.await.inspect_err(|error| count_failure(signal, error))
 }

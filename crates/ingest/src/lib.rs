@@ -8,6 +8,7 @@ mod body;
 mod counts;
 mod decoded;
 mod grpc;
+mod gzip;
 mod http;
 mod label_set;
 mod level;

@@ -1,11 +1,15 @@
 //! The path that every write takes: admit, decode, store, count.
 
-use std::{cell::RefCell, sync::Arc};
+use std::{cell::RefCell, future::poll_fn, pin::pin, sync::Arc};
 
 use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
-use tokio::{runtime::Handle, time::Instant};
+use tokio::{
+    runtime::{Handle, RuntimeFlavor},
+    task::block_in_place,
+    time::Instant,
+};
 use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
 
 use crate::{
@@ -16,6 +20,8 @@ use crate::{
     grpc, http, loki, otlp, remote_write,
 };
 
+/// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
+const LARGE_BODY_BYTES: usize = 512 << 10;
 const MAX_EXPANSION: usize = 4;
 /// A decoder may copy this much before it asks the budget. There is one on each thread.
 const UNBUDGETED_BYTES: usize = 2 << 20;
@@ -40,8 +46,8 @@ pub struct Config {
     pub otlp_promoted: Vec<String>,
     /// The labels that tell the members of an HA pair apart.
     pub replica_labels: Vec<String>,
-    /// Where requests are decoded, apart from the threads that serve sockets and leases.
-    pub runtime: Handle,
+    /// How many requests are decoded at once. The runtime needs a thread more, for sockets and logs.
+    pub cores: usize,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
 }
@@ -78,7 +84,7 @@ impl Ingest {
         let admission = Admission::new(
             config.memory_bytes,
             config.headroom.clone(),
-            config.runtime.metrics().num_workers(),
+            config.cores,
             config.tenant_records_per_sec,
         );
         let seen_metadata = SeenMetadata::new(METADATA_ENTRIES);
@@ -94,18 +100,25 @@ impl Ingest {
         self.admission.permit((tenant, signal), Instant::now())
     }
 
-    /// Waits for a turn on the gateway's threads, and decodes and stores a body there.
-    pub(crate) async fn offload(
-        self: &Arc<Self>,
+    /// Waits for a turn on a core, and decodes and stores a body. Dropping the future stops it.
+    pub(crate) async fn take(
+        &self,
         format: Format,
         encodings: Vec<Encoding>,
         body: Bytes,
         mut permit: Permit,
     ) -> Result<Stored> {
-        permit.take_turn(|permit| self.sink.check_room(permit.tenant(), permit.signal())).await?;
-        let ingest = self.clone();
-        let store = async move { ingest.store(format, &encodings, body, permit).await };
-        self.config.runtime.spawn(store).await?
+        let writers = |permit: &Permit| self.sink.check_room(permit.tenant(), permit.signal());
+        let mut turn = Some(permit.take_turn(writers).await?);
+        let is_large = body.len() > LARGE_BODY_BYTES
+            && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+        let mut store = pin!(self.store(format, &encodings, body, permit));
+        // The first poll decodes, routes and encodes. The others only wait for the writers.
+        poll_fn(|context| match turn.take() {
+            Some(_turn) if is_large => block_in_place(|| store.as_mut().poll(context)),
+            _ => store.as_mut().poll(context),
+        })
+        .await
     }
 
     async fn store(

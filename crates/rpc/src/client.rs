@@ -2,7 +2,7 @@
 
 use std::{
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::ensure;
@@ -62,6 +62,13 @@ impl Client {
             request.insert(0, crate::put_rank(query.rank()));
         }
         self.pipe(address, channel)?.call(request, query).await
+    }
+
+    /// The time that a peer takes to answer an empty request.
+    pub async fn ping(&self, address: &str) -> Result<Duration> {
+        let started = Instant::now();
+        self.call(address, Channel::Control, Vec::new(), &Query::default()).await?;
+        Ok(started.elapsed())
     }
 
     fn pipe(&self, address: &str, channel: Channel) -> Result<Arc<Pipe>> {

@@ -61,6 +61,9 @@ async fn answer(
     budget: &Budget,
     handler: impl Handler,
 ) -> Result<Bytes> {
+    if request.is_empty() {
+        return Ok(request);
+    }
     if !channel.is_for_queries() {
         return Ok(handler.handle(channel, request).await);
     }

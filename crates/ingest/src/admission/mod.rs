@@ -37,12 +37,7 @@ const LEAST_WAIT: Duration = Duration::from_secs(1);
 /// How often the requests at the front of a flow look for room.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How often one that found no room to wait looks whether the flow's queue has gone.
-const LINGER_STEP: Duration = Duration::from_millis(250);
-/// This many small requests share one turn. Each turn passes between two runtimes and back, which
-/// takes longer than decoding them does.
-const TURN_SHARES: u32 = 32;
-/// A request takes one share for each this many bytes that it, or its flow's last few, came to.
-const SHARE_BYTES: usize = 8 << 10;
+const REFUSAL_STEP: Duration = Duration::from_millis(250);
 /// A tenant may send this many seconds' worth of its rate at once.
 const BURST_SECS: f64 = 10.0;
 /// Rate buckets that are full again are dropped once there are this many.
@@ -53,8 +48,10 @@ type Flow = (Tenant, Signal);
 pub(crate) struct Admission {
     budget_bytes: usize,
     headroom: Headroom,
-    /// How many requests of one flow may be decoding, or next in line for a thread.
-    turns: usize,
+    /// One for each request that is being decoded.
+    cores: Arc<Semaphore>,
+    /// How many requests of one flow may have a core or be in line for one, so that flows take turns.
+    flow_turns: usize,
     held: Mutex<Held>,
     records_per_sec: f64,
     spent: Mutex<HashMap<Flow, Spent>>,
@@ -78,8 +75,6 @@ struct Share {
     turns: Arc<Semaphore>,
     /// What has kept its requests waiting, other than cores, and when it last did.
     obstacle: Option<(Error, Instant)>,
-    /// What its next request is taken to need, since a small body can hold much.
-    turn_shares: u32,
     /// The most that its last few requests held.
     usual_bytes: usize,
 }
@@ -98,22 +93,28 @@ pub(crate) struct Permit {
     arrived_at: Instant,
     /// When it got its turn.
     started_at: Option<Instant>,
-    turn: Option<OwnedSemaphorePermit>,
+    is_decoding: bool,
     /// Set if its flow is past its rate, which no wait would cure.
     over_rate: Option<Error>,
+}
+
+/// A request's time on a core.
+pub(crate) struct Turn {
+    _places: [Option<OwnedSemaphorePermit>; 2],
 }
 
 impl Admission {
     pub fn new(
         budget_bytes: usize,
         headroom: Headroom,
-        threads: usize,
+        cores: usize,
         records_per_sec: u64,
     ) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
             headroom,
-            turns: threads * 2,
+            cores: Arc::new(Semaphore::new(cores)),
+            flow_turns: cores * 2,
             held: Mutex::default(),
             records_per_sec: records_per_sec as f64,
             spent: Mutex::default(),
@@ -128,8 +129,7 @@ impl Admission {
             waiting_bytes: 0,
             working_bytes: 0,
             window: Window::default(),
-            turns: Arc::new(Semaphore::new(self.turns * TURN_SHARES as usize)),
-            turn_shares: TURN_SHARES,
+            turns: Arc::new(Semaphore::new(self.flow_turns)),
             usual_bytes: 0,
             obstacle: None,
         });
@@ -141,7 +141,7 @@ impl Admission {
             is_large: false,
             arrived_at: now,
             started_at: None,
-            turn: None,
+            is_decoding: false,
             over_rate,
         }
     }
@@ -200,13 +200,9 @@ impl Spent {
     }
 }
 
-fn turn_shares(bytes: usize) -> u32 {
-    bytes.div_ceil(SHARE_BYTES).clamp(1, TURN_SHARES as usize) as u32
-}
-
 fn memory_in_use(signal: Signal) -> Error {
     let signal = signal.as_str();
-    Error::Unavailable(format!(
+    Error::Overloaded(format!(
         "overloaded: this node's memory for {signal} requests is in use (--memory)"
     ))
 }
@@ -234,7 +230,7 @@ impl Permit {
         }
         let mut held = held.lock();
         let free = self.admission.free_bytes(&held).saturating_sub(bytes);
-        let times = if self.turn.is_some() { DECODING_SHARE_OF_FREE } else { 1 };
+        let times = if self.is_decoding { DECODING_SHARE_OF_FREE } else { 1 };
         let is_large = wanted > budget_bytes / LARGE_FRACTION;
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
@@ -251,32 +247,28 @@ impl Permit {
 
     /// Waits behind the flow's other requests, so that other flows never wait behind them all.
     /// `writers` tells whether they can take the flow's records now.
-    pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<()> {
+    pub async fn take_turn(&mut self, writers: impl Fn(&Self) -> Result<()>) -> Result<Turn> {
         let (held, queued_at) = (&self.admission.held, Instant::now());
-        let (turns, usual) = {
-            let mut held = held.lock();
-            let share = held.share(&self.flow);
-            (share.turns.clone(), share.turn_shares)
-        };
+        let turns = held.lock().share(&self.flow).turns.clone();
         let wait = async {
-            let turn = turns.acquire_many_owned(usual.max(turn_shares(self.bytes))).await.ok();
+            let place = turns.acquire_owned().await.ok();
             while let Err(cause) = writers(self).and_then(|()| self.check_room()) {
                 held.lock().share(&self.flow).obstacle = Some((cause, Instant::now()));
                 sleep(LOOK_EVERY).await;
             }
-            turn
+            Turn { _places: [place, self.admission.cores.clone().acquire_owned().await.ok()] }
         };
         let deadline = (self.arrived_at + MAX_WAIT).max(queued_at + LEAST_WAIT);
         let turn = timeout_at(deadline, wait).await;
         let mut held = held.lock();
         let Ok(turn) = turn else {
-            let busy = || Error::Unavailable("overloaded: this node's cores are busy".into());
+            let busy = || Error::Overloaded("overloaded: this node's cores are busy".into());
             return Err(held.share(&self.flow).obstacle_since(queued_at).unwrap_or_else(busy));
         };
         held.replace(self, self.bytes, 0);
-        (self.turn, self.started_at) = (turn, Some(Instant::now()));
+        (self.is_decoding, self.started_at) = (true, Some(Instant::now()));
         held.replace(self, 0, self.bytes);
-        Ok(())
+        Ok(turn)
     }
 
     fn check_room(&self) -> Result<()> {
@@ -292,7 +284,7 @@ impl Permit {
 
     /// Delays the refusal of a request that found no room to wait, while others do wait. It holds
     /// nothing meanwhile, and its sender does not send it again.
-    pub async fn linger(&mut self) {
+    pub async fn delay_refusal(&mut self) {
         let held = &self.admission.held;
         {
             let mut held = held.lock();
@@ -302,7 +294,7 @@ impl Permit {
         (self.bytes, self.is_large) = (0, false);
         let queue_ends = async {
             while held.lock().share(&self.flow).waiting_bytes > 0 {
-                sleep(LINGER_STEP).await;
+                sleep(REFUSAL_STEP).await;
             }
         };
         if self.over_rate.is_none() {
@@ -310,13 +302,12 @@ impl Permit {
         }
     }
 
-    /// Ends the turn of a request that now holds `bytes`, and counts its records against the
+    /// Ends the decoding of a request that now holds `bytes`, and counts its records against the
     /// rate. The work is done by now, so it is the next request that is refused.
     pub fn decoded(&mut self, bytes: usize, records: usize, now: Instant) {
-        self.turn = None;
+        self.is_decoding = false;
         let mut held = self.admission.held.lock();
         let (share, most) = (held.share(&self.flow), bytes.max(self.bytes));
-        share.turn_shares = turn_shares(most).max(share.turn_shares / 2);
         share.usual_bytes = most.max(share.usual_bytes / 2);
         held.replace(self, self.bytes, bytes);
         drop(held);
@@ -337,12 +328,8 @@ impl Drop for Permit {
         held.has_large &= !self.is_large;
         held.replace(self, self.bytes, 0);
         let share = held.share(&self.flow);
-        if let Some(started_at) = self.started_at.filter(|_| self.turn.is_none()) {
+        if let Some(started_at) = self.started_at.filter(|_| !self.is_decoding) {
             share.window.note(started_at..Instant::now(), self.bytes, share.working_bytes);
-        }
-        if self.turn.is_some() {
-            // It failed in decoding, at any cost.
-            share.turn_shares = TURN_SHARES;
         }
         share.requests -= 1;
         if share.requests == 0 {

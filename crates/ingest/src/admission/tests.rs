@@ -48,16 +48,19 @@ fn one_large_request_at_a_time_gets_through_a_storm_if_the_process_has_room() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_flow_queues_for_cores_behind_itself_only() {
-    let (admission, began) = (admission(), Instant::now());
-    let mut storm = [(); 3].map(|()| permit(&admission, "a", Signal::Logs));
-    for permit in &mut storm[..2] {
-        permit.take_turn(|_| Ok(())).await.unwrap();
-    }
-    let refusal = storm[2].take_turn(|_| Ok(())).await.unwrap_err();
-    assert!(refusal.to_string().contains("cores are busy") && began.elapsed() == MAX_WAIT);
-    let mut other = permit(&admission, "b", Signal::Logs);
-    assert_eq!(other.take_turn(|_| Ok(())).now_or_never(), Some(Ok(())));
+async fn flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused() {
+    let (admission, began, served) = (admission(), Instant::now(), Mutex::new(Vec::new()));
+    let decode = async |tenant| {
+        let mut permit = permit(&admission, tenant, Signal::Logs);
+        let _turn = permit.take_turn(|_| Ok(())).await?;
+        served.lock().push(tenant);
+        sleep(Duration::from_millis(900)).await;
+        Result::<_>::Ok(())
+    };
+    let outcomes = join_all(["a", "a", "a", "a", "a", "b"].map(decode)).await;
+    assert_eq!(*served.lock(), ["a", "a", "b", "a", "a"]);
+    let refusal = outcomes[4].clone().unwrap_err();
+    assert!(refusal.to_string().contains("cores are busy") && began.elapsed() >= MAX_WAIT);
 }
 
 /// Sends a request that decodes to `bytes`, and whose write takes `time`.
@@ -87,17 +90,20 @@ async fn a_request_waits_for_full_writers_and_is_refused_with_their_reason_if_th
         move |_: &Permit| if Instant::now() < until { Err(full.clone()) } else { Ok(()) }
     };
     permit(&admission, "a", Signal::Logs).take_turn(full_for(3)).await.unwrap();
-    assert_eq!(permit(&admission, "a", Signal::Logs).take_turn(full_for(60)).await, Err(full));
+    assert_eq!(
+        permit(&admission, "a", Signal::Logs).take_turn(full_for(60)).await.err(),
+        Some(full)
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands() {
     let (admission, began) = (admission(), Instant::now());
     let queue = storm(&admission, "a", Signal::Logs);
-    permit(&admission, "a", Signal::Logs).linger().await;
+    permit(&admission, "a", Signal::Logs).delay_refusal().await;
     assert_eq!(began.elapsed(), MAX_WAIT);
     drop(queue);
-    assert_eq!(permit(&admission, "a", Signal::Logs).linger().now_or_never(), Some(()));
+    assert_eq!(permit(&admission, "a", Signal::Logs).delay_refusal().now_or_never(), Some(()));
 }
 
 #[tokio::test(start_paused = true)]
@@ -122,21 +128,6 @@ async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
     };
     futures::join!(round(4500), others);
     assert_eq!(round(4500).await, 200);
-}
-
-#[tokio::test]
-async fn small_requests_share_turns_until_one_proves_large() {
-    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100);
-    let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
-    let turn = || {
-        let mut permit = permit(&admission, "a", Signal::Logs);
-        permit.take_turn(|_| Ok(())).now_or_never().map(|_| permit)
-    };
-    (0..6).for_each(|_| turn().unwrap().decoded(1000, 1, Instant::now()));
-    let mut running: Vec<_> = std::iter::from_fn(turn).collect();
-    assert_eq!(running.len(), 2 * TURN_SHARES as usize);
-    running.iter_mut().for_each(|permit| permit.decoded(1 << 20, 1, Instant::now()));
-    assert_eq!(std::iter::from_fn(turn).collect::<Vec<_>>().len(), 2);
 }
 
 #[test]

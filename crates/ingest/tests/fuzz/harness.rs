@@ -127,7 +127,7 @@ impl Gateway {
             otlp_suffixes: true,
             otlp_promoted: vec!["a".into()],
             replica_labels: vec!["prometheus_replica".into()],
-            runtime: runtime.handle().clone(),
+            cores: 1,
             now: Arc::new(|| NOW),
         };
         Self { router: Ingest::router(kept.clone(), config), runtime, kept, _alone }

@@ -58,6 +58,8 @@ async fn ready(State(admin): Shared) -> Response {
 async fn metrics(State(admin): Shared) -> String {
     metrics::gauge!("treering_cache_bytes").set(admin.env.cache.used_bytes() as f64);
     metrics::gauge!("treering_query_memory_bytes").set(admin.budget.query_bytes() as f64);
+    metrics::gauge!("treering_download_window_bytes")
+        .set(admin.budget.download_window_bytes() as f64);
     admin.telemetry.render(&admin.node.counters(), &admin.budget)
 }
 

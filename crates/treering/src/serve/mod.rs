@@ -5,6 +5,7 @@ mod admin;
 mod args;
 mod caches;
 mod disk_cache;
+mod link;
 mod listener;
 mod memory;
 mod page;
@@ -80,6 +81,11 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.join(&node.secret(), &args.store.to_string());
+    threads.control.spawn(link::keep_measuring(
+        node.clone(),
+        peers.clone(),
+        threads.budget.clone(),
+    ));
     caches.attach_disk(disk, &node);
 
     let worker = Worker::new(node.clone(), caches.results.clone());
@@ -92,8 +98,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     routes = routes.merge(access.require(Right::Admin, caches.routes()));
     routes = routes.merge(page::files());
     if args.roles().gateway {
-        routes =
-            routes.merge(access.require(Right::Write, write_routes(args, threads, shares, &node)));
+        routes = routes.merge(access.require(Right::Write, write_routes(args, shares, &node)));
     }
     if args.roles().querier {
         let queries =
@@ -133,7 +138,7 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Client>)
     })
 }
 
-fn write_routes(args: &Args, threads: &Threads, shares: &Shares, node: &Node) -> Router {
+fn write_routes(args: &Args, shares: &Shares, node: &Node) -> Router {
     let dating = node.clone();
     let config = treering_ingest::Config {
         max_request_bytes: args.max_request_size.0 as usize,
@@ -143,7 +148,7 @@ fn write_routes(args: &Args, threads: &Threads, shares: &Shares, node: &Node) ->
         otlp_suffixes: args.otlp_suffixes,
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
-        runtime: threads.writes.handle().clone(),
+        cores: args.cores(),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

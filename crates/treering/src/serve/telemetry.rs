@@ -33,6 +33,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
     ("treering_memory_allocated_bytes", "Memory in use on the heap. Resident memory also has free pages that are kept for reuse."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),
+    ("treering_download_window_bytes", "The most that may be on its way from the store. It shrinks while the link is congested."),
     ("treering_cache_bytes", "Memory that caches files."),
     ("treering_query_memory_bytes", "Memory that running queries hold."),
     ("treering_table_memory_bytes", "Memory that unflushed records and series take."),

@@ -27,7 +27,8 @@ pub struct Threads {
 impl Threads {
     pub fn start(cores: usize, shares: &Shares) -> io::Result<Self> {
         let (write_threads, mut writes) = (WriteThreads::default(), builder("writes"));
-        write_threads.watch(&mut writes, cores.max(2));
+        // Decoding takes at most one for each core, so logs and sockets always find one.
+        write_threads.watch(&mut writes, cores + 1);
         let transfers = builder("transfers")
             .worker_threads(cores.div_ceil(CORES_PER_TRANSFER_THREAD))
             .build()?;

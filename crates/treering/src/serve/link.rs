@@ -1,0 +1,48 @@
+//! Tells the budget how long the queue on this node's link is, from round trips to two other nodes.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use futures::{FutureExt, TryFutureExt, future::select_ok};
+use tokio::time::{Instant, sleep, timeout};
+use treering_cluster::Node;
+use treering_core::budget::Budget;
+use treering_rpc::Client;
+
+const PING_EVERY: Duration = Duration::from_millis(50);
+/// While no file is on its way, pings only learn what a clear link takes.
+const IDLE_PING_EVERY: Duration = Duration::from_secs(5);
+const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// The quicker answer counts, so that one peer's trouble is not taken for this node's.
+const PEERS: usize = 2;
+
+pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
+    let mut quickest = HashMap::<String, Duration>::new();
+    let (mut last_delay, mut pinged_at) = (Duration::ZERO, Instant::now());
+    loop {
+        sleep(PING_EVERY).await;
+        if !budget.is_transferring() && pinged_at.elapsed() < IDLE_PING_EVERY {
+            last_delay = Duration::ZERO;
+            continue;
+        }
+        let map = node.map();
+        let neighbours = map.members.range(node.id()..).chain(map.members.range(..node.id()));
+        let others = neighbours.map(|(&id, _)| id).filter(|&id| id != node.id());
+        let addresses: Vec<_> =
+            others.filter_map(|id| node.direct_address(id)).take(PEERS).collect();
+        quickest.retain(|address, _| addresses.contains(address));
+
+        let pings =
+            addresses.iter().map(|to| peers.ping(to).map_ok(move |took| (to, took)).boxed());
+        let mut delay = Duration::ZERO;
+        if !addresses.is_empty()
+            && let Ok(Ok(((address, took), _))) = timeout(PING_TIMEOUT, select_ok(pings)).await
+        {
+            let least = quickest.entry(address.clone()).or_insert(took);
+            *least = took.min(*least);
+            delay = took - *least;
+        }
+        // One slow answer may be a thread's wait for a core.
+        budget.observe_link(delay.min(last_delay));
+        (last_delay, pinged_at) = (delay, Instant::now());
+    }
+}
