@@ -19,6 +19,7 @@ mod matcher;
 pub mod proto;
 mod query;
 pub mod re2;
+pub mod results;
 mod shard;
 mod table;
 mod tenant;

@@ -19,6 +19,7 @@ use crate::{
     Backend, Batch, Bounds, Cache, Changes, DatabaseId, Databases, Engine, FileList, FileMeta,
     FileWriter, Files, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope,
     Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp, Worker,
+    results::Results,
 };
 
 const CACHE_BYTES: u64 = 4 << 30;
@@ -30,6 +31,7 @@ pub struct Local {
     worker: Option<Worker>,
     store: Arc<dyn ObjectStore>,
     cache: Cache,
+    results: Option<Arc<Results>>,
     is_remote: bool,
     epochs: Arc<RwLock<Vec<Epoch>>>,
 }
@@ -71,8 +73,15 @@ impl Database {
 impl Local {
     pub async fn new(engine: Arc<dyn Engine>) -> Result<Self> {
         let (store, cache) = (Arc::new(InMemory::new()), Cache::new(CACHE_BYTES));
-        let local =
-            Self { engine, worker: None, store, cache, is_remote: false, epochs: Arc::default() };
+        let local = Self {
+            engine,
+            worker: None,
+            results: None,
+            store,
+            cache,
+            is_remote: false,
+            epochs: Arc::default(),
+        };
         local.scale(Timestamp::MIN, 1).await?;
         Ok(local)
     }
@@ -87,6 +96,12 @@ impl Local {
     #[must_use]
     pub fn cold(&self) -> Self {
         Self { cache: Cache::new(CACHE_BYTES), is_remote: true, ..self.clone() }
+    }
+
+    /// The same databases, with results kept from query to query.
+    #[must_use]
+    pub fn reusing_results(&self) -> Self {
+        Self { results: Some(Arc::new(Results::new(CACHE_BYTES >> 6))), ..self.clone() }
     }
 
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
@@ -278,6 +293,10 @@ impl Databases for Local {
             })
             .map(|(database, _)| (database.id, database.changes.lock().clone()));
         Ok(Some(Survey { floor: Timestamp::MIN, databases: databases.collect() }))
+    }
+
+    fn results(&self) -> Option<Arc<Results>> {
+        self.results.clone()
     }
 }
 

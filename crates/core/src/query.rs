@@ -47,6 +47,8 @@ pub struct Stats {
     pub records_scanned: u64,
     pub requests: u64,
     pub bytes_fetched: u64,
+    /// How far outside the time that was asked for a record could have changed the answer.
+    pub margin_nanos: i64,
 }
 
 impl Stats {
@@ -59,6 +61,7 @@ impl Stats {
         self.records_scanned += other.records_scanned;
         self.requests += other.requests;
         self.bytes_fetched += other.bytes_fetched;
+        self.margin_nanos = self.margin_nanos.max(other.margin_nanos);
     }
 }
 

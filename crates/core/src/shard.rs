@@ -11,7 +11,8 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, View, wire,
+    Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, View,
+    results::Results, wire,
 };
 
 /// A reply is decoded into something larger, which is then merged with the others, and printed.
@@ -102,6 +103,11 @@ pub trait Databases: Send + Sync + 'static {
     /// When each database that the scope overlaps was written, or `None` if that is not tracked.
     async fn changes(&self, _query: &Query, _scope: &Scope) -> Result<Option<Survey>> {
         Ok(None)
+    }
+
+    /// Where replies are kept, if this query may use them.
+    fn results(&self) -> Option<Arc<Results>> {
+        None
     }
 }
 

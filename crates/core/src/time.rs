@@ -78,6 +78,12 @@ impl TimeRange {
         Self::new(self.start.max(other.start), self.end.min(other.end))
     }
 
+    /// Longer by `nanos` at each end.
+    #[must_use]
+    pub fn widened(self, nanos: i64) -> Self {
+        Self::new(self.start.plus_nanos(-nanos), self.end.plus_nanos(nanos))
+    }
+
     /// The smallest range that covers both.
     #[must_use]
     pub fn hull(self, other: Self) -> Self {

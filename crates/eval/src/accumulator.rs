@@ -1,6 +1,9 @@
 //! One group's partial aggregate, for every step.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
+use treering_core::results::Piece;
 
 use crate::{
     ABSENT, is_absent,
@@ -115,6 +118,23 @@ impl Accumulator {
             (Cells::Extremes(own), Cells::Extremes(other)) => {
                 each(own, other, |own, other| keep(aggregation, own, other));
             }
+            _ => {}
+        }
+    }
+
+    /// Whether any of these steps has a value.
+    pub fn has_any(&self, steps: Range<usize>) -> bool {
+        self.counts[steps].iter().any(|&count| count > 0)
+    }
+
+    /// Takes a piece's steps from a partial aggregate of the same kind.
+    pub fn copy(&mut self, other: &Self, piece: &Piece) {
+        piece.copy(&other.counts, &mut self.counts);
+        match (&other.cells, &mut self.cells) {
+            (Cells::Sums(other), Cells::Sums(own)) => piece.copy(other, own),
+            (Cells::Means(other), Cells::Means(own)) => piece.copy(other, own),
+            (Cells::Variances(other), Cells::Variances(own)) => piece.copy(other, own),
+            (Cells::Extremes(other), Cells::Extremes(own)) => piece.copy(other, own),
             _ => {}
         }
     }

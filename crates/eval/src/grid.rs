@@ -58,6 +58,29 @@ impl Grid {
         Self { start: self.start.saturating_sub(offset), ..self }
     }
 
+    /// Whether [`Self::numbers`] may be used: the steps differ, and no time is near overflow.
+    pub fn is_numbered(&self, unit_nanos: i64) -> bool {
+        let limit = i64::MAX / 2 / unit_nanos;
+        let is_near = |time: i64| (0..limit).contains(&time);
+        self.len > 0
+            && (1..limit / (4 * MAX_STEPS as i64)).contains(&self.step)
+            && is_near(self.start)
+            && is_near(self.end())
+    }
+
+    /// The steps, counted from 1970. Grids of one step and phase number the same times alike.
+    pub fn numbers(&self) -> Range<i64> {
+        let first = self.start.div_euclid(self.step);
+        first..first + self.len as i64
+    }
+
+    /// The grid of this step and phase that has these [`Self::numbers`].
+    #[must_use]
+    pub fn numbered(self, numbers: Range<i64>) -> Self {
+        let start = numbers.start * self.step + self.start.rem_euclid(self.step);
+        Self { start, len: (numbers.end - numbers.start) as usize, ..self }
+    }
+
     /// For each step `t`, the positions in the rising `times` that lie in `(t - width, t]`.
     #[inline]
     pub fn windows(self, times: &[i64], width: i64) -> impl Iterator<Item = Range<usize>> {

@@ -4,7 +4,7 @@
 //! goes into one pane however many windows overlap it, and a window is a run of whole panes.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{TimeRange, Timestamp};
+use treering_core::{TimeRange, Timestamp, results::Piece};
 use treering_eval::{
     ABSENT, Grid, OverTime,
     math::{Mean, Sum, Variance},
@@ -162,6 +162,28 @@ impl Panes {
         self.samples.extend(other.samples);
     }
 
+    /// What a piece's steps hold, at their new places. Samples belong to no step, and give `None`.
+    pub fn cut(self, piece: &Piece) -> Option<Self> {
+        let moved = |step: u32| {
+            let within = (step as usize).clamp(piece.kept.start, piece.kept.end);
+            (within - piece.kept.start + piece.place) as u32
+        };
+        let mut cut = Self::default();
+        for (Pane { first_step, end_step }, cell) in self.cells {
+            if moved(first_step) < moved(end_step) {
+                cut.add_cell(
+                    Pane { first_step: moved(first_step), end_step: moved(end_step) },
+                    cell,
+                );
+            }
+        }
+        self.samples.is_empty().then_some(cut)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.cells.is_empty() && self.samples.is_empty()
+    }
+
     #[inline]
     pub fn heap_bytes(&self) -> usize {
         self.cells.capacity() * size_of::<(Pane, Cell)>()
@@ -202,10 +224,27 @@ impl Panes {
         column
     }
 
+    /// Shards cut their panes where they splice kept results, so one's may lie inside another's.
+    /// They are taken in chains in which both ends rise.
+    fn slide(&mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
+        let mut steps = vec![None; windows.grid.len];
+        while !self.cells.is_empty() {
+            let mut end = 0;
+            let chain = self.cells.extract_if(.., |(pane, _)| {
+                end = pane.end_step.max(end);
+                end == pane.end_step
+            });
+            Self::slide_chain(&mut Vec::from_iter(chain), &mut steps);
+        }
+        steps
+            .into_iter()
+            .map(|cell| cell.map_or(ABSENT, |cell| cell.value(op, windows.width)))
+            .collect()
+    }
+
     /// Slides over the panes with two stacks, so each is merged twice whatever the width. The
     /// cells before `split` hold the summary from themselves to it, and `newer` holds the rest.
-    fn slide(&mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
-        let cells = &mut self.cells;
+    fn slide_chain(cells: &mut [(Pane, Cell)], steps: &mut [Option<Cell>]) {
         let (mut oldest, mut split, mut end, mut newer) = (0, 0, 0, None::<Cell>);
         let joined = |cell: Option<Cell>, next: Cell| {
             cell.map_or(next, |mut cell| {
@@ -213,7 +252,7 @@ impl Panes {
                 cell
             })
         };
-        let value = |step: u32| {
+        for (total, step) in steps.iter_mut().zip(0..) {
             while let Some(&(_, cell)) = cells.get(end).filter(|(pane, _)| pane.first_step <= step)
             {
                 (newer, end) = (Some(joined(newer, cell)), end + 1);
@@ -227,12 +266,10 @@ impl Panes {
                 }
                 (split, newer) = (end, None);
             }
-            match oldest < end {
-                true => joined(newer, cells[oldest].1).value(op, windows.width),
-                false => ABSENT,
+            if oldest < end {
+                *total = Some(joined(*total, joined(newer, cells[oldest].1)));
             }
-        };
-        (0..windows.grid.len as u32).map(value).collect()
+        }
     }
 }
 

@@ -73,6 +73,10 @@ impl Notes {
         }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.all.extend(other.all.into_iter().take(MAX_NOTES.saturating_sub(self.all.len())));
     }

@@ -1,8 +1,10 @@
 //! Asks the rules' and panels' queries while data is sent, in open loop, and checks the answers on spare cores.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use itertools::Itertools;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
 
@@ -86,19 +88,26 @@ impl Bench {
         let sent = args.signals.iter().map(|&signal| (signal, args.protocols[signal as usize]));
         let (mix, checkers) =
             (Mix::new(args.product, &Vec::from_iter(sent)), Arc::new(Checkers::new()?));
-        let record = |(unix_s, kind, verdicts): (i64, &str, Verdicts)| {
-            let second =
-                Second { dashboards: [(kind.to_owned(), verdicts)].into(), ..Second::default() };
-            self.record.lock().add(Entry::Second(unix_s, second))
+        // One entry for each second and batch of answers keeps the record small.
+        let record = |answers: Vec<(i64, &str, Verdicts)>| {
+            let mut seconds = BTreeMap::<_, Second>::new();
+            for (unix_s, kind, verdicts) in answers {
+                let kinds = &mut seconds.entry(unix_s).or_default().dashboards;
+                kinds.entry(kind.to_owned()).or_default().add(&verdicts);
+            }
+            let mut record = self.record.lock();
+            seconds
+                .into_iter()
+                .try_for_each(|(unix_s, second)| record.add(Entry::Second(unix_s, second)))
         };
         let (mut random, mut asking) = (Random::new(now_ns() as u64), JoinSet::new());
-        let mut due_ns = self.clock.now_ns();
+        let (mut due_ns, mut recorded_s) = (self.clock.now_ns(), 0);
         while senders.iter().any(|sender| sender.answered_ns() < self.end_ns) {
             let factor = if self.world.is_incident(due_ns) { args.query_surge } else { 1.0 };
             due_ns += (-(1.0 - random.unit()).ln() / (usual_rate * factor) * 1e9) as i64;
             self.clock.sleep_until(due_ns).await;
-            while let Some(answered) = asking.try_join_next() {
-                record(answered?)?;
+            if std::mem::replace(&mut recorded_s, due_ns / SECOND_NS) != recorded_s {
+                record(std::iter::from_fn(|| asking.try_join_next()).try_collect()?)?;
             }
             let (kind, service) = mix.draw(&self.world, due_ns, &mut random);
             let known_ns = meeting.answered_ns(kind.signal) - 1 - args.dashboard_lag_ns();
@@ -115,6 +124,6 @@ impl Bench {
                 (due_ns / SECOND_NS, kind.name, verdicts)
             });
         }
-        asking.join_all().await.into_iter().try_for_each(record)
+        record(asking.join_all().await)
     }
 }

@@ -3,6 +3,7 @@
 mod counter;
 mod entries;
 mod lookup;
+mod reuse;
 mod samples;
 
 use bytes::Bytes;
@@ -15,6 +16,7 @@ use treering_logs::Unit;
 pub use self::{
     entries::{Entries, Entry},
     lookup::{Shape, Streams, Volumes},
+    reuse::work,
     samples::Samples,
 };
 
@@ -31,8 +33,7 @@ enum Task {
     Volumes(Volumes),
 }
 
-/// The [`treering_core::Worker`] for [`Signal::Logs`].
-pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     Box::pin(async move {
         Ok(match wire::decode(&task)? {
             Task::Entries(task) => wire::encode(&task.run(&shard).await?),

@@ -5,7 +5,7 @@ use serde_json::Value;
 
 use crate::{
     generate::Generator,
-    support::{Layout, Line, START, Store, items, same},
+    support::{Layout, Line, SECOND, START, Store, items, same},
 };
 
 type Answer = Result<Value, (u16, String)>;
@@ -49,6 +49,39 @@ async fn answers_are_the_same_on_one_epoch_and_on_many() {
         }
     }
     assert!(with_data > 150, "only {with_data} queries found anything");
+}
+
+/// Dashboards move on while lines arrive, a few of them late.
+#[tokio::test(flavor = "multi_thread")]
+async fn kept_results_change_no_answer() {
+    let mut generator = Generator::new(4);
+    let mut rounds = vec![Vec::new(); 10];
+    for line in generator.lines(START, 1500, false) {
+        let due = ((line.time - START) / (60 * SECOND) - 50).clamp(0, 9);
+        // Lines of one time stay together, since equal ones must share a request.
+        let late = if line.time / SECOND % 97 == 0 { line.time / SECOND % 10 } else { 0 };
+        rounds[due.max(late) as usize].push(line);
+    }
+    let store = Store::new(Layout::Spread, &rounds[0]).await;
+    let reusing = Store { local: store.local.reusing_results(), ..store.clone() };
+    let (texts, mut with_data) = (Vec::from_iter((0..100).map(|_| generator.metric(2))), 0);
+    for (lines, minute) in rounds[1..].iter().zip(52..) {
+        store.write(lines).await;
+        if minute % 3 == 0 {
+            store.local.flush().await.unwrap();
+            store.compact().await;
+        }
+        for text in &texts {
+            let [start, end] = [minute - [10, 45][generator.0.random_range(0..2)], minute]
+                .map(|minute| (START + minute * 60 * SECOND).to_string());
+            let params = [("start", &*start), ("end", &*end), ("step", "60")];
+            let (expected, actual) =
+                (store.range(text, &params).await, reusing.range(text, &params).await);
+            assert!(agree(&expected, &actual), "{text} {params:?}\n{expected:?}\n{actual:?}");
+            with_data += usize::from(expected.is_ok_and(|result| !items(&result).is_empty()));
+        }
+    }
+    assert!(with_data > 300, "only {with_data} queries found anything");
 }
 
 /// A stage that rewrites each line as itself keeps filters and counts out of storage.

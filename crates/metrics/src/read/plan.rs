@@ -84,7 +84,8 @@ impl Plan {
     pub async fn with_margin(&self) -> Result<Arc<Self>> {
         let widen = || async {
             let (time, margin) = (self.shown.range(), MARGIN_MS * 1_000_000);
-            let time = TimeRange::new(time.start.plus_nanos(-margin), time.end.plus_nanos(margin));
+            self.query.record(|stats| stats.margin_nanos = margin);
+            let time = time.widened(margin);
             let plan = Self::new(&self.shard, &self.matchers, time, Detail::All).await?;
             Ok(Arc::new(Self { shown: self.shown, has_margin: true, ..plan }))
         };

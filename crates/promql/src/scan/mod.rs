@@ -2,6 +2,7 @@
 
 mod budget;
 mod reduce;
+mod reuse;
 mod source;
 mod stage;
 mod windows;
@@ -17,6 +18,7 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 pub use reduce::{Fold, Reduce, Top};
+pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use source::{Read, Source};
 pub use stage::{Context, Stage, Step};
@@ -48,7 +50,7 @@ pub enum Task {
 }
 
 /// A selector, and what is done to each of its series in turn.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Scan {
     pub source: Source,
     pub stages: Vec<Stage>,
@@ -112,8 +114,7 @@ impl Task {
     }
 }
 
-/// The [`treering_core::Worker`] for metrics.
-pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let shard = &shard;
         Ok(match wire::decode(&task)? {

@@ -2,7 +2,7 @@
 //! Each is a partial result that can be merged with another's.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, LabelsRef, Query, Result};
+use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
 use treering_eval::{Accumulator, Aggregation, Column, Grouping, Groups, Order, top_k};
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -130,6 +130,53 @@ impl Reduce {
         self.groups.merge(other.groups, Group::merge);
         self.series.append(&mut other.series);
         self.charged_bytes += other.charged_bytes;
+    }
+
+    pub fn top_counts(&mut self) -> Option<&mut Vec<f64>> {
+        self.top.as_mut().map(|top| &mut top.counts)
+    }
+
+    /// Fills this empty result, of `steps` steps, with pieces of others.
+    pub fn spliced(mut self, parts: Vec<(Self, &Piece)>, steps: usize) -> Self {
+        fn copy_sparse<T: Clone>(
+            piece: &Piece,
+            from: &[Option<T>],
+            to: &mut Vec<Option<T>>,
+            steps: usize,
+        ) {
+            if has_any(from, piece) {
+                to.resize(steps, None);
+                piece.copy(from, to);
+            }
+        }
+        fn has_any<T>(column: &[Option<T>], piece: &Piece) -> bool {
+            column.get(piece.kept.clone()).is_some_and(|kept| kept.iter().any(Option::is_some))
+        }
+        let mut series = Groups::<Values>::default();
+        for (part, piece) in parts {
+            for (labels, Group { floats, histograms, drops_name }) in part.groups {
+                if let Some(Fold { aggregation, .. }) = self.fold
+                    && (floats.has_any(piece.kept.clone()) || has_any(&histograms, piece))
+                {
+                    let floats_new = || Accumulator::new(aggregation, steps);
+                    let new = || Group { floats: floats_new(), histograms: Vec::new(), drops_name };
+                    let own = self.groups.entry(&labels, new);
+                    own.floats.copy(&floats, piece);
+                    copy_sparse(piece, &histograms, &mut own.histograms, steps);
+                }
+            }
+            for Series { labels, values } in part.series {
+                if piece.kept.clone().any(|step| values.has(step)) {
+                    let new = || Values { drops_name: values.drops_name, ..Values::absent(steps) };
+                    let own = series.entry(&labels, new);
+                    piece.copy(&values.floats, &mut own.floats);
+                    copy_sparse(piece, &values.histograms, &mut own.histograms, steps);
+                }
+            }
+        }
+        self.series =
+            series.into_iter().map(|(labels, values)| Series { labels, values }).collect();
+        self
     }
 
     /// Drops the series that can no longer be among the best.

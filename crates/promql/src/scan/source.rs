@@ -14,7 +14,7 @@ use crate::{
     values::{Value, Values},
 };
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Source {
     pub matchers: Vec<Matcher>,
     pub read: Read,
@@ -22,7 +22,7 @@ pub struct Source {
     pub totals_only: bool,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Read {
     /// Each window's newest sample, unless that is a stale marker.
     Latest(Extent),

@@ -32,11 +32,11 @@ impl Context {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Stage(pub Position, pub Step);
 
 /// Scalar arguments are evaluated first, and travel as columns.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Step {
     /// A function of each value, with its scalar arguments.
     Map(Function, Vec<Vec<f64>>),

@@ -63,7 +63,7 @@ impl Extent {
     }
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Windows {
     /// `None` for a smoothed instant selector.
     pub function: Option<Function>,

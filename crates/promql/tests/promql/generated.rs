@@ -13,7 +13,7 @@ use treering_promql::{Timing, Value, evaluate};
 
 use crate::{
     conformance::{Rows, rows, same},
-    store::{Data, LAYOUTS, Layout, Sample, store},
+    store::{Data, LAYOUTS, Layout, Sample, store, write},
 };
 
 const SPAN_MILLIS: i64 = 50 * 60_000;
@@ -145,6 +145,75 @@ async fn answers_do_not_depend_on_epochs_flushes_or_compaction() {
         }
     }
     assert!(with_results > 750, "only {with_results} queries had results");
+}
+
+/// Dashboards move on while samples arrive, a few of them late. One job is scraped by an HA pair.
+#[tokio::test(flavor = "multi_thread")]
+async fn kept_results_change_no_answer() {
+    const STEP: i64 = 47_000;
+    const ROUNDS: i64 = 12;
+    let (mut random, start) = (StdRng::seed_from_u64(13), 1_700_000_000_000);
+    let mut data = data(&mut random, start, true);
+    for (labels, samples) in &mut data {
+        samples.retain(|_| random.random_ratio(9, 10));
+        if labels.get("job") == Some("a") {
+            *labels = Labels::from_pairs(labels.iter().chain([("__replica__", "1")]));
+        }
+    }
+    let twins = data.iter().filter(|(labels, _)| labels.get("job") == Some("a")).map(
+        |(labels, samples)| {
+            let labels = labels
+                .iter()
+                .map(|(name, value)| (name, if name == "__replica__" { "0" } else { value }));
+            let samples =
+                samples.iter().step_by(2).map(|(time, sample)| (time + 4000, sample.clone()));
+            (Labels::from_pairs(labels), samples.collect())
+        },
+    );
+    data.extend(Vec::from_iter(twins));
+    let mut rounds = vec![Data::new(); ROUNDS as usize];
+    for (labels, samples) in data {
+        for sample in samples {
+            let due = ((sample.0 - start) / STEP - 50).max(0);
+            let late =
+                if random.random_ratio(1, 2000) { random.random_range(0..ROUNDS) } else { 0 };
+            rounds[due.max(late).min(ROUNDS - 1) as usize].push((labels.clone(), vec![sample]));
+        }
+    }
+    let local = store(&rounds[0], Layout::Scattered).await;
+    let (reusing, texts) =
+        (local.reusing_results(), Vec::from_iter((0..250).map(|_| expand(&mut random, 'Q', 1))));
+    let mut scanned = [0, 0];
+    for round in 1..ROUNDS {
+        write(&local, &rounds[round as usize], 0, 1).await;
+        match round % 4 {
+            1 => local.flush().await.unwrap(),
+            2 => local.reopen().await.unwrap(),
+            _ => local.compact(treering_core::Phase::Live).await.unwrap(),
+        }
+        for text in &texts {
+            let end = start + (51 + round) * STEP;
+            let timing =
+                Timing::range(end - [10, 40].choose(&mut random).unwrap() * STEP, end, STEP);
+            let mut answers = Vec::new();
+            for (local, scanned) in [&local, &reusing].into_iter().zip(&mut scanned) {
+                let query = Query::default();
+                answers.push(evaluate(local, &query, text, timing).await.map(|answer| {
+                    let mut rows = rows(answer.data, timing.start);
+                    rows.sort_by(|a, b| a.0.cmp(&b.0));
+                    rows
+                }));
+                *scanned += query.stats().records_scanned;
+            }
+            match &answers[..] {
+                // No reply shows a reset hint, and the first of a query depends on where it starts.
+                [Ok(wanted), Ok(got)] if same(wanted, got, 1e-12, false) => {}
+                [Err(_), Err(_)] => {}
+                _ => panic!("{text} at {timing:?}:\n{answers:?}"),
+            }
+        }
+    }
+    assert!(scanned[1] < scanned[0], "{scanned:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -43,18 +43,7 @@ pub async fn store(data: &Data, layout: Layout) -> Local {
     }
     let rounds = if matches!(layout, Layout::Head | Layout::Flushed) { 1 } else { 4 };
     for round in 0..rounds {
-        let mut batch = SampleBatch::new(&Tenant::default());
-        for (labels, samples) in data {
-            batch.series(labels.iter());
-            for (time, sample) in samples.iter().skip(round).step_by(rounds) {
-                match sample {
-                    Sample::Float(value) => batch.float(*time, *value),
-                    Sample::Histogram(histogram) => batch.histogram(*time, histogram),
-                }
-            }
-        }
-        let refusals = local.write(Arc::new(batch)).await.unwrap();
-        assert!(refusals.is_empty(), "{refusals}");
+        write(&local, data, round, rounds).await;
         if !matches!((layout, round), (Layout::Head, _) | (Layout::Scattered, 3)) {
             local.flush().await.unwrap();
         }
@@ -63,4 +52,20 @@ pub async fn store(data: &Data, layout: Layout) -> Local {
         }
     }
     local.cold()
+}
+
+/// Writes one in `rounds` of each series' samples.
+pub async fn write(local: &Local, data: &Data, round: usize, rounds: usize) {
+    let mut batch = SampleBatch::new(&Tenant::default());
+    for (labels, samples) in data {
+        batch.series(labels.iter());
+        for (time, sample) in samples.iter().skip(round).step_by(rounds) {
+            match sample {
+                Sample::Float(value) => batch.float(*time, *value),
+                Sample::Histogram(histogram) => batch.histogram(*time, histogram),
+            }
+        }
+    }
+    let refusals = local.write(Arc::new(batch)).await.unwrap();
+    assert!(refusals.is_empty(), "{refusals}");
 }

@@ -32,9 +32,12 @@ impl Steps {
     pub fn aligned(start: Timestamp, end: Timestamp, step_nanos: i64) -> Result<Self> {
         let floor = |time: i64| time.saturating_sub(time.rem_euclid(step_nanos.max(1)));
         let last = floor(end.0.saturating_add(step_nanos.max(1) - 1));
-        let grid = Grid::new(floor(start.0), last, step_nanos)?;
-        let first = Timestamp(grid.start).plus_nanos(1 - step_nanos);
-        Ok(Self { grid, time: TimeRange::inclusive(first, Timestamp(grid.end())) })
+        Grid::new(floor(start.0), last, step_nanos).map(Self::over)
+    }
+
+    pub fn over(grid: Grid) -> Self {
+        let first = Timestamp(grid.start).plus_nanos(1 - grid.step);
+        Self { grid, time: TimeRange::inclusive(first, Timestamp(grid.end())) }
     }
 
     /// One point for the whole range, both ends included.
@@ -76,11 +79,11 @@ pub struct Series {
     pub exemplars: Vec<Exemplar>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Measure {
-    pipeline: Vec<Stage>,
-    metrics: Metrics,
-    steps: Steps,
+    pub pipeline: Vec<Stage>,
+    pub metrics: Metrics,
+    pub steps: Steps,
 }
 
 /// A running merge of tallies.

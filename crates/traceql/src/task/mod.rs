@@ -6,6 +6,7 @@ mod dependencies;
 mod fetch;
 mod grouper;
 mod metrics;
+mod reuse;
 mod search;
 mod tags;
 mod tally;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 pub use metrics::{Series, Steps};
+pub use reuse::work;
 pub use search::{Hit, ShownSet, ShownSpan};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use treering_core::{
@@ -33,8 +35,7 @@ enum Task {
     Dependencies(TimeRange),
 }
 
-/// The [`treering_core::Worker`] for traces.
-pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     Box::pin(async move {
         Ok(match wire::decode(&task)? {
             Task::Fetch(ids) => wire::encode(&fetch::run(&shard, ids).await?),

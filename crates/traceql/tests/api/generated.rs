@@ -87,3 +87,37 @@ async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
     }
     same("/jaeger/api/dependencies", &[("endTs", "1700002850000")]).await;
 }
+
+/// Dashboards move on while spans arrive, a few of them late.
+#[tokio::test(flavor = "multi_thread")]
+async fn kept_results_change_no_answer() {
+    let rng = &mut StdRng::seed_from_u64(8);
+    let mut rounds = vec![Vec::new(); 10];
+    for span in generate::traces(rng, 200, T0).concat() {
+        let due = (span.start_nanos / SECOND).saturating_sub(T0 + 50).min(45) / 5;
+        let late = if rng.random_ratio(1, 50) { rng.random_range(0..10) } else { 0 };
+        rounds[due.max(late) as usize].push(span);
+    }
+    let plain = Server::new().await;
+    let reusing = Server { local: plain.local.reusing_results(), ..plain.clone() };
+    let texts = Vec::from_iter((0..60).map(|index| {
+        format!("{} | {}", generate::query(rng, index % 2).0, generate::metrics_function(rng))
+    }));
+    for (spans, round) in rounds.iter().zip(0..) {
+        plain.write(spans).await;
+        if round % 3 == 0 {
+            plain.local.flush().await.unwrap();
+        }
+        for text in &texts {
+            let end = T0 + 55 + 5 * round;
+            let [start, end] = [end - rng.random_range(10..50), end].map(|time| time.to_string());
+            let params = [("q", &**text), ("start", &start), ("end", &end), ("step", "5s")];
+            let path = "/api/metrics/query_range";
+            assert_eq!(
+                reusing.json(path, &params).await,
+                plain.json(path, &params).await,
+                "{text}"
+            );
+        }
+    }
+}

@@ -4,6 +4,7 @@
 
 mod frontend;
 mod placement;
+mod results;
 mod scatter;
 mod worker;
 

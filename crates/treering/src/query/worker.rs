@@ -6,10 +6,12 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_cluster::Node;
 use treering_core::{
-    Error, KeySet, Query, QueryLimits, Result, Shard, Signal, Stats, Tenant, budget::Account, wire,
+    Databases, Error, KeySet, Query, QueryLimits, Result, Shard, Signal, Stats, Tenant,
+    budget::Account, results::Results, wire,
 };
 
-use crate::{serve::Results, signals};
+use super::results::WithResults;
+use crate::signals;
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
@@ -17,7 +19,7 @@ const MAX_RESTARTS: usize = 3;
 #[derive(Clone)]
 pub struct Worker {
     node: Arc<Node>,
-    results: Arc<Results>,
+    with_results: Arc<WithResults>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -38,7 +40,7 @@ pub(super) struct Reply {
 
 impl Worker {
     pub fn new(node: Node, results: Arc<Results>) -> Self {
-        Self { node: Arc::new(node), results }
+        Self { with_results: Arc::new(WithResults(node.clone(), results)), node: Arc::new(node) }
     }
 
     /// Runs a task that another node sent, on the current account.
@@ -59,14 +61,12 @@ impl Worker {
     pub(super) async fn run(&self, query: &Query, assignment: &Assignment) -> Result<Bytes> {
         let mut restarts = 0;
         loop {
-            let (keys, databases) = (assignment.keys.clone(), self.node.clone());
-            let shard = Shard { query: query.for_task(), keys, databases };
-            let (signal, task) = (assignment.signal, assignment.task.clone());
-            let result = if assignment.may_reuse_results {
-                self.results.clone().run(signal, signals::worker(signal), shard, task).await
-            } else {
-                signals::worker(signal)(shard, task).await
+            let databases: Arc<dyn Databases> = match assignment.may_reuse_results {
+                true => self.with_results.clone(),
+                false => self.node.clone(),
             };
+            let shard = Shard { query: query.for_task(), keys: assignment.keys.clone(), databases };
+            let result = signals::worker(assignment.signal)(shard, assignment.task.clone()).await;
             let stale = matches!(result, Err(Error::Stale(_)));
             if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
                 return result;

@@ -15,9 +15,9 @@ use bytesize::ByteSize;
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use treering_cluster::Node;
-use treering_core::Cache;
+use treering_core::{Cache, results::Results};
 
-use super::{args::Shares, disk_cache::DiskCache, results::Results};
+use super::{args::Shares, disk_cache::DiskCache};
 
 tokio::task_local! {
     static MAY_REUSE_RESULTS: bool;

@@ -10,7 +10,6 @@ mod listener;
 mod memory;
 mod page;
 mod peers;
-mod results;
 mod slack;
 mod socket;
 mod telemetry;
@@ -27,7 +26,6 @@ use treering_rpc::Client;
 
 pub use self::{
     access::TENANT_HEADER, args::Args, caches::may_reuse_results, memory::default_memory_bytes,
-    results::Results,
 };
 use self::{
     access::{Access, Right},

@@ -1,0 +1,85 @@
+//! Lets a worker use again the steps that it has computed before.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use treering_core::{
+    Result, Shard, Signal, TimeRange,
+    results::{Piece, Stepped, Whole},
+    wire,
+};
+
+use super::{Samples, Task, compute, samples::Partials};
+use crate::{
+    panes::Windows,
+    syntax::{LabelSource, Stage},
+};
+
+/// The [`treering_core::Worker`] for [`Signal::Logs`].
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    let reply = async move {
+        let time = match wire::decode(&task)? {
+            // A template may read the clock.
+            Task::Samples(samples) if !samples.range.logs.stages.iter().any(has_template) => {
+                if samples.grid.is_numbered(1) {
+                    return shard.reusing(samples).await;
+                }
+                samples.time()
+            }
+            Task::Streams(streams) => streams.time,
+            _ => return compute(shard, task).await,
+        };
+        shard.reusing(Whole { signal: Signal::Logs, time, task, compute }).await
+    };
+    reply.boxed()
+}
+
+fn has_template(stage: &Stage) -> bool {
+    match stage {
+        Stage::LineFormat(_) => true,
+        Stage::LabelFormat(labels) => {
+            labels.iter().any(|(_, source)| matches!(source, LabelSource::Template(_)))
+        }
+        _ => false,
+    }
+}
+
+impl Stepped for Samples {
+    fn signal(&self) -> Signal {
+        Signal::Logs
+    }
+
+    fn steps(&self) -> Range<i64> {
+        self.grid.numbers()
+    }
+
+    fn step_nanos(&self) -> i64 {
+        self.grid.step
+    }
+
+    fn at(&self, steps: Range<i64>) -> Self {
+        Self { grid: self.grid.numbered(steps), ..self.clone() }
+    }
+
+    fn time(&self) -> TimeRange {
+        Windows::new(&self.range, self.grid).time()
+    }
+
+    async fn compute(self, shard: &Shard) -> Result<Bytes> {
+        Ok(wire::encode(&self.run(shard).await?))
+    }
+
+    fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
+        let mut all = Partials::default();
+        for piece in pieces {
+            for (labels, panes) in wire::decode::<Partials>(&piece.reply)?.into_groups() {
+                let Some(panes) = panes.cut(piece) else { return Ok(None) };
+                if !panes.is_empty() {
+                    all.update(labels.iter(), |own| own.merge(panes));
+                }
+            }
+        }
+        Ok(Some(wire::encode(&all)))
+    }
+}

@@ -1,0 +1,140 @@
+//! Lets a worker use again the steps that it has computed before.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use serde::Serialize;
+use treering_core::{
+    Result, Shard, Signal, TimeRange,
+    results::{Piece, Stepped, Whole},
+    wire,
+};
+use treering_eval::Grid;
+
+use super::{Read, Reduce, Scan, Step, Task, columns, compute};
+use crate::notes::Notes;
+
+/// The [`treering_core::Worker`] for metrics.
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    let reply = async move {
+        let time = match wire::decode(&task)? {
+            Task::Columns(scan, reduce) => {
+                let mut columns = Columns { scan: *scan, reduce: *reduce };
+                if columns.steps_are_alike() {
+                    return shard.reusing(columns).await;
+                }
+                columns.time()
+            }
+            Task::Samples(..) => return compute(shard, task).await,
+            Task::Series(lookup) | Task::Labels(_, lookup) => lookup.time,
+        };
+        shard.reusing(Whole { signal: Signal::Metrics, time, task, compute }).await
+    };
+    reply.boxed()
+}
+
+#[derive(Clone, Serialize)]
+struct Columns {
+    scan: Scan,
+    reduce: Reduce,
+}
+
+impl Columns {
+    fn ends(&self) -> Grid {
+        match &self.scan.source.read {
+            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => extent.ends,
+            Read::Windows(windows) => windows.extent.ends,
+        }
+    }
+
+    /// Everything in the task that has a time or a number for each step.
+    fn by_step(&mut self) -> (Vec<&mut Grid>, Vec<&mut Vec<f64>>) {
+        let (mut grids, mut scalars) = (Vec::new(), Vec::from_iter(self.reduce.top_counts()));
+        match &mut self.scan.source.read {
+            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+                grids.push(&mut extent.ends);
+            }
+            Read::Windows(windows) => {
+                grids.extend([&mut windows.extent.ends, &mut windows.steps]);
+                scalars.extend(&mut windows.arguments);
+            }
+        }
+        for stage in &mut self.scan.stages {
+            match &mut stage.1 {
+                Step::Map(_, arguments) => scalars.extend(arguments),
+                Step::Scalar { scalar, .. } => scalars.push(scalar),
+                Step::Time(grid) => grids.push(grid),
+                Step::Subquery(..) => {}
+            }
+        }
+        (grids, scalars)
+    }
+
+    /// Whether every step does the same, a step later. An `@`, a subquery or a scalar that varies
+    /// makes them differ.
+    fn steps_are_alike(&mut self) -> bool {
+        let ends = self.ends();
+        let has_subquery =
+            self.scan.stages.iter().any(|stage| matches!(stage.1, Step::Subquery(..)));
+        let (grids, scalars) = self.by_step();
+        let is_constant = |column: &&mut Vec<f64>| {
+            column.len() == ends.len
+                && column.iter().all(|value| value.to_bits() == column[0].to_bits())
+        };
+        !has_subquery
+            && ends.is_numbered(NANOS_PER_MILLI)
+            && grids.iter().all(|grid| (grid.step, grid.len) == (ends.step, ends.len))
+            && scalars.iter().all(is_constant)
+    }
+}
+
+const NANOS_PER_MILLI: i64 = 1_000_000;
+
+impl Stepped for Columns {
+    fn signal(&self) -> Signal {
+        Signal::Metrics
+    }
+
+    fn steps(&self) -> Range<i64> {
+        self.ends().numbers()
+    }
+
+    fn step_nanos(&self) -> i64 {
+        self.ends().step * NANOS_PER_MILLI
+    }
+
+    fn at(&self, steps: Range<i64>) -> Self {
+        let (mut moved, own) = (self.clone(), self.ends());
+        let ends = own.numbered(steps);
+        let (grids, scalars) = moved.by_step();
+        for grid in grids {
+            *grid = ends.earlier(own.start - grid.start);
+        }
+        for column in scalars {
+            *column = vec![column[0]; ends.len];
+        }
+        moved
+    }
+
+    fn time(&self) -> TimeRange {
+        self.scan.source.time()
+    }
+
+    async fn compute(self, shard: &Shard) -> Result<Bytes> {
+        columns(shard, self.scan, self.reduce).await
+    }
+
+    fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
+        let mut parts = Vec::new();
+        for piece in pieces {
+            let (part, notes): (Reduce, Notes) = wire::decode(&piece.reply)?;
+            if !notes.is_empty() {
+                return Ok(None);
+            }
+            parts.push((part, piece));
+        }
+        let all = self.reduce.clone().spliced(parts, self.ends().len);
+        Ok(Some(wire::encode(&(all, Notes::default()))))
+    }
+}

@@ -1,0 +1,89 @@
+//! Lets a worker use again the steps of a metrics query that it has computed before.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use treering_core::{
+    Result, Shard, Signal, TimeRange,
+    results::{Piece, Stepped, Whole},
+    wire,
+};
+
+use super::{
+    Steps, Task, compute,
+    metrics::Measure,
+    tally::{Listed, Tally},
+};
+use crate::{engine::Program, syntax::Function};
+
+/// The [`treering_core::Worker`] for traces.
+pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
+    let reply = async move {
+        let Task::Measure(measure) = wire::decode(&task)? else {
+            return compute(shard, task).await;
+        };
+        let Steps { grid, time } = measure.steps;
+        let whole = |time| Whole { signal: Signal::Traces, time, task, compute };
+        if reads_whole_traces(&measure)? {
+            shard.reusing(whole(TimeRange::ALL)).await
+        } else if grid.is_numbered(1) && time == Steps::over(grid).time {
+            shard.reusing(measure).await
+        } else {
+            shard.reusing(whole(time)).await
+        }
+    };
+    reply.boxed()
+}
+
+/// Then a span of any time may change any step.
+fn reads_whole_traces(Measure { pipeline, metrics, .. }: &Measure) -> Result<bool> {
+    let mut program = Program::matching(pipeline)?;
+    metrics
+        .by
+        .iter()
+        .chain(metrics.function.operand())
+        .for_each(|field| _ = program.projection.bind(field));
+    Ok(program.projection.whole_traces || matches!(metrics.function, Function::Compare { .. }))
+}
+
+impl Stepped for Measure {
+    fn signal(&self) -> Signal {
+        Signal::Traces
+    }
+
+    fn steps(&self) -> Range<i64> {
+        self.steps.grid.numbers()
+    }
+
+    fn step_nanos(&self) -> i64 {
+        self.steps.grid.step
+    }
+
+    fn at(&self, steps: Range<i64>) -> Self {
+        Self { steps: Steps::over(self.steps.grid.numbered(steps)), ..self.clone() }
+    }
+
+    fn time(&self) -> TimeRange {
+        self.steps.time
+    }
+
+    async fn compute(self, shard: &Shard) -> Result<Bytes> {
+        Ok(wire::encode(&self.run(shard).await?))
+    }
+
+    fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
+        let mut all = Tally::default();
+        for piece in pieces {
+            for (key, cells) in wire::decode::<Listed>(&piece.reply)?.0 {
+                let kept =
+                    cells.into_iter().filter_map(|(step, cell)| Some((piece.moved(step)?, cell)));
+                let mut kept = kept.peekable();
+                if kept.peek().is_some() {
+                    all.add(key, kept);
+                }
+            }
+        }
+        Ok(Some(wire::encode(&all)))
+    }
+}
