@@ -14,12 +14,14 @@ macro_rules! assets {
 const ASSETS: &[(&str, &str)] = &assets![
     "icon.svg",
     "index.html",
+    "src/address.js",
     "src/api.js",
     "src/bill.js",
     "src/dom.js",
     "src/explorer.js",
     "src/format.js",
     "src/graph.js",
+    "src/health.js",
     "src/languages.js",
     "src/logs.js",
     "src/main.js",
@@ -39,15 +41,19 @@ const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'; require-trusted-types-for 'script'";
 
 /// The series that the page reads.
-const SHOWN: [&str; 8] = [
+const SHOWN: &[&str] = &[
     "process_cpu_seconds_total",
     "process_resident_memory_bytes",
     "treering_denied_requests_total",
     "treering_failed_writes_total",
+    "treering_map_age_seconds",
+    "treering_query_duration_seconds_count",
     "treering_records_total",
     "treering_refused_records_total",
+    "treering_store_failures_total",
     "treering_store_requests_total",
     "treering_write_duration_seconds_bucket",
+    "treering_write_duration_seconds_count",
 ];
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 

@@ -71,6 +71,18 @@ export function table(headings, rows, textColumns) {
 /** @param {number} index */
 export const colour = (index) => PALETTE[Math.max(index, 0) % PALETTE.length];
 
+/** @type {Map<string, number>} */
+const nodeColours = new Map();
+
+/**
+ * A node's place in the palette, which stays as other nodes come and go.
+ * @param {string} address
+ */
+export function nodeColour(address) {
+  if (!nodeColours.has(address)) nodeColours.set(address, nodeColours.size);
+  return nodeColours.get(address) ?? 0;
+}
+
 /** @param {number} index */
 export const swatch = (index) => styled(element("span.swatch"), { "--colour": colour(index) });
 

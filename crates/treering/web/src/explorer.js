@@ -2,11 +2,12 @@
 
 /** @import { Ask } from "./languages.js" */
 /** @import { Stats, Trace } from "./types.js" */
+import { chooseRange, chosenTime, readAddress, writeAddress } from "./address.js";
 import { get } from "./api.js";
 import { button, byId, element, field, messageOf } from "./dom.js";
 import { bytes, count, duration, sum } from "./format.js";
-import { LANGUAGES, LOGS_PATH, MAX_LINES } from "./languages.js";
-import { logLines } from "./logs.js";
+import { LANGUAGES, LOGS_PATH } from "./languages.js";
+import { logLines, MAX_LINES } from "./logs.js";
 import { lightUp } from "./map.js";
 import { extent, waterfall } from "./traces.js";
 
@@ -15,7 +16,7 @@ const EXAMPLE_REFRESH_MILLIS = 5000;
 const EXAMPLE_LIFE_MILLIS = 300_000;
 /** How far before and after a trace its log lines are looked for. */
 const LOG_MARGIN_SECONDS = 60;
-const FIELDS = ["language", "query", "range"];
+const MAX_QUERY_ROWS = 12;
 
 /** @type {Map<string, AbortController>} */
 const running = new Map();
@@ -25,8 +26,19 @@ export function startExplorer() {
     event.preventDefault();
     runQuery();
   };
-  byId("range").onchange = runQuery;
-  byId("language").onchange = () => runExample(offerExamples());
+  byId("query").oninput = fitQuery;
+  byId("query").onkeydown = (event) => {
+    if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
+    event.preventDefault();
+    runQuery();
+  };
+  byId("range").onchange = () => runQuery();
+  byId("fix").onclick = () => zoom(chosenTime().start, chosenTime().end);
+  byId("language").onchange = () => {
+    const examples = Object.values(LANGUAGES).flatMap(({ examples }) => Object.values(examples));
+    const [example, query] = [offerExamples(), field("query").value];
+    runExample(query === "" || examples.includes(query) ? example : query);
+  };
   window.onhashchange = followAddress;
   if (!location.hash) keepExampleFresh();
   followAddress();
@@ -35,7 +47,7 @@ export function startExplorer() {
 /** A new cluster has nothing to draw yet, so the first graph is redrawn until someone takes over. */
 function keepExampleFresh() {
   const timer = setInterval(() => {
-    if (!document.hidden && byId("result").ariaBusy !== "true") runQuery();
+    if (!document.hidden && byId("result").ariaBusy !== "true") runQuery(false);
   }, EXAMPLE_REFRESH_MILLIS);
   for (const event of ["pointerdown", "keydown", "input", "hashchange"]) {
     window.addEventListener(event, () => clearInterval(timer));
@@ -43,16 +55,29 @@ function keepExampleFresh() {
   setTimeout(() => clearInterval(timer), EXAMPLE_LIFE_MILLIS);
 }
 
-export async function followAddress() {
-  const state = new URLSearchParams(location.hash.slice(1));
-  field("language").value = state.get("language") ?? "";
-  field("language").value ||= "promql";
-  field("range").value = state.get("range") ?? "";
-  field("range").value ||= "300";
+async function followAddress() {
+  const state = readAddress();
   const example = offerExamples();
   field("query").value = state.get("query") ?? example;
   const trace = state.get("trace");
-  await Promise.all([runQuery(), trace && openTrace(trace)]);
+  await Promise.all([runQuery(false), trace && openTrace(trace, false)]);
+}
+
+export function changeIdentity() {
+  const trace = new URLSearchParams(location.hash.slice(1)).get("trace");
+  writeAddress(trace ? { trace } : {}, true);
+  followAddress();
+}
+
+function fitQuery() {
+  const rows = Math.min(field("query").value.split("\n").length, MAX_QUERY_ROWS);
+  byId("query").setAttribute("rows", String(rows));
+}
+
+/** @type {(start: number, end: number) => void} */
+function zoom(start, end) {
+  chooseRange(`${Math.floor(start)}-${Math.ceil(end)}`);
+  runQuery();
 }
 
 /** Returns the first of them. */
@@ -69,23 +94,21 @@ function runExample(query) {
   runQuery();
 }
 
-/** @param {Record<string, string>} more */
-function remember(more) {
-  const state = { ...Object.fromEntries(FIELDS.map((id) => [id, field(id).value])), ...more };
-  history.replaceState(null, "", `#${new URLSearchParams(state)}`);
-}
-
-async function runQuery() {
+async function runQuery(isNewView = true) {
+  fitQuery();
   const query = field("query").value.trim();
   const byTraceId = /^[0-9a-f]{16}([0-9a-f]{16})?$/i.test(query);
   running.get(byTraceId ? "result" : "trace")?.abort();
   byId(byTraceId ? "result" : "trace").replaceChildren();
-  if (byTraceId) return openTrace(query);
-  remember({});
-  const [range, end] = [Number(field("range").value), Math.ceil(Date.now() / 1000)];
-  const period = { start: end - range, end, step: range / STEPS };
-  const language = LANGUAGES[field("language").value];
-  await fill("result", async (ask) => [await language.run(ask, query, period, revealTrace)]);
+  if (byTraceId) return openTrace(query, isNewView);
+  writeAddress({}, isNewView);
+  const { start, end } = chosenTime();
+  const period = { start, end, step: Math.ceil((1000 * (end - start)) / STEPS) / 1000 };
+  const [language, actions] = [
+    LANGUAGES[field("language").value],
+    { openTrace: revealTrace, zoom },
+  ];
+  await fill("result", async (ask) => [await language.run(ask, query, period, actions)]);
 }
 
 /** @param {string} id */
@@ -95,8 +118,8 @@ async function revealTrace(id) {
 }
 
 /** @param {string} id */
-async function openTrace(id) {
-  remember({ trace: id });
+async function openTrace(id, isNewView = true) {
+  writeAddress({ trace: id }, isNewView);
   await fill("trace", async (ask) => {
     /** @type {Trace} */
     const trace = (await ask(`jaeger/api/traces/${encodeURIComponent(id)}`)).data[0];
@@ -113,13 +136,18 @@ async function openTrace(id) {
 async function logsOf(trace, ask) {
   const { start, end } = extent(trace);
   const id = trace.traceID.padStart(32, "0");
+  // A 64-bit id is logged with or without its zeros, and any id in either case.
+  const cases = (/** @type {string} */ text) => [...new Set([text, text.toUpperCase()])];
+  const short = cases(id.replace(/^0{16}/, ""));
+  const inText = short.map((text) => `"${text}"`);
+  const inMetadata = `trace_id=~"${[...new Set([...cases(id), ...short])].join("|")}"`;
   const replies = await Promise.all(
-    [`|= "${id}"`, `| trace_id="${id}" != "${id}"`].map((filter) =>
+    [`|= ${inText.join(" or ")}`, `| ${inMetadata} != ${inText.join(" != ")}`].map((filter) =>
       ask(LOGS_PATH, {
         query: `{service_name=~".+"} ${filter}`,
         start: Math.floor(start / 1e6) - LOG_MARGIN_SECONDS,
         end: Math.ceil(end / 1e6) + LOG_MARGIN_SECONDS,
-        limit: MAX_LINES,
+        limit: MAX_LINES + 1,
       }),
     ),
   );

@@ -7,6 +7,18 @@ const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
 /** @param {number} value */
 export const count = (value) => (Number.isNaN(value) ? "–" : COMPACT.format(value));
 
+/**
+ * An axis's ticks, with as many digits as tell them apart.
+ * @param {number[]} ticks
+ */
+export function tickLabels(ticks) {
+  const largest = Math.max(...ticks.map(Math.abs));
+  const digits = Math.ceil(Math.log10(largest / (ticks[1] - ticks[0]))) + 2 || 3;
+  const notation = largest < 1e-4 || largest >= 1e15 ? "scientific" : "compact";
+  const maximumSignificantDigits = Math.min(Math.max(digits, 3), 17);
+  return ticks.map(new Intl.NumberFormat("en", { notation, maximumSignificantDigits }).format);
+}
+
 /** @param {number} value */
 export const dollars = (value) => (Number.isNaN(value) ? "–" : DOLLARS.format(value));
 

@@ -1,8 +1,8 @@
 // Series over time.
 
-/** @import { Series } from "./types.js" */
+/** @import { Period, Series } from "./types.js" */
 import { colour, element } from "./dom.js";
-import { count } from "./format.js";
+import { tickLabels } from "./format.js";
 
 const MAX_SERIES = 100;
 const HEIGHT = 220;
@@ -13,9 +13,10 @@ let chart;
 
 /**
  * @param {Series[]} all
- * @param {number} step In seconds. A longer wait between two points is drawn as a gap.
+ * @param {Period} period A wait of over a step between two points is drawn as a gap.
+ * @param {(start: number, end: number) => void} zoom Is given the time that is dragged over.
  */
-export function graph(all, step) {
+export function graph(all, { start, end, step }, zoom) {
   const series = all.slice(0, MAX_SERIES);
   const times = series.flatMap(({ points }) => points.map(([time]) => time));
   const first = times.reduce((least, time) => Math.min(least, time));
@@ -40,14 +41,26 @@ export function graph(all, step) {
       width: 0,
       height: HEIGHT,
       tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "UTC"),
-      axes: [AXIS, { ...AXIS, size: 60, values: (_chart, ticks) => ticks.map(count) }],
+      scales: { x: { range: () => [start, end] } },
+      cursor: { drag: { setScale: false } },
+      hooks: {
+        setSelect: [
+          (self) => {
+            const { left, width } = self.select;
+            if (width > 0) zoom(self.posToVal(left, "x"), self.posToVal(left + width, "x"));
+          },
+        ],
+      },
+      axes: [AXIS, { ...AXIS, size: axisWidth, values: (_chart, ticks) => tickLabels(ticks) }],
       series: [
         { label: "UTC" },
         ...series.map(({ name }, index) => ({
           label: name,
           stroke: colour(index),
           width: 1.5,
-          points: { size: 3 },
+          points: { size: 4, show: true, filter: lonePoints },
+          /** @type {(chart: uPlot, value: number | null) => string} */
+          value: (_chart, value) => (value === null ? "–" : String(value)),
         })),
       ],
     },
@@ -62,6 +75,30 @@ export function graph(all, step) {
   });
   sizer.observe(holder);
   if (all.length > MAX_SERIES)
-    holder.append(element("p.note", `The first ${MAX_SERIES} of ${all.length} series.`));
+    holder.append(element("p.warning", `Only the first ${MAX_SERIES} of ${all.length} series.`));
+  const odd = series.flatMap(({ points }) => points.filter(([, value]) => !Number.isFinite(value)));
+  if (odd.length > 0) {
+    const kinds = [...new Set(odd.map(([, value]) => value))].join(" or ");
+    holder.append(element("p.warning", `${odd.length} points are ${kinds}, and are not drawn.`));
+  }
+  // The legend then gives each series' last value, until the pointer picks another time.
+  const showLast = () => drawn.setLegend({ idx: grid.length - 1 });
+  drawn.over.addEventListener("mouseleave", () => setTimeout(showLast));
+  drawn.hooks.draw = [showLast];
   return holder;
+}
+
+/** @type {(chart: uPlot, labels: string[] | null) => number} */
+const axisWidth = (_chart, labels) => 24 + 7 * Math.max(4, ...(labels ?? []).map((l) => l.length));
+
+/**
+ * The points that no line reaches.
+ * @type {(chart: uPlot, series: number) => number[]}
+ */
+function lonePoints({ data }, series) {
+  const column = [...data[series]];
+  const isAbsent = (/** @type {number} */ at) => (column[at] ?? null) === null;
+  return column.flatMap((_, at) =>
+    !isAbsent(at) && isAbsent(at - 1) && isAbsent(at + 1) ? [at] : [],
+  );
 }

@@ -1,23 +1,22 @@
 // How each language is asked, and how its answer is shown.
 
-/** @import { Labels, Series } from "./types.js" */
+/** @import { Labels, Period, Series } from "./types.js" */
 import { element } from "./dom.js";
 import { labels } from "./format.js";
 import { graph } from "./graph.js";
-import { logLines } from "./logs.js";
+import { logLines, MAX_LINES } from "./logs.js";
 import { traceList } from "./traces.js";
 
 /**
  * @typedef {(path: string, parameters?: Record<string, string | number>) => Promise<any>} Ask
- * @typedef {{ start: number, end: number, step: number }} Period In seconds.
+ * @typedef {{ openTrace: (id: string) => void, zoom: (start: number, end: number) => void }} Actions
  * @typedef {object} Language
  * @property {Record<string, string>} examples
- * @property {(ask: Ask, query: string, period: Period, openTrace: (id: string) => void) =>
+ * @property {(ask: Ask, query: string, period: Period, actions: Actions) =>
  *   Promise<HTMLElement>} run
  */
 
 export const LOGS_PATH = "loki/api/v1/query_range";
-export const MAX_LINES = 200;
 const MAX_TRACES = 30;
 const TRACE_METRICS = /\|\s*(rate|compare|\w+_over_time)\s*\(/;
 const STRINGS = /"(\\.|[^"\\])*"|`[^`]*`/g;
@@ -29,9 +28,14 @@ export const LANGUAGES = {
       "CPU by job": "sum by (job) (rate(process_cpu_seconds_total[1m]))",
       "Memory by job": "sum by (job) (process_resident_memory_bytes)",
     },
-    async run(ask, query, period) {
-      const { data } = await ask("api/v1/query_range", { query, ...period });
-      return matrix(data.result, period);
+    async run(ask, query, period, actions) {
+      const {
+        data,
+        warnings = [],
+        infos = [],
+      } = await ask("api/v1/query_range", { query, ...period });
+      const notes = [...warnings, ...infos].map((note) => element("p.warning", note));
+      return element("div", matrix(data.result, period, actions), ...notes);
     },
   },
   logql: {
@@ -40,10 +44,10 @@ export const LANGUAGES = {
       Errors: '{service_name=~".+"} | detected_level="error"',
       "Volume by level": 'sum by (detected_level) (rate({service_name=~".+"}[30s]))',
     },
-    async run(ask, query, period, openTrace) {
-      const { data } = await ask(LOGS_PATH, { query, limit: MAX_LINES, ...period });
-      if (data.resultType !== "streams") return matrix(data.result, period);
-      return data.result.length > 0 ? logLines(data.result, openTrace) : nothing();
+    async run(ask, query, period, actions) {
+      const { data } = await ask(LOGS_PATH, { query, limit: MAX_LINES + 1, ...period });
+      if (data.resultType !== "streams") return matrix(data.result, period, actions);
+      return data.result.length > 0 ? logLines(data.result, actions.openTrace) : nothing();
     },
   },
   traceql: {
@@ -52,46 +56,57 @@ export const LANGUAGES = {
       Failed: "{ status = error }",
       "Spans by service": "{} | rate() by (resource.service.name)",
     },
-    async run(ask, q, period, openTrace) {
+    async run(ask, q, period, actions) {
       const { start, end, step } = period;
       if (!TRACE_METRICS.test(q.replace(STRINGS, ""))) {
-        const { traces = [] } = await ask("api/search", { q, start, end, limit: MAX_TRACES });
-        return traces.length > 0 ? traceList(traces, openTrace) : nothing();
+        const { traces = [] } = await ask("api/search", { q, start, end, limit: MAX_TRACES + 1 });
+        if (traces.length === 0) return nothing();
+        const cut =
+          traces.length > MAX_TRACES ? `Only ${MAX_TRACES} traces are shown, and more match.` : "";
+        return element(
+          "div",
+          traceList(traces.slice(0, MAX_TRACES), actions.openTrace),
+          element("p.warning", cut),
+        );
       }
       const { series = [] } = await ask("api/metrics/query_range", {
         q,
         start,
         end,
-        step: `${step}s`,
+        step: `${Math.round(step * 1000)}ms`,
       });
-      return plot(series.map(tempoSeries), period);
+      return plot(series.map(tempoSeries), period, actions);
     },
   },
 };
 
 const nothing = () => element("p.quiet", "Nothing matches in this time range.");
 
-/** @type {(series: Series[], period: Period) => HTMLElement} */
-function plot(series, { step }) {
+/** @type {(series: Series[], period: Period, actions: Actions) => HTMLElement} */
+function plot(series, period, { zoom }) {
   const drawable = series.filter(({ points }) => points.length > 0);
-  return drawable.length > 0 ? graph(drawable, step) : nothing();
+  return drawable.length > 0 ? graph(drawable, period, zoom) : nothing();
 }
 
 /**
  * A native histogram is drawn as its count.
  * @param {{ metric: Labels, values?: [number, string][], histograms?: [number, Labels][] }[]} result
  * @param {Period} period
+ * @param {Actions} actions
  */
-function matrix(result, period) {
+function matrix(result, period, actions) {
   /** @type {Series[]} */
   const series = result.flatMap(({ metric, values = [], histograms = [] }) => [
-    { name: labels(metric), points: values.map(([time, value]) => [time, Number(value)]) },
+    {
+      name: labels(metric),
+      points: values.map(([time, value]) => [time, Number(value.replace("Inf", "Infinity"))]),
+    },
     {
       name: `count of ${labels(metric)}`,
       points: histograms.map(([time, { count }]) => [time, Number(count)]),
     },
   ]);
-  return plot(series, period);
+  return plot(series, period, actions);
 }
 
 /**

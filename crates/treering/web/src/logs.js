@@ -4,7 +4,11 @@
 import { button, element } from "./dom.js";
 import { labels, time } from "./format.js";
 
-const TRACE_ID = /\b([0-9a-f]{32})\b/;
+/** One more is asked for, to tell whether these are all. */
+export const MAX_LINES = 200;
+/** Sixteen digits alone are more often a span's id, or a time. */
+const TRACE_ID = /\b([0-9a-f]{32}|(?<=trace[\w.-]{0,4}["']?\s?[=:]\s?["']?)[0-9a-f]{16})\b/i;
+const TRACE_FIELD = /^trace_?id$/i;
 
 /**
  * @param {Stream[]} streams
@@ -19,9 +23,9 @@ export function logLines(streams, openTrace) {
     })),
   );
   entries.sort((a, b) => Number(BigInt(b.nanos) - BigInt(a.nanos)));
-  const rows = entries.map(({ nanos, text, fields }) => {
-    const id = fields.trace_id;
-    const whole = id && !text.includes(id) ? `${text} trace_id=${id}` : text;
+  const rows = entries.slice(0, MAX_LINES).map(({ nanos, text, fields }) => {
+    const id = Object.entries(fields).find(([name]) => TRACE_FIELD.test(name))?.[1];
+    const whole = id && !text.split(TRACE_ID).includes(id) ? `${text} trace_id=${id}` : text;
     // Splitting on a group puts the ids at the odd places.
     const pieces = whole
       .split(TRACE_ID)
@@ -33,5 +37,6 @@ export function logLines(streams, openTrace) {
     row.dataset.level = fields.detected_level;
     return row;
   });
-  return element("div.lines", ...rows);
+  const cut = entries.length > MAX_LINES ? `Only the newest ${MAX_LINES} lines are shown.` : "";
+  return element("div", element("div.lines", ...rows), element("p.warning", cut));
 }

@@ -1,7 +1,7 @@
 // The map: a column for each epoch, cut into its databases by key.
 
 /** @import { Database, Epoch, Stats, Status } from "./types.js" */
-import { byId, colour, element, styled } from "./dom.js";
+import { byId, colour, element, nodeColour, styled } from "./dom.js";
 import { bytes, count, host, sum, time } from "./format.js";
 
 const KEY_SPACE = 2 ** 64;
@@ -38,17 +38,19 @@ export function drawMap(status) {
   const databases = status.epochs.flatMap((epoch) => epoch.databases);
   const busiest = databases.reduce((most, database) => Math.max(most, loadOf(database)), 1);
   const ranges = Math.max(...status.epochs.map((epoch) => epoch.databases.length));
-  const addresses = status.members.map((member) => member.address);
+  for (const { address } of status.members) nodeColour(address);
+  const isFirst = !byId("map").hasChildNodes();
   const focused = document.activeElement?.getAttribute("data-id");
   const columns = status.epochs.map((epoch) => {
     const cells = epoch.databases.map((database) =>
-      cell(database, addresses.indexOf(database.owner ?? ""), loadOf(database) / busiest),
+      cell(database, database.owner ? nodeColour(database.owner) : 0, loadOf(database) / busiest),
     );
     const column = element("div.epoch", heading(epoch, status), element("div.keys", ...cells));
     return styled(column, { "--weight": weight(epoch, status) });
   });
   styled(byId("map"), { "--height": `${Math.min(Math.max(ranges * 18, 168), 480)}px` });
   byId("map").replaceChildren(...columns);
+  if (isFirst) byId("map").scrollLeft = byId("map").scrollWidth;
   for (const cell of byId("map").querySelectorAll("button")) {
     if (cell.dataset.id === focused) cell.focus({ preventScroll: true });
   }
@@ -82,7 +84,7 @@ function heading({ id, start, databases }, status) {
 
 /**
  * @param {Database} database
- * @param {number} owner Its place among the members.
+ * @param {number} owner Its place in the palette.
  * @param {number} heat Its share of the busiest database's load.
  */
 function cell(database, owner, heat) {

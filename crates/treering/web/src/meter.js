@@ -46,12 +46,14 @@ export class Meter {
   /**
    * Their growth in a second, or NaN before the second reading. A restarted process is a new
    * member, so no member's counter ever falls.
-   * @param {string} prefix
+   * @param {string | RegExp} prefix
    */
-  rate(prefix, members = this.members) {
+  rate(prefix, members = this.members, seconds = WINDOW_SECONDS) {
     const last = this.#readings.at(-1);
     const rates = members.flatMap((member) => {
-      const first = this.#readings.find((reading) => member in reading.usage);
+      const first = this.#readings.find(
+        (reading) => member in reading.usage && reading.seconds >= (last?.seconds ?? 0) - seconds,
+      );
       if (!first || !last || first === last) return [];
       const growth = add(last.usage[member], prefix) - add(first.usage[member], prefix);
       return [growth / (last.seconds - first.seconds)];
@@ -87,11 +89,12 @@ export class Meter {
 
 /**
  * @param {Record<string, number> | undefined} values
- * @param {string} prefix
+ * @param {string | RegExp} prefix
  */
 function add(values, prefix) {
   if (!values) return Number.NaN;
-  return sum(
-    Object.entries(values).map(([series, value]) => (series.startsWith(prefix) ? value : 0)),
-  );
+  /** @param {string} series */
+  const counts = (series) =>
+    typeof prefix === "string" ? series.startsWith(prefix) : prefix.test(series);
+  return sum(Object.entries(values).map(([series, value]) => (counts(series) ? value : 0)));
 }

@@ -2,7 +2,7 @@
 
 /** @import { Meter } from "./meter.js" */
 /** @import { Member, Status } from "./types.js" */
-import { byId, element, swatch, table } from "./dom.js";
+import { byId, element, nodeColour, swatch, table } from "./dom.js";
 import { bytes, count, host } from "./format.js";
 
 const REFUSALS = {
@@ -16,8 +16,13 @@ const REFUSALS = {
  * @param {Meter} meter
  */
 export function drawNodes(status, meter) {
-  const rows = status.members.map((member, index) => [
-    element("div", swatch(index), `${host(member.address)} `, ...tags(member, status)),
+  const rows = status.members.map((member) => [
+    element(
+      "div",
+      swatch(nodeColour(member.address)),
+      `${host(member.address)} `,
+      ...tags(member, status),
+    ),
     count(member.counters?.databases_owned ?? Number.NaN),
     count(meter.rate("treering_records_total", [member.id])),
     count(Number(meter.rate("process_cpu_seconds_total", [member.id]).toFixed(2))),

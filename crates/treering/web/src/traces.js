@@ -1,6 +1,6 @@
 // Search hits, and one trace as a waterfall.
 
-/** @import { Span, Trace, TraceHit } from "./types.js" */
+/** @import { Span, Tag, Trace, TraceHit } from "./types.js" */
 import { button, colour, element, styled, swatch, table } from "./dom.js";
 import { duration, time } from "./format.js";
 
@@ -32,6 +32,10 @@ export function extent({ spans }) {
   return { start, end };
 }
 
+/** @type {(tags: Tag[], separator: string) => string} */
+const written = (tags, separator) =>
+  tags.map(({ key, value }) => `${key} = ${value}`).join(separator);
+
 /** @param {Trace} trace */
 export function waterfall(trace) {
   const { start, end } = extent(trace);
@@ -62,15 +66,24 @@ export function waterfall(trace) {
         ...(span.tags ?? []),
         ...(process.tags ?? []),
       ];
+      const events = (span.logs ?? []).map(({ timestamp, fields }) => {
+        const mark = styled(element("span.event"), { left: share(timestamp - start) });
+        const offset = duration(Math.max(timestamp - span.startTime, 0) / 1e6);
+        mark.title = `event at +${offset}: ${written(fields, ", ")}`;
+        return mark;
+      });
       return element(
         "details",
         element(
           "summary",
           styled(name, { "padding-left": `${12 * Math.min(depth, MAX_INDENT)}px` }),
-          element("span", bar),
+          element("span.lane", bar, ...events),
           element("span.figure", duration(span.duration / 1e6)),
         ),
-        element("div.attributes", tags.map(({ key, value }) => `${key} = ${value}`).join("\n")),
+        element(
+          "div.attributes",
+          [written(tags, "\n"), ...events.map((mark) => mark.title)].join("\n"),
+        ),
       );
     });
   const total = trace.spans.length;

@@ -57,6 +57,13 @@ export interface Stats {
   bytes_fetched: number;
 }
 
+/** In seconds. */
+export interface Period {
+  start: number;
+  end: number;
+  step: number;
+}
+
 export interface Series {
   name: string;
   /** Seconds, and the value then. */
@@ -96,4 +103,5 @@ export interface Span {
   duration: number;
   references?: { refType: string; spanID: string }[];
   tags?: Tag[];
+  logs?: { timestamp: number; fields: Tag[] }[];
 }
