@@ -13,12 +13,19 @@ mod syntax;
 mod template;
 mod worker;
 
-use treering_core::{Backend, Labels, Matcher, Query, Result, TimeRange, Timestamp};
+use treering_core::{
+    Backend, Error, Labels, Matcher, Query, QueryLimits, Result, TimeRange, Timestamp,
+};
+use treering_eval::{Column, Grid};
 use treering_logs::Order;
 
-pub use self::{api::router, worker::work};
+pub use self::{
+    api::router,
+    template::alert::{AlertTemplate, Expansion, Queried, Subject},
+    worker::work,
+};
 use self::{
-    syntax::LogQuery,
+    syntax::{Expr, LogQuery, Metric},
     worker::{Entries, Source},
 };
 
@@ -35,4 +42,31 @@ pub async fn lines(
     let task = Entries { logs, time, order: Order::NewestFirst, limit };
     let entries = task.fetch(Source { backend, query }).await?;
     Ok(entries.into_iter().map(|entry| (entry.stream, entry.time, entry.line)).collect())
+}
+
+fn metric_query(text: &str, limits: &QueryLimits) -> Result<Metric> {
+    match syntax::parse(text, limits)? {
+        Expr::Metric(metric) => Ok(metric),
+        Expr::Logs(_) => Err(Error::Invalid("the query gives lines, and not numbers".into())),
+    }
+}
+
+pub fn check_metric_query(text: &str, limits: &QueryLimits) -> Result<()> {
+    metric_query(text, limits).map(drop)
+}
+
+/// The series of a metric query at one time.
+pub async fn instant(
+    backend: &dyn Backend,
+    query: &Query,
+    text: &str,
+    time: Timestamp,
+) -> Result<Vec<(Labels, f64)>> {
+    let metric = match metric_query(text, query.limits())? {
+        Metric::Scalar(value) => return Ok(vec![(Labels::default(), value)]),
+        metric => metric,
+    };
+    let all = evaluate::answer(Source { backend, query }, &metric, Grid::instant(time.0)).await?;
+    let present = all.into_iter().filter(|series| series.values.has(0));
+    Ok(present.map(|series| (series.labels, series.values[0])).collect())
 }

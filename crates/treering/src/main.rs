@@ -53,6 +53,10 @@ enum Command {
     Status(client::status::Args),
     /// Open a new epoch with a number of ranges, or go back to following the writers.
     Scale(client::scale::Args),
+    /// Load, list or delete alerting and recording rules.
+    Rules(client::rules::Args),
+    /// Copy the history of a Prometheus, or of Mimir.
+    Import(client::import::Args),
     /// Check every object in the bucket against the promises.
     Fsck(client::fsck::Args),
     /// Run only the local S3-compatible store, which can inject faults.
@@ -73,6 +77,8 @@ fn main() -> ExitCode {
         Command::Explain(args) => block_on(client::explain::run(args)),
         Command::Status(args) => block_on(client::status::run(args)),
         Command::Scale(args) => block_on(client::scale::run(args)),
+        Command::Rules(args) => block_on(client::rules::run(args)),
+        Command::Import(args) => block_on(client::import::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
         Command::Store(args) => block_on(treering_devstore::run(args)),
         Command::Bench(args) => block_on(treering_load::run(*args)),

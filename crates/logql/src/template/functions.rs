@@ -14,9 +14,9 @@ use crate::{
     pipeline::Record,
 };
 
-type Body = for<'a> fn(&Call<'_, 'a>) -> Outcome<Value<'a>>;
+pub type Body = for<'a> fn(&Call<'_, 'a>) -> Outcome<Value<'a>>;
 
-pub struct Function(&'static str, RangeInclusive<usize>, Body);
+pub struct Function(pub &'static str, pub RangeInclusive<usize>, pub Body);
 
 const ANY: usize = usize::MAX;
 
@@ -142,6 +142,8 @@ impl fmt::Debug for Function {
 pub struct Call<'r, 'a> {
     pub record: &'r Record<'a>,
     pub arguments: &'a [Value<'a>],
+    /// The template's `$`.
+    pub root: Value<'a>,
 }
 
 impl<'a> Call<'_, 'a> {

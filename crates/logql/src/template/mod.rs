@@ -1,5 +1,6 @@
 //! Go's `text/template`, with Loki's functions, for `line_format` and `label_format`.
 
+pub mod alert;
 mod functions;
 mod parse;
 mod print;
@@ -69,6 +70,8 @@ enum Failure {
     Line(String),
     /// It passed a limit, which ends the query.
     Query(Error),
+    /// An alert's template needs the result of this query.
+    Needs(String),
 }
 
 impl From<String> for Failure {
@@ -87,14 +90,16 @@ type Outcome<T> = Result<T, Failure>;
 
 impl Template {
     pub fn new(source: &str) -> Result<Self, String> {
-        parse::template(source)
+        parse::template(source, functions::named)
     }
 
     /// The text for this line, or the reason why there is none.
     pub fn render<'a>(&'a self, record: &Record<'a>) -> Result<Result<&'a str, &'a str>> {
-        match run::template(self, record) {
+        match run::template(self, record, value::Value::Labels) {
             Ok(text) => Ok(Ok(text)),
-            Err(Failure::Line(cause)) => Ok(Err(record.arena.alloc_str(&cause))),
+            Err(Failure::Line(cause) | Failure::Needs(cause)) => {
+                Ok(Err(record.arena.alloc_str(&cause)))
+            }
             Err(Failure::Query(error)) => Err(error),
         }
     }

@@ -2,7 +2,7 @@
 
 use logos::Logos;
 
-use super::{Node, Template, Term, functions, value::Constant};
+use super::{Node, Template, Term, functions::Function, value::Constant};
 use crate::convert;
 
 const MAX_DEPTH: usize = 64;
@@ -50,15 +50,18 @@ struct Parser<'s> {
     loops: usize,
     depth: usize,
     template: Template,
+    functions: Functions,
 }
+
+type Functions = fn(&str) -> Option<&'static Function>;
 
 type Parsed<T> = Result<T, String>;
 
-pub fn template(source: &str) -> Parsed<Template> {
+pub fn template(source: &str, functions: Functions) -> Parsed<Template> {
     let labels_read = Some(Vec::new());
     let template = Template { nodes: Vec::new(), variables: 0, labels_read, reads_record: false };
     let (action, scope) = (Vec::new(), Vec::new());
-    let mut parser = Parser { source, action, scope, loops: 0, depth: 0, template };
+    let mut parser = Parser { source, action, scope, loops: 0, depth: 0, template, functions };
     match parser.nodes()? {
         (nodes, None) => Ok(Template { nodes, ..parser.template }),
         (_, Some(keyword)) => Err(format!("unexpected {{{{{keyword}}}}}")),
@@ -262,7 +265,7 @@ impl<'s> Parser<'s> {
         if matches!(name, "and" | "or") {
             return Ok(Term::Logic { stops_at: name == "or", operands: arguments });
         }
-        let function = functions::named(name).ok_or(format!("function {name:?} not defined"))?;
+        let function = (self.functions)(name).ok_or(format!("function {name:?} not defined"))?;
         self.template.reads_record |= matches!(name, "__line__" | "__timestamp__");
         if matches!(name, "count" | "regexReplaceAll" | "regexReplaceAllLiteral")
             && let Some(Term::Constant(Constant::Text(pattern))) = arguments.first()

@@ -13,6 +13,7 @@ const MAX_STEPS: usize = 100_000;
 
 struct Run<'r, 'a> {
     record: &'r Record<'a>,
+    root: Value<'a>,
     variables: &'a mut [Value<'a>],
     out: ArenaString<'a>,
     steps: usize,
@@ -25,10 +26,14 @@ enum Flow {
     Continue,
 }
 
-pub fn template<'a>(template: &'a Template, record: &Record<'a>) -> Outcome<&'a str> {
+pub fn template<'a>(
+    template: &'a Template,
+    record: &Record<'a>,
+    root: Value<'a>,
+) -> Outcome<&'a str> {
     let variables = record.arena.alloc_slice_fill_copy(template.variables, Value::Nil);
-    let mut run = Run { record, variables, out: ArenaString::new_in(record.arena), steps: 0 };
-    run.nodes(&template.nodes, Value::Labels)?;
+    let mut run = Run { record, root, variables, out: ArenaString::new_in(record.arena), steps: 0 };
+    run.nodes(&template.nodes, root)?;
     Ok(run.out.into_bump_str())
 }
 
@@ -88,23 +93,26 @@ impl<'a> Run<'_, 'a> {
             Term::Constant(constant) => constant.value(),
             Term::Regex(regex) => Value::Regex(regex),
             Term::Dot => dot,
-            Term::Root => Value::Labels,
+            Term::Root => self.root,
             Term::Variable(slot) => self.variables[*slot],
             Term::Field(subject, name, arguments) => match self.term(subject, dot)? {
                 Value::Time(time) => {
                     let arguments = self.arguments(arguments, dot)?;
-                    time.method(name, &Call { record: self.record, arguments })?
+                    time.method(name, &Call { record: self.record, arguments, root: self.root })?
                 }
                 _ if !arguments.is_empty() => Err(format!("{name} is not a method"))?,
                 Value::Labels => Value::Text(self.record.get_or_failure(name).unwrap_or_default()),
                 Value::Map(fields) => {
-                    fields.iter().find(|f| f.0 == name).map_or(Value::Nil, |f| f.1)
+                    // An alert's maps are of strings, and give the empty one for a missing key.
+                    let is_alert = !matches!(self.root, Value::Labels);
+                    let missing = if is_alert { Value::Text("") } else { Value::Nil };
+                    fields.iter().find(|f| f.0 == name).map_or(missing, |f| f.1)
                 }
                 other => Err(format!("can't evaluate field {name} in type {}", other.kind()))?,
             },
             Term::Call(function, arguments) => {
                 let arguments = self.arguments(arguments, dot)?;
-                function.call(&Call { record: self.record, arguments })?
+                function.call(&Call { record: self.record, arguments, root: self.root })?
             }
             Term::Logic { stops_at, operands } => {
                 let mut value = Value::Nil;

@@ -33,6 +33,8 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         "version": COMPATIBLE_VERSION,
         "revision": env!("CARGO_PKG_VERSION"),
         "branch": "", "buildUser": "", "buildDate": "", "goVersion": "",
+        // With this, Grafana lets users edit rules.
+        "features": { "ruler_config_api": "true" },
     });
     Router::new()
         .route("/api/v1/query", get(query::instant).post(query::instant))
@@ -43,9 +45,6 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
         .route("/api/v1/metadata", get(annex::metadata))
         .route("/api/v1/query_exemplars", get(annex::exemplars).post(annex::exemplars))
-        // Treering evaluates no rules, so these lists are truly empty.
-        .route("/api/v1/rules", fixed(json!({ "groups": [] })))
-        .route("/api/v1/alerts", fixed(json!({ "alerts": [] })))
         .route("/api/v1/status/buildinfo", fixed(build))
         .with_state(backend)
 }

@@ -90,6 +90,35 @@ impl<C> Histogram<C> {
 }
 
 impl Histogram {
+    /// The form in which a recording rule stores it.
+    pub fn to_stored(&self) -> treering_metrics::Histogram {
+        let side = |side: &[(i32, f64)]| {
+            let mut next = 0;
+            let spans = side.chunk_by(|a, b| a.0 + 1 == b.0).map(|run| {
+                let offset = run[0].0 - std::mem::replace(&mut next, run[run.len() - 1].0 + 1);
+                Span { offset, length: run.len() as u32 }
+            });
+            (spans.collect(), side.iter().map(|bucket| bucket.1).collect())
+        };
+        let (positive_spans, positive_buckets) = side(&self.positive);
+        let (negative_spans, negative_buckets) = side(&self.negative);
+        let &Self { zero_threshold, zero_count, count, sum, .. } = self;
+        treering_metrics::Histogram {
+            // Whether a counter was reset is known only against the series that it came from.
+            counter_reset_hint: if self.hint == Hint::Gauge { Hint::Gauge } else { Hint::Unknown },
+            schema: if self.is_custom() { CUSTOM_BUCKETS_SCHEMA } else { self.schema },
+            zero_threshold,
+            zero_count,
+            count,
+            sum,
+            positive_spans,
+            negative_spans,
+            positive_buckets,
+            negative_buckets,
+            custom_values: self.bounds.as_deref().unwrap_or_default().to_vec(),
+        }
+    }
+
     /// Converts a stored histogram, sharing its custom bounds with the one before it.
     pub fn from_stored(
         stored: &treering_metrics::Histogram,

@@ -79,11 +79,8 @@ async fn the_health_check_and_probes_succeed() {
     let scalar = client.data("query", &[("query", "1+1"), ("time", "4")]).await;
     assert_eq!(scalar, json!({ "resultType": "scalar", "result": [4, "2"] }));
     let build = client.data("status/buildinfo", &[]).await;
-    assert!(
-        build["version"].as_str().unwrap().starts_with("3.") && build.get("features").is_none()
-    );
-    assert_eq!(client.data("rules", &[]).await, json!({ "groups": [] }));
-    assert_eq!(client.data("alerts", &[]).await, json!({ "alerts": [] }));
+    assert!(build["version"].as_str().unwrap().starts_with("3."));
+    assert_eq!(build["features"], json!({ "ruler_config_api": "true" }));
 }
 
 #[tokio::test]

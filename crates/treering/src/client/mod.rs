@@ -3,8 +3,10 @@
 mod answer;
 pub mod explain;
 pub mod fsck;
+pub mod import;
 pub mod query;
 mod question;
+pub mod rules;
 pub mod scale;
 pub mod status;
 
@@ -41,7 +43,7 @@ pub struct Target {
     tls_ca: Option<PathBuf>,
 }
 
-fn parse_url(text: &str) -> Result<Url, url::ParseError> {
+pub fn parse_url(text: &str) -> Result<Url, url::ParseError> {
     if text.contains("://") { text.parse() } else { format!("http://{text}").parse() }
 }
 

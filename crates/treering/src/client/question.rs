@@ -66,7 +66,7 @@ pub struct Question {
     target: Target,
 }
 
-fn parse_time(text: &str) -> Result<Timestamp> {
+pub fn parse_time(text: &str) -> Result<Timestamp> {
     text::parse_time(text).context("expected RFC 3339, such as 2027-01-05T12:00:00Z, or seconds")
 }
 

@@ -11,6 +11,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use base64::{Engine, prelude::BASE64_STANDARD};
+use parking_lot::RwLock;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use treering_core::Tenant;
@@ -56,7 +57,9 @@ type Fingerprint = [u8; 32];
 
 /// Without a credentials file, everyone may do everything.
 #[derive(Clone)]
-pub struct Access(Option<Arc<HashMap<Fingerprint, Vec<Grant>>>>);
+pub struct Access(Option<Arc<RwLock<Grants>>>);
+
+type Grants = HashMap<Fingerprint, Vec<Grant>>;
 
 fn fingerprint(scheme: &str, secret: &[u8]) -> Fingerprint {
     Sha256::new_with_prefix(scheme).chain_update(secret).finalize().into()
@@ -64,13 +67,23 @@ fn fingerprint(scheme: &str, secret: &[u8]) -> Fingerprint {
 
 impl Access {
     pub fn load(path: Option<&Path>) -> Result<Self> {
-        let Some(path) = path else { return Ok(Self(None)) };
+        Ok(Self(path.map(Self::read).transpose()?.map(|grants| Arc::new(grants.into()))))
+    }
+
+    pub fn reload(&self, path: &Path) -> Result<()> {
+        if let Some(known) = &self.0 {
+            *known.write() = Self::read(path)?;
+        }
+        Ok(())
+    }
+
+    fn read(path: &Path) -> Result<Grants> {
         let text = std::fs::read_to_string(path).map_err(Into::into);
         text.and_then(|text| Self::parse(&text))
             .with_context(|| format!("cannot use the credentials in {}", path.display()))
     }
 
-    fn parse(text: &str) -> Result<Self> {
+    fn parse(text: &str) -> Result<Grants> {
         // The parser's own message quotes the text, which may be a secret.
         let file: File = toml::from_str(text).map_err(|error| {
             let line = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
@@ -101,7 +114,7 @@ impl Access {
             }
             grants.entry(fingerprint).or_default().push(Grant { tenants, rights });
         }
-        Ok(Self(Some(Arc::new(grants))))
+        Ok(grants)
     }
 
     /// Guards the routes, and gives each request that passes its [`Tenant`].
@@ -130,6 +143,7 @@ impl Access {
         let named =
             named.map(|name| tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()?;
         let Some(known) = &self.0 else { return Ok(named.unwrap_or_default()) };
+        let known = known.read();
         let grants = presented(headers).and_then(|fingerprint| known.get(&fingerprint));
         let grants = grants.ok_or_else(|| {
             (

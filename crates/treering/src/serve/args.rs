@@ -148,6 +148,9 @@ pub struct Args {
     #[arg(long, env = "TREERING_QUERY_MEMORY", help_heading = "Limits")]
     pub query_memory: Option<ByteSize>,
 
+    #[command(flatten)]
+    pub rules: super::rules::RuleArgs,
+
     /// For fault tests: seconds to add to this node's time of day.
     #[arg(
         long,

@@ -1,6 +1,13 @@
 //! The node's one port: HTTP/1.1 and HTTP/2, plain or over TLS.
 
-use std::{net::SocketAddr, ops::Range, path::Path, pin::pin, sync::Arc, time::Duration};
+use std::{
+    net::SocketAddr,
+    ops::Range,
+    path::{Path, PathBuf},
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use axum::{
@@ -13,6 +20,7 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
 };
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket},
@@ -51,27 +59,29 @@ const MAX_STALL: Duration = Duration::from_secs(60);
 
 pub struct Listener {
     socket: TcpListener,
-    tls: Option<TlsAcceptor>,
+    tls: Option<Certificate>,
     max_age: Range<Duration>,
 }
 
 impl Listener {
     /// `tls` is a certificate chain and its key.
     pub fn bind(address: SocketAddr, tls: Option<(&Path, &Path)>) -> Result<Self> {
-        let tls = tls.map(|(cert, key)| {
-            load_tls(cert, key).with_context(|| {
-                let (cert, key) = (cert.display(), key.display());
-                format!("cannot load {cert} and {key} as a PEM certificate and its key")
-            })
-        });
-        let tls = tls.transpose()?;
+        let tls = tls.map(|(cert, key)| Certificate::load(cert, key)).transpose()?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        if address.is_ipv6() {
+            // So that [::] takes IPv4 too, whatever the system's default.
+            rustix::net::sockopt::set_ipv6_v6only(&socket, false)?;
+        }
         socket.set_reuseaddr(true)?;
         socket.set_keepalive(true)?;
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_user_timeout(&socket, MAX_STALL.as_millis() as u32)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
         Ok(Self { socket: socket.listen(BACKLOG)?, tls, max_age: MAX_AGE })
+    }
+
+    pub fn certificate(&self) -> Option<Certificate> {
+        self.tls.clone()
     }
 
     pub fn address(&self) -> Result<SocketAddr> {
@@ -92,7 +102,7 @@ impl Listener {
                 _ = stream.set_nodelay(true);
                 let (routes, end) = (routes.clone(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
-                match self.tls.clone() {
+                match self.tls.as_ref().map(|tls| tls.acceptor.lock().clone()) {
                     None => connections.spawn(converse(Socket::new(stream), routes, until, end)),
                     Some(tls) => connections.spawn(async move {
                         let handshake = timeout(HANDSHAKE_TIME, tls.accept(Socket::new(stream)));
@@ -108,6 +118,29 @@ impl Listener {
         stop.cancel();
         connections.close();
         _ = timeout(DRAIN_TIME, connections.wait()).await;
+    }
+}
+
+/// What new connections are shown.
+#[derive(Clone)]
+pub struct Certificate {
+    files: [PathBuf; 2],
+    acceptor: Arc<Mutex<TlsAcceptor>>,
+}
+
+impl Certificate {
+    fn load(cert: &Path, key: &Path) -> Result<Self> {
+        let acceptor = load_tls(cert, key).with_context(|| {
+            let (cert, key) = (cert.display(), key.display());
+            format!("cannot load {cert} and {key} as a PEM certificate and its key")
+        })?;
+        Ok(Self { files: [cert.into(), key.into()], acceptor: Arc::new(acceptor.into()) })
+    }
+
+    pub fn reload(&self) -> Result<()> {
+        let fresh = Self::load(&self.files[0], &self.files[1])?;
+        *self.acceptor.lock() = fresh.acceptor.lock().clone();
+        Ok(())
     }
 }
 

@@ -10,6 +10,8 @@ mod listener;
 mod memory;
 mod page;
 mod peers;
+mod reload;
+mod rules;
 mod slack;
 mod socket;
 mod telemetry;
@@ -64,6 +66,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let access = Access::load(args.credentials.as_deref())?;
     let listener =
         Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
+    reload::on_hangup(args, &access, listener.certificate())?;
     let config = args.cluster_config(listener.address()?, shares)?;
     let url = config.address.clone();
 
@@ -101,9 +104,17 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     if args.roles().querier {
         let queries =
             Frontend { limits: args.query_limits(shares), budget: threads.budget.clone() };
-        routes = routes.merge(
-            access.require(Right::Read, queries.govern(reusing_results(read_routes(scatter)))),
-        );
+        let ruler = args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone())?;
+        tokio::spawn(ruler.clone().run());
+        let prometheus = treering_promql::router(scatter.clone()).merge(ruler.status_routes());
+        let govern = |routes| queries.clone().govern(reusing_results(routes));
+        // Mimir's and Loki's prefix.
+        let reads = govern(read_routes(scatter).merge(prometheus.clone()))
+            .nest("/prometheus", govern(prometheus))
+            .merge(ruler.reading_routes())
+            // A rule both reads and writes.
+            .merge(access.require(Right::Write, ruler.writing_routes()));
+        routes = routes.merge(access.require(Right::Read, reads));
     }
 
     tracing::info!(%url, store = %args.store, "serving");
@@ -153,9 +164,7 @@ fn write_routes(args: &Args, shares: &Shares, node: &Node) -> Router {
 }
 
 fn read_routes(backend: Arc<dyn Backend>) -> Router {
-    treering_promql::router(backend.clone())
-        .merge(treering_logql::router(backend.clone()))
-        .merge(treering_traceql::router(backend))
+    treering_logql::router(backend.clone()).merge(treering_traceql::router(backend))
 }
 
 /// The system's clocks, with the time of day off by some seconds.

@@ -23,6 +23,17 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_refused_records_total", "Records refused for good, by reason."),
     ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
     ("treering_denied_requests_total", "Requests turned away for their credentials or tenant."),
+    ("treering_reload_failed", "1 if the last SIGHUP found this file unusable, so that its earlier contents are in force."),
+    ("treering_rule_groups", "Rule groups that this node evaluates."),
+    ("treering_rule_evaluations_total", "Rules evaluated."),
+    ("treering_rule_failures_total", "Rules whose query failed, or whose samples were refused."),
+    ("treering_rule_group_duration_seconds", "Time to evaluate a group's rules."),
+    ("treering_rule_group_times_missed_total", "Times at which a group was never evaluated, because it had fallen too far behind."),
+    ("treering_rule_samples_dropped_total", "Samples of rules that were given up while writes failed."),
+    ("treering_alerts_sent_total", "Alerts that an Alertmanager took, resends included."),
+    ("treering_alerts_queued", "Alerts that wait for an Alertmanager."),
+    ("treering_alerts_dropped_total", "Alerts not sent, for a full queue or for lack of --alertmanager."),
+    ("treering_alert_send_failures_total", "Requests to an Alertmanager that failed."),
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
@@ -112,6 +123,10 @@ fn start_at_zero() {
         }
     }
     _ = counter!("treering_query_task_retries_total");
+    _ = counter!("treering_rule_failures_total");
+    _ = counter!("treering_rule_group_times_missed_total");
+    _ = counter!("treering_alerts_dropped_total");
+    _ = counter!("treering_alert_send_failures_total");
 }
 
 /// The metrics that are read at each scrape: name, value and help.

@@ -31,11 +31,7 @@ fn the_page_shows_the_cluster_and_links_a_line_to_its_trace() {
     let status = |path| HTTP.get(format!("{}{path}", cluster.url(0))).send().unwrap().status();
     assert_eq!((status("/").as_u16(), status("/admin/usage").as_u16()), (200, 401));
 
-    let web = Path::new(env!("CARGO_MANIFEST_DIR")).join("web");
-    let (Some(chromium), Some(node)) = (client("chromium"), client("node")) else { return };
-    if !web.join("node_modules/playwright-core").exists() {
-        return skip("playwright-core");
-    }
+    let Some(mut browser) = browser("browse.js") else { return };
 
     // Through the node that the browser does not talk to.
     let (url, now, id) = (cluster.url(1), now_millis() - 5000, format!("{:032x}", 42));
@@ -43,16 +39,40 @@ fn the_page_shows_the_cluster_and_links_a_line_to_its_trace() {
         [nanos(now), format!("{MARKUP} in the text {id}")],
         [nanos(now), "in the metadata", {"trace_id": id}],
         [nanos(now), format!("in both {id}"), {"trace_id": id}],
+        [nanos(now), format!("in capitals traceID={}", id[16..].to_uppercase())],
         [nanos(1000), "too old"],
     ]);
+    let many = Vec::from_iter((0..250).map(|line| json!([nanos(now), format!("line {line}")])));
     let sample = series(&[("__name__", "page_probe"), ("note", MARKUP)], &[(now, 1.0)]);
+    let mut span = span(MARKUP, 42, now);
+    span["scopeSpans"][0]["spans"][0]["events"] =
+        json!([{"timeUnixNano": nanos(now + 2), "name": "retried"}]);
     for (write, expected) in [
         (remote_write(url, vec![sample]), 204),
         (loki_push(url, json!([{"stream": {"app": "page"}, "values": lines}])), 400),
-        (otlp_spans(url, vec![span(MARKUP, 42, now)]), 200),
+        (loki_push(url, json!([{"stream": {"app": "many"}, "values": many}])), 204),
+        (otlp_spans(url, vec![span]), 200),
     ] {
         let write = write.bearer_auth("page-token").header("X-Scope-OrgID", "red");
         assert_eq!(deliver(write).0, expected);
     }
-    output(Command::new(node).arg(web.join("test/browse.js")).arg(chromium).arg(cluster.url(0)));
+    output(browser.arg(cluster.url(0)));
+}
+
+#[test]
+fn the_page_says_what_is_failing_while_the_store_is_down() {
+    let Some(mut browser) = browser("outage.js") else { return };
+    let cluster = Cluster::start(2, &[]);
+    output(browser.args([cluster.url(0), &cluster.nodes[0].env["AWS_ENDPOINT"]]));
+}
+
+fn browser(script: &str) -> Option<Command> {
+    let web = Path::new(env!("CARGO_MANIFEST_DIR")).join("web");
+    let (chromium, mut node) = (client("chromium")?, Command::new(client("node")?));
+    if !web.join("node_modules/playwright-core").exists() {
+        skip("playwright-core");
+        return None;
+    }
+    node.arg(web.join("test").join(script)).arg(chromium);
+    Some(node)
 }

@@ -1,28 +1,10 @@
-// Uses the page in headless Chromium. tests/e2e/page.rs starts the cluster, writes the records that
-// this expects, and runs: node browse.js CHROMIUM URL
+// Uses the page, on a cluster with the records that tests/e2e/page.rs writes.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { page, session, shows, url } from "./session.js";
 
-const [executablePath, url] = process.argv.slice(2);
 const MARKUP = '<img src="x" onerror="document.title=1">';
 const TRACE_ID = `${"0".repeat(30)}2a`;
-
-const browser = await chromium.launch({ executablePath });
-const page = await browser.newPage();
-page.setDefaultTimeout(60_000);
-/** @type {string[]} */
-const faults = [];
-page.on("pageerror", (error) => faults.push(error.message));
-page.on("console", (message) => {
-  if (/Content Security|Trusted/.test(message.text())) faults.push(message.text());
-});
-page.on("request", (request) => {
-  if (!request.url().startsWith(url)) faults.push(`left the node for ${request.url()}`);
-});
-
-/** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
-const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
 
 /** @type {(tenant: string, user: string, token: string) => Promise<void>} */
 async function signIn(tenant, user, token) {
@@ -40,7 +22,7 @@ async function run(language, query) {
   await page.locator('#result[aria-busy="false"]').waitFor({ state: "attached" });
 }
 
-try {
+await session(async () => {
   await page.context().addCookies([{ name: "login", value: "ann", url }]);
   await page.goto(url);
   await shows("#trouble", "need the admin right");
@@ -72,12 +54,59 @@ try {
   await run("promql", "1");
   assert.equal(await page.locator(".database.touched").count(), 0);
 
+  await run("promql", "1 # and not 2\n / 6000");
+  await shows("#result .u-legend", "0.000166666");
+  await run("promql", "quantile(2, page_probe)");
+  await shows("#result .warning", "quantile value should be between");
+  await shows("#result .warning", "Infinity, and are not drawn");
+  await run("logql", '{app="many"}');
+  await shows("#result .warning", "Only the newest 200 lines");
+  await page.getByLabel("Language").selectOption("promql");
+  assert.equal(await page.getByLabel("Query").inputValue(), '{app="many"}');
+
+  // A drag over the axis shows what time it covers: seven days, though the data has one point.
+  await page.getByLabel("Time range").selectOption("604800");
+  await run("promql", "page_probe");
+  const whole = page.url();
+  await run("promql", "vector(time()) > end() - 1");
+  const plot = await page.locator("#result .u-over").boundingBox();
+  assert.ok(plot);
+  await page.mouse.move(plot.x + plot.width / 4, plot.y + 20);
+  await page.mouse.down();
+  await page.mouse.move(plot.x + plot.width / 2, plot.y + 20, { steps: 4 });
+  await page.mouse.up();
+  await page.waitForURL(/range=\d+-\d+/);
+  const shared = page.url();
+  const days = shared
+    .match(/range=(\d+)-(\d+)/)
+    ?.slice(1)
+    .map((seconds) => (Date.now() / 1000 - Number(seconds)) / 86_400);
+  assert.deepEqual(
+    days?.map((ago) => Math.round(ago * 4) / 4),
+    [5.25, 3.5],
+  );
+  await page.goBack();
+  await page.goBack();
+  assert.equal(page.url(), whole);
+  await shows("#result .u-legend", "onerror");
+  const other = await (await page.context().browser()?.newContext())?.newPage();
+  await other?.goto(shared);
+  assert.equal(await other?.getByLabel("Tenant").inputValue(), "red");
+  assert.match((await other?.getByLabel("Time range").inputValue()) ?? "", /^\d+-\d+$/);
+  await other?.close();
+  await page.getByLabel("Time range").selectOption("300");
+
+  await run("logql", '{app="page"} |= "in capitals"');
+  await page.locator("#result").getByRole("button", { name: "000000000000002A" }).click();
+  await shows("#trace summary", MARKUP);
   await run("logql", '{app="page"} |= "in the text"');
   await shows("#result .line", MARKUP);
   await page.locator("#result").getByRole("button", { name: TRACE_ID }).click();
   await shows("#trace summary", MARKUP);
   await shows("#trace .line", "in the metadata");
-  assert.equal(await page.locator("#trace .line").count(), 3);
+  assert.equal(await page.locator("#trace .line").count(), 4);
+  await page.locator("#trace summary").click();
+  await shows("#trace .attributes", "event at +2 ms: event = retried");
 
   assert.doesNotMatch(page.url(), /page-token/);
   await page.reload();
@@ -87,10 +116,4 @@ try {
   await signIn("blue", "ann", "pässword");
   await shows("#result", "Nothing matches");
   await shows("#trace .error", "not found");
-  assert.deepEqual(faults, []);
-} catch (error) {
-  console.error(faults, await page.locator("body").innerText());
-  throw error;
-} finally {
-  await browser.close();
-}
+});

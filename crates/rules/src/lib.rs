@@ -1,0 +1,111 @@
+//! Alerting and recording rules in PromQL and LogQL.
+//!
+//! Rule groups lie in the bucket (`catalog`). Every node works out from the map which groups are
+//! its own (`schedule`), and evaluates each at fixed times (`evaluation`). After each evaluation it
+//! stores the group's state as a hidden log line (`checkpoint`), from which a successor goes on and
+//! any node answers `/api/v1/rules`.
+//!
+//! Invariants:
+//! - Nothing rests on there being one evaluator. Two write the same series at the same times, which
+//!   the store keeps once.
+//! - A checkpoint is stored only after all samples up to its time.
+//! - Evaluators never talk to each other.
+
+mod alert;
+mod api;
+mod catalog;
+mod checkpoint;
+mod evaluation;
+mod group;
+mod notifier;
+mod output;
+mod rule;
+mod schedule;
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use futures::future::BoxFuture;
+use object_store::ObjectStore;
+use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
+
+use self::{catalog::Catalog, notifier::Notifier};
+
+/// Work that needs a [`Query`].
+pub type Job = Box<dyn FnOnce(Query) -> BoxFuture<'static, ()> + Send>;
+
+/// What rules need of the node that they run on.
+#[async_trait]
+pub trait Host: Send + Sync + 'static {
+    /// A recent time that does not rest on this node's clock alone.
+    fn time(&self) -> Timestamp;
+
+    /// The addresses of the nodes that evaluate rules, from a fresh map.
+    async fn evaluators(&self) -> Result<Vec<String>>;
+
+    /// Runs a job as a query, ahead of those that are not rules.
+    async fn run(&self, tenant: Tenant, job: Job) -> Result<()>;
+}
+
+pub struct Config {
+    pub host: Arc<dyn Host>,
+    pub backend: Arc<dyn Backend>,
+    pub sink: Arc<dyn Sink>,
+    pub store: Arc<dyn ObjectStore>,
+    /// This node's, among [`Host::evaluators`].
+    pub address: String,
+    /// Where people reach the page, for links in alerts.
+    pub external_url: String,
+    /// Each gets every alert.
+    pub alertmanagers: Vec<reqwest::Url>,
+    pub http: reqwest::Client,
+}
+
+/// One node's part in the cluster's rules.
+pub struct Ruler {
+    config: Config,
+    catalog: Catalog,
+    notifier: Notifier,
+}
+
+impl Ruler {
+    pub fn new(config: Config) -> Arc<Self> {
+        let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
+        Arc::new(Self { config, catalog, notifier })
+    }
+
+    /// Evaluates this node's groups and sends their alerts, until it is dropped.
+    pub async fn run(self: Arc<Self>) {
+        tokio::join!(self.catalog.follow(), self.notifier.run(), schedule::run(&self));
+    }
+
+    async fn query<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        self: &Arc<Self>,
+        tenant: &Tenant,
+        work: impl FnOnce(Arc<Self>, Query) -> F + Send + 'static,
+    ) -> Result<T> {
+        let (ruler, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
+        let job: Job =
+            Box::new(|query| Box::pin(async move { _ = sender.send(work(ruler, query).await) }));
+        self.config.host.run(tenant.clone(), job).await?;
+        receiver.await.map_err(|_| Error::Unavailable("the query stopped early".into()))?
+    }
+
+    fn now_millis(&self) -> i64 {
+        self.config.host.time().millis()
+    }
+}
+
+/// Checks a rule file as a node would, and returns the namespace that it states.
+pub fn check_file(text: &str, is_logql: bool) -> Result<Option<String>> {
+    let language = if is_logql { group::Language::Logql } else { group::Language::Promql };
+    Ok(group::Upload::parse(text, language)?.namespace)
+}
+
+fn rfc3339(millis: i64) -> String {
+    jiff::Timestamp::from_millisecond(millis).unwrap_or_default().to_string()
+}
+
+fn labels_json(labels: &treering_core::Labels) -> serde_json::Value {
+    labels.iter().collect()
+}

@@ -1,0 +1,216 @@
+//! One rule, compiled, and what it gives at one time.
+
+use std::collections::BTreeMap;
+
+use foldhash::HashSet;
+use treering_core::{Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp};
+use treering_eval::Pacer;
+use treering_logql::{AlertTemplate, Expansion, Queried, Subject};
+use treering_promql::{Data, Timing, Value};
+
+use crate::{
+    Config,
+    group::{Definition, Group, Language, millis},
+};
+
+/// Whatever its group's limit. Each alert is in every checkpoint.
+const MAX_ALERTS: usize = 50_000;
+/// Different ones, by the templates of one rule in one evaluation.
+const MAX_TEMPLATE_QUERIES: usize = 100;
+
+pub struct Rule {
+    pub name: String,
+    pub expr: String,
+    pub language: Language,
+    /// Present if it is an alerting rule.
+    pub alerting: Option<Alerting>,
+    /// The metrics that it reads, or `None` if that may be any.
+    reads: Option<Vec<String>>,
+    labels: Vec<(String, Text)>,
+    annotations: Vec<(String, Text)>,
+    limit: usize,
+}
+
+#[derive(Clone, Copy)]
+pub struct Alerting {
+    pub hold_ms: i64,
+    pub keep_firing_ms: i64,
+}
+
+enum Text {
+    Plain(String),
+    Template(AlertTemplate),
+}
+
+/// A sample to record, or an alert whose condition holds.
+pub struct Outcome {
+    pub labels: Labels,
+    pub value: Value,
+    pub annotations: Labels,
+}
+
+impl Rule {
+    pub fn new(language: Language, group: &Group, rule: &Definition) -> Result<Self, String> {
+        let (hold_ms, keep_firing_ms) = (millis(&rule.hold), millis(&rule.keep_firing_for));
+        let is_alerting = rule.record.is_empty();
+        if is_alerting == rule.alert.is_empty() {
+            return Err("it needs either `record` or `alert`".into());
+        } else if !is_alerting && (hold_ms + keep_firing_ms > 0 || !rule.annotations.is_empty()) {
+            return Err("a recording rule has no `for`, `keep_firing_for` or `annotations`".into());
+        } else if rule.record.contains(['{', '}']) {
+            return Err("`record` is a metric's name, and its labels go in `labels`".into());
+        }
+        let compile = |(name, text): (&String, &String)| {
+            if name.is_empty() || name == METRIC_NAME {
+                return Err(format!("{name:?} cannot be a label's name"));
+            } else if !is_alerting || !text.contains("{{") {
+                return Ok((name.clone(), Text::Plain(text.clone())));
+            }
+            let template = AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
+            Ok((name.clone(), Text::Template(template)))
+        };
+        let limits = &QueryLimits::default();
+        let reads = match language {
+            Language::Promql => treering_promql::metrics_read(&rule.expr, limits),
+            Language::Logql => {
+                treering_logql::check_metric_query(&rule.expr, limits).map(|()| Some(Vec::new()))
+            }
+        };
+        let labels: BTreeMap<_, _> = group.labels.iter().chain(&rule.labels).collect();
+        let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
+        Ok(Self {
+            name: rule.name().into(),
+            expr: rule.expr.clone(),
+            language,
+            alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
+            reads: reads.map_err(|error| format!("in {language:?}, {error}"))?,
+            labels: labels.into_iter().map(compile).collect::<Result<_, _>>()?,
+            annotations: rule.annotations.iter().map(compile).collect::<Result<_, _>>()?,
+            limit: if is_alerting { limit.min(MAX_ALERTS) } else { limit },
+        })
+    }
+
+    pub fn may_read(&self, metric: &str) -> bool {
+        self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+    }
+
+    pub async fn evaluate(
+        &self,
+        config: &Config,
+        query: &Query,
+        millis: i64,
+    ) -> Result<Vec<Outcome>> {
+        let series = self.ask(config, query, &self.expr, millis).await?;
+        let (kind, name_label) = match self.alerting {
+            Some(_) => ("alerts", "alertname"),
+            None => ("series", METRIC_NAME),
+        };
+        if series.len() > self.limit {
+            let (limit, count) = (self.limit, series.len());
+            return Err(Error::Limit(format!("exceeded limit of {limit} with {count} {kind}")));
+        }
+        let mut expander = Expander { rule: self, config, query, millis, queried: Vec::new() };
+        let (mut outcomes, mut seen, mut pacer) =
+            (Vec::new(), HashSet::default(), Pacer::default());
+        for (labels, value) in series {
+            let added = expander.expand(&self.labels, &labels, &value).await?;
+            let annotations = expander.expand(&self.annotations, &labels, &value).await?;
+            let own = labels.iter().filter(|(name, _)| *name != METRIC_NAME);
+            let added = added.iter().map(|(name, value)| (*name, value.as_str()));
+            let labels = Labels::from_pairs(own.chain(added).chain([(name_label, &*self.name)]));
+            if !seen.insert(labels.clone()) {
+                let cause = format!("the rule's labels make two {kind} into {labels}");
+                return Err(Error::Execution(cause));
+            }
+            let annotations = Labels::from_pairs(annotations);
+            let bytes = labels.packed().len() + annotations.packed().len();
+            query.charge(bytes)?;
+            pacer.series(bytes).await;
+            outcomes.push(Outcome { labels, value, annotations });
+        }
+        Ok(outcomes)
+    }
+
+    async fn ask(
+        &self,
+        config: &Config,
+        query: &Query,
+        text: &str,
+        millis: i64,
+    ) -> Result<Vec<(Labels, Value)>> {
+        let backend = &*config.backend;
+        if self.language == Language::Logql {
+            let time = Timestamp::from_millis(millis);
+            let series = treering_logql::instant(backend, query, text, time).await?;
+            return Ok(series.into_iter().map(|(labels, value)| (labels, value.into())).collect());
+        }
+        match treering_promql::evaluate(backend, query, text, Timing::instant(millis)).await?.data {
+            Data::Vector(series) => Ok(series),
+            Data::Scalar(value) => Ok(vec![(Labels::default(), value.into())]),
+            _ => Err(Error::Invalid("the result is neither a vector nor a scalar".into())),
+        }
+    }
+}
+
+/// Of a histogram, its count.
+pub fn number(value: &Value) -> f64 {
+    match value {
+        Value::Float(value) => *value,
+        Value::Histogram(histogram) => histogram.count,
+    }
+}
+
+struct Expander<'a> {
+    rule: &'a Rule,
+    config: &'a Config,
+    query: &'a Query,
+    millis: i64,
+    queried: Vec<Queried>,
+}
+
+impl Expander<'_> {
+    async fn expand<'t>(
+        &mut self,
+        texts: &'t [(String, Text)],
+        labels: &Labels,
+        value: &Value,
+    ) -> Result<Vec<(&'t str, String)>> {
+        let mut expanded = Vec::new();
+        for (name, text) in texts {
+            let text = match text {
+                Text::Plain(text) => text.clone(),
+                Text::Template(template) => (self.run(template, labels, number(value)).await?)
+                    .unwrap_or_else(|cause| format!("<error expanding template: {cause}>")),
+            };
+            expanded.push((name.as_str(), text));
+        }
+        Ok(expanded)
+    }
+
+    /// A template cannot wait, so it starts again after each query that it turns out to need.
+    async fn run(
+        &mut self,
+        template: &AlertTemplate,
+        labels: &Labels,
+        value: f64,
+    ) -> Result<Result<String, String>> {
+        let (time, external_url) = (Timestamp::from_millis(self.millis), &self.config.external_url);
+        loop {
+            let subject = Subject { labels, value, time, external_url, queried: &self.queried };
+            let text = match template.expand(&subject) {
+                Expansion::Text(text) => return Ok(Ok(text)),
+                Expansion::Failed(cause) => return Ok(Err(cause)),
+                Expansion::Needs(_) if self.queried.len() == MAX_TEMPLATE_QUERIES => {
+                    return Ok(Err(format!("a rule may make {MAX_TEMPLATE_QUERIES} queries")));
+                }
+                Expansion::Needs(text) => text,
+            };
+            let series = match self.rule.ask(self.config, self.query, &text, self.millis).await {
+                Ok(series) => series.into_iter().map(|(labels, value)| (labels, number(&value))),
+                Err(error) if error.is_transient() => return Err(error),
+                Err(error) => return Ok(Err(error.to_string())),
+            };
+            self.queried.push((text, series.collect()));
+        }
+    }
+}

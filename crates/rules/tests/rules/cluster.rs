@@ -1,0 +1,207 @@
+//! Several rulers over one in-process store, with a list of members that a test controls.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use axum::{
+    Extension,
+    body::{Body, Bytes},
+    http::Request,
+};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::{task::JoinHandle, time::Instant};
+use tower::ServiceExt;
+use treering_core::{
+    Backend, Batch, Error, Labels, Query, QueryLimits, Refusals, Result, Scope, Signal, Sink,
+    Tenant, Timestamp, local::Local,
+};
+use treering_metrics::{MetricsEngine, SampleBatch};
+use treering_promql::{Data, Timing};
+use treering_rules::{Config, Host, Job, Ruler};
+
+pub const START_MS: i64 = 1_800_000_000_000;
+
+#[derive(Default)]
+pub struct Faults {
+    pub reads: AtomicBool,
+    pub writes: AtomicBool,
+}
+
+struct World {
+    metrics: Local,
+    logs: Local,
+    started: Instant,
+    members: Mutex<Vec<String>>,
+    faults: Arc<Faults>,
+}
+
+fn unless(fails: &AtomicBool) -> Result<()> {
+    if fails.load(Relaxed) { Err(Error::Unavailable("an outage".into())) } else { Ok(()) }
+}
+
+fn query(tenant: Tenant) -> Query {
+    Query::new(tenant, QueryLimits::default())
+}
+
+impl World {
+    fn local(&self, signal: Signal) -> &Local {
+        if signal == Signal::Metrics { &self.metrics } else { &self.logs }
+    }
+}
+
+#[async_trait]
+impl Host for World {
+    fn time(&self) -> Timestamp {
+        Timestamp::from_millis(START_MS + self.started.elapsed().as_millis() as i64)
+    }
+
+    async fn evaluators(&self) -> Result<Vec<String>> {
+        unless(&self.faults.reads).map(|()| self.members.lock().clone())
+    }
+
+    async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
+        unless(&self.faults.reads)?;
+        job(query(tenant)).await;
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl Sink for World {
+    async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        unless(&self.faults.writes)?;
+        self.local(batch.signal()).write(batch).await
+    }
+}
+
+#[async_trait]
+impl Backend for World {
+    async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        self.local(scope.signal).scatter(query, scope, task).await
+    }
+}
+
+pub struct Cluster {
+    world: Arc<World>,
+    nodes: Vec<(String, Arc<Ruler>, JoinHandle<()>)>,
+    calls: AtomicUsize,
+    pub faults: Arc<Faults>,
+}
+
+impl Cluster {
+    pub async fn start(nodes: usize) -> Self {
+        Self::start_with(&["a", "b", "c"][..nodes]).await
+    }
+
+    pub async fn start_with(addresses: &[&str]) -> Self {
+        let metrics = Local::new(Arc::new(MetricsEngine::default())).await.unwrap();
+        let logs = Local::new(Arc::new(treering_logs::LogEngine::default())).await.unwrap();
+        let world = Arc::new(World {
+            metrics: metrics.with_worker(treering_promql::work),
+            logs: logs.with_worker(treering_logql::work),
+            started: Instant::now(),
+            members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
+            faults: Arc::default(),
+        });
+        let store = Arc::new(object_store::memory::InMemory::new());
+        let start = |&address: &&str| {
+            let ruler = Ruler::new(Config {
+                host: world.clone(),
+                backend: world.clone(),
+                sink: world.clone(),
+                store: store.clone(),
+                address: address.into(),
+                external_url: String::new(),
+                alertmanagers: Vec::new(),
+                http: reqwest::Client::new(),
+            });
+            (address.into(), ruler.clone(), tokio::spawn(ruler.run()))
+        };
+        let nodes = addresses.iter().map(start).collect();
+        Self { nodes, calls: AtomicUsize::new(0), faults: world.faults.clone(), world }
+    }
+
+    pub async fn wait(&self, secs: u64) {
+        tokio::time::sleep(Duration::from_secs(secs)).await;
+    }
+
+    /// The others learn of it only after so many seconds.
+    pub async fn kill(&mut self, address: &str, secs: u64) {
+        self.nodes.extract_if(.., |node| node.0 == address).for_each(|node| node.2.abort());
+        self.wait(secs).await;
+        self.world.members.lock().retain(|member| member != address);
+    }
+
+    /// Goes to each node in turn.
+    pub async fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        let ruler = &self.nodes[self.calls.fetch_add(1, Relaxed) % self.nodes.len()].1;
+        let routes =
+            ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes());
+        let routes =
+            routes.layer(Extension(Tenant::default())).layer(Extension(query(Tenant::default())));
+        let request = Request::builder().method(method).uri(path).body(Body::from(body.to_owned()));
+        let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
+        let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+        (head.status.as_u16(), String::from_utf8(body.into()).unwrap())
+    }
+
+    pub async fn store(&self, namespace: &str, yaml: &str) {
+        let (status, reply) =
+            self.call("POST", &format!("/config/v1/rules/{namespace}"), yaml).await;
+        assert_eq!(status, 202, "{reply}");
+    }
+
+    async fn list(&self, path: &str, name: &str) -> Value {
+        let reply: Value = serde_json::from_str(&self.call("GET", path, "").await.1).unwrap();
+        reply["data"][name].clone()
+    }
+
+    pub async fn groups(&self) -> Value {
+        self.list("/api/v1/rules", "groups").await
+    }
+
+    pub async fn alerts(&self) -> Value {
+        self.list("/api/v1/alerts", "alerts").await
+    }
+
+    /// Writes `up` as 0, a minute before the start.
+    pub async fn write_pods(&self, count: usize) {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        for pod in 0..count {
+            batch
+                .series(Labels::from_pairs([("__name__", "up"), ("pod", &pod.to_string())]).iter());
+            batch.float(START_MS - 60_000, 0.0);
+        }
+        self.world.write(Arc::new(batch)).await.unwrap();
+    }
+
+    async fn ask(&self, text: &str) -> Data {
+        let (query, timing) =
+            (query(Tenant::default()), Timing::instant(self.world.time().millis()));
+        treering_promql::evaluate(&*self.world, &query, text, timing).await.unwrap().data
+    }
+
+    /// How many series a query gives now.
+    pub async fn now(&self, text: &str) -> usize {
+        let Data::Vector(series) = self.ask(text).await else { panic!("{text} is no vector") };
+        series.len()
+    }
+
+    pub async fn samples(&self, selector: &str) -> Vec<(i64, f64)> {
+        let Data::Matrix(series) = self.ask(&format!("{selector}[1h]")).await else { panic!() };
+        let points = series.into_iter().flat_map(|series| series.points);
+        let float = |(millis, value)| match value {
+            treering_promql::Value::Float(value) => (millis, value),
+            other => panic!("{other:?}"),
+        };
+        points.map(float).collect()
+    }
+}

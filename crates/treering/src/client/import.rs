@@ -1,0 +1,211 @@
+//! `treering import`: copies a Prometheus's history, by remote read and remote write.
+//!
+//! A series has the same bytes in both protocols, so values, stale markers and native histograms
+//! pass through untouched.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use prost::Message;
+use reqwest::{Client, Method, RequestBuilder, StatusCode};
+use serde::Deserialize;
+use treering_core::{METRIC_NAME, Tenant, Timestamp};
+use url::Url;
+
+use super::{Target, parse_url, print, question::parse_time, show_time};
+use crate::serve::TENANT_HEADER;
+
+/// As long as one of Prometheus's smallest blocks.
+const WINDOW_MS: i64 = 2 * 3_600_000;
+/// A read that fails is cut in two, as for the source's limit on samples, down to this.
+const LEAST_READ_MS: i64 = 60_000;
+const READS_AT_ONCE: usize = 4;
+const WRITES_AT_ONCE: usize = 16;
+const WRITE_BYTES: usize = 2 << 20;
+const WRITE_ATTEMPTS: usize = 300;
+const TIMEOUT: Duration = Duration::from_secs(300);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// A Prometheus, or Mimir's /prometheus. It may hold a user and password.
+    #[arg(value_parser = parse_url)]
+    source: Url,
+    /// The first time to copy, in RFC 3339 or Unix seconds. It must be within the retention.
+    #[arg(long, value_parser = parse_time)]
+    start: Timestamp,
+    /// The last [default: now].
+    #[arg(long, value_parser = parse_time)]
+    end: Option<Timestamp>,
+    /// Whose records, on both sides [default: the credentials' one tenant, or else anonymous].
+    #[arg(long, env = "TREERING_TENANT", value_parser = Tenant::new)]
+    tenant: Option<Tenant>,
+    #[command(flatten)]
+    target: Target,
+}
+
+#[derive(Message)]
+struct ReadRequest {
+    #[prost(message, repeated, tag = "1")]
+    queries: Vec<ReadQuery>,
+}
+
+#[derive(Message)]
+struct ReadQuery {
+    #[prost(int64, tag = "1")]
+    first_ms: i64,
+    #[prost(int64, tag = "2")]
+    last_ms: i64,
+    #[prost(message, repeated, tag = "3")]
+    equals: Vec<Equal>,
+}
+
+#[derive(Message)]
+struct Equal {
+    #[prost(string, tag = "2")]
+    name: String,
+    #[prost(string, tag = "3")]
+    value: String,
+}
+
+/// A `ReadResponse` of results, and a `QueryResult` or `WriteRequest` of series.
+#[derive(Message)]
+struct List {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    items: Vec<Bytes>,
+}
+
+struct Import {
+    args: Args,
+    source: Client,
+    /// A write without its body.
+    write: RequestBuilder,
+    series: AtomicU64,
+    refused_requests: AtomicU64,
+}
+
+pub async fn run(args: Args) -> Result<()> {
+    let (start, end) =
+        (args.start.millis(), args.end.unwrap_or_else(treering_eval::http::now).millis());
+    ensure!(start <= end, "--start is after the end");
+    let write = protobuf(args.target.request(Method::POST, "/api/v1/write")?).timeout(TIMEOUT);
+    let (source, write) = (Client::builder().timeout(TIMEOUT).build()?, args.as_tenant(write));
+    let import = Import { args, source, write, series: 0.into(), refused_requests: 0.into() };
+    for first in (start..=end).step_by(WINDOW_MS as usize) {
+        let from = show_time(Timestamp::from_millis(first));
+        let copied = import.copy(first, end.min(first + WINDOW_MS - 1)).await;
+        copied.with_context(|| format!("stopped: to go on, give --start {from}"))?;
+        print(format!("{from}: {} series", import.series.swap(0, Relaxed)))?;
+    }
+    match import.refused_requests.into_inner() {
+        0 => print("All samples are stored."),
+        count => bail!("{count} requests had samples refused, as shown above; the rest are stored"),
+    }
+}
+
+fn protobuf(request: RequestBuilder) -> RequestBuilder {
+    request.header("content-type", "application/x-protobuf").header("content-encoding", "snappy")
+}
+
+fn compressed(message: &impl Message) -> Result<Vec<u8>> {
+    Ok(snap::raw::Encoder::new().compress_vec(&message.encode_to_vec())?)
+}
+
+impl Args {
+    fn as_tenant(&self, request: RequestBuilder) -> RequestBuilder {
+        self.tenant
+            .iter()
+            .fold(request, |request, name| request.header(TENANT_HEADER, name.as_str()))
+    }
+}
+
+impl Import {
+    async fn copy(&self, first_ms: i64, last_ms: i64) -> Result<()> {
+        #[derive(Deserialize)]
+        struct Names {
+            data: Vec<String>,
+        }
+        let range = [("start", first_ms / 1000), ("end", last_ms / 1000 + 1)];
+        let names = self.source(Method::GET, "label/__name__/values").query(&range);
+        let Names { data } = serde_json::from_slice(&self.ask(names).await?)
+            .context("the source does not answer as Prometheus does")?;
+        let reads = stream::iter(data).map(|name| self.read(name, first_ms, last_ms));
+        let series =
+            reads.buffer_unordered(READS_AT_ONCE).map_ok(|all| stream::iter(all).map(anyhow::Ok));
+        let requests =
+            stream::try_unfold(Box::pin(series.try_flatten().fuse()), async |mut series| {
+                let (mut items, mut bytes) = (Vec::new(), 0);
+                while bytes < WRITE_BYTES
+                    && let Some(item) = series.try_next().await?
+                {
+                    bytes += Bytes::len(&item);
+                    items.push(item);
+                }
+                anyhow::Ok((!items.is_empty()).then_some((List { items }, series)))
+            });
+        requests.try_for_each_concurrent(WRITES_AT_ONCE, |request| self.write(request)).await
+    }
+
+    async fn read(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
+        while let Some((first_ms, last_ms)) = pending.pop() {
+            let equals = vec![Equal { name: METRIC_NAME.into(), value: name.clone() }];
+            let query = ReadRequest { queries: vec![ReadQuery { first_ms, last_ms, equals }] };
+            let request = protobuf(self.source(Method::POST, "read")).body(compressed(&query)?);
+            match self.ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await {
+                Ok(reply) => {
+                    let reply = Bytes::from(snap::raw::Decoder::new().decompress_vec(&reply)?);
+                    for result in List::decode(reply)?.items {
+                        series.extend(List::decode(result)?.items);
+                    }
+                }
+                Err(_) if last_ms - first_ms > LEAST_READ_MS => {
+                    let middle = first_ms.midpoint(last_ms);
+                    pending.extend([(middle + 1, last_ms), (first_ms, middle)]);
+                }
+                Err(error) => return Err(error.context(format!("cannot read {name}"))),
+            }
+        }
+        Ok(series)
+    }
+
+    fn source(&self, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}/api/v1/{path}", self.args.source.as_str().trim_end_matches('/'));
+        self.args.as_tenant(self.source.request(method, url))
+    }
+
+    async fn ask(&self, request: RequestBuilder) -> Result<Bytes> {
+        let reply = request.send().await.map_err(reqwest::Error::without_url);
+        let reply = reply.context("the source does not answer")?;
+        let (status, body) = (reply.status(), reply.bytes().await?);
+        let text = String::from_utf8_lossy(&body[..body.len().min(500)]);
+        ensure!(status.is_success(), "the source answered {status}: {}", text.trim());
+        Ok(body)
+    }
+
+    async fn write(&self, request: List) -> Result<()> {
+        let body = Bytes::from(compressed(&request)?);
+        for attempt in 1.. {
+            let write = self.write.try_clone().expect("it has no body").body(body.clone());
+            let reply = self.args.target.reach(write).await?;
+            match reply.status() {
+                StatusCode::SERVICE_UNAVAILABLE if attempt < WRITE_ATTEMPTS => {
+                    tokio::time::sleep(Duration::from_secs(1)).await;
+                    continue;
+                }
+                StatusCode::BAD_REQUEST => {
+                    self.refused_requests.fetch_add(1, Relaxed);
+                    eprintln!("{}", reply.text().await?.trim());
+                }
+                _ => drop(super::success(reply).await?),
+            }
+            break;
+        }
+        self.series.fetch_add(request.items.len() as u64, Relaxed);
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! Runs rules on this node: their flags, and what they need of the cluster.
+
+use std::sync::Arc;
+
+use anyhow::Result;
+use async_trait::async_trait;
+use object_store::ObjectStore;
+use treering_cluster::Node;
+use treering_core::{Backend, Query, Tenant, Timestamp, budget::Rank};
+use treering_rules::{Config, Host, Job, Ruler};
+use url::Url;
+
+use crate::{client::parse_url, query::Frontend};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Rules")]
+pub struct RuleArgs {
+    /// The Alertmanagers, each of which gets every alert. A URL may hold a user and password.
+    #[arg(long, env = "TREERING_ALERTMANAGER", hide_env_values = true, value_delimiter = ',', value_parser = parse_url)]
+    alertmanager: Vec<Url>,
+    /// Where people reach the page, for links in alerts [default: this node's address].
+    #[arg(long, env = "TREERING_EXTERNAL_URL", value_parser = parse_url)]
+    external_url: Option<Url>,
+}
+
+struct Querier {
+    node: Node,
+    frontend: Frontend,
+}
+
+impl RuleArgs {
+    pub fn ruler(
+        &self,
+        address: &str,
+        node: &Node,
+        frontend: &Frontend,
+        backend: Arc<dyn Backend>,
+        store: Arc<dyn ObjectStore>,
+    ) -> Result<Arc<Ruler>> {
+        let external_url = self.external_url.as_ref().map_or(address, Url::as_str);
+        Ok(Ruler::new(Config {
+            host: Arc::new(Querier { node: node.clone(), frontend: frontend.clone() }),
+            backend,
+            sink: Arc::new(node.clone()),
+            store,
+            address: address.into(),
+            external_url: external_url.trim_end_matches('/').into(),
+            alertmanagers: self.alertmanager.clone(),
+            http: reqwest::Client::builder().build()?,
+        }))
+    }
+}
+
+#[async_trait]
+impl Host for Querier {
+    fn time(&self) -> Timestamp {
+        self.node.time()
+    }
+
+    async fn evaluators(&self) -> treering_core::Result<Vec<String>> {
+        let map = self.node.fresh_map().await?;
+        let able = map.members.values().filter(|member| member.roles.querier && !member.leaving);
+        Ok(able.map(|member| member.address.clone()).collect())
+    }
+
+    async fn run(&self, tenant: Tenant, job: Job) -> treering_core::Result<()> {
+        let Frontend { limits, budget, .. } = &self.frontend;
+        let account =
+            budget.query(Rank { tenant: tenant.seed(), is_rule: true, ..Rank::default() });
+        let query = Query::new(tenant, *limits).on(Some(account));
+        query.until_deadline(query.run(job(query.clone()))).await?
+    }
+}

@@ -1,0 +1,118 @@
+//! Rules on a running cluster, with a real Alertmanager.
+
+use std::process::{Command, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, await_ready, client, eventually, free_ports, get_json, now_millis,
+        only_value, promql, signal, treering, write_file,
+    },
+    senders::{deliver, loki_push, nanos, remote_write, series},
+};
+
+const RULES: &str = r#"
+groups:
+- name: shop
+  interval: 2s
+  rules:
+  - {record: "job:up:sum", expr: sum by (job) (up)}
+  - {record: "wait:sum", expr: sum(wait)}
+  - alert: ShopDown
+    expr: job:up:sum == 0
+    for: 20s
+    labels: {severity: page}
+    annotations: {summary: "{{ $labels.job }} has {{ $value }} up"}
+"#;
+const LOG_RULES: &str = r#"
+name: errors
+interval: 2s
+rules:
+- {record: "app:errors:count", expr: 'sum by (app) (count_over_time({app="shop"} |= "error" [5m]))'}
+- {alert: Errors, expr: 'count_over_time({app="shop"} |= "error" [5m]) > 1'}
+"#;
+
+#[test]
+fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
+    let Some(program) = client("prometheus-alertmanager") else { return };
+    let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", free_ports(1)));
+    let config = write_file(dir.path(), "am.yml", "route: {receiver: a}\nreceivers: [{name: a}]");
+    let mut command = Command::new(program);
+    command.args(["--config.file", &config, "--web.listen-address", &address]);
+    command.arg("--cluster.listen-address=").arg("--storage.path").arg(dir.path());
+    let (_alertmanager, manager) =
+        (Running::start(command.stderr(Stdio::null())), format!("http://{address}"));
+    await_ready(&format!("{manager}/-/ready"));
+    let file = write_file(dir.path(), "shop.yml", RULES);
+    let cluster = Cluster::start_in(dir, 3, &[("TREERING_ALERTMANAGER", &manager)]);
+    let heard = |name: &str| {
+        let filter = format!("alertname={name:?}");
+        get_json(&manager, "/api/v2/alerts", &[("filter", &filter)])[0].clone()
+    };
+
+    let (url, start) = (cluster.url(0), now_millis());
+    let up = |millis, value| series(&[("__name__", "up"), ("job", "shop")], &[(millis, value)]);
+    assert_eq!(deliver(remote_write(url, vec![up(start - 5000, 0.0)])).0, 204);
+    let point = json!({"timeUnixNano": nanos(start - 5000), "count": 7, "sum": 9, "scale": 1,
+        "positive": {"offset": -1, "bucketCounts": [1, 0, 2, 4]}});
+    let metric = json!({"name": "wait", "exponentialHistogram": {"dataPoints": [point]}});
+    let export = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
+    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&export)).0, 200);
+    let lines = json!([[nanos(start), "an error"], [nanos(start), "an error again"]]);
+    assert_eq!(
+        deliver(loki_push(url, json!([{"stream": {"app": "shop"}, "values": lines}]))).0,
+        204
+    );
+    treering(&["rules", "load", &file, "--url", url]);
+    let push = HTTP.post(format!("{}/loki/api/v1/rules/logs", cluster.url(1))).body(LOG_RULES);
+    assert_eq!(deliver(push).0, 202);
+
+    let group = |url: &str| -> Value {
+        let request = HTTP.get(format!("{url}/prometheus/api/v1/rules?rule_group[]=shop"));
+        serde_json::from_str::<Value>(&deliver(request).1).unwrap()["data"]["groups"][0].take()
+    };
+    let before = eventually("a pending alert", || {
+        Some(group(url)).filter(|group| group["rules"][2]["state"] == "pending")
+    });
+    let (lost, others): (Vec<_>, Vec<_>) =
+        cluster.nodes.iter().partition(|node| before["evaluator"] == node.url);
+    signal(lost[0].pid, Signal::KILL);
+
+    let url = &others[0].url;
+    let firing = eventually("ShopDown", || Some(heard("ShopDown")).filter(Value::is_object));
+    assert_eq!(
+        firing["labels"],
+        json!({"alertname": "ShopDown", "job": "shop", "severity": "page"})
+    );
+    assert_eq!(firing["annotations"], json!({"summary": "shop has 0 up"}));
+    let time =
+        |text: &Value| text.as_str().unwrap().parse::<jiff::Timestamp>().unwrap().as_millisecond();
+    assert_eq!(
+        time(&firing["startsAt"]) - time(&before["rules"][2]["alerts"][0]["activeAt"]),
+        20_000
+    );
+    eventually("Errors", || Some(heard("Errors")).filter(Value::is_object));
+
+    assert_eq!(deliver(remote_write(url, vec![up(now_millis(), 1.0)])).0, 204);
+    eventually("ShopDown to resolve", || heard("ShopDown").is_null().then_some(()));
+    let now = now_millis();
+    let recorded = promql(url, "job:up:sum[5m]", now);
+    let times =
+        recorded[0]["values"].as_array().unwrap().iter().map(|point| point[0].as_f64().unwrap());
+    let times: Vec<_> = times.map(|seconds| (seconds * 1000.0).round() as i64).collect();
+    assert!(
+        times.len() > 10 && times.windows(2).all(|pair| pair[1] - pair[0] == 2000),
+        "{times:?}"
+    );
+    assert_eq!(only_value(&promql(url, "app:errors:count", now)), 2.0);
+    assert_eq!(
+        promql(url, "wait:sum", now)[0]["histogram"],
+        promql(url, "wait", now)[0]["histogram"]
+    );
+
+    assert!(treering(&["rules", "list", "--url", url]).contains("firing"));
+    treering(&["rules", "delete", "logs", "--logql", "--url", url]);
+    eventually("Errors to resolve", || heard("Errors").is_null().then_some(()));
+}
