@@ -10,8 +10,8 @@ RUN apt-get update \
     && rm -rf /var/lib/apt/lists/*
 COPY --from=build /source/target/release/treering /usr/local/bin/
 USER 65532:65532
-# A node still refuses to start on this address without --credentials or --allow-anonymous.
-ENV TREERING_LISTEN=0.0.0.0:9400 TREERING_LOG_FORMAT=json
+# IPv4 and IPv6. A node still refuses to start on this address without --credentials or --allow-anonymous.
+ENV TREERING_LISTEN=[::]:9400 TREERING_LOG_FORMAT=json
 EXPOSE 9400
 ENTRYPOINT ["treering"]
 CMD ["serve"]

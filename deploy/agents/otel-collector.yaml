@@ -6,7 +6,9 @@ receivers:
       http: {endpoint: localhost:4318}
 
 processors:
-  batch: {send_batch_size: 8192, send_batch_max_size: 16384}
+  # Refuses new records, which their senders retry, before the queues below exhaust the memory.
+  memory_limiter: {check_interval: 1s, limit_percentage: 80, spike_limit_percentage: 20}
+  batch: {timeout: 1s, send_batch_size: 8192, send_batch_max_size: 16384}
 
 exporters:
   # Newer Collectors ask for the name otlp_http, which older ones do not know.
@@ -16,12 +18,14 @@ exporters:
     headers:
       Authorization: Bearer ${env:TREERING_TOKEN}
     # A write is answered once it is in the bucket, so keep more requests in flight.
-    sending_queue: {num_consumers: 32}
+    # Each signal's queue holds 30 minutes of batches at up to 40,000 records a second. When it is
+    # full, senders wait instead of losing records.
+    sending_queue: {num_consumers: 32, queue_size: 9000, block_on_overflow: true}
     # Retries are safe: a record that arrives twice is stored once.
     retry_on_failure: {initial_interval: 1s, max_elapsed_time: 30m}
 
 service:
   pipelines:
-    metrics: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}
-    logs: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}
-    traces: {receivers: [otlp], processors: [batch], exporters: [otlphttp]}
+    metrics: {receivers: [otlp], processors: [memory_limiter, batch], exporters: [otlphttp]}
+    logs: {receivers: [otlp], processors: [memory_limiter, batch], exporters: [otlphttp]}
+    traces: {receivers: [otlp], processors: [memory_limiter, batch], exporters: [otlphttp]}

@@ -8,7 +8,6 @@ datasources:
     url: http://treering:9400
     jsonData:
       httpHeaderName1: Authorization
-      manageAlerts: false
       exemplarTraceIdDestinations:
         - {name: trace_id, datasourceUid: treering-traces}
     secureJsonData:
@@ -21,7 +20,6 @@ datasources:
     url: http://treering:9400
     jsonData:
       httpHeaderName1: Authorization
-      manageAlerts: false
       derivedFields:
         - name: Trace
           matcherType: label

@@ -12,7 +12,8 @@ spec:
     - type: prometheus
       metricType: AverageValue
       metadata:
-        serverAddress: http://prometheus:9090
+        # KEDA asks from its own namespace, so name your Prometheus in full.
+        serverAddress: http://prometheus-operated.monitoring.svc.cluster.local:9090
         query: max(treering_wanted_writers{job="treering"})
         threshold: "1"
         # With no figure, keep the present number.

@@ -6,7 +6,7 @@ metadata:
   name: treering
   labels: {app.kubernetes.io/name: treering}
 spec:
-  # No replicas here: the autoscaler owns the number.
+  replicas: 3
   selector:
     matchLabels: {app.kubernetes.io/name: treering}
   minReadySeconds: 5
@@ -44,11 +44,12 @@ spec:
               value: /etc/treering/credentials.toml
             # There is no CPU limit, because throttling delays acknowledgments and heartbeats.
             - name: TREERING_CORES
-              value: "4"
+              valueFrom:
+                resourceFieldRef: {resource: requests.cpu}
           ports:
             - {name: http, containerPort: 9400}
           resources:
-            requests: {cpu: "2", memory: 8Gi}
+            requests: {cpu: "4", memory: 8Gi}
             # The node reads this limit, and shares it out.
             limits: {memory: 8Gi}
           readinessProbe:
@@ -96,6 +97,8 @@ spec:
   clusterIP: None
   publishNotReadyAddresses: true
   selector: {app.kubernetes.io/name: treering}
+  ports:
+    - {name: http, port: 9400, targetPort: http}
 ---
 apiVersion: policy/v1
 kind: PodDisruptionBudget
@@ -103,5 +106,7 @@ metadata:
   name: treering
 spec:
   maxUnavailable: 1
+  # A pod that is not ready serves nobody, so it need not hold up a drain.
+  unhealthyPodEvictionPolicy: AlwaysAllow
   selector:
     matchLabels: {app.kubernetes.io/name: treering}

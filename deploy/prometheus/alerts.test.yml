@@ -128,3 +128,25 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "The load calls for more writers than are writing."}
+  - interval: 1m
+    input_series:
+      - {series: treering_rule_failures_total, values: 0x59 1+1x60}
+      - {series: treering_rule_group_times_missed_total, values: 0x120}
+    alert_rule_test:
+      - {alertname: TreeringRulesFailing, eval_time: 59m}
+      - alertname: TreeringRulesFailing
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Rules fail or fall behind, so their alerts may not fire."}
+  - interval: 1m
+    input_series:
+      - {series: treering_alert_send_failures_total, values: 0x59 1+1x60}
+      - {series: treering_alerts_dropped_total, values: 0x120}
+    alert_rule_test:
+      - {alertname: TreeringAlertsUndelivered, eval_time: 59m}
+      - alertname: TreeringAlertsUndelivered
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Alerts do not reach an Alertmanager."}

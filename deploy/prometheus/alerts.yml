@@ -77,3 +77,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The load calls for more writers than are writing.
+      - alert: TreeringRulesFailing
+        expr: sum(increase(treering_rule_failures_total[5m])) + sum(increase(treering_rule_group_times_missed_total[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Rules fail or fall behind, so their alerts may not fire.
+      - alert: TreeringAlertsUndelivered
+        expr: sum(increase(treering_alert_send_failures_total[5m])) + sum(increase(treering_alerts_dropped_total[5m])) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Alerts do not reach an Alertmanager.

@@ -23,4 +23,4 @@ scrape_configs:
   - job_name: treering
     scrape_interval: 15s
     dns_sd_configs:
-      - {names: [treering-nodes.default.svc.cluster.local], type: A, port: 9400}
+      - {names: [_http._tcp.treering-nodes.default.svc.cluster.local], type: SRV}

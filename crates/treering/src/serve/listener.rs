@@ -1,7 +1,7 @@
 //! The node's one port: HTTP/1.1 and HTTP/2, plain or over TLS.
 
 use std::{
-    net::SocketAddr,
+    net::{Ipv4Addr, Ipv6Addr, SocketAddr},
     ops::Range,
     path::{Path, PathBuf},
     pin::pin,
@@ -65,8 +65,12 @@ pub struct Listener {
 
 impl Listener {
     /// `tls` is a certificate chain and its key.
-    pub fn bind(address: SocketAddr, tls: Option<(&Path, &Path)>) -> Result<Self> {
+    pub fn bind(mut address: SocketAddr, tls: Option<(&Path, &Path)>) -> Result<Self> {
         let tls = tls.map(|(cert, key)| Certificate::load(cert, key)).transpose()?;
+        if address.ip() == Ipv6Addr::UNSPECIFIED && TcpSocket::new_v6().is_err() {
+            // The kernel has no IPv6.
+            address.set_ip(Ipv4Addr::UNSPECIFIED.into());
+        }
         let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
         if address.is_ipv6() {
             // So that [::] takes IPv4 too, whatever the system's default.
