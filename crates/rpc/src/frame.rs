@@ -109,6 +109,7 @@ pub async fn send(
             message.put_frame(&mut out);
         }
         large.pop_front_if(|message| message.put_frame(&mut out));
+        metrics::counter!("treering_peer_sent_bytes_total").increment(out.len() as u64);
         writer.write_all(&out).await?;
         writer.flush().await?;
     }

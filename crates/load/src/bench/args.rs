@@ -167,6 +167,9 @@ pub struct Args {
     /// Directories whose size is the stored bytes
     #[arg(long, value_delimiter = ',', help_heading = "Measuring")]
     pub data_dir: Vec<PathBuf>,
+    /// The size of each writer's machine, such as 3,8, for the bill as provisioned
+    #[arg(long, value_name = "CORES,GIB", value_parser = parse_machine, help_heading = "Measuring")]
+    pub machine: Option<(f64, f64)>,
     /// Time after the last write for flushes and compaction, whose CPU counts
     #[arg(long, default_value = "10s", value_parser = humantime::parse_duration, help_heading = "Measuring")]
     pub settle: Duration,
@@ -192,6 +195,11 @@ const TENANT_HEADER: HeaderName = HeaderName::from_static("x-scope-orgid");
 fn parse_header(text: &str) -> anyhow::Result<(HeaderName, HeaderValue)> {
     let (name, value) = text.split_once(':').context("expected 'Name: value'")?;
     Ok((name.trim().parse()?, value.trim().parse()?))
+}
+
+fn parse_machine(text: &str) -> anyhow::Result<(f64, f64)> {
+    let (cores, gib) = text.split_once(',').context("expected CORES,GIB, such as 3,8")?;
+    Ok((cores.parse()?, gib.parse()?))
 }
 
 fn parse_meeting_place(text: &str) -> anyhow::Result<String> {
@@ -348,6 +356,7 @@ impl Args {
             on_schedule: !self.flat_out,
             thinned: !self.backfill.is_empty(),
             dollars_per_gb: if on_disk { DOLLARS_PER_DISK_GB } else { DOLLARS_PER_BUCKET_GB },
+            machine: self.machine,
             data: format!("{spec:?} of {:?}", self.signals),
             sharing: format!(
                 "{:?}",

@@ -11,7 +11,10 @@ pub const DOLLARS_PER_BUCKET_GB: f64 = 0.023;
 pub const DOLLARS_PER_DISK_GB: f64 = 0.08;
 const DOLLARS_PER_PUT: f64 = 5e-6;
 const DOLLARS_PER_GET: f64 = 0.4e-6;
+const DOLLARS_PER_GB_ACROSS_ZONES: f64 = 0.02;
 const LARKSPUR_WRITERS: f64 = 12.0;
+/// Over three zones.
+const SHARE_ACROSS_ZONES: f64 = 2.0 / 3.0;
 
 pub struct Measured {
     pub cpu_s: f64,
@@ -27,6 +30,9 @@ pub struct Measured {
     /// The time over which `store` counted.
     pub elapsed_s: f64,
     pub dollars_per_gb: f64,
+    pub bytes_between_nodes: f64,
+    /// The cores and GiB of each writer's machine, if they are known.
+    pub machine: Option<(f64, f64)>,
 }
 
 #[derive(Debug, Serialize)]
@@ -41,6 +47,11 @@ pub struct Bill {
     total_dollars: Option<f64>,
     /// Most requests follow the number of writers and not the load, so a small run overstates them.
     total_dollars_if_requests_follow_writers: Option<f64>,
+    /// With the writers' whole machines in place of the CPU and memory that they used.
+    total_dollars_as_provisioned: Option<f64>,
+    between_nodes_mb_per_second: Option<f64>,
+    /// In no total.
+    three_zones_dollars: Option<f64>,
 }
 
 impl Measured {
@@ -57,7 +68,19 @@ impl Measured {
         let by_writers =
             spent / self.elapsed_s * MONTH_S * LARKSPUR_WRITERS / self.processes as f64;
         let rest = storage_dollars.map(|storage| cpu_dollars + memory_dollars + storage);
+        let machines = self.machine.map(|(cores, gib)| {
+            LARKSPUR_WRITERS * (cores * DOLLARS_PER_CORE + gib * DOLLARS_PER_MEMORY_GIB)
+        });
+        let between_nodes =
+            Some(self.bytes_between_nodes / self.larkspur_s).filter(|&bytes| bytes > 0.0);
         Bill {
+            total_dollars_as_provisioned: machines
+                .zip(storage_dollars)
+                .map(|(machines, storage)| machines + storage + by_writers),
+            between_nodes_mb_per_second: between_nodes.map(|bytes| bytes / 1e6),
+            three_zones_dollars: between_nodes.map(|bytes| {
+                bytes * MONTH_S / 1e9 * SHARE_ACROSS_ZONES * DOLLARS_PER_GB_ACROSS_ZONES
+            }),
             cores,
             memory_gib,
             stored_tb: stored_gb.map(|gb| gb / 1000.0),
@@ -87,8 +110,13 @@ mod tests {
             peak_scale: 0.1,
             elapsed_s: 100.0,
             dollars_per_gb: DOLLARS_PER_BUCKET_GB,
+            bytes_between_nodes: 3e8,
+            machine: Some((3.0, 8.0)),
         };
         let bill = measured.bill();
+        let provisioned = 12.0 * (75.0 + 26.4) + 596.16 + 4.0 * 12.96;
+        assert!((bill.total_dollars_as_provisioned.unwrap() - provisioned).abs() < 1e-6);
+        assert!((bill.three_zones_dollars.unwrap() - 1036.8).abs() < 1e-6);
         // 20 cores, 10 GiB and 25,920 GB. One PUT a second costs $12.96, and there are ten, or four.
         assert!(
             (bill.total_dollars.unwrap() - (500.0 + 33.0 + 596.16 + 129.6)).abs() < 1e-6,

@@ -32,12 +32,16 @@ pub struct ProcessUse {
     pub cpu_ms: u64,
     /// The most that was seen.
     pub memory_bytes: u64,
+    /// To other nodes, where `/metrics` is read.
+    #[serde(default)]
+    pub sent_bytes: u64,
 }
 
 impl ProcessUse {
     /// Adds another stretch of the same process's time.
     pub fn add(&mut self, other: &Self) {
         self.cpu_ms += other.cpu_ms;
+        self.sent_bytes += other.sent_bytes;
         self.memory_bytes = self.memory_bytes.max(other.memory_bytes);
     }
 
@@ -46,7 +50,11 @@ impl ProcessUse {
     }
 
     fn since(self, earlier: Self) -> Self {
-        Self { cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms), ..self }
+        Self {
+            cpu_ms: self.cpu_ms.saturating_sub(earlier.cpu_ms),
+            sent_bytes: self.sent_bytes.saturating_sub(earlier.sent_bytes),
+            ..self
+        }
     }
 }
 
@@ -56,6 +64,7 @@ impl<'a> std::iter::Sum<&'a Self> for ProcessUse {
         processes.fold(Self::default(), |sum, process| Self {
             cpu_ms: sum.cpu_ms + process.cpu_ms,
             memory_bytes: sum.memory_bytes + process.memory_bytes,
+            sent_bytes: sum.sent_bytes + process.sent_bytes,
         })
     }
 }
@@ -93,7 +102,7 @@ impl ProcessMeter {
         let local = self.pids.iter().filter_map(|pid| {
             let process = self.system.process(*pid)?;
             let (cpu_ms, memory_bytes) = (process.accumulated_cpu_time(), process.memory());
-            let total = ProcessUse { cpu_ms, memory_bytes };
+            let total = ProcessUse { cpu_ms, memory_bytes, sent_bytes: 0 };
             Some((
                 pid.to_string(),
                 Ok(Some(Reading { total, started_s: None, at: Instant::now() })),
@@ -149,6 +158,7 @@ async fn scrape(client: &reqwest::Client, url: &str) -> reqwest::Result<Option<R
         total: ProcessUse {
             cpu_ms: (cpu_s * 1000.0).round() as u64,
             memory_bytes: memory_bytes as u64,
+            sent_bytes: value("treering_peer_sent_bytes_total").unwrap_or(0.0) as u64,
         },
         started_s: value("process_start_time_seconds"),
         at: Instant::now(),
@@ -230,7 +240,7 @@ impl StoreMeter {
         let StoreEffort { cpu_ms, memory_bytes, .. } = effort;
         Ok(StoreUse {
             counts: serde_json::from_value(stats)?,
-            process: ProcessUse { cpu_ms, memory_bytes },
+            process: ProcessUse { cpu_ms, memory_bytes, sent_bytes: 0 },
             cores_available: effort.cores,
             latency_ms: effort.latency_ms,
             own_delays: effort.own_delay_micros,

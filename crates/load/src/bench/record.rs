@@ -28,6 +28,8 @@ pub struct Run {
     pub on_schedule: bool,
     pub thinned: bool,
     pub dollars_per_gb: f64,
+    /// The cores and GiB of each writer's machine.
+    pub machine: Option<(f64, f64)>,
     /// The rest of what decides the records.
     pub data: String,
     /// What decides which part sends each. An audit may be shared out differently.

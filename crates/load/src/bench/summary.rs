@@ -375,6 +375,8 @@ impl Stretch<'_> {
                 peak_scale: self.peak_scale(),
                 elapsed_s: self.sending_s,
                 dollars_per_gb: run.dollars_per_gb,
+                bytes_between_nodes: self.sending.nodes_use().sent_bytes as f64,
+                machine: run.machine,
             };
             let mut bill = json!(measured.bill());
             bill["covers"] = run.signals.iter().map(|signal| signal.records()).join("+").into();

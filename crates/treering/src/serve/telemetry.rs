@@ -35,6 +35,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_alerts_dropped_total", "Alerts not sent, for a full queue or for lack of --alertmanager."),
     ("treering_alert_send_failures_total", "Requests to an Alertmanager that failed."),
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
+    ("treering_peer_sent_bytes_total", "Bytes that this node sent to other nodes."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
