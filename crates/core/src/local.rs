@@ -269,7 +269,7 @@ impl Databases for Local {
                 let view = table.view().filter(|_| !self.is_remote);
                 let unflushed = match view {
                     Some(_) => Bytes::new(),
-                    None => table.unflushed(&selection, query)?,
+                    None => table.unflushed(&selection, query).await?,
                 };
                 let list = database.list.read().clone();
                 let files = self.files(database.id).for_query(query);

@@ -148,7 +148,7 @@ pub trait Table: Send + Sync + 'static {
 
     /// Encodes the unflushed records, frozen ones included, that a reader may need. It must not
     /// hold up `write` or `apply` for long. The result counts against `query` while it is built.
-    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes>;
+    async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes>;
 
     /// Every unflushed record, frozen ones included, for a reader in this process. It takes
     /// constant time. A table that gives none is asked for [`Self::unflushed`] instead.

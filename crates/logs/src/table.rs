@@ -93,7 +93,7 @@ impl Table for LogTable {
         }
     }
 
-    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+    async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
         let chunks: Vec<_> = {
             let head = self.0.lock();
             head.chunks.iter().cloned().chain([Arc::new(head.open.copy())]).collect()

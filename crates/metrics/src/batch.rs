@@ -5,7 +5,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
-use crate::{Histogram, identity::Hasher, part::PartWriter};
+use crate::{
+    Histogram,
+    identity::{Hasher, ShortHash},
+    part::PartWriter,
+};
 
 pub struct SampleBatch {
     tenant: Tenant,
@@ -20,7 +24,7 @@ pub struct SampleBatch {
 }
 
 struct Series {
-    hash: u128,
+    hash: ShortHash,
     key: Key,
     labels_end: usize,
 }
@@ -62,7 +66,11 @@ impl SampleBatch {
         let identity = self.hasher.identify(labels.packed());
         self.labels.push_str(labels.packed());
         let labels_end = self.labels.len();
-        self.series.push(Series { hash: identity.hash, key: identity.key, labels_end });
+        self.series.push(Series {
+            hash: ShortHash::of(identity.hash),
+            key: identity.key,
+            labels_end,
+        });
     }
 
     /// Adds a sample to the series last started.
@@ -115,7 +123,7 @@ impl Batch for SampleBatch {
 
     fn encode(&self, rows: &[u32], mut complete: &[u32]) -> Bytes {
         let label_bytes = complete.len() * (self.labels.len() / self.series.len().max(1));
-        let mut part = PartWriter::new(&self.tenant, rows.len(), label_bytes);
+        let mut part = PartWriter::new(rows.len(), label_bytes);
         let mut current = None;
         for (position, &index) in rows.iter().enumerate() {
             let row = &self.rows[index as usize];
@@ -123,9 +131,9 @@ impl Batch for SampleBatch {
             let wants_labels = complete.first() == Some(&(position as u32));
             if wants_labels {
                 complete = &complete[1..];
-                part.labels(self.labels_of(series));
+                part.labelled_series(self.labels_of(series));
             } else if current != Some(series) {
-                part.hash(self.series[series].hash);
+                part.series(self.series[series].hash);
             }
             current = Some(series);
             let time_ms = self.places[index as usize].1.millis();
@@ -134,13 +142,13 @@ impl Batch for SampleBatch {
                 None => part.float(time_ms, row.value),
             }
         }
-        part.finish()
+        part.finish(&self.tenant)
     }
 
     fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
         let labels = || rows.iter().map(|&row| self.labels_of(self.rows[row as usize].series as _));
-        let mut part = PartWriter::new(&self.tenant, 0, labels().map(|text| text.len() + 4).sum());
-        labels().for_each(|packed| part.introduction(packed));
-        Some(part.finish())
+        let mut part = PartWriter::new(0, labels().map(|text| text.len() + 4).sum());
+        labels().for_each(|packed| part.labelled_series(packed));
+        Some(part.finish(&self.tenant))
     }
 }

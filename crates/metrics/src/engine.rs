@@ -20,7 +20,7 @@ use crate::{
     retire,
     samples::{Gather, Millis, Run, Wanted},
     segment::Segment,
-    table::SampleTable,
+    table::{SampleTable, SeriesLimit},
 };
 
 pub(crate) const KINDS: &[u8] = &[Labels::KIND, f64::KIND, Flat::KIND, Mark::KIND];
@@ -34,16 +34,20 @@ const LABEL_TIERS: Tiers = Tiers { fan_in: 6, max_job_bytes: 4 << 30 };
 pub(crate) const LIVE_INLINE_INDEX_BYTES: usize = 256;
 const CLOSED_INLINE_INDEX_BYTES: usize = 8 << 10;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct MetricsEngine {
-    /// How many series one tenant may have active in one database. A series is active for an
-    /// hour of sample time after its newest sample.
-    pub max_series_per_tenant: usize,
+    limit: Arc<SeriesLimit>,
+}
+
+impl MetricsEngine {
+    pub fn new(limit: SeriesLimit) -> Self {
+        Self { limit: Arc::new(limit) }
+    }
 }
 
 impl Default for MetricsEngine {
     fn default() -> Self {
-        Self { max_series_per_tenant: 30_000_000 }
+        Self::new(SeriesLimit::new(u64::MAX, None))
     }
 }
 
@@ -55,7 +59,7 @@ impl Engine for MetricsEngine {
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
         files.check_kinds(&list, KINDS)?;
-        Ok(Arc::new(SampleTable::open(files, list, self.max_series_per_tenant).await?))
+        Ok(Arc::new(SampleTable::open(files, list, self.limit.clone()).await?))
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {

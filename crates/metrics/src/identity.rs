@@ -1,5 +1,4 @@
-//! The numbers that stand for a series: its hash between nodes, its key in the map, its id in a
-//! database, and a signature that lets a writer filter series without keeping their labels.
+//! The numbers that stand for a series: its hash between nodes, and its key in the map.
 
 use treering_core::{
     Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, MatchOp, Matcher, Tenant,
@@ -31,6 +30,26 @@ pub fn whole_families(first: u64, last: u64) -> KeyRange {
 /// The ids that series with these keys can have.
 pub fn ids_of(keys: &KeySet) -> KeySet {
     keys.ranges().iter().map(|range| whole_families(range.first.0, range.last.0)).collect()
+}
+
+/// The top 96 bits of a series' hash, which is what a writer knows it by. The rest helped to
+/// choose its database, so they tell little there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ShortHash {
+    pub prefix: u32,
+    pub check: u64,
+}
+
+impl ShortHash {
+    #[inline]
+    pub fn of(hash: u128) -> Self {
+        Self { prefix: (hash >> 96) as u32, check: (hash >> 32) as u64 }
+    }
+
+    /// With zeros for the bits that it lacks.
+    pub fn widened(self) -> u128 {
+        u128::from(self.prefix) << 96 | u128::from(self.check) << 32
+    }
 }
 
 pub struct Identity {
@@ -123,16 +142,6 @@ pub fn label_hash(name: &str, value: &str) -> u64 {
     xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()))
 }
 
-pub fn label_hashes(stored: &str) -> impl Iterator<Item = u64> {
-    LabelsRef::from_packed(stored).map(|(name, value)| label_hash(name, value))
-}
-
-/// A label's bits in a signature, which is a Bloom filter of a series' labels. It is never stored.
-#[inline]
-pub fn signature_bits(label_hash: u64) -> u128 {
-    (0..3).fold(0, |bits, probe| bits | 1 << (label_hash >> (7 * probe) & 127))
-}
-
 /// The hashes of the labels that a matcher needs one of, if it names them.
 fn alternatives(matcher: &Matcher, most: usize) -> Option<Vec<u64>> {
     let values = matcher.literals()?;
@@ -163,46 +172,5 @@ impl Named {
     #[inline]
     pub fn may_match(&self, may_hold: impl Fn(u64) -> bool) -> bool {
         self.0.iter().all(|list| list.iter().any(|&hash| may_hold(hash)))
-    }
-
-    /// The test for those series' signatures, which leaves out the labels that none of them has.
-    pub fn among(&self, may_hold: impl Fn(u64) -> bool) -> SignatureFilter {
-        let held = |list: &Vec<u64>| list.iter().copied().filter(|&hash| may_hold(hash)).collect();
-        SignatureFilter::of(0, self.0.iter().map(held))
-    }
-}
-
-/// What the signature of a matching series must hold: the required bits, and for each list, all
-/// bits of some entry.
-#[derive(serde::Serialize, serde::Deserialize)]
-pub struct SignatureFilter {
-    required: u128,
-    lists: Vec<Vec<u128>>,
-}
-
-impl SignatureFilter {
-    /// Longer lists pass most series anyway, and are slow to test.
-    const MAX_ALTERNATIVES: usize = 16;
-
-    pub fn new(tenant: &Tenant, matchers: &[Matcher]) -> Self {
-        let lists = matchers.iter().filter_map(|own| alternatives(own, Self::MAX_ALTERNATIVES));
-        Self::of(signature_bits(label_hash("", tenant.as_str())), lists)
-    }
-
-    fn of(mut required: u128, hashes: impl Iterator<Item = Vec<u64>>) -> Self {
-        let mut lists = Vec::new();
-        for list in hashes {
-            match list[..] {
-                [only] => required |= signature_bits(only),
-                _ => lists.push(list.into_iter().map(signature_bits).collect()),
-            }
-        }
-        Self { required, lists }
-    }
-
-    #[inline]
-    pub fn may_match(&self, signature: u128) -> bool {
-        let is_held = |bits: &u128| bits & !signature == 0;
-        is_held(&self.required) && self.lists.iter().all(|list| list.iter().any(is_held))
     }
 }

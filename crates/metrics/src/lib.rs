@@ -18,6 +18,7 @@ mod part;
 mod read;
 mod replica;
 mod retire;
+mod row;
 mod samples;
 mod segment;
 mod stored;
@@ -31,6 +32,7 @@ pub use read::{
     Part, Series, SeriesBatch, label_names, label_values, select, selector_keys, series,
 };
 pub use replica::{REPLICA_LABEL, list_replica_labels};
+pub use table::SeriesLimit;
 
 /// The bits of the NaN that ends a series.
 pub const STALE_NAN_BITS: u64 = 0x7ff0_0000_0000_0002;

@@ -105,7 +105,7 @@ impl Table for Head {
         }
     }
 
-    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+    async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
         let chunks: Vec<_> = {
             let Chunks { frozen, open } = &*self.0.lock();
             frozen.iter().chain(open).cloned().collect()

@@ -39,7 +39,7 @@ impl Table for Closed {
 
     fn committed(&self, _: FileList, _: bool) {}
 
-    fn unflushed(&self, _: &Selection, _: &Query) -> Result<Bytes> {
+    async fn unflushed(&self, _: &Selection, _: &Query) -> Result<Bytes> {
         Err(self.0.clone())
     }
 

@@ -211,8 +211,12 @@ impl Database {
     }
 
     /// The unflushed records first and the manifest after, so that a flush hides nothing.
-    pub fn read(&self, selection: &Selection, query: &Query) -> Result<(Bytes, Arc<Manifest>)> {
-        let unflushed = self.tables[selection.signal as usize].unflushed(selection, query)?;
+    pub async fn read(
+        &self,
+        selection: &Selection,
+        query: &Query,
+    ) -> Result<(Bytes, Arc<Manifest>)> {
+        let unflushed = self.tables[selection.signal as usize].unflushed(selection, query).await?;
         Ok((unflushed, self.manifest()))
     }
 

@@ -229,7 +229,7 @@ impl Table for ToyTable {
         head.list = list;
     }
 
-    fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
+    async fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
         let head = self.0.lock();
         let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
         Ok(wire::encode(&records.collect::<Vec<_>>()))

@@ -212,7 +212,9 @@ impl Writer {
             let (unflushed, manifest) = if view.is_some() {
                 (Bytes::new(), database.manifest())
             } else {
-                self.cx.run(Lane::Queries, async move { database.read(&selection, &query) }).await?
+                self.cx
+                    .run(Lane::Queries, async move { database.read(&selection, &query).await })
+                    .await?
             };
             // Both checks come after the snapshot, so that a pause at any point is caught.
             if !self.cx.confirmed_map().await.grants(target.database, target.token) {

@@ -488,7 +488,7 @@ impl HashIndex {
     }
 
     pub fn ids(&self, hash: u128) -> impl Iterator<Item = u64> {
-        let from = &self.sorted[self.sorted.partition_point(|entry| entry.0 < hash)..];
-        from.iter().take_while(move |entry| entry.0 == hash).map(|entry| entry.1)
+        let from = &self.sorted[self.sorted.partition_point(|entry| entry.0 >> 32 < hash >> 32)..];
+        from.iter().take_while(move |entry| entry.0 >> 32 == hash >> 32).map(|entry| entry.1)
     }
 }

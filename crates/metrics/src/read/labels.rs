@@ -125,12 +125,10 @@ async fn texts(
     let plan =
         |shard: Shard, detail| async move { Plan::new(&shard, matchers, time, detail).await };
     if matchers.iter().all(|matcher| matcher.literals().is_none_or(|values| values == [""])) {
-        // One series settles a text. So look for one in the files, and then among the writer's
-        // newest series, before asking it for a sample of every series that it has.
-        for detail in [Detail::None, Detail::OneOfNewest] {
-            let unsettled = texts.glance(&plan(shard.clone(), detail).await?).await?;
-            shard = shard.within(&unsettled);
-        }
+        // One series settles a text. So look for one in the files, before asking the writer for a
+        // sample of every series that it has.
+        let unsettled = texts.glance(&plan(shard.clone(), Detail::None).await?).await?;
+        shard = shard.within(&unsettled);
     }
     let plan = plan(shard, Detail::OneEach).await?;
     for ids in slices(&plan) {

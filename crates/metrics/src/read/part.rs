@@ -216,7 +216,10 @@ pub(super) fn unflushed(
 ) {
     for (Source { unflushed, window, .. }, ids) in plan.sources.iter().zip(ids) {
         let mut reader = unflushed.reader();
-        for &(id, slot) in ids {
+        for (at, &(id, slot)) in ids.iter().enumerate() {
+            if at % 64 == 0 {
+                reader.warm(ids[at..].iter().take(64).map(|own| Id::from_format1(own.0)));
+            }
             reader.floats(Id::from_format1(id), *window, &mut floats.times, &mut floats.values);
             floats.close(slot);
             if unflushed.has_histograms() {

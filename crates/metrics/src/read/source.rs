@@ -40,10 +40,12 @@ impl Source {
         if shard.keys.is_empty() || time.is_empty() {
             return Ok(Vec::new());
         }
-        let filter = Unflushed::request(shard.query.tenant(), matchers, detail);
+        let filter = Unflushed::request(matchers, detail);
         let snapshots = shard.snapshots(Signal::Metrics, time, filter).await?;
         let sieve = Sieve::new(ids_of(&shard.keys), matchers).map(Arc::new);
-        let open = |snapshot| Self::open(snapshot, &shard.query, &shard.keys, time, sieve.clone());
+        let open = |snapshot| {
+            Self::open(snapshot, &shard.query, (&shard.keys, matchers), time, sieve.clone())
+        };
         let opens = snapshots.into_iter().map(open);
         Ok(try_join_all(opens).await?.into_iter().flatten().collect())
     }
@@ -51,11 +53,11 @@ impl Source {
     async fn open(
         snapshot: Snapshot,
         query: &Query,
-        keys: &KeySet,
+        (keys, matchers): (&KeySet, &[Matcher]),
         time: TimeRange,
         sieve: Option<Arc<Sieve>>,
     ) -> Result<Option<Self>> {
-        let unflushed = Unflushed::open(&snapshot)?;
+        let unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, keys)?;
         let Snapshot { bounds, files, list, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
         let mut charge = Charge::new(query);
@@ -79,11 +81,11 @@ impl Source {
         )?;
         let (mut new, mut writer, mut message) =
             (Samples::default(), MessageWriter::default(), Vec::new());
-        for (id, stored) in unflushed.new_series() {
+        unflushed.new_series(|id, stored| {
             new.times.push(0);
             new.values.push(Labels::from_packed(stored));
             new.close(id.to_format1());
-        }
+        });
         writer.push(&new);
         writer.finish(&mut message);
         let message = Bytes::from(message);

@@ -25,7 +25,7 @@ use crate::{
         packed::Opened,
         plain::Landmarks,
     },
-    samples::{Gather, Millis, Samples, Wanted},
+    samples::{Gather, Millis, Wanted},
 };
 use index::{Block, Index};
 use sieve::Sieve;
@@ -106,15 +106,6 @@ impl Segment {
     pub fn from_message(message: &Bytes, cursor: &mut Cursor<'_>) -> Result<Self> {
         let index = Arc::new(Index::decode(cursor)?);
         Ok(Self { index, origin: Origin::Message(message.slice_ref(cursor.bytes()?)) })
-    }
-
-    /// Everything in a segment that came in a message.
-    pub fn decode_message<V: Value>(&self) -> Result<Samples<V>> {
-        let extents: Vec<_> = self.index.0.iter().map(|block| block.extent).collect();
-        let blocks = self.fetch(&extents).now_or_never().expect("a message is at hand")?;
-        let mut gather = Gather::new(Millis::ALL);
-        blocks.iter().try_for_each(|block| V::decode(block, Wanted::ALL, &mut gather))?;
-        Ok(gather.finish())
     }
 
     pub fn blame(&self, error: Error) -> Error {

@@ -86,10 +86,6 @@ impl MessageWriter {
         });
     }
 
-    pub fn size(&self) -> usize {
-        self.blocks.len()
-    }
-
     pub fn finish(self, out: &mut Vec<u8>) {
         self.index.encode(out);
         out.put_bytes(&self.blocks);

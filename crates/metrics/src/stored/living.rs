@@ -10,7 +10,7 @@ use futures::{
     FutureExt, StreamExt, TryStreamExt,
     stream::{self, BoxStream},
 };
-use treering_core::{Error, FileMeta, Files, Labels, Result};
+use treering_core::{FileMeta, Files, Labels, Result};
 
 use crate::{
     codec::dictionary::Dictionary,
@@ -28,7 +28,6 @@ const PARALLEL_DECODES: usize = 16;
 
 /// Some series that have not ended.
 pub struct Living {
-    segment: Arc<Segment>,
     text: String,
     /// Each with the end of its stored form in `text`.
     rows: Vec<(Id, usize, u128, i64)>,
@@ -46,7 +45,7 @@ impl Living {
                 rows.push((id, text.len(), stored_hash(&text[start..]), first_ms));
             }
         }
-        Ok(Self { segment, text, rows })
+        Ok(Self { text, rows })
     }
 
     /// Each series' id, stored form, hash and first time.
@@ -55,11 +54,6 @@ impl Living {
         self.rows.iter().map(move |&(id, end, hash, first_ms)| {
             (id, &self.text[std::mem::replace(&mut start, end)..end], hash, first_ms)
         })
-    }
-
-    /// Names the file in an error about these series.
-    pub fn blame(&self, error: Error) -> Error {
-        self.segment.blame(error)
     }
 }
 

@@ -5,10 +5,10 @@ mod living;
 mod newest;
 
 use futures::future::try_join_all;
-use treering_core::{FileMeta, Files, KeySet, Labels, Result};
+use treering_core::{FileMeta, Files, KeySet, Labels, Matcher, Query, Result};
 
 pub use flush::Flush;
-pub use living::{Living, living};
+pub use living::living;
 pub use newest::newest;
 
 use crate::{
@@ -72,5 +72,30 @@ pub async fn ids_by_hash(
             found.extend(index.ids(hash).map(Id::from_format1));
         }
     }
+    Ok(found)
+}
+
+/// The series in files that a selector matches, in rising order.
+pub async fn matching(
+    files: &Files,
+    list: &[FileMeta],
+    query: &Query,
+    keys: &KeySet,
+    matchers: &[Matcher],
+    window: Millis,
+) -> Result<Vec<Id>> {
+    let (ids, mut found) = (crate::identity::ids_of(keys), Vec::new());
+    let needed = |file: &&FileMeta| ids.overlaps(file.keys) && window.range().overlaps(file.time);
+    let sieve = crate::segment::sieve::Sieve::new(ids.clone(), matchers).map(std::sync::Arc::new);
+    for segment in Segment::open_sifted::<Labels>(files, list.iter().filter(needed), sieve).await? {
+        let extents: Vec<_> = segment.blocks_among(&ids, window).map(|b| b.extent).collect();
+        for extents in extents.chunks(64) {
+            for page in segment.dictionaries(extents).await? {
+                let rows = page.matching(query.tenant(), matchers, &ids, window);
+                found.extend(rows.into_iter().map(|row| Id::from_format1(page.ids[row as usize])));
+            }
+        }
+    }
+    found.sort_unstable();
     Ok(found)
 }

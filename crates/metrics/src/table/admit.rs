@@ -1,99 +1,45 @@
-//! Decides which rows of a part are new, which are repeats and which conflict.
-//!
-//! A row later than its series' newest time is new. Any other is doubtful, and is compared with
-//! the files, with memory and with the part's other rows. A row as old as an ended series is also
-//! compared with what its series had under earlier ids. Files are read outside the lock, so the
-//! decision is made only once every file in the current list has been read.
+//! Adds a surveyed part's new series and rows, drops its repeats and refuses its conflicts.
 
-use foldhash::HashMap;
-use treering_core::{FileMeta, Files, Labels, Reason, Refusals, Result, Timestamp};
+use treering_core::{Labels, Reason, Refusals};
 
-use super::{State, newcomers::Newcomers, past::Question, series_map::UNKNOWN_BITS};
+use super::{
+    Staged, State,
+    chunks::decode,
+    generation::Generations,
+    record::{Name, RecordWriter},
+    series::Hot,
+    survey::{Findings, Survey},
+};
 use crate::{
-    codec::Value,
-    histogram::Flat,
-    id::Id,
-    identity::family_of,
-    part::{ParsedPart, PartSeries, Row, Sample},
-    samples::Millis,
-    stored,
+    id::{Id, group_of},
+    identity::pack_stored,
+    part::{Labelled, ParsedPart, Row},
+    row::{Sample, take_histogram},
 };
 
-/// Few enough that their entries are still in the first-level cache when they are probed.
+/// Few enough that their lines are still in the first-level cache when they are appended to.
 const WARM_AT_ONCE: usize = 64;
 
-/// What is known of a part's series and rows, under one hold of the lock.
-pub struct Survey {
-    /// Each series' position in the map, if it has one.
-    positions: Vec<Option<usize>>,
-    /// Rows of unknown series that came without labels.
-    pub incomplete: Vec<u32>,
-    pub doubts: Vec<Doubt>,
-    /// Rows that repeat their series' newest sample, in order.
-    repeats: Vec<u32>,
-    /// What must be asked of the files before the doubts are complete, and for which time.
-    pub questions: Vec<Question>,
-    pub questioned: Millis,
-    pub sweeps: u64,
+/// A part's effect on the table.
+pub struct Admission {
+    pub record: RecordWriter,
+    pub staged: Vec<Staged>,
+    pub refusals: Refusals,
+    /// Some row was judged against a sample that may not be durable yet.
+    pub met_unflushed: bool,
+    /// Each series' slot, unless it was refused.
+    pub slots: Vec<Option<u32>>,
+    /// How many more series the tenant may have, and how many it has, once that has been asked.
+    room: Option<(usize, usize)>,
+    stored: String,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Doubt {
-    id: u64,
+/// A row that is no later than its series' newest, and in no file.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Late {
+    slot: u32,
     time_ms: i64,
     row: u32,
-}
-
-/// What the files read so far say about a part's rows.
-#[derive(Default)]
-pub struct Findings {
-    read: Vec<String>,
-    /// By row: whether the stored sample has the same value.
-    stored: HashMap<u32, bool>,
-}
-
-impl Findings {
-    /// The files that may hold a doubtful row and have not been read.
-    pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
-        let all = time_of(doubts).range();
-        let may_hold = |file: &FileMeta| {
-            let holds = |doubt: &Doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms));
-            file.records > 0 && file.time.overlaps(all) && doubts.iter().any(holds)
-        };
-        let unread = list.iter().filter(|file| may_hold(file));
-        unread.filter(|file| !self.read.contains(&file.name)).cloned().collect()
-    }
-
-    /// Looks doubts up in files. A row that becomes doubtful later is not in these files: it was
-    /// later than all that its series had when they were listed.
-    pub async fn read(
-        &mut self,
-        files: &Files,
-        list: Vec<FileMeta>,
-        doubts: &[Doubt],
-        rows: &[Row],
-    ) -> Result<()> {
-        let mut ids: Vec<_> = doubts.iter().map(|doubt| Id::from_format1(doubt.id)).collect();
-        ids.sort_unstable();
-        ids.dedup();
-        let window = time_of(doubts);
-        let floats = stored::samples::<f64>(files, &list, &ids, window).await?;
-        let histograms = stored::samples::<Flat>(files, &list, &ids, window).await?;
-        for &Doubt { id, time_ms, row } in doubts {
-            let id = Id::from_format1(id);
-            let float = floats.find(id, time_ms).map(|&value| Sample::Float(value));
-            let histogram = || histograms.find(id, time_ms).cloned().map(Sample::Histogram);
-            if let Some(stored) = float.or_else(histogram) {
-                self.stored.insert(row, same(&stored, &rows[row as usize].sample));
-            }
-        }
-        self.read.extend(list.into_iter().map(|file| file.name));
-        Ok(())
-    }
-}
-
-fn time_of(doubts: &[Doubt]) -> Millis {
-    doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms))
 }
 
 #[cold]
@@ -107,97 +53,47 @@ fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sam
     });
 }
 
-fn same(a: &Sample, b: &Sample) -> bool {
-    match (a, b) {
-        (Sample::Float(a), Sample::Float(b)) => a.same(b),
-        (Sample::Histogram(a), Sample::Histogram(b)) => a.same(b),
-        _ => false,
-    }
-}
-
-/// A part's effect on the table.
-pub struct Admission {
-    pub made: Newcomers,
-    pub refusals: Refusals,
-    /// Some row was judged against a sample that may not be durable yet.
-    pub met_unflushed: bool,
-    /// Each series' position in the map, unless it was refused.
-    pub positions: Vec<Option<usize>>,
+#[cold]
+fn refuse_series(part: &ParsedPart<'_>, row: u32, new: &Labelled<'_>, out: &mut Admission) {
+    out.refusals.add_row(Reason::SeriesLimit, row, || match out.room {
+        Some((0, series)) => format!(
+            "tenant {} is at its limit of {series} active series on one writer \
+             (--tenant-series), so {} cannot be added",
+            part.tenant,
+            Labels::from_packed(new.packed)
+        ),
+        _ => "this range has run out of series ids: open a new epoch".into(),
+    });
 }
 
 impl State {
-    /// Changes nothing that a reader or another write can see.
-    pub fn survey(&mut self, part: &ParsedPart<'_>) -> Survey {
-        let registry = &mut self.registry;
-        registry.map.reserve(part.series.iter().filter(|series| series.labels.is_some()).count());
-        let mut positions = Vec::with_capacity(part.series.len());
-        for chunk in part.series.chunks(WARM_AT_ONCE) {
-            registry.map.warm(chunk.iter().map(|series| series.hash));
-            positions.extend(chunk.iter().map(|series| registry.map.touch(series.hash)));
-        }
-        let (mut incomplete, mut doubts, mut repeats) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut questions, mut questioned) = (Vec::new(), Millis::EMPTY);
-        for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
-            let (named, position) = (&part.series[series as usize], positions[series as usize]);
-            match position {
-                Some(position) if time_ms <= registry.newest_ms(position) => {
-                    let entry = registry.map.at(position);
-                    if matches!(sample, Sample::Float(value) if entry.is_newest(time_ms, *value)) {
-                        repeats.push(row);
-                        continue;
-                    }
-                    doubts.push(Doubt { id: entry.id, time_ms, row });
-                }
-                None if named.labels.is_none() && named.first_row == row => incomplete.push(row),
-                _ => {}
-            }
-            if time_ms > registry.forgotten_ms {
-                continue;
-            }
-            if let Some(ids) = self.pasts.ids(named.hash, time_ms) {
-                doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row }));
-                continue;
-            }
-            let id = position.map(|position| registry.map.at(position).id);
-            let family = id.map(family_of).or(named.labels.map(|(family, _)| family));
-            questions.extend(family.map(|family| Question { family, hash: named.hash, id }));
-        }
-        if !questions.is_empty() {
-            // One answer must serve all of a series' rows, since it replaces the last.
-            let old = part.rows.iter().filter(|row| row.time_ms <= registry.forgotten_ms);
-            questioned = old.fold(questioned, |all, row| all.include(row.time_ms));
-        }
-        Survey {
-            positions,
-            incomplete,
-            doubts,
-            repeats,
-            questions,
-            questioned,
-            sweeps: self.ending.sweeps,
-        }
-    }
-
-    /// Adds a part's new rows under the next record number. The lock must have been held since
-    /// the survey, which left nothing incomplete, no question and no file unread.
+    /// The lock must have been held since the survey, which left nothing incomplete, no question
+    /// and no file unread.
     pub fn admit(
         &mut self,
         part: &ParsedPart<'_>,
-        survey: Survey,
-        findings: &Findings,
-        made: Newcomers,
+        start_ms: i64,
+        (survey, findings): (Survey, &Findings),
+        generations: &Generations,
     ) -> Admission {
-        let met_unflushed = !survey.repeats.is_empty();
-        let (refusals, positions) = Default::default();
-        let mut out = Admission { made, refusals, met_unflushed, positions };
-        let mut repeats = survey.repeats.into_iter().peekable();
-        let (mut positions, mut doubts) = (survey.positions, Vec::new());
-        let mut floats = Vec::with_capacity(part.rows.len());
-        for (row, Row { series, time_ms, sample }) in (0..).zip(&part.rows) {
+        let mut out = Admission {
+            record: RecordWriter::new(part.rows.len()),
+            staged: Vec::with_capacity(part.rows.len()),
+            refusals: Refusals::default(),
+            met_unflushed: !survey.repeats.is_empty(),
+            slots: survey.slots,
+            room: None,
+            stored: String::new(),
+        };
+        self.active.cover(part.time);
+        let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
+        for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
+            if (row as usize).is_multiple_of(WARM_AT_ONCE) {
+                self.warm(&part.rows[row as usize..], &out.slots);
+            }
             if repeats.next_if_eq(&row).is_some() {
                 continue;
             }
-            let (position, time_ms) = (&mut positions[*series as usize], *time_ms);
             if !findings.stored.is_empty()
                 && let Some(&is_same) = findings.stored.get(&row)
             {
@@ -206,139 +102,171 @@ impl State {
                 }
                 continue;
             }
-            if position.is_none() {
-                *position = self.register(part, row, &mut out);
-            }
-            let Some(position) = *position else { continue };
-            let entry = self.registry.map.at(position);
-            let id = entry.id;
-            if time_ms > entry.newest_ms {
-                entry.newest_ms = time_ms;
-                entry.newest_bits = match sample {
-                    Sample::Float(value) => value.to_bits(),
-                    Sample::Histogram(_) => UNKNOWN_BITS,
-                };
-                if entry.is_awaited() {
-                    self.registry.note_arrival(position);
-                }
+            let Some(slot) =
+                out.slots[series as usize].or_else(|| self.register(part, row, &mut out))
+            else {
+                continue;
+            };
+            if time_ms > self.series.hot(slot).newest_ms() {
                 self.ending.now_ms = self.ending.now_ms.max(time_ms);
-                out.made.record.sample(id, time_ms, sample);
-                match sample {
-                    Sample::Float(value) => floats.push((id, time_ms, *value)),
-                    histogram => self.push(id, time_ms, histogram.clone()),
-                }
+                self.stage(slot, time_ms, sample, &mut out);
             } else {
-                doubts.push(Doubt { id, time_ms, row });
+                late.push(Late { slot, time_ms, row });
             }
         }
-        // In a loop of their own, the cache misses of these appends overlap.
-        let record = self.staged.next();
-        floats
-            .into_iter()
-            .for_each(|(id, time_ms, value)| self.floats.push(id, record, time_ms, value));
-        doubts.sort_unstable();
-        for series in doubts.chunk_by(|a, b| a.id == b.id) {
-            self.settle(series, &part.rows, &mut out);
+        late.sort_unstable();
+        for series in late.chunk_by(|a, b| a.slot == b.slot) {
+            self.settle(series, &part.rows, generations, &mut out);
         }
-        out.positions = positions;
+        if part.rows.is_empty() {
+            self.introduce(part, start_ms, &mut out);
+        }
+        if out.room.is_some() {
+            self.tenants.tell(part.tenant);
+        }
         out
     }
 
-    /// Registers the series that a part introduces, as if each had its last sample just before
-    /// the database's first time.
-    pub fn welcome(&mut self, part: &ParsedPart<'_>, start_ms: i64, made: &mut Newcomers) {
+    #[inline]
+    fn warm(&self, rows: &[Row], slots: &[Option<u32>]) {
+        let slots = rows.iter().take(WARM_AT_ONCE).filter_map(|row| slots[row.series as usize]);
+        let words = slots.map(|slot| self.active.chunks.warm(self.series.hot(slot).tail));
+        std::hint::black_box(words.fold(0, |all, word| all ^ word));
+    }
+
+    #[inline]
+    fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission) {
+        let hot = self.series.hot(slot);
+        let name = match hot.has(Hot::SAMPLED) && !hot.has(Hot::SHARES_ORDINAL) {
+            true => Name::Ordinal(hot.ordinal),
+            false => Name::Whole(self.series.id(slot)),
+        };
+        out.record.sample(name, time_ms, sample);
+        let tail = self.active.append(&mut self.series, slot, time_ms, sample);
+        out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
+    }
+
+    /// Adds the series of a part without rows, as if each had its last sample just before the
+    /// database's first time.
+    fn introduce(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
         let before_ms = start_ms.saturating_sub(1);
-        for &series in &part.introduced {
-            let tenant = self.registry.tenant_number(part.tenant);
-            if self.registry.map.find(part.series[series as usize].hash).is_none()
-                && self.registry.may_introduce(tenant, self.series_limit)
-                && let Some(position) = self.add(part, series, tenant, before_ms, made)
+        for new in &part.labelled {
+            if self.series.find(new.hash).is_none()
+                && let Some(slot) = self.add(part.tenant, new, before_ms, out)
             {
-                self.registry.note_introduced(tenant, position, before_ms);
+                self.series.hot_mut(slot).set_newest_ms(before_ms);
             }
         }
     }
 
-    /// Adds a series, or refuses a row of it.
-    fn register(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission) -> Option<usize> {
+    /// Adds a row's series, or refuses the row.
+    fn register(&mut self, part: &ParsedPart<'_>, row: u32, out: &mut Admission) -> Option<u32> {
         let Row { series, time_ms, .. } = part.rows[row as usize];
-        let (hash, labels) =
-            (part.series[series as usize].hash, part.series[series as usize].labels);
+        let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
         // The part may name it twice.
-        if let Some(position) = self.registry.map.find(hash) {
-            return Some(position);
+        let slot = self.series.find(new.hash).or_else(|| {
+            let slot = self.add(part.tenant, new, time_ms, out)?;
+            self.series.hot_mut(slot).set(Hot::SAMPLED, true);
+            Some(slot)
+        });
+        if slot.is_none() {
+            refuse_series(part, row, new, out);
         }
-        let (_, packed) = labels.expect("the survey found no series incomplete");
-        let (tenant, limit) = (self.registry.tenant_number(part.tenant), self.series_limit);
-        if !self.registry.has_room(tenant, limit, time_ms) {
-            out.refusals.add_row(Reason::SeriesLimit, row, || {
-                let (tenant, labels) = (part.tenant, Labels::from_packed(packed));
-                format!(
-                    "tenant {tenant} is at its limit of {limit} active series in one range, \
-                         so {labels} cannot be added"
-                )
-            });
-            return None;
-        }
-        let position = self.add(part, series, tenant, time_ms, &mut out.made);
-        if position.is_none() {
-            let cause = || "this range has run out of series ids: open a new epoch".to_owned();
-            out.refusals.add_row(Reason::SeriesLimit, row, cause);
-        }
-        position
+        out.slots[series as usize] = slot;
+        slot
     }
 
-    /// Adds a series that came with labels, unless its family has no id left.
     fn add(
         &mut self,
-        part: &ParsedPart<'_>,
-        series: u32,
-        tenant: usize,
-        time_ms: i64,
-        made: &mut Newcomers,
-    ) -> Option<usize> {
-        let PartSeries { hash, labels, .. } = part.series[series as usize];
-        let id = self.registry.next_id(labels?.0)?;
-        let (labels, label_hashes) = made.take(series)?;
-        self.registry.add(tenant, id, label_hashes.iter().copied(), time_ms);
-        made.record.series(id, time_ms, &labels);
-        self.labels.push(id, self.staged.next(), time_ms, labels);
-        Some(self.registry.map.insert(hash, id, i64::MIN))
+        tenant: &str,
+        new: &Labelled<'_>,
+        first_ms: i64,
+        out: &mut Admission,
+    ) -> Option<u32> {
+        let (room, series) = out.room.get_or_insert_with(|| self.tenants.room(tenant));
+        let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
+        (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
+        let id = Id { family: new.family, group: group_of(new.packed), ordinal };
+        out.stored.clear();
+        pack_stored(&mut out.stored, tenant, new.packed);
+        out.record.series(id, first_ms, &out.stored);
+        self.active.postings.add(id, first_ms, &out.stored);
+        let slot = self.series.push(new.hash, id, first_ms, self.tenants.add_series(tenant));
+        self.series.hot_mut(slot).set(Hot::TOUCHED, true);
+        Some(slot)
     }
 
-    /// Judges one series' doubts, which are in order of time and then of arrival.
-    fn settle(&mut self, doubts: &[Doubt], rows: &[Row], out: &mut Admission) {
-        let (id, time) = (doubts[0].id, time_of(doubts));
-        let mut held = std::mem::take(&mut self.held);
-        let doubted = |ms: i64| doubts.binary_search_by_key(&ms, |doubt| doubt.time_ms).is_ok();
-        self.floats.visit_series(id, time, |time_ms, &value| {
-            held.extend(doubted(time_ms).then_some((time_ms, Sample::Float(value))));
-        });
-        self.histograms.visit_series(id, time, |time_ms, flat| {
-            held.extend(doubted(time_ms).then(|| (time_ms, Sample::Histogram(flat.clone()))));
-        });
-        held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
+    /// Judges one series' late rows, which are in order of time and then of arrival.
+    fn settle(&mut self, late: &[Late], rows: &[Row], all: &Generations, out: &mut Admission) {
+        let slot = late[0].slot;
+        let held = self.held(late, all);
         out.met_unflushed |= !held.is_empty();
-
-        for rivals in doubts.chunk_by(|a, b| a.time_ms == b.time_ms) {
+        for rivals in late.chunk_by(|a, b| a.time_ms == b.time_ms) {
             let time_ms = rivals[0].time_ms;
             let found = held.binary_search_by_key(&time_ms, |(time_ms, _)| *time_ms);
             let mut first = found.ok().map(|index| &held[index].1);
-            for doubt in rivals {
-                let sample = &rows[doubt.row as usize].sample;
-                match first.map(|first| same(first, sample)) {
+            for &Late { row, .. } in rivals {
+                let sample = &rows[row as usize].sample;
+                match first.map(|first| first.same(sample)) {
                     Some(true) => {}
-                    Some(false) => refuse_conflict(&mut out.refusals, doubt.row, time_ms, sample),
+                    Some(false) => refuse_conflict(&mut out.refusals, row, time_ms, sample),
                     None => {
-                        out.made.record.sample(id, time_ms, sample);
-                        self.push(id, time_ms, sample.clone());
-                        self.note_late(id, time_ms);
+                        self.stage(slot, time_ms, sample, out);
+                        self.note_late(slot, time_ms);
                         first = Some(sample);
                     }
                 }
             }
         }
-        held.clear();
-        self.held = held;
+    }
+
+    /// The unflushed samples, durable or not, that one series has at the times of its late rows.
+    fn held(&self, late: &[Late], all: &Generations) -> Vec<(i64, Sample)> {
+        let is_late = |ms: i64| late.binary_search_by_key(&ms, |late| late.time_ms).is_ok();
+        let frozen = all.frozen.as_ref().and_then(|frozen| {
+            Some((&frozen.chunks, frozen.chunks.reader().find(self.series.id(late[0].slot))?))
+        });
+        let active = (&all.active.chunks, self.series.hot(late[0].slot).tail);
+        let (mut held, mut histograms, mut codes) = (Vec::new(), Vec::new(), Vec::new());
+        for (chunks, tail) in frozen.into_iter().chain([active]) {
+            chunks.copy(tail, &mut codes);
+            let float = |ms, value| held.extend(is_late(ms).then_some((ms, Sample::Float(value))));
+            let decoded = decode(&codes, chunks.base_ms(), float, |ms, mut cursor| {
+                if is_late(ms) {
+                    histograms.push((ms, Sample::Histogram(take_histogram(&mut cursor)?)));
+                }
+                Ok(())
+            });
+            decoded.expect("this table wrote the codes");
+        }
+        held.append(&mut histograms);
+        held.sort_unstable_by_key(|(time_ms, _)| *time_ms);
+        held
+    }
+
+    /// Returns a row of each series that gateways should introduce to the next epoch, while less
+    /// than `share` of them have been. Else all would be new there within one scrape interval.
+    /// Takes a part's series all together or not at all, since labels compress by their number.
+    pub fn choose_introductions(
+        &mut self,
+        share: f32,
+        part: &ParsedPart<'_>,
+        slots: &[Option<u32>],
+    ) -> Vec<u32> {
+        let mut rows = Vec::new();
+        let is_ahead = share < 1.0 && self.introduced as f32 >= share * self.series.count() as f32;
+        if is_ahead || part.rows.is_empty() {
+            return rows;
+        }
+        for (series, slot) in part.series.iter().zip(slots) {
+            if let Some(hot) = slot.map(|slot| self.series.hot_mut(slot))
+                && !hot.has(Hot::INTRODUCED)
+            {
+                hot.set(Hot::INTRODUCED, true);
+                rows.push(series.first_row);
+            }
+        }
+        self.introduced += rows.len();
+        rows
     }
 }

@@ -1,90 +1,122 @@
 //! Decides when to forget idle series, and holds the marks that say so until they are flushed.
+//!
+//! Only a series whose samples are all in files is ended, so that a late sample need be compared
+//! with its earlier ids only there.
 
-use std::mem;
+use std::{collections::VecDeque, mem, sync::Arc};
 
-use super::{State, head::RecordNumber};
-use crate::{life::Mark, samples::Samples};
+use parking_lot::Mutex;
 
+use super::{Staged, State, series::Hot};
+use crate::{
+    id::Id,
+    life::{Mark, Tick},
+    part::ParsedPart,
+};
+
+/// A series is idle once the database has a sample this much later than the series' newest.
+const ACTIVE_MS: i64 = 3_600_000;
 /// A sweep is due once the database's newest sample is this much later than at the last one...
 const SWEEP_EVERY_MS: i64 = 900_000;
-/// ...or after this many flushes, since an import of history may not move that at all.
+/// ...or after this many flushes, since an import of history may not move that at all...
 const SWEEP_EVERY_FLUSHES: u32 = 64;
+/// ...or after this much time, if a tenant is at its limit.
+const SWEEP_FOR_ROOM_EVERY_MS: i64 = 60_000;
+
+pub type Marked = (Id, i64, Mark);
 
 pub struct Ending {
     /// The database's newest sample, which is its only clock.
     pub now_ms: i64,
+    /// No series that has ended has a later sample.
+    pub forgotten_ms: i64,
     /// Counts the sweeps that ended a series.
     pub sweeps: u64,
     swept_ms: i64,
-    /// The last record that the map does not show as a touch, until it is frozen.
-    unfrozen: Option<RecordNumber>,
+    swept_for_room_ms: i64,
     flushes: u32,
-    /// Each is flushed with the first flush that its record is in.
-    marks: Vec<(RecordNumber, u64, i64, Mark)>,
-    frozen: Vec<(u64, i64, Mark)>,
+    marks: Vec<Marked>,
+    pub frozen: Arc<[Marked]>,
 }
 
 impl Ending {
-    pub fn new(now_ms: i64) -> Self {
-        let (sweeps, unfrozen, flushes, marks, frozen) = Default::default();
-        Self { now_ms, sweeps, swept_ms: i64::MIN, unfrozen, flushes, marks, frozen }
+    pub fn new(now_ms: i64, forgotten_ms: i64) -> Self {
+        let (sweeps, flushes, marks, frozen) = Default::default();
+        let (swept_ms, swept_for_room_ms) = (i64::MIN, i64::MIN);
+        Self { now_ms, forgotten_ms, sweeps, swept_ms, swept_for_room_ms, flushes, marks, frozen }
     }
 
-    pub fn mark(&mut self, record: RecordNumber, id: u64, time_ms: i64, mark: Mark) {
-        self.marks.push((record, id, time_ms, mark));
-    }
-
-    /// Replay touches no entry of the map, so no sweep may run until its records are in files.
-    pub fn hold_sweep_for(&mut self, record: RecordNumber) {
-        self.unfrozen = Some(record);
-    }
-
-    pub fn frozen(&self) -> Samples<Mark> {
-        let mut samples = Samples::default();
-        for marks in self.frozen.chunk_by(|a, b| a.0 == b.0) {
-            samples.times.extend(marks.iter().map(|mark| mark.1));
-            samples.values.extend(marks.iter().map(|mark| mark.2));
-            samples.close(marks[0].0);
-        }
-        samples
-    }
-
-    pub fn drop_frozen(&mut self) {
-        self.frozen = Vec::new();
+    pub fn end(&mut self, id: Id, newest_ms: i64) {
+        self.forgotten_ms = self.forgotten_ms.max(newest_ms);
+        self.marks.push((id, newest_ms, Mark::Ended));
     }
 }
 
 impl State {
-    /// Sweeps if that is due, and freezes the marks.
-    ///
-    /// A sweep ends only series that no write has touched since the sweep before, and waits until
-    /// the writes before that one are in files. So an ended series is wholly in the files.
-    pub fn freeze_marks(&mut self, durable: RecordNumber) {
+    /// Sweeps if that is due, and freezes the marks. A series that a write has named since the
+    /// last sweep stays, however old its samples.
+    pub fn freeze_marks(&mut self, staged: &Mutex<VecDeque<Vec<Staged>>>) {
         let ending = &mut self.ending;
         ending.flushes += 1;
-        let is_due = ending.now_ms.saturating_sub(ending.swept_ms) >= SWEEP_EVERY_MS
-            || ending.flushes >= SWEEP_EVERY_FLUSHES;
-        if is_due && ending.unfrozen.is_none() {
-            let ended = self.registry.sweep(ending.now_ms);
-            ending.sweeps += u64::from(!ended.is_empty());
-            ended.into_iter().for_each(|(id, ms)| ending.mark(durable, id, ms, Mark::Ended));
-            (ending.swept_ms, ending.unfrozen) = (ending.now_ms, Some(self.staged));
-            ending.flushes = 0;
-            self.pasts.retain(|hash| self.registry.map.find(hash).is_some());
+        if ending.now_ms.saturating_sub(ending.swept_ms) >= SWEEP_EVERY_MS
+            || ending.flushes >= SWEEP_EVERY_FLUSHES
+        {
+            (ending.swept_ms, ending.flushes) = (ending.now_ms, 0);
+            self.sweep(self.ending.now_ms, Hot::TOUCHED | Hot::WAS_FROZEN, staged);
         }
-        ending.unfrozen.take_if(|record| !record.is_after(durable));
-
-        let marks = mem::take(&mut ending.marks).into_iter();
-        let (later, due): (Vec<_>, Vec<_>) = marks.partition(|mark| mark.0.is_after(durable));
-        ending.marks = later;
-        ending.frozen = due.into_iter().map(|(_, id, time_ms, mark)| (id, time_ms, mark)).collect();
-        ending.frozen.sort_by_key(|mark| mark.0);
+        self.ending.frozen = mem::take(&mut self.ending.marks).into();
     }
 
-    /// Notes a sample, of the record after `staged`, that is not its series' newest.
-    pub fn note_late(&mut self, id: u64, time_ms: i64) {
-        if let Some(first_ms) = self.registry.extend_back(id, time_ms) {
-            self.ending.mark(self.staged.next(), id, first_ms, Mark::Began);
+    /// Sweeps if a part's new series may not fit. Refused samples move no clock and cause no
+    /// flush, so nothing else might.
+    pub fn make_room(
+        &mut self,
+        part: &ParsedPart<'_>,
+        is_flushing: bool,
+        staged: &Mutex<VecDeque<Vec<Staged>>>,
+    ) {
+        let now_ms = self.ending.now_ms.max(part.time.last);
+        if now_ms.saturating_sub(self.ending.swept_for_room_ms) >= SWEEP_FOR_ROOM_EVERY_MS
+            && self.tenants.room(part.tenant).0 < part.labelled.len()
+        {
+            self.ending.swept_for_room_ms = now_ms;
+            self.sweep(now_ms, if is_flushing { Hot::WAS_FROZEN } else { 0 }, staged);
+        }
+    }
+
+    /// Ends the idle series that have no chain, and none of the flags `spared`.
+    fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Mutex<VecDeque<Vec<Staged>>>) {
+        let Self { series, ending, tenants, .. } = self;
+        let moved = series.retain(|series, slot| {
+            let hot = *series.hot(slot);
+            series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
+            let is_idle = hot.newest_ms() <= now_ms.saturating_sub(ACTIVE_MS);
+            let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);
+            if ends {
+                ending.end(series.id(slot), hot.newest_ms());
+                tenants.remove_series(series.cold(slot).tenant);
+            }
+            !ends
+        });
+        if let Some(moved) = moved {
+            for Staged { slot, .. } in staged.lock().iter_mut().flatten() {
+                *slot = moved[*slot as usize].expect("a series with a staged sample has a chain");
+            }
+            self.ending.sweeps += 1;
+            self.tenants.tell_all();
+        }
+        self.pasts.retain(|hash| self.series.find(hash).is_some());
+    }
+
+    /// Notes a sample that is not its series' newest. If it is before the first time, that moves
+    /// back twice as far as it must, so that a backfill that runs backwards does this seldom.
+    pub fn note_late(&mut self, slot: u32, time_ms: i64) {
+        let (id, tick) = (self.series.id(slot), Tick::of(time_ms));
+        let first = &mut self.series.cold_mut(slot).first;
+        if tick < *first {
+            let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);
+            *first = Tick(tick.0.saturating_sub(distance));
+            self.ending.marks.push((id, first.first_ms(), Mark::Began));
         }
     }
 }

@@ -1,185 +1,169 @@
 //! One database's unflushed samples, and the series that it knows.
+//!
+//! Writes take turns under one lock. Readers never take it, and neither does making a record
+//! visible: see [`chunks`].
 
 mod admit;
+mod chunks;
 mod ending;
-mod head;
-mod introductions;
-mod newcomers;
+mod flush;
+mod generation;
+mod index;
+mod limit;
+mod message;
 mod past;
-mod picks;
+mod postings;
 mod record;
+mod record_format1;
 mod recover;
-mod registry;
-mod series_map;
-mod stretches;
+mod series;
+mod survey;
 mod unflushed;
 
 use std::{
-    mem,
+    collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicU32, AtomicUsize, Ordering},
     },
 };
 
+use arc_swap::ArcSwap;
 use async_trait::async_trait;
 use bytes::Bytes;
-use foldhash::HashMap;
-use parking_lot::{Mutex, MutexGuard};
-use serde::{Deserialize, Serialize};
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use treering_core::{
-    Bounds, Charge, FileList, FileMeta, FileWriter, Files, KeySet, Labels, Log, Outcome, Query,
-    Replay, Result, Selection, Table, TimeRange, Timestamp, wire,
+    Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay, Result,
+    Selection, Table, TimeRange, View,
 };
 
-use crate::{
-    codec::Value,
-    histogram::Flat,
-    id::Id,
-    identity::{Named, SignatureFilter, ids_of},
-    part::{ParsedPart, Sample},
-    samples::{Millis, Samples},
-    segment::write::MessageWriter,
-    stored::Flush,
-};
-use admit::{Findings, Survey};
+use crate::{part::ParsedPart, row::Sample, samples::Millis};
+use chunks::Tail;
 use ending::Ending;
-use head::{Head, RecordNumber, Row, sort_into};
-use introductions::Introductions;
-use newcomers::Newcomers;
+use generation::{GenerationWriter, Generations};
+pub use limit::SeriesLimit;
+use limit::Tenants;
 use past::Pasts;
-use picks::Picks;
-use registry::Registry;
-pub use unflushed::Unflushed;
+use recover::Names;
+use series::{Hot, SeriesSet};
+use survey::{Findings, Survey};
+pub use unflushed::{Detail, Unflushed};
 
-/// Families are sorted and encoded this many rows at a time, to stay in the processor's cache.
-const ENCODE_ROWS: usize = 32 << 10;
-
-/// A reader's message to [`Table::unflushed`].
-#[derive(Serialize, Deserialize)]
-pub struct Filter {
-    pub signatures: SignatureFilter,
-    pub detail: Detail,
-    /// Version 0.1.0 neither sends nor reads this.
-    pub named: Named,
-}
-
-impl Filter {
-    fn decode(message: &[u8]) -> Result<Self> {
-        // The extra byte is an empty `named` where there is none, and is otherwise ignored.
-        wire::decode(&[message, &[0]].concat())
-    }
-}
-
-/// Which samples of the matching series a reader wants.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Detail {
-    None,
-    OneEach,
-    All,
-    /// One sample of the newest series of each family.
-    OneOfNewest,
+/// A sample that is appended, and hidden until its record is durable.
+struct Staged {
+    slot: u32,
+    tail: Tail,
+    time_ms: i64,
+    sample: Sample,
 }
 
 struct State {
-    registry: Registry,
+    series: SeriesSet,
+    tenants: Tenants,
+    /// Above that of every series that the database has had.
+    next_ordinal: u32,
+    /// Only until replay is over.
+    names: Option<Names>,
+    active: GenerationWriter,
     ending: Ending,
     pasts: Pasts,
-    introductions: Introductions,
-    series_limit: usize,
-    labels: Head<Labels>,
-    floats: Head<f64>,
-    histograms: Head<Flat>,
-    /// The last record whose rows are in the heads.
-    staged: RecordNumber,
-    list: FileList,
-    /// Room for the samples that one series' doubts are compared with.
-    held: Vec<(i64, Sample)>,
-}
-
-impl State {
-    /// Adds a row of the record after `staged`.
-    #[inline]
-    fn push(&mut self, id: u64, time_ms: i64, sample: Sample) {
-        match sample {
-            Sample::Float(value) => self.floats.push(id, self.staged.next(), time_ms, value),
-            Sample::Histogram(flat) => self.histograms.push(id, self.staged.next(), time_ms, flat),
-        }
-    }
+    /// How many series gateways have been asked to introduce to the next epoch.
+    introduced: usize,
 }
 
 pub struct SampleTable {
     files: Files,
     /// Held by a write until its record has its place in the log, so that the log has records in
-    /// the order they were staged. `state` cannot do this, because a log may call `freeze` or
-    /// `apply` under a lock that `append` takes.
+    /// the order they were staged. `state` cannot do this, because a log may call `freeze` under a
+    /// lock that `append` takes.
     appending: Mutex<()>,
     state: Mutex<State>,
-    /// Copies of [`State::staged`], and the last record that is durable.
-    staged: AtomicU32,
-    durable: AtomicU32,
+    /// The samples of each record that is not yet durable, all in the active generation. Taken
+    /// after `state`.
+    staged: Mutex<VecDeque<Vec<Staged>>>,
+    /// Replaced only under `state`.
+    generations: ArcSwap<Generations>,
+    /// What `state` holds apart from the generations.
+    series_bytes: AtomicUsize,
     /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
     share_to_introduce: AtomicU32,
 }
 
+/// How far a write came under one hold of the lock.
+enum Progress {
+    Done(Outcome, Option<BoxFuture<'static, Result<()>>>),
+    /// Files must be read first: these for the survey's doubts, or others for its questions.
+    Unsure(Survey, Vec<FileMeta>),
+}
+
 impl SampleTable {
-    pub async fn open(files: Files, list: FileList, series_limit: usize) -> Result<Self> {
-        let (registry, now_ms) = recover::registry(&files.passing(), &list).await?;
-        let (labels, floats, histograms, staged, held, pasts) = Default::default();
-        let ending = Ending::new(now_ms);
-        let state = State {
-            registry,
-            ending,
-            pasts,
-            introductions: Introductions::default(),
-            series_limit,
-            labels,
-            floats,
-            histograms,
-            staged,
-            list,
-            held,
-        };
-        let (appending, staged, durable, share_to_introduce) = Default::default();
-        Ok(Self { files, appending, state: Mutex::new(state), staged, durable, share_to_introduce })
+    pub async fn open(files: Files, list: FileList, limit: Arc<SeriesLimit>) -> Result<Self> {
+        let state = recover::state(&files.passing(), &list, limit).await?;
+        let generations = Generations { frozen: None, active: state.active.shared(), list };
+        let (appending, staged, series_bytes, share_to_introduce) = Default::default();
+        let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
+        let table =
+            Self { files, appending, state, staged, generations, series_bytes, share_to_introduce };
+        table.measure(&table.state.lock());
+        Ok(table)
     }
 
-    fn durable(&self) -> RecordNumber {
-        RecordNumber(self.durable.load(Ordering::Acquire))
+    fn measure(&self, state: &State) {
+        let bytes = state.series.memory_bytes() + state.pasts.memory_bytes();
+        self.series_bytes.store(bytes, Ordering::Relaxed);
     }
 
-    fn replay(&self, record: record::Record) -> Result<()> {
-        let mut state = self.state.lock();
-        state.replay(record)?;
-        self.staged.store(state.staged.0, Ordering::Release);
-        self.durable.store(state.staged.0, Ordering::Release);
-        Ok(())
-    }
-
-    async fn flush_kind<V: Value>(
+    fn try_write(
         &self,
-        head: fn(&State) -> &Head<V>,
-        flush: &mut Flush<'_>,
-        push: fn(&mut Flush<'_>, Id, &[i64], &[V]),
-    ) -> Result<()> {
-        let (frozen, times) = head(&self.state.lock()).frozen();
-        let mut samples = Samples::default();
-        for (family, rows) in frozen {
-            sort_into(family, (&rows, &times), &mut samples);
-            samples
-                .runs()
-                .for_each(|run| push(flush, Id::from_format1(run.id), run.times, run.values));
-            samples.clear();
-            flush.pause().await?;
+        part: &ParsedPart<'_>,
+        start_ms: i64,
+        findings: &Findings,
+        log: &dyn Log,
+    ) -> Result<Progress> {
+        let _appending = self.appending.lock();
+        let (mut state, generations) = (self.state.lock(), self.generations.load_full());
+        if state.active.chunks.is_full() {
+            return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
-        Ok(())
+        state.names = None;
+        state.tenants.enter_epoch(start_ms);
+        if !part.labelled.is_empty() {
+            state.make_room(part, generations.frozen.is_some(), &self.staged);
+        }
+        let survey = state.survey(part);
+        if !survey.incomplete.is_empty() {
+            let outcome = Outcome { incomplete: survey.incomplete, ..Outcome::default() };
+            return Ok(Progress::Done(outcome, None));
+        }
+        let unread = findings.unread(&generations.list, &survey.doubts);
+        if !unread.is_empty() || !survey.questions.is_empty() {
+            return Ok(Progress::Unsure(survey, unread));
+        }
+        let admitted = state.admit(part, start_ms, (survey, findings), &generations);
+        let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
+        let introduce = state.choose_introductions(share, part, &admitted.slots);
+        let outcome = Outcome { refusals: admitted.refusals, introduce, incomplete: Vec::new() };
+        if !part.labelled.is_empty() {
+            self.measure(&state);
+        }
+
+        let mut staged = self.staged.lock();
+        // An empty record is how a repeat waits for its original.
+        if admitted.record.is_empty() && (staged.is_empty() || !admitted.met_unflushed) {
+            return Ok(Progress::Done(outcome, None));
+        }
+        let time = if admitted.staged.is_empty() { TimeRange::EMPTY } else { part.time.range() };
+        staged.push_back(admitted.staged);
+        drop((staged, state));
+        Ok(Progress::Done(outcome, Some(log.append(admitted.record.finish(), time))))
     }
 
     /// Learns the earlier ids of the series that a survey asked about.
     async fn search_pasts(&self, survey: Survey) -> Result<()> {
         let (list, forgotten_ms) = {
             let state = self.state.lock();
-            (state.list.clone(), state.registry.forgotten_ms)
+            (self.generations.load().list.clone(), state.ending.forgotten_ms)
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
         let found = past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
@@ -187,83 +171,15 @@ impl SampleTable {
         // A sweep since the survey may have ended the id that was taken to be present.
         if state.ending.sweeps == sweeps {
             state.pasts.extend(found);
+            self.measure(&state);
         }
         Ok(())
     }
 
-    /// Appends a segment of the rows that may match, holding the lock for a short turn at a time.
-    fn unflushed_kind<V: Value>(
-        &self,
-        head: fn(&mut State) -> &mut Head<V>,
-        (ids, filter, durable, most_series): (&KeySet, &Filter, RecordNumber, usize),
-        picked: &mut HashMap<u32, Picks>,
-        window: Millis,
-        (out, charge): &mut (Vec<u8>, Charge),
-    ) -> Result<()> {
-        let families = head(&mut self.state.lock()).families(ids);
-        let (mut writer, mut samples) = (MessageWriter::default(), Samples::default());
-        let (mut rows, mut times, mut seen) = (Vec::new(), Vec::new(), Vec::new());
-        for family in families {
-            let mut state = self.state.lock();
-            // The series of every row up to `durable` was registered before the first look.
-            let picks = picked.entry(family).or_insert_with(|| {
-                let mut picks = Picks::default();
-                while let Some(members) = state.registry.family(family)
-                    && picks.add(members, filter, most_series)
-                {
-                    MutexGuard::bump(&mut state);
-                }
-                picks
-            });
-            if picks.is_empty() {
-                continue;
-            }
-            let (mask, mut turn_rows) = (picks.width() - 1, picks.turn_rows());
-            'restart: loop {
-                if filter.detail != Detail::All {
-                    seen.clear();
-                    seen.resize(picks.width(), u32::MAX);
-                }
-                rows.clear();
-                times.clear();
-                let mut keep = |row: &Row<V>, time_ms| {
-                    let (ordinal, flag) = (row.ordinal, row.ordinal as usize & mask);
-                    if window.contains(time_ms)
-                        && seen.get_mut(flag).is_none_or(|s| mem::replace(s, ordinal) != ordinal)
-                    {
-                        if times.last() != Some(&time_ms) {
-                            times.push(time_ms);
-                        }
-                        let stamp = times.len() as u32 - 1;
-                        rows.push(Row { ordinal, stamp, value: row.value.clone() });
-                    }
-                };
-                let (moves, mut places) = (head(&mut state).moves, Default::default());
-                while head(&mut state).visit_picked(
-                    (family, picks),
-                    durable,
-                    (&mut places, turn_rows),
-                    &mut keep,
-                ) {
-                    MutexGuard::bump(&mut state);
-                    if head(&mut state).moves != moves {
-                        // Longer turns, so that flushes cannot keep a reader from finishing.
-                        turn_rows = turn_rows.saturating_mul(2);
-                        continue 'restart;
-                    }
-                }
-                break;
-            }
-            drop(state);
-            sort_into(family, (&rows, &times), &mut samples);
-            if samples.times.len() >= ENCODE_ROWS {
-                writer.push(&samples);
-                samples.clear();
-                charge.raise_to(out.len() + writer.size())?;
-            }
-        }
-        writer.push(&samples);
-        writer.finish(out);
+    fn replay(&self, record: record::Record) -> Result<()> {
+        let mut state = self.state.lock();
+        state.replay(record)?;
+        self.measure(&state);
         Ok(())
     }
 }
@@ -271,47 +187,19 @@ impl SampleTable {
 #[async_trait]
 impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let part = ParsedPart::parse(&part, bounds)?;
-        let time =
-            TimeRange::around(part.rows.iter().map(|row| Timestamp::from_millis(row.time_ms)));
-        let (mut findings, made) = (Findings::default(), Newcomers::of(&part));
+        let (bytes, mut findings) = (part, Findings::default());
+        let part = ParsedPart::parse(&bytes, bounds)?;
         let (outcome, appended) = loop {
-            let (unread, survey) = {
-                let _appending = self.appending.lock();
-                let mut state = self.state.lock();
-                let survey = state.survey(&part);
-                if !survey.incomplete.is_empty() {
-                    return Ok(Outcome { incomplete: survey.incomplete, ..Outcome::default() });
+            match self.try_write(&part, bounds.time.start.millis(), &findings, log)? {
+                Progress::Done(outcome, appended) => break (outcome, appended),
+                Progress::Unsure(survey, unread) if survey.questions.is_empty() => {
+                    findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
                 }
-                let unread = findings.unread(&state.list, &survey.doubts);
-                if unread.is_empty() && survey.questions.is_empty() {
-                    let mut admitted = state.admit(&part, survey, &findings, made);
-                    state.welcome(&part, bounds.time.start.millis(), &mut admitted.made);
-                    let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
-                    let State { introductions, registry, .. } = &mut *state;
-                    let introduce =
-                        introductions.choose(share, &part, &admitted.positions, &mut registry.map);
-                    let refusals = admitted.refusals;
-                    let outcome = Outcome { refusals, introduce, incomplete: Vec::new() };
-                    // An empty record is how a repeat waits for its original.
-                    let must_wait = admitted.met_unflushed && state.staged != self.durable();
-                    if admitted.made.record.is_empty() && !must_wait {
-                        break (outcome, None);
-                    }
-                    state.staged = state.staged.next();
-                    self.staged.store(state.staged.0, Ordering::Release);
-                    drop(state);
-                    break (outcome, Some(log.append(admitted.made.record.finish(), time)));
-                }
-                (unread, survey)
-            };
-            if survey.questions.is_empty() {
-                findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
-            } else {
-                self.search_pasts(survey).await?;
+                Progress::Unsure(survey, _) => self.search_pasts(survey).await?,
             }
         };
         drop(part);
+        drop((bytes, findings));
         if let Some(appended) = appended {
             appended.await?;
         }
@@ -319,11 +207,12 @@ impl Table for SampleTable {
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        let number = self.durable().next();
-        if number.is_after(RecordNumber(self.staged.load(Ordering::Acquire))) {
-            self.replay(record::read(&record)?)?;
-        }
-        self.durable.store(number.0, Ordering::Release);
+        // No freeze runs beside this, so the samples stay in the active generation.
+        let Some(samples) = self.staged.lock().pop_front() else {
+            return self.replay(record::read(&record)?);
+        };
+        let chunks = &self.generations.load().active.chunks;
+        samples.iter().for_each(|sample| chunks.publish(sample.tail));
         Ok(())
     }
 
@@ -332,70 +221,64 @@ impl Table for SampleTable {
         Ok(Box::new(move || self.replay(record)))
     }
 
+    fn skip_ids(&self, log_bytes: u64) {
+        let next = &mut self.state.lock().next_ordinal;
+        *next = next.saturating_add(log_bytes.try_into().unwrap_or(u32::MAX));
+    }
+
     fn freeze(&self) {
-        let (mut state, durable) = (self.state.lock(), self.durable());
-        state.labels.freeze(durable);
-        state.floats.freeze(durable);
-        state.histograms.freeze(durable);
-        state.freeze_marks(durable);
-        state.registry.allow_recounts();
+        let mut guard = self.state.lock();
+        let (state, frozen) = (&mut *guard, self.generations.load_full());
+        state.names = None;
+        for hot in state.series.all_hot() {
+            let tail = std::mem::take(&mut hot.tail);
+            hot.set(Hot::WAS_FROZEN, tail.is_started());
+            hot.set(Hot::CONTINUES, false);
+        }
+        state.freeze_marks(&self.staged);
+
+        // What is not yet durable stays hidden in the frozen generation, and goes in the next.
+        state.active = GenerationWriter::new(frozen.active.chunks.series_count());
+        for staged in self.staged.lock().iter_mut().flatten() {
+            let Staged { slot, time_ms, .. } = *staged;
+            state.active.cover(Millis::EMPTY.include(time_ms));
+            staged.tail = state.active.append(&mut state.series, slot, time_ms, &staged.sample);
+        }
+        let Generations { active, list, .. } = Generations::clone(&frozen);
+        let next = Generations { frozen: Some(active), active: state.active.shared(), list };
+        self.generations.store(Arc::new(next));
+        self.measure(state);
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let mut flush = Flush::new(out, sequence);
-        let labels = |flush: &mut Flush<'_>, id, times: &[i64], labels: &[Labels]| {
-            flush.labels(id, times[0], labels[0].packed());
-        };
-        self.flush_kind(|state| &state.labels, &mut flush, labels).await?;
-        self.flush_kind(|state| &state.floats, &mut flush, |f, id, t, v| f.floats(id, t, v))
-            .await?;
-        self.flush_kind(
-            |state| &state.histograms,
-            &mut flush,
-            |f, id, t, v| f.histograms(id, t, v),
-        )
-        .await?;
-        let marks = self.state.lock().ending.frozen();
-        for run in marks.runs() {
-            let marks = run.times.iter().zip(run.values);
-            marks.for_each(|(&ms, &mark)| flush.mark(Id::from_format1(run.id), ms, mark));
-        }
-        flush.finish().await
+        let Some(frozen) = self.generations.load().frozen.clone() else { return Ok(Vec::new()) };
+        let marks = self.state.lock().ending.frozen.clone();
+        flush::write(&frozen, &marks, sequence, out).await
     }
 
     fn committed(&self, list: FileList, flushed: bool) {
         let mut state = self.state.lock();
-        state.list = list;
+        let before = self.generations.load_full();
+        let frozen = before.frozen.clone().filter(|_| !flushed);
+        self.generations.store(Arc::new(Generations {
+            frozen,
+            active: before.active.clone(),
+            list,
+        }));
         if flushed {
-            // Freed after the lock is released. Floats have nothing to free, and their room is reused.
-            let frozen = (state.labels.frozen(), state.histograms.frozen());
-            state.labels.drop_frozen();
-            state.floats.drop_frozen();
-            state.histograms.drop_frozen();
-            state.ending.drop_frozen();
-            drop(state);
-            drop(frozen);
+            state.ending.frozen = Arc::default();
         }
+        // Freeing a generation takes a while.
+        drop(state);
+        drop(before);
     }
 
-    fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        let (ids, filter) = (ids_of(&selection.keys), Filter::decode(&selection.filter)?);
-        let (wanted, window) =
-            ((&ids, &filter, self.durable(), usize::MAX), Millis::within(selection.time));
-        let (mut out, picked) = ((Vec::new(), Charge::new(query)), &mut HashMap::default());
-        self.unflushed_kind(|state| &mut state.labels, wanted, picked, Millis::ALL, &mut out)?;
-        let no_ids = KeySet::default();
-        let wanted = match filter.detail {
-            Detail::None => (&no_ids, wanted.1, wanted.2, 0),
-            Detail::OneOfNewest => {
-                picked.clear();
-                (&ids, wanted.1, wanted.2, 1)
-            }
-            Detail::OneEach | Detail::All => wanted,
-        };
-        self.unflushed_kind(|state| &mut state.floats, wanted, picked, window, &mut out)?;
-        self.unflushed_kind(|state| &mut state.histograms, wanted, picked, window, &mut out)?;
-        Ok(out.0.into())
+    fn view(&self) -> Option<View> {
+        Some(self.generations.load_full())
+    }
+
+    async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+        message::encode(&self.generations.load_full(), &self.files, selection, query).await
     }
 
     fn pace_introductions(&self, share: f32) {
@@ -403,9 +286,7 @@ impl Table for SampleTable {
     }
 
     fn memory_bytes(&self) -> usize {
-        let state = self.state.lock();
-        let samples = state.floats.memory_bytes() + state.histograms.memory_bytes();
-        let series = state.registry.memory_bytes() + state.pasts.memory_bytes();
-        series + state.labels.memory_bytes() + samples
+        let unflushed: usize = self.generations.load().iter().map(|own| own.memory_bytes()).sum();
+        self.series_bytes.load(Ordering::Relaxed) + unflushed
     }
 }

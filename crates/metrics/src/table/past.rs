@@ -6,24 +6,23 @@
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Result};
 
-use crate::{id::Id, samples::Millis, stored};
+use crate::{id::Id, identity::ShortHash, samples::Millis, stored};
 
 const LEAST_MARGIN_MS: i64 = 3_600_000;
 
 struct Past {
     /// Every id that the series has ended with a sample in this time is in `ids`.
     searched: Millis,
-    ids: Box<[u64]>,
+    ids: Box<[Id]>,
 }
 
-/// By series' hash, as the map keeps it.
 #[derive(Default)]
-pub struct Pasts(HashMap<u128, Past>);
+pub struct Pasts(HashMap<ShortHash, Past>);
 
 impl Pasts {
     /// The earlier ids that may have a sample at this time, if they are known.
     #[inline]
-    pub fn ids(&self, hash: u128, time_ms: i64) -> Option<&[u64]> {
+    pub fn ids(&self, hash: ShortHash, time_ms: i64) -> Option<&[Id]> {
         let past = self.0.get(&hash).filter(|past| past.searched.contains(time_ms))?;
         Some(&past.ids)
     }
@@ -32,13 +31,13 @@ impl Pasts {
         self.0.extend(found.0);
     }
 
-    pub fn retain(&mut self, mut keep: impl FnMut(u128) -> bool) {
+    pub fn retain(&mut self, mut keep: impl FnMut(ShortHash) -> bool) {
         self.0.retain(|&hash, _| keep(hash));
         self.0.shrink_to(2 * self.0.len());
     }
 
     pub fn memory_bytes(&self) -> usize {
-        self.0.capacity() * size_of::<(u128, Past)>()
+        self.0.capacity() * size_of::<(ShortHash, Past)>()
     }
 }
 
@@ -46,9 +45,9 @@ impl Pasts {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Question {
     pub family: u32,
-    pub hash: u128,
+    pub hash: ShortHash,
     /// The series' present id, if it has one.
-    pub id: Option<u64>,
+    pub id: Option<Id>,
 }
 
 /// Searches the labels of the series that may have samples in `time`, and somewhat around it.
@@ -64,12 +63,11 @@ pub async fn search(
         Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
     questions.sort_unstable();
     questions.dedup();
-    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash)).collect();
+    let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash.widened())).collect();
     let found = stored::ids_by_hash(files, list, &series, searched).await?;
-    let found = found.into_iter().zip(&questions).map(|(ids, question)| {
-        let ids = ids.into_iter().map(Id::to_format1);
-        ids.filter(|&id| Some(id) != question.id).collect::<Vec<_>>()
-    });
-    let pasts = questions.iter().zip(found);
-    Ok(Pasts(pasts.map(|(q, ids)| (q.hash, Past { searched, ids: ids.into() })).collect()))
+    let past = |(question, mut ids): (&Question, Vec<Id>)| {
+        ids.retain(|&id| Some(id) != question.id);
+        (question.hash, Past { searched, ids: ids.into() })
+    };
+    Ok(Pasts(questions.iter().zip(found).map(past).collect()))
 }

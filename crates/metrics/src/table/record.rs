@@ -1,141 +1,172 @@
 //! A log record: the series and samples that one part added. It holds no repeat or conflict, so
-//! replay needs no look-up.
+//! replay needs no look-up in files.
+//!
+//! A sample names its series by ordinal, and by nothing at all if that follows the one before, as
+//! it mostly does.
 
 use bytes::Bytes;
-use treering_core::{Error, Labels, Result};
+use treering_core::{Error, Result};
 
+use super::record_format1;
 use crate::{
     codec::{
-        cursor::{Cursor, PADDING, Put},
-        damaged, histograms,
-        quick::Predictor,
+        cursor::{Cursor, PADDING, Put, unzigzag, zigzag},
+        damaged,
     },
-    histogram::Flat,
-    identity::{label_hashes, stored_hash},
-    part::Sample,
+    id::{Id, group_of},
+    identity::{ShortHash, stored_hash, unpack_stored},
+    row::{Code, Decoded, Sample, checked_time, put_histogram},
 };
 
-const PLAIN: u8 = 1;
-/// No longer written: the log compresses records itself, and flushes must count their true size.
-const COMPRESSED: u8 = 2;
-/// The most that LZ4 can expand.
-const MAX_EXPANSION: usize = 256;
-const END: u8 = 0;
-const SERIES: u8 = 1;
-const FLOAT: u8 = 2;
-const HISTOGRAM: u8 = 3;
-const TYPICAL_ROW_BYTES: usize = 20;
+const VERSION: u8 = 3;
+/// In place of a step in the ordinal.
+const WHOLE_ID: u64 = 0;
+const TYPICAL_ROW_BYTES: usize = 6;
 
+/// How a record names a series.
+#[derive(Clone, Copy)]
+pub enum Name {
+    Ordinal(u32),
+    Whole(Id),
+}
+
+pub fn put_id(out: &mut Vec<u8>, id: Id) {
+    out.extend(id.family.to_le_bytes());
+    out.extend(id.group.to_le_bytes());
+    out.put_varint(id.ordinal.into());
+}
+
+pub fn take_id(cursor: &mut Cursor<'_>) -> Result<Id> {
+    let (family, group) =
+        (u32::from_le_bytes(cursor.array()?), u32::from_le_bytes(cursor.array()?));
+    Ok(Id { family, group, ordinal: cursor.varint()? as u32 })
+}
+
+#[derive(Default)]
 pub struct RecordWriter {
-    out: Vec<u8>,
-    predictor: Predictor,
+    series_count: usize,
+    series: Vec<u8>,
+    row_count: usize,
+    rows: Vec<u8>,
+    ordinal: u32,
+    time_ms: i64,
+    /// The last float, if it was of the series with `ordinal`.
+    value: f64,
 }
 
 impl RecordWriter {
-    pub fn new(rows: usize, label_bytes: usize) -> Self {
-        let mut out = Vec::with_capacity(rows * TYPICAL_ROW_BYTES + label_bytes * 9 / 8 + 32);
-        if label_bytes > 0 {
-            // Touches its pages now, while no lock is held.
-            out.resize(out.capacity(), PLAIN);
-            std::hint::black_box(&mut out).clear();
-        }
-        out.push(PLAIN);
-        Self { out, predictor: Predictor::default() }
+    pub fn new(rows: usize) -> Self {
+        Self { rows: Vec::with_capacity(rows * TYPICAL_ROW_BYTES + 32), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.out.len() == 1
+        self.series_count + self.row_count == 0
     }
 
-    pub fn series(&mut self, id: u64, first_ms: i64, stored: &Labels) {
-        self.start(SERIES, id);
-        self.out.put_signed(first_ms);
-        self.out.put_bytes(stored.packed().as_bytes());
+    pub fn series(&mut self, id: Id, first_ms: i64, stored: &str) {
+        self.series_count += 1;
+        put_id(&mut self.series, id);
+        self.series.put_signed(first_ms);
+        self.series.put_bytes(stored.as_bytes());
     }
 
     #[inline]
-    pub fn sample(&mut self, id: u64, time_ms: i64, sample: &Sample) {
-        match sample {
+    pub fn sample(&mut self, name: Name, time_ms: i64, sample: &Sample) {
+        let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
+        let skipped = i64::from(ordinal) - i64::from(self.ordinal) - 1;
+        let is_named = skipped != 0 || matches!(name, Name::Whole(_));
+        let (step_ms, base) =
+            (time_ms - self.time_ms, if skipped == -1 { self.value } else { 0.0 });
+        (self.ordinal, self.time_ms, self.value) = (ordinal, time_ms, 0.0);
+        self.row_count += 1;
+        match *sample {
             Sample::Float(value) => {
-                self.start(FLOAT, id);
-                self.predictor.put(&mut self.out, time_ms, *value);
+                Code::float(is_named, step_ms, base, value).put(&mut self.rows);
+                self.value = value;
             }
-            Sample::Histogram(flat) => {
-                self.start(HISTOGRAM, id);
-                self.out.put_signed(time_ms);
-                histograms::put(&mut self.out, &[], flat);
+            Sample::Histogram(_) => Code::histogram(is_named, step_ms).put(&mut self.rows),
+        }
+        match name {
+            Name::Whole(id) => {
+                self.rows.put_varint(WHOLE_ID);
+                put_id(&mut self.rows, id);
             }
+            Name::Ordinal(_) if is_named => self.rows.put_varint(zigzag(skipped)),
+            Name::Ordinal(_) => {}
+        }
+        if let Sample::Histogram(flat) = sample {
+            put_histogram(&mut self.rows, flat);
         }
     }
 
-    pub fn finish(mut self) -> Bytes {
-        self.out.push(END);
-        self.out.extend(PADDING);
-        self.out.into()
-    }
-
-    #[inline]
-    fn start(&mut self, tag: u8, id: u64) {
-        self.out.push(tag);
-        self.out.extend_from_slice(&id.to_le_bytes());
+    pub fn finish(self) -> Bytes {
+        let mut out = Vec::with_capacity(self.series.len() + self.rows.len() + 12);
+        out.push(VERSION);
+        out.put_varint(self.series_count as u64);
+        out.extend_from_slice(&self.series);
+        out.put_varint(self.row_count as u64);
+        out.extend_from_slice(&self.rows);
+        out.into()
     }
 }
 
 /// A record, decoded.
 #[derive(Default)]
 pub struct Record {
-    pub series: Vec<NewSeries>,
-    pub label_hashes: Vec<u64>,
-    pub floats: Vec<(u64, i64, f64)>,
-    pub histograms: Vec<(u64, i64, Flat)>,
+    pub series: Vec<LoggedSeries>,
+    pub rows: Vec<(Name, i64, Sample)>,
 }
 
-pub struct NewSeries {
-    pub id: u64,
+pub struct LoggedSeries {
+    pub id: Id,
     /// The time of its first sample.
     pub first_ms: i64,
-    pub stored: Labels,
-    pub hash: u128,
-    /// Its share of [`Record::label_hashes`].
-    pub labels: std::ops::Range<usize>,
+    pub stored: String,
+    pub hash: ShortHash,
+}
+
+impl LoggedSeries {
+    /// Takes what follows its id.
+    pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
+        let (first_ms, stored) = (cursor.signed()?, cursor.text()?);
+        if id.group != 0 && id.group != group_of(unpack_stored(stored).1) {
+            return Err(damaged("a series out of its group"));
+        }
+        Ok(Self { id, first_ms, stored: stored.into(), hash: ShortHash::of(stored_hash(stored)) })
+    }
 }
 
 pub fn read(record: &[u8]) -> Result<Record> {
-    let (mut cursor, mut predictor) = (Cursor(record), Predictor::default());
-    let plain;
+    let mut cursor = Cursor(record);
     match cursor.byte()? {
-        PLAIN => {}
-        COMPRESSED => {
-            let length = (cursor.varint()? as usize).min(MAX_EXPANSION * record.len());
-            plain = lz4_flex::decompress(cursor.0, length).map_err(|_| damaged("bad LZ4 data"))?;
-            cursor = Cursor(&plain);
-        }
-        version => {
-            return Err(Error::Newer(format!("a log record of version {version}")));
-        }
+        VERSION => {}
+        version @ 1..VERSION => return record_format1::read(version, cursor),
+        version => return Err(Error::Newer(format!("a log record of version {version}"))),
     }
-    let mut record = Record::default();
-    loop {
-        let (tag, id) = (cursor.byte()?, u64::from_le_bytes(cursor.array()?));
-        match tag {
-            END => return Ok(record),
-            SERIES => {
-                let (first_ms, packed) = (cursor.signed()?, cursor.text()?);
-                let (hash, start) = (stored_hash(packed), record.label_hashes.len());
-                record.label_hashes.extend(label_hashes(packed));
-                let labels = start..record.label_hashes.len();
-                let stored = Labels::from_packed(packed);
-                record.series.push(NewSeries { id, first_ms, stored, hash, labels });
-            }
-            FLOAT => {
-                let (time_ms, value) = predictor.take(&mut cursor)?;
-                record.floats.push((id, time_ms, value));
-            }
-            HISTOGRAM => {
-                let time_ms = cursor.signed()?;
-                record.histograms.push((id, time_ms, histograms::take(&mut cursor, &[])?));
-            }
-            _ => return Err(damaged("a bad log entry")),
-        }
+    let mut series = Vec::new();
+    for _ in 0..cursor.count()? {
+        series.push(LoggedSeries::take(take_id(&mut cursor)?, &mut cursor)?);
     }
+    let count = cursor.count()?;
+    Ok(Record { series, rows: take_rows(&[cursor.0, &PADDING].concat(), count)? })
+}
+
+fn take_rows(padded: &[u8], count: usize) -> Result<Vec<(Name, i64, Sample)>> {
+    let (mut cursor, mut rows) = (Cursor(padded), Vec::with_capacity(count));
+    let (mut last, mut time_ms, mut value) = (0u32, 0i64, 0.0);
+    for _ in 0..count {
+        let code = Decoded::take(&mut cursor)?;
+        let name = match code.flag.then(|| cursor.varint()).transpose()? {
+            Some(WHOLE_ID) => Name::Whole(take_id(&mut cursor)?),
+            skipped => {
+                Name::Ordinal(last.wrapping_add(1).wrapping_add(skipped.map_or(0, unzigzag) as u32))
+            }
+        };
+        let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
+        let sample = code.sample(if ordinal == last { value } else { 0.0 }, &mut cursor)?;
+        (last, time_ms) = (ordinal, checked_time(time_ms + code.step_ms)?);
+        value = if let Sample::Float(value) = sample { value } else { 0.0 };
+        rows.push((name, time_ms, sample));
+    }
+    if cursor.0 == PADDING { Ok(rows) } else { Err(damaged("a log record of the wrong length")) }
 }

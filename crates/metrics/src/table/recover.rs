@@ -1,118 +1,222 @@
-//! Rebuilds a table's state from its files and its log.
+//! Rebuilds a table's state from its files and its log. A database takes no write until this is
+//! done.
 
+use std::sync::Arc;
+
+use foldhash::{HashMap, HashMapExt};
 use futures::{FutureExt, TryStreamExt};
 use treering_core::{Error, FileMeta, Files, Result};
 
 use super::{
     State,
-    record::{NewSeries, Record},
-    registry::{RECOVERED, Registry},
-    series_map::{SeriesMap, UNKNOWN_BITS},
+    ending::Ending,
+    generation::GenerationWriter,
+    limit::{SeriesLimit, Tenants},
+    past::Pasts,
+    record::{LoggedSeries, Name, Record},
+    series::{Hot, SeriesSet},
 };
 use crate::{
     codec::damaged,
-    identity::{label_hashes, unpack_stored},
-    life::Mark,
+    id::Id,
+    identity::{ShortHash, unpack_stored},
     samples::Millis,
     stored,
 };
 
-/// Returns the series that have not ended, and the time of the newest sample.
-pub async fn registry(files: &Files, list: &[FileMeta]) -> Result<(Registry, i64)> {
-    let (mut registry, newest) =
-        futures::try_join!(living_series(files, list), stored::newest(files, list).map(Ok))?;
-    let samples = list.iter().filter(|file| stored::holds_samples(file));
-    let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
-    registry.unread_ms = match newest {
-        Ok((unread_ms, times)) => {
-            for (id, time_ms) in times {
-                registry.recover_time(id.to_format1(), time_ms);
-            }
-            unread_ms
-        }
-        Err(error @ Error::Unavailable(_)) => return Err(error),
-        // Only speed rests on these files. Whatever needs a damaged one will name it.
-        Err(_) => now_ms,
-    };
-    Ok((registry, now_ms))
+/// Series are registered this many at a time, between which other tasks run.
+const SERIES_AT_ONCE: usize = 16 << 10;
+/// Few enough that what is loaded for them is still in the first-level cache when it is used.
+const WARM_AT_ONCE: usize = 64;
+
+/// The slots of the series that files and log records name.
+#[derive(Default)]
+pub struct Names {
+    by_ordinal: HashMap<u32, u32>,
+    /// Those whose ordinal another family has too.
+    by_id: HashMap<Id, u32>,
+    /// Series come in the order of their slots more often than not.
+    last_slot: u32,
 }
 
-async fn living_series(files: &Files, list: &[FileMeta]) -> Result<Registry> {
-    let (marks, series, mut blocks) = stored::living(files, list).await?;
-    let mut registry = Registry::default();
-    marks.ended_ms.iter().for_each(|(id, &ms)| registry.note_end(id.to_format1(), ms));
-    registry.map = SeriesMap::with_room(series);
-    while let Some(block) = blocks.try_next().await? {
-        let block: stored::Living = block;
-        registry.map.reserve(block.rows().len());
-        registry.map.warm(block.rows().map(|row| row.2));
-        for (id, stored, hash, first_ms) in block.rows() {
-            let (id, tenant) = (id.to_format1(), registry.tenant_number(unpack_stored(stored).0));
-            if !registry.add(tenant, id, label_hashes(stored), first_ms)
-                || registry.map.find(hash).is_some()
-            {
-                return Err(block.blame(damaged("a series out of sequence")));
-            }
-            registry.map.insert_untouched(hash, id, RECOVERED);
-        }
-        tokio::task::consume_budget().await;
+impl Names {
+    fn of(series: &mut SeriesSet) -> Self {
+        let mut names = Self::default();
+        (0..series.count() as u32).for_each(|slot| names.insert(series, series.id(slot), slot));
+        names
     }
-    Ok(registry)
+
+    #[inline]
+    fn insert(&mut self, series: &mut SeriesSet, id: Id, slot: u32) {
+        if let Some(other) = self.by_ordinal.insert(id.ordinal, slot) {
+            self.by_id.insert(series.id(other), other);
+            for slot in [slot, other] {
+                series.hot_mut(slot).set(Hot::SHARES_ORDINAL, true);
+            }
+        }
+    }
+
+    #[inline]
+    fn slot(&mut self, series: &SeriesSet, name: Name) -> Option<u32> {
+        let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
+        let has_ordinal =
+            |&slot: &u32| (slot as usize) < series.count() && series.hot(slot).ordinal == ordinal;
+        let slot = Some(self.last_slot + 1).filter(has_ordinal);
+        let slot = slot.or_else(|| self.by_ordinal.get(&ordinal).copied().filter(has_ordinal));
+        let slot = match name {
+            Name::Ordinal(_) => slot,
+            Name::Whole(id) => {
+                let others = [self.by_ordinal.get(&ordinal), self.by_id.get(&id)];
+                let mut slots = slot.into_iter().chain(others.into_iter().flatten().copied());
+                slots.find(|&slot| series.id(slot) == id)
+            }
+        };
+        slot.inspect(|&slot| self.last_slot = slot)
+    }
+}
+
+struct Known {
+    id: Id,
+    tenant: u32,
+    hash: ShortHash,
+    first_ms: i64,
+}
+
+pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) -> Result<State> {
+    let samples = list.iter().filter(|file| stored::holds_samples(file));
+    let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
+    let mut state = State {
+        series: SeriesSet::with_room(0),
+        tenants: Tenants::new(limit),
+        next_ordinal: 0,
+        names: None,
+        active: GenerationWriter::new(0),
+        ending: Ending::new(now_ms, i64::MIN),
+        pasts: Pasts::default(),
+        introduced: 0,
+    };
+    let (mut names, newest) =
+        futures::try_join!(state.load(files, list), stored::newest(files, list).map(Ok))?;
+    let (unread_ms, newest) = match newest {
+        Err(error @ Error::Unavailable(_)) => return Err(error),
+        // Only speed rests on these files. Whatever needs a damaged one will name it.
+        newest => newest.unwrap_or((now_ms, Vec::new())),
+    };
+    state.series.all_hot().for_each(|hot| hot.set_newest_ms(hot.newest_ms().max(unread_ms)));
+    for some in newest.chunks(SERIES_AT_ONCE) {
+        for &(id, time_ms) in some {
+            if let Some(slot) = names.slot(&state.series, Name::Whole(id)) {
+                let hot = state.series.hot_mut(slot);
+                hot.set_newest_ms(hot.newest_ms().max(time_ms));
+                hot.set(Hot::SAMPLED, true);
+            }
+        }
+        tokio::task::yield_now().await;
+    }
+    state.names = Some(names);
+    Ok(state)
 }
 
 impl State {
-    /// Adds a record that an earlier owner logged.
-    pub fn replay(&mut self, record: Record) -> Result<()> {
-        let Record { series, label_hashes, floats, histograms } = record;
-        let number = self.staged.next();
-        self.replay_series(series, &label_hashes)?;
-        // In loops of their own, the cache misses of these steps overlap.
-        self.replay_times(&floats)?;
-        self.replay_times(&histograms)?;
-        floats.into_iter().for_each(|(id, ms, value)| self.floats.push(id, number, ms, value));
-        histograms
-            .into_iter()
-            .for_each(|(id, ms, flat)| self.histograms.push(id, number, ms, flat));
-        self.staged = number;
-        self.ending.hold_sweep_for(number);
-        Ok(())
+    /// Registers the series that have not ended, in their order of arrival.
+    async fn load(&mut self, files: &Files, list: &[FileMeta]) -> Result<Names> {
+        let (marks, count, mut blocks) = stored::living(files, list).await?;
+        for (id, &newest_ms) in &marks.ended_ms {
+            self.ending.forgotten_ms = self.ending.forgotten_ms.max(newest_ms);
+            self.note_ordinal(id.ordinal);
+        }
+        let mut known = Vec::with_capacity(count);
+        while let Some(block) = blocks.try_next().await? {
+            known.extend(block.rows().map(|(id, stored, hash, first_ms)| {
+                let tenant = self.tenants.add_series(unpack_stored(stored).0);
+                Known { id, tenant, hash: ShortHash::of(hash), first_ms }
+            }));
+        }
+        let mut order: Vec<_> =
+            (0u32..).zip(&known).map(|(at, own)| (own.id.ordinal, at)).collect();
+        order.sort_unstable();
+
+        self.series = SeriesSet::with_room(known.len());
+        self.active = GenerationWriter::new(known.len());
+        let mut names =
+            Names { by_ordinal: HashMap::with_capacity(known.len()), ..Names::default() };
+        for some in order.chunks(SERIES_AT_ONCE) {
+            for few in some.chunks(WARM_AT_ONCE) {
+                let few = few.iter().map(|&(_, at)| &known[at as usize]);
+                self.series.warm(few.clone().map(|own| own.hash.prefix));
+                few.for_each(|own| self.restore(own, &mut names));
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(names)
     }
 
-    fn replay_series(&mut self, series: Vec<NewSeries>, label_hashes: &[u64]) -> Result<()> {
-        let (registry, number, mut ended) = (&mut self.registry, self.staged.next(), Vec::new());
-        registry.map.reserve(series.len());
-        registry.map.warm(series.iter().map(|series| series.hash));
-        for NewSeries { id, first_ms, stored, hash, labels } in series {
-            let tenant = registry.tenant_number(unpack_stored(stored.packed()).0);
-            if !registry.add(tenant, id, label_hashes[labels].iter().copied(), first_ms) {
+    fn note_ordinal(&mut self, ordinal: u32) {
+        self.next_ordinal = self.next_ordinal.max(ordinal.saturating_add(1));
+    }
+
+    /// Registers a series that its tenant already counts.
+    #[inline]
+    fn restore(&mut self, &Known { id, tenant, hash, first_ms }: &Known, names: &mut Names) {
+        self.note_ordinal(id.ordinal);
+        let slot = match self.series.find(hash) {
+            None => self.series.push(hash, id, first_ms, tenant),
+            Some(slot) => {
+                self.tenants.remove_series(self.series.cold(slot).tenant);
+                if self.series.id(slot) == id {
+                    return;
+                }
+                // An owner ended the series, but did not live to flush the mark.
+                let newest_ms = self.series.hot(slot).newest_ms().max(self.ending.now_ms);
+                self.ending.end(self.series.id(slot), newest_ms);
+                self.series.reset(slot, hash, id, first_ms, tenant);
+                slot
+            }
+        };
+        // One that was only introduced must not end before it began.
+        let first_ms = self.series.cold(slot).first.first_ms();
+        self.series.hot_mut(slot).set_newest_ms(first_ms.saturating_sub(1));
+        names.insert(&mut self.series, id, slot);
+    }
+
+    /// Adds a record that an earlier owner logged.
+    pub fn replay(&mut self, Record { series, rows }: Record) -> Result<()> {
+        let mut names = self.names.take().unwrap_or_else(|| Names::of(&mut self.series));
+        for LoggedSeries { id, first_ms, stored, hash } in series {
+            // A flush takes the labels of series whose records are still on their way.
+            if self.series.find(hash).is_some_and(|slot| self.series.id(slot) == id) {
+                continue;
+            }
+            if names.slot(&self.series, Name::Whole(id)).is_some() {
                 return Err(damaged("a series out of sequence"));
             }
-            if let Some(position) = registry.map.find(hash) {
-                // That owner ended the series, but did not live to flush the mark.
-                let old = *registry.map.at(position);
-                ended.push((old.id, registry.newest_of(&old)));
-                let entry = registry.map.at(position);
-                (entry.id, entry.newest_ms, entry.newest_bits) = (id, RECOVERED, UNKNOWN_BITS);
-            } else {
-                registry.map.insert_untouched(hash, id, RECOVERED);
-            }
-            self.labels.push(id, number, first_ms, stored);
+            let tenant = self.tenants.add_series(unpack_stored(&stored).0);
+            self.restore(&Known { id, tenant, hash, first_ms }, &mut names);
+            self.active.postings.add(id, first_ms, &stored);
         }
-        registry.forget(&mut ended);
-        ended.into_iter().for_each(|(id, ms)| self.ending.mark(number, id, ms, Mark::Ended));
-        Ok(())
-    }
-
-    fn replay_times<V>(&mut self, samples: &[(u64, i64, V)]) -> Result<()> {
-        for &(id, time_ms, _) in samples {
-            let before_ms = self.registry.recover_time(id, time_ms);
-            let before_ms = before_ms.ok_or_else(|| damaged("an unknown series"))?;
-            self.ending.now_ms = self.ending.now_ms.max(time_ms);
-            // One that follows a sample of its series cannot be its first.
-            if before_ms == i64::MIN || time_ms < before_ms {
-                self.note_late(id, time_ms);
+        let time = rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1));
+        self.active.cover(time);
+        self.ending.now_ms = self.ending.now_ms.max(time.last);
+        let mut slots = Vec::with_capacity(WARM_AT_ONCE);
+        for few in rows.chunks(WARM_AT_ONCE) {
+            slots.clear();
+            for (name, ..) in few {
+                slots.push(
+                    names.slot(&self.series, *name).ok_or_else(|| damaged("an unknown series"))?,
+                );
+            }
+            let words =
+                slots.iter().map(|&slot| self.active.chunks.warm(self.series.hot(slot).tail));
+            std::hint::black_box(words.fold(0, |all, word| all ^ word));
+            for (&slot, (_, time_ms, sample)) in slots.iter().zip(few) {
+                if *time_ms <= self.series.hot(slot).newest_ms() {
+                    self.note_late(slot, *time_ms);
+                }
+                let tail = self.active.append(&mut self.series, slot, *time_ms, sample);
+                self.active.chunks.chunks.publish(tail);
             }
         }
+        self.names = Some(names);
         Ok(())
     }
 }

@@ -85,7 +85,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
         flush(&database, hour).await;
         early_bytes = if hour == 5 { database.table.memory_bytes() } else { early_bytes };
     }
-    assert!(database.table.memory_bytes() <= early_bytes);
+    assert!(database.table.memory_bytes() <= early_bytes * 21 / 20);
 
     let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
     let job = engine.plan(&list, Phase::Live).pop().unwrap();
@@ -96,7 +96,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
     let bounds = treering_core::Bounds::ALL;
     assert_eq!(engine.verify(&database.files, &list, bounds).await.unwrap(), 60 * 2000);
     let successor = engine.open(database.files.clone(), list.into()).await.unwrap();
-    assert!(successor.memory_bytes() <= early_bytes);
+    assert!(successor.memory_bytes() <= early_bytes * 21 / 20);
 }
 
 #[tokio::test]

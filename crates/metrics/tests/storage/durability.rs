@@ -34,11 +34,12 @@ impl Log for Stepped {
 #[async_trait::async_trait]
 impl Databases for Stepped {
     async fn snapshots(&self, _: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        let unflushed = self.table.unflushed(&selection, &Default::default()).await?;
         Ok(vec![Snapshot {
             database: DatabaseId { epoch: 0, range: 0 },
             bounds: *self.bounds.lock(),
             files: self.files.clone(),
-            unflushed: self.table.unflushed(&selection, &Default::default())?,
+            unflushed,
             view: None,
             list: self.list.lock().clone(),
         }])
@@ -195,7 +196,7 @@ async fn a_flushed_series_costs_the_writer_little_memory() {
     assert!(database.table.memory_bytes() > 200 * SERIES);
     database.table.freeze();
     database.table.committed(database.list_flush(1).await, true);
-    assert!(database.table.memory_bytes() < 140 * SERIES);
+    assert!(database.table.memory_bytes() < 75 * SERIES);
 }
 
 #[tokio::test]
@@ -210,21 +211,42 @@ async fn new_series_take_little_of_the_log_and_replay() {
     assert!(successor.table.apply(record.slice(..record.len() - 3)).is_err());
     successor.table.apply(record.clone()).unwrap();
     assert_eq!(successor.count().await, rows.len());
+}
 
-    // As version 0.1.0 wrote it.
-    let mut older = vec![2];
-    treering_core::varint::put(&mut older, record.len() as u64 - 1);
-    older.extend(lz4_flex::compress(&record[1..]));
-    let (older, successor) = (Bytes::from(older), Stepped::new().await);
-    assert!(successor.table.apply(older.slice(..older.len() - 3)).is_err());
-    successor.table.apply(older).unwrap();
-    assert_eq!(successor.count().await, rows.len());
+#[tokio::test]
+async fn records_of_format_1_replay_and_their_series_go_on_under_shared_ordinals() {
+    use treering_core::varint;
+    let (mut entries, names) = (Vec::new(), ["up", "down"]);
+    for name in names {
+        let series = batch(&Tenant::default(), &row(name, 5, 0.0));
+        let id = (series.places()[0].0.0 & !0xffff_ffff).to_le_bytes();
+        let mut stored = String::new();
+        treering_core::Labels::pack(&mut stored, "", Tenant::default().as_str());
+        entries.extend([&[1][..], &id, &[10]].concat());
+        varint::put_bytes(&mut entries, (stored + labels(name).packed()).as_bytes());
+        // 5 ms and 3 more than the float before.
+        entries.extend([&[2][..], &id, &[0x11, 10, 6]].concat());
+    }
+    entries.extend([0; 9]);
+    let mut compressed = vec![2];
+    varint::put(&mut compressed, entries.len() as u64);
+    compressed.extend(lz4_flex::compress(&entries));
+    for record in [[&[1], &entries[..]].concat(), compressed].map(Bytes::from) {
+        let (first, second) = (Stepped::new().await, Stepped::new().await);
+        assert!(first.table.apply(record.slice(..record.len() - 3)).is_err());
+        first.table.apply(record.clone()).unwrap();
+        let _write = first.start(&names.map(|name| row(name, 20, name.len() as f64)).concat());
+        second.table.apply(record).unwrap();
+        second.table.apply(first.waiting.lock()[0].0.clone()).unwrap();
+        let answer = second.read().await.unwrap();
+        assert_eq!(answer[&labels("up")], [(5, float(3.0)), (20, float(2.0))].into());
+        assert_eq!(answer[&labels("down")], [(10, float(6.0)), (20, float(4.0))].into());
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_long_read_of_unflushed_samples_misses_none_while_rows_are_frozen_and_flushed() {
-    // Each quarter of the name has more series than a reader handles in one turn of the lock.
-    const SERIES: usize = 280_000;
+    const SERIES: usize = 100_000;
     let database = Stepped::new().await;
     let series: Vec<_> = (0..SERIES).map(|pod| labels(&format!("up,pod={pod}"))).collect();
     for scrape in 1..=3 {

@@ -5,10 +5,10 @@ use std::{ops::Range, sync::Arc};
 use bytes::Bytes;
 use futures::FutureExt;
 use treering_core::{
-    Batch, Bounds, Engine, Error, FileList, Files, Key, KeyRange, KeySet, Outcome, Phase, Query,
-    Shard, Tenant, TimeRange,
+    Batch, Bounds, Engine, Error, FileList, Key, KeyRange, KeySet, Outcome, Phase, Query, Shard,
+    Tenant, TimeRange,
 };
-use treering_metrics::{MetricsEngine, label_values};
+use treering_metrics::{MetricsEngine, SeriesLimit, label_values};
 
 use crate::{
     batch,
@@ -110,7 +110,7 @@ async fn a_series_that_never_comes_ends_and_leaves_sound_files() {
             flush(&database, hour + 2).await;
         }
         let unknown = send(&database, without_labels(0..50, 20 * HOUR_MS, 1.0)).await.0.incomplete;
-        assert!(unknown.into_iter().eq(1..50));
+        assert!(unknown.into_iter().eq(0..50), "most are unknown, so all are asked for");
 
         let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
         for stem in 0.. {
@@ -134,28 +134,22 @@ async fn a_series_is_not_introduced_to_another_range() {
 }
 
 #[tokio::test]
-async fn an_introduced_series_counts_toward_the_limit_only_from_its_first_sample() {
-    let open = async |files: &Files, list: FileList| {
-        let engine = MetricsEngine { max_series_per_tenant: 10 };
-        let mut database = Stepped::open(files.clone(), list.clone()).await;
-        Arc::get_mut(&mut database).unwrap().table =
-            engine.open(files.clone(), list).await.unwrap();
+async fn a_cutover_counts_each_series_once_and_a_writers_ranges_together() {
+    let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(10)));
+    let open = async || {
+        let mut database = Stepped::new().await;
+        let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
+        Arc::get_mut(&mut database).unwrap().table = table;
         database
     };
-    for is_taken_over in [false, true] {
-        let files = Stepped::new().await.files.clone();
-        let mut database = open(&files, FileList::default()).await;
-        send(&database, introduction(0..12)).await;
-        if is_taken_over {
-            flush(&database, 1).await;
-            let list = database.list.lock().clone();
-            database = open(&files, list).await;
-        }
-        let unknown = send(&database, without_labels(0..12, START_MS, 1.0)).await.0.incomplete;
-        assert_eq!(unknown, [10, 11], "introductions have the same limit");
-        for (pods, refused) in [(20..23, 0), (0..5, 0), (23..27, 2)] {
-            let outcome = send(&database, part(&scrape(pods, START_MS, 1.0))).await.0;
-            assert_eq!(outcome.refusals.count(), refused);
-        }
-    }
+    let (old, new, neighbour) = (open().await, open().await, open().await);
+    store(&old, &scrape(0..10, START_MS - 1, 1.0)).await;
+    send(&new, introduction(0..6)).await;
+    send(&neighbour, introduction(6..12)).await;
+    let unknown = send(&neighbour, without_labels(9..12, START_MS, 1.0)).await.0.incomplete;
+    assert!(unknown.contains(&1) && unknown.contains(&2), "introductions have the same limit");
+    let outcome = send(&neighbour, part(&scrape(6..12, START_MS, 1.0))).await.0;
+    assert_eq!(outcome.refusals.rows, [4, 5]);
+    drop(new);
+    assert!(send(&neighbour, part(&scrape(6..12, START_MS, 1.0))).await.0.refusals.is_empty());
 }

@@ -168,7 +168,12 @@ fn pods(range: std::ops::Range<usize>, time_ms: i64) -> Vec<Row> {
 
 #[tokio::test]
 async fn the_series_limit_counts_one_tenants_active_series() {
-    let local = Local::new(Arc::new(MetricsEngine { max_series_per_tenant: 10 })).await.unwrap();
+    let local = Local::new(Arc::new(MetricsEngine::new(treering_metrics::SeriesLimit::new(
+        1 << 30,
+        Some(10),
+    ))))
+    .await
+    .unwrap();
     let refusals = write(&local, &pods(0..13, 0)).await;
     assert!(refusals.iter().map(|r| (r.reason, r.count)).eq([(Reason::SeriesLimit, 3)]));
     assert_eq!(read_all(&local).await.len(), 10);

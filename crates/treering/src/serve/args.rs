@@ -20,8 +20,6 @@ const MAX_LINK_BYTES: u64 = 128 << 20;
 const BYTES_PER_COMPACTION: u64 = 2 << 30;
 /// Query results get one part in this many of `--cache-size`.
 const RESULTS_SHARE: u64 = 16;
-/// A series takes about 80 bytes, and the rest is left for samples.
-const TABLE_BYTES_PER_SERIES: u64 = 128;
 /// A deleted file must outlive every query that may still name it.
 const DELETION_MARGIN: Duration = Duration::from_secs(30);
 
@@ -133,7 +131,7 @@ pub struct Args {
         help_heading = "Limits"
     )]
     pub tenant_rate: u64,
-    /// The active series that one tenant may have in one database [default: 2 million for each
+    /// The active series that one tenant may have on one writer [default: a million for each
     /// GiB of --memory].
     #[arg(long, env = "TREERING_TENANT_SERIES", help_heading = "Limits")]
     pub tenant_series: Option<usize>,
@@ -209,9 +207,8 @@ impl Args {
         }
     }
 
-    /// No flush frees a series, so enough of them would shut a writer to all samples.
-    pub fn tenant_series(&self) -> usize {
-        self.tenant_series.unwrap_or((self.shares().tables / TABLE_BYTES_PER_SERIES) as usize)
+    pub fn series_limit(&self) -> treering_metrics::SeriesLimit {
+        treering_metrics::SeriesLimit::new(self.shares().tables, self.tenant_series)
     }
 
     pub fn tenant_streams(&self) -> usize {

@@ -141,7 +141,7 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Client>)
         seed: rand::random(),
         cache,
         engines: signals::engines(
-            treering_metrics::MetricsEngine { max_series_per_tenant: args.tenant_series() },
+            treering_metrics::MetricsEngine::new(args.series_limit()),
             treering_logs::LogEngine::new(args.tenant_streams()),
         ),
     })

@@ -1,0 +1,302 @@
+//! Unflushed samples: for each series, a chain of cache lines that is only appended to.
+//!
+//! One thread writes. A sample is appended when its log record is made, so that the next write can
+//! see it, and shown to readers when the record is durable, by publishing the chain's new end.
+//! Readers take no lock, and the memory goes with the last of them.
+//!
+//! A chain is a run of [`Code`]s. A flagged one has its time from [`Chunks::base_ms`] and its value
+//! from 0. Any other has the change in the step between times, and its value from the one before.
+
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, AtomicI64, AtomicU32, Ordering},
+};
+
+use treering_core::Result;
+
+use super::index::{Entries, Index, IndexWriter, Probe};
+use crate::{
+    codec::cursor::{Cursor, PADDING},
+    id::Id,
+    row::{Code, Decoded},
+    samples::Millis,
+};
+
+const LINE_BYTES: u32 = 64;
+const SEGMENT_LINES: usize = 512;
+/// The last word of a line is the number of the next.
+const LINK_WORD: usize = 15;
+const LINK_OFFSET: u32 = 4 * LINK_WORD as u32;
+/// A chain's first line starts with the series' id and the published end.
+const END_WORD: usize = 3;
+const FIRST_OFFSET: u32 = 4 * (END_WORD as u32 + 1);
+/// Places in chains are bytes counted in 32 bits, and one more write must fit.
+const FULL_BYTES: usize = 3 << 30;
+
+#[derive(Default)]
+#[repr(align(64))]
+struct Line([AtomicU32; 16]);
+
+/// The writer's place in one series' chain.
+#[derive(Clone, Copy, Default)]
+pub struct Tail {
+    first_line: u32,
+    /// The byte after the last that was appended, or 0 if there is no chain.
+    end: u32,
+}
+
+impl Tail {
+    #[inline]
+    pub fn is_started(self) -> bool {
+        self.end != 0
+    }
+}
+
+pub struct Chunks {
+    segments: boxcar::Vec<Box<[Line; SEGMENT_LINES]>>,
+    /// The first lines, by id.
+    index: Index,
+    base_ms: OnceLock<i64>,
+    first_ms: AtomicI64,
+    last_ms: AtomicI64,
+    has_histograms: AtomicBool,
+}
+
+impl Chunks {
+    #[inline]
+    fn line(&self, number: u32) -> &[AtomicU32; 16] {
+        &self.segments[number as usize / SEGMENT_LINES][number as usize % SEGMENT_LINES].0
+    }
+
+    #[inline]
+    fn id_at(&self, first_line: u32) -> Id {
+        let word = |at: usize| self.line(first_line)[at].load(Ordering::Relaxed);
+        Id { family: word(0), group: word(1), ordinal: word(2) }
+    }
+
+    /// Shows a chain up to where it was at `tail`.
+    #[inline]
+    pub fn publish(&self, tail: Tail) {
+        self.line(tail.first_line)[END_WORD].store(tail.end, Ordering::Release);
+    }
+
+    pub fn base_ms(&self) -> i64 {
+        self.base_ms.get().copied().unwrap_or(0)
+    }
+
+    /// Covers every sample.
+    pub fn time(&self) -> Millis {
+        let [first, last] = [&self.first_ms, &self.last_ms].map(|ms| ms.load(Ordering::Relaxed));
+        Millis { first, last }
+    }
+
+    pub fn has_histograms(&self) -> bool {
+        self.has_histograms.load(Ordering::Relaxed)
+    }
+
+    pub fn series_count(&self) -> usize {
+        self.index.count()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.segments.count() * size_of::<[Line; SEGMENT_LINES]>() + self.index.memory_bytes()
+    }
+
+    pub fn reader(&self) -> ChunkReader<'_> {
+        ChunkReader { chunks: self, entries: self.index.entries() }
+    }
+
+    /// Replaces `out` with a chain's codes up to `tail`, and padding.
+    #[inline]
+    pub fn copy(&self, tail: Tail, out: &mut Vec<u8>) {
+        out.clear();
+        let (mut number, mut start) = (tail.first_line, FIRST_OFFSET);
+        while tail.is_started() {
+            let words = self.line(number).each_ref().map(|word| word.load(Ordering::Relaxed));
+            let (bytes, before) = (words.map(u32::to_le_bytes), out.len());
+            match start {
+                0 => out.extend_from_slice(bytes.as_flattened()),
+                _ => out.extend_from_slice(&bytes.as_flattened()[FIRST_OFFSET as usize..]),
+            }
+            let is_last = number == tail.end / LINE_BYTES;
+            let end = if is_last { tail.end % LINE_BYTES } else { LINK_OFFSET };
+            out.truncate(before + (end - start) as usize);
+            if is_last {
+                break;
+            }
+            (number, start) = (words[LINK_WORD], 0);
+        }
+        out.extend(PADDING);
+    }
+
+    /// Loads a chain's first line and the one after. Nothing waits for these loads, so the cache
+    /// misses of several chains overlap.
+    #[inline]
+    pub fn warm(&self, first_line: u32) -> u32 {
+        let next = self.line(first_line)[LINK_WORD].load(Ordering::Acquire);
+        self.line(next)[LINK_WORD].load(Ordering::Relaxed)
+    }
+
+    /// A chain as far as it is published.
+    #[inline]
+    pub fn published(&self, first_line: u32) -> Tail {
+        Tail { first_line, end: self.line(first_line)[END_WORD].load(Ordering::Acquire) }
+    }
+}
+
+/// Series that came together have neighbouring ordinals, and are read together.
+#[inline]
+fn probe(id: Id) -> Probe {
+    let mixed =
+        (u64::from(id.family) << 32 | u64::from(id.ordinal)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    Probe { start: id.ordinal, step: (mixed >> 32) as u32 }
+}
+
+pub struct ChunkReader<'a> {
+    pub chunks: &'a Chunks,
+    entries: Arc<Entries>,
+}
+
+impl ChunkReader<'_> {
+    /// The published part of a series' chain.
+    #[inline]
+    pub fn find(&self, id: Id) -> Option<Tail> {
+        let line =
+            self.entries.candidates(probe(id)).find(|&line| self.chunks.id_at(line) == id)?;
+        Some(self.chunks.published(line)).filter(|tail| tail.is_started())
+    }
+
+    /// Brings some series' chains into the processor's cache, a step of all of them at a time.
+    pub fn warm(&self, ids: impl Iterator<Item = Id>) {
+        let lines: Vec<_> =
+            ids.filter_map(|id| self.entries.candidates(probe(id)).next()).collect();
+        std::hint::black_box(lines.into_iter().fold(0, |all, line| all ^ self.chunks.warm(line)));
+    }
+
+    /// Each series' id and first line, in no order.
+    pub fn series(&self) -> impl Iterator<Item = (Id, u32)> {
+        self.entries.numbers().map(|line| (self.chunks.id_at(line), line))
+    }
+}
+
+pub struct ChunkWriter {
+    pub chunks: Arc<Chunks>,
+    index: IndexWriter,
+    lines: u32,
+}
+
+impl ChunkWriter {
+    pub fn new(expected_series: usize) -> Self {
+        let (segments, index, base_ms, has_histograms) = Default::default();
+        let (first_ms, last_ms) = (Millis::EMPTY.first.into(), Millis::EMPTY.last.into());
+        let chunks = Chunks { segments, index, base_ms, first_ms, last_ms, has_histograms };
+        let index = IndexWriter { expected: expected_series, ..IndexWriter::default() };
+        Self { chunks: Arc::new(chunks), index, lines: 0 }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.lines as usize * LINE_BYTES as usize >= FULL_BYTES
+    }
+
+    /// Notes the time of samples that are about to be appended, and returns the base time.
+    pub fn cover(&mut self, time: Millis, base_ms: i64) -> i64 {
+        self.chunks.first_ms.fetch_min(time.first, Ordering::Relaxed);
+        self.chunks.last_ms.fetch_max(time.last, Ordering::Relaxed);
+        *self.chunks.base_ms.get_or_init(|| base_ms)
+    }
+
+    pub fn note_histogram(&mut self) {
+        self.chunks.has_histograms.store(true, Ordering::Relaxed);
+    }
+
+    #[inline]
+    fn new_line(&mut self) -> u32 {
+        if (self.lines as usize).is_multiple_of(SEGMENT_LINES) {
+            assert!(self.lines < u32::MAX / LINE_BYTES - SEGMENT_LINES as u32, "no flush came");
+            let lines: Box<[Line]> = (0..SEGMENT_LINES).map(|_| Line::default()).collect();
+            self.chunks.segments.push(lines.try_into().ok().expect("it has that length"));
+        }
+        self.lines += 1;
+        self.lines - 1
+    }
+
+    /// Starts the chain of a series that has none.
+    pub fn start(&mut self, id: Id) -> Tail {
+        let (first_line, chunks) = (self.new_line(), &*self.chunks);
+        for (word, own) in chunks.line(first_line).iter().zip([id.family, id.group, id.ordinal]) {
+            word.store(own, Ordering::Relaxed);
+        }
+        self.index.insert(&chunks.index, first_line, |line| probe(chunks.id_at(line)));
+        Tail { first_line, end: first_line * LINE_BYTES + FIRST_OFFSET }
+    }
+
+    /// Loads the line that the next code goes in, as [`Chunks::warm`] does.
+    #[inline]
+    pub fn warm(&self, tail: Tail) -> u32 {
+        match tail.is_started() {
+            true => self.chunks.line(tail.end / LINE_BYTES)[0].load(Ordering::Relaxed),
+            false => 0,
+        }
+    }
+
+    #[inline]
+    pub fn append(&mut self, tail: &mut Tail, Code { mut bytes, mut length }: Code) {
+        loop {
+            let (line, mut offset) =
+                (self.chunks.line(tail.end / LINE_BYTES), tail.end % LINE_BYTES);
+            while length > 0 && offset < LINK_OFFSET {
+                let (word, taken) = (&line[offset as usize / 4], length.min(4 - offset % 4));
+                let added = (bytes as u32) << (8 * (offset % 4));
+                word.store(word.load(Ordering::Relaxed) | added, Ordering::Relaxed);
+                (bytes, length, offset) = (bytes >> (8 * taken), length - taken, offset + taken);
+                tail.end += taken;
+            }
+            if length == 0 {
+                return;
+            }
+            let next = self.new_line();
+            self.chunks.line(tail.end / LINE_BYTES)[LINK_WORD].store(next, Ordering::Release);
+            tail.end = next * LINE_BYTES;
+        }
+    }
+
+    pub fn append_bytes(&mut self, tail: &mut Tail, bytes: &[u8]) {
+        for piece in bytes.chunks(size_of::<u128>()) {
+            let mut padded = [0; size_of::<u128>()];
+            padded[..piece.len()].copy_from_slice(piece);
+            self.append(
+                tail,
+                Code { bytes: u128::from_le_bytes(padded), length: piece.len() as u32 },
+            );
+        }
+    }
+}
+
+/// Decodes what [`Chunks::copy`] gave, in the order that it was appended. A histogram is left as
+/// [`crate::row::put_histogram`] wrote it.
+#[inline]
+pub fn decode(
+    codes: &[u8],
+    base_ms: i64,
+    mut float: impl FnMut(i64, f64),
+    mut histogram: impl FnMut(i64, Cursor<'_>) -> Result<()>,
+) -> Result<()> {
+    let (mut cursor, mut time_ms, mut step_ms, mut value) = (Cursor(codes), 0i64, 0i64, 0.0);
+    while cursor.0.len() > PADDING.len() {
+        let code = Decoded::take(&mut cursor)?;
+        if code.flag {
+            (time_ms, step_ms, value) = (base_ms.wrapping_add(code.step_ms), 0, 0.0);
+        } else {
+            step_ms = step_ms.wrapping_add(code.step_ms);
+            time_ms = time_ms.wrapping_add(step_ms);
+        }
+        if code.is_histogram() {
+            histogram(time_ms, cursor)?;
+            cursor.bytes()?;
+        } else {
+            value = code.float(value);
+            float(time_ms, value);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,89 @@
+//! Hands a frozen generation to the files, series by series.
+
+use treering_core::{FileMeta, FileWriter, Result};
+
+use super::{chunks::decode, ending::Marked, generation::Generation};
+use crate::{row::take_histogram, stored::Flush};
+
+/// Few enough that their lines are still in the first-level cache when they are copied.
+const WARM_AT_ONCE: usize = 64;
+/// About a millisecond of work, in bytes of codes or of labels.
+const TURN_BYTES: usize = 128 << 10;
+
+pub async fn write(
+    Generation { chunks, postings }: &Generation,
+    marks: &[Marked],
+    sequence: u64,
+    out: &FileWriter,
+) -> Result<Vec<FileMeta>> {
+    let (mut flush, mut turn_bytes) = (Flush::new(out, sequence), 0);
+    let mut pause = async |flush: &mut Flush<'_>, bytes: usize| {
+        turn_bytes += bytes;
+        if turn_bytes >= TURN_BYTES {
+            turn_bytes = 0;
+            flush.pause().await?;
+        }
+        Result::<()>::Ok(())
+    };
+    marks.iter().for_each(|&(id, time_ms, mark)| flush.mark(id, time_ms, mark));
+
+    let (mut new, mut stored) =
+        (Vec::from_iter(postings.all().map(|own| (own.id, own))), String::new());
+    new.sort_unstable_by_key(|(id, _)| *id);
+    for (id, series) in new {
+        postings.stored(series, &mut stored);
+        flush.labels(id, series.first_ms, &stored);
+        pause(&mut flush, stored.len()).await?;
+    }
+
+    let mut series: Vec<_> = chunks.reader().series().collect();
+    series.sort_unstable_by_key(|(id, _)| *id);
+    let (mut codes, mut floats, mut histograms) = (Vec::new(), Run::default(), Run::default());
+    for few in series.chunks(WARM_AT_ONCE) {
+        std::hint::black_box(few.iter().fold(0, |all, &(_, line)| all ^ chunks.warm(line)));
+        for &(id, line) in few {
+            chunks.copy(chunks.published(line), &mut codes);
+            decode(
+                &codes,
+                chunks.base_ms(),
+                |ms, value| floats.push(ms, value),
+                |ms, mut cursor| take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat)),
+            )?;
+            floats.drain(|times, values| flush.floats(id, times, values));
+            histograms.drain(|times, values| flush.histograms(id, times, values));
+            pause(&mut flush, codes.len()).await?;
+        }
+    }
+    flush.finish().await
+}
+
+/// One series' samples of one kind.
+#[derive(Default)]
+struct Run<V> {
+    times: Vec<i64>,
+    values: Vec<V>,
+}
+
+impl<V> Run<V> {
+    #[inline]
+    fn push(&mut self, time_ms: i64, value: V) {
+        self.times.push(time_ms);
+        self.values.push(value);
+    }
+
+    /// Gives the samples to `take` in order of time, if there are any.
+    #[inline]
+    fn drain(&mut self, take: impl FnOnce(&[i64], &[V])) {
+        if !self.times.is_sorted_by(|a, b| a < b) {
+            let mut rows: Vec<_> = self.times.drain(..).zip(self.values.drain(..)).collect();
+            rows.sort_by_key(|row| row.0);
+            rows.dedup_by_key(|row| row.0);
+            (self.times, self.values) = rows.into_iter().unzip();
+        }
+        if !self.times.is_empty() {
+            take(&self.times, &self.values);
+        }
+        self.times.clear();
+        self.values.clear();
+    }
+}

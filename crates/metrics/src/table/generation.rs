@@ -1,0 +1,146 @@
+//! What arrives between two freezes, and the view of it that readers take.
+
+use std::sync::Arc;
+
+use treering_core::{FileList, KeySet, Matcher};
+
+use super::{
+    chunks::{ChunkWriter, Chunks, Tail},
+    postings::{NewSeries, Postings, PostingsWriter},
+    series::{Hot, SeriesSet},
+};
+use crate::{
+    id::Id,
+    row::{Code, Sample, put_histogram},
+    samples::Millis,
+};
+
+#[derive(Clone)]
+pub struct Generation {
+    pub chunks: Arc<Chunks>,
+    pub postings: Arc<Postings>,
+}
+
+impl Generation {
+    pub fn is_empty(&self) -> bool {
+        self.chunks.series_count() == 0 && self.postings.is_empty()
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.chunks.memory_bytes() + self.postings.memory_bytes()
+    }
+}
+
+/// All that a table holds and lists. Only a freeze or a commit makes another.
+#[derive(Clone)]
+pub struct Generations {
+    pub frozen: Option<Generation>,
+    pub active: Generation,
+    pub list: FileList,
+}
+
+impl Generations {
+    /// The older first.
+    pub fn iter(&self) -> impl Iterator<Item = &Generation> {
+        self.frozen.iter().chain([&self.active])
+    }
+}
+
+/// The new series that a selector matches, in rising order of id.
+pub fn new_series<'a>(
+    generations: impl Iterator<Item = &'a Generation>,
+    tenant: &str,
+    matchers: &[Matcher],
+    ids: &KeySet,
+) -> Vec<(Id, &'a NewSeries, &'a Postings)> {
+    let mut found = Vec::new();
+    for Generation { postings, .. } in generations {
+        let selected = postings.select(tenant, matchers, ids).into_iter();
+        found.extend(selected.map(|series| (series.id, series, &**postings)));
+    }
+    found.sort_unstable_by_key(|(id, ..)| *id);
+    found
+}
+
+pub struct GenerationWriter {
+    pub chunks: ChunkWriter,
+    pub postings: PostingsWriter,
+    base_ms: i64,
+}
+
+impl GenerationWriter {
+    pub fn new(expected_series: usize) -> Self {
+        let chunks = ChunkWriter::new(expected_series);
+        Self { chunks, postings: PostingsWriter::default(), base_ms: 0 }
+    }
+
+    pub fn shared(&self) -> Generation {
+        Generation { chunks: self.chunks.chunks.clone(), postings: self.postings.postings.clone() }
+    }
+
+    /// Comes before samples of this time are appended.
+    pub fn cover(&mut self, time: Millis) {
+        if time != Millis::EMPTY {
+            self.base_ms = self.chunks.cover(time, time.last);
+        }
+    }
+
+    /// Appends a sample that its series does not have, and returns what to publish.
+    #[inline]
+    pub fn append(
+        &mut self,
+        set: &mut SeriesSet,
+        slot: u32,
+        time_ms: i64,
+        sample: &Sample,
+    ) -> Tail {
+        if !set.hot(slot).tail.is_started() {
+            set.hot_mut(slot).tail = self.chunks.start(set.id(slot));
+        }
+        let hot = set.hot_mut(slot);
+        let step_ms = time_ms - hot.newest_ms();
+        match *sample {
+            Sample::Float(value) if step_ms > 0 => {
+                let code = match i32::try_from(step_ms) {
+                    Ok(step) if hot.has(Hot::CONTINUES) => {
+                        let before = std::mem::replace(&mut hot.step_ms, step);
+                        Code::float(false, step_ms - i64::from(before), hot.newest_float, value)
+                    }
+                    _ => {
+                        hot.step_ms = 0;
+                        Code::float(true, time_ms - self.base_ms, 0.0, value)
+                    }
+                };
+                self.chunks.append(&mut hot.tail, code);
+                hot.newest_float = value;
+                hot.set_newest_ms(time_ms);
+                hot.set(Hot::HAS_FLOAT | Hot::CONTINUES | Hot::SAMPLED, true);
+            }
+            _ => self.append_apart(hot, time_ms, sample),
+        }
+        hot.tail
+    }
+
+    /// A histogram, or a float that is not its series' newest.
+    fn append_apart(&mut self, hot: &mut Hot, time_ms: i64, sample: &Sample) {
+        let from_base_ms = time_ms - self.base_ms;
+        match sample {
+            Sample::Float(value) => {
+                self.chunks.append(&mut hot.tail, Code::float(true, from_base_ms, 0.0, *value));
+            }
+            Sample::Histogram(flat) => {
+                let mut bytes = Vec::new();
+                Code::histogram(true, from_base_ms).put(&mut bytes);
+                put_histogram(&mut bytes, flat);
+                self.chunks.note_histogram();
+                self.chunks.append_bytes(&mut hot.tail, &bytes);
+            }
+        }
+        if time_ms > hot.newest_ms() {
+            hot.set_newest_ms(time_ms);
+            hot.set(Hot::HAS_FLOAT, false);
+        }
+        hot.set(Hot::CONTINUES, false);
+        hot.set(Hot::SAMPLED, true);
+    }
+}

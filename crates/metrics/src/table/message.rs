@@ -1,0 +1,221 @@
+//! The part of a table's generations that a reader on another node needs.
+//!
+//! Chains travel as they are held, and are read where they lie in the message.
+//!
+//! ```text
+//! varint frames, and for each: bytes of zstd: new series in rising order, each an id and bytes
+//!     of its stored form
+//! for each generation:
+//!     signed base, first and last time; byte 1 if it has histograms; varint chains
+//!     for each chain, in rising order: id, bytes of codes
+//! 8 zero bytes
+//! ```
+
+use bytes::Bytes;
+use treering_core::{Charge, Files, Key, Query, Result, Selection, wire};
+
+use super::{
+    generation::{Generation, Generations, new_series},
+    record::{put_id, take_id},
+    unflushed::{Detail, Request},
+};
+use crate::{
+    codec::{
+        Effort,
+        cursor::{Cursor, PADDING, Put},
+        deflate, inflate,
+    },
+    id::Id,
+    identity::{ids_of, series_id},
+    samples::Millis,
+    stored,
+};
+
+/// Sending every chain of the wanted names costs less than matching labels, up to this many.
+const FEW_SERIES: usize = 256;
+/// A reader notes where every so manyth chain lies.
+const CHAINS_PER_LANDMARK: usize = 16;
+/// About a millisecond of work.
+const TURN_SERIES: usize = 4096;
+
+pub async fn encode(
+    generations: &Generations,
+    files: &Files,
+    selection: &Selection,
+    query: &Query,
+) -> Result<Bytes> {
+    let Request { matchers, detail } = wire::decode(&selection.filter)?;
+    let (families, window) = (ids_of(&selection.keys), Millis::within(selection.time));
+    let (tenant, mut charge) = (selection.tenant.as_str(), Charge::new(query));
+    let is_wanted =
+        |own: &&Generation| detail != Detail::None && own.chunks.time().overlaps(window);
+
+    let (mut out, mut plain, mut frame, mut stored) = <(Vec<_>, Vec<_>, Vec<_>, String)>::default();
+    let new = new_series(generations.iter(), tenant, &matchers, &families);
+    out.put_varint(new.len().div_ceil(TURN_SERIES) as u64);
+    for some in new.chunks(TURN_SERIES) {
+        for (id, series, postings) in some {
+            postings.stored(series, &mut stored);
+            put_id(&mut plain, *id);
+            plain.put_bytes(stored.as_bytes());
+        }
+        deflate(&plain, Effort::Quick, &mut frame);
+        out.put_bytes(&frame);
+        plain.clear();
+        frame.clear();
+        charge.raise_to(out.len())?;
+        tokio::task::yield_now().await;
+    }
+
+    let mut ids: Vec<_> = new.into_iter().map(|(id, ..)| id).collect();
+    let chains = || generations.iter().filter(is_wanted).map(|own| own.chunks.reader());
+    if chains().map(|own| own.chunks.series_count()).sum::<usize>() <= FEW_SERIES {
+        chains().for_each(|own| ids.extend(own.series().map(|(id, _)| id)));
+        ids.retain(|id| families.contains(Key(series_id(id.family, 0))));
+    } else {
+        // A peer's read comes with a query of no tenant.
+        let query = &Query::new(selection.tenant.clone(), *query.limits());
+        let (files, list) = (files.for_query(query), &generations.list);
+        ids.extend(
+            stored::matching(&files, list, query, &selection.keys, &matchers, window).await?,
+        );
+    }
+    ids.sort_unstable();
+    ids.dedup();
+
+    if ids.is_empty() {
+        return Ok(Bytes::new());
+    }
+    for generation in generations.iter().filter(is_wanted) {
+        put_chains(generation, &ids, &mut out, &mut charge).await?;
+    }
+    out.extend(PADDING);
+    Ok(out.into())
+}
+
+async fn put_chains(
+    Generation { chunks, .. }: &Generation,
+    ids: &[Id],
+    out: &mut Vec<u8>,
+    charge: &mut Charge,
+) -> Result<()> {
+    let (reader, mut tails, mut codes) = (chunks.reader(), Vec::new(), Vec::new());
+    for some in ids.chunks(TURN_SERIES) {
+        reader.warm(some.iter().copied());
+        tails.extend(some.iter().filter_map(|&id| Some((id, reader.find(id)?))));
+        tokio::task::consume_budget().await;
+    }
+    let Millis { first, last } = chunks.time();
+    [chunks.base_ms(), first, last].into_iter().for_each(|time_ms| out.put_signed(time_ms));
+    out.push(chunks.has_histograms().into());
+    out.put_varint(tails.len() as u64);
+    for some in tails.chunks(TURN_SERIES) {
+        for &(id, tail) in some {
+            chunks.copy(tail, &mut codes);
+            put_id(out, id);
+            out.put_bytes(&codes[..codes.len() - PADDING.len()]);
+        }
+        charge.raise_to(out.len())?;
+        tokio::task::yield_now().await;
+    }
+    Ok(())
+}
+
+/// What [`encode`] made.
+#[derive(Default)]
+pub struct Message {
+    frames: Vec<Bytes>,
+    pub generations: Vec<Chains>,
+}
+
+/// What was sent of one generation's samples.
+pub struct Chains {
+    pub base_ms: i64,
+    pub time: Millis,
+    pub has_histograms: bool,
+    /// With what follows them in the message, which serves as padding.
+    bytes: Bytes,
+    length: usize,
+    landmarks: Vec<(Id, usize)>,
+}
+
+/// Where a reader's last search among [`Chains`] ended.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    /// Every chain before `offset` has a lower id.
+    from: Id,
+    offset: usize,
+}
+
+impl Message {
+    pub fn decode(message: &Bytes) -> Result<Self> {
+        let (mut cursor, mut this) = (Cursor(message), Self::default());
+        if message.is_empty() {
+            return Ok(this);
+        }
+        for _ in 0..cursor.count()? {
+            this.frames.push(message.slice_ref(cursor.bytes()?));
+        }
+        while cursor.0 != PADDING {
+            let (base_ms, first, last) = (cursor.signed()?, cursor.signed()?, cursor.signed()?);
+            let (has_histograms, count) = (cursor.byte()? != 0, cursor.count()?);
+            let (bytes, mut landmarks) = (message.slice_ref(cursor.0), Vec::new());
+            for number in 0..count {
+                let (offset, id) = (bytes.len() - cursor.0.len(), take_id(&mut cursor)?);
+                landmarks.extend((number % CHAINS_PER_LANDMARK == 0).then_some((id, offset)));
+                cursor.bytes()?;
+            }
+            let (time, length) = (Millis { first, last }, bytes.len() - cursor.0.len());
+            this.generations.push(Chains {
+                base_ms,
+                time,
+                has_histograms,
+                bytes,
+                length,
+                landmarks,
+            });
+        }
+        Ok(this)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty() && self.generations.iter().all(|chains| chains.length == 0)
+    }
+
+    pub fn new_series(&self, mut visit: impl FnMut(Id, &str)) -> Result<()> {
+        for frame in &self.frames {
+            let plain = inflate(frame)?;
+            let mut cursor = Cursor(&plain);
+            while !cursor.0.is_empty() {
+                visit(take_id(&mut cursor)?, cursor.text()?);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Chains {
+    /// A series' codes, and padding. It is fastest if ids rise from one search to the next.
+    #[inline]
+    pub fn codes(&self, id: Id, place: &mut Place) -> Option<&[u8]> {
+        let id_at = |offset: usize| take_id(&mut Cursor(&self.bytes[offset..self.length])).ok();
+        if id_at(place.offset) != Some(id) {
+            let before = self.landmarks.partition_point(|landmark| landmark.0 <= id);
+            let (from, offset) = self.landmarks[before.checked_sub(1)?];
+            if id < place.from || offset > place.offset {
+                *place = Place { from, offset };
+            }
+        }
+        while place.offset < self.length {
+            let mut cursor = Cursor(&self.bytes[place.offset..]);
+            let (own, length) =
+                (take_id(&mut cursor).ok().filter(|&own| own <= id)?, cursor.count().ok()?);
+            let offset = self.bytes.len() - cursor.0.len() + length;
+            *place = Place { from: Id { ordinal: own.ordinal + 1, ..own }, offset };
+            if own == id {
+                return cursor.0.get(..length + PADDING.len());
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,312 @@
+//! The series that are being written to: all that a writer keeps of them once their labels are
+//! flushed. A series that goes idle is forgotten, and gets a new id if it comes back.
+//!
+//! A series' state lies at its *slot*. Slots are in order of arrival, which is roughly the order in
+//! which series are sent again, so a part's states share cache lines. Nothing here grows in one
+//! large step: states are in pages, and the map from hashes is in shards.
+
+use super::chunks::Tail;
+use crate::{id::Id, identity::ShortHash, life::Tick};
+
+const PAGE_SERIES: usize = 512;
+const SHARD_BITS: u32 = 6;
+const LEAST_SHARD_ENTRIES: usize = 8;
+
+/// What a sample needs of its series.
+#[derive(Clone, Copy, Default)]
+pub struct Hot {
+    /// Of its hash. The map has the prefix.
+    pub check: u64,
+    /// Its newest time, above the flags. The series has no later sample.
+    newest: i64,
+    /// The float at the newest time, if it is [`Hot::HAS_FLOAT`].
+    pub newest_float: f64,
+    pub ordinal: u32,
+    /// Between the last two times, if it is [`Hot::CONTINUES`].
+    pub step_ms: i32,
+    pub tail: Tail,
+}
+
+impl Hot {
+    const FLAG_BITS: u32 = 16;
+    /// Before any sample.
+    pub const NO_TIME: i64 = i64::MIN >> Self::FLAG_BITS;
+
+    /// Its newest sample is a float, and is known.
+    pub const HAS_FLOAT: u16 = 1;
+    /// Its chain ends in its newest sample, so the next can be coded against that.
+    pub const CONTINUES: u16 = 1 << 1;
+    /// A write has named it since the last sweep.
+    pub const TOUCHED: u16 = 1 << 2;
+    /// A gateway has been asked to tell the next epoch of it.
+    pub const INTRODUCED: u16 = 1 << 3;
+    /// It had samples among those that were last frozen.
+    pub const WAS_FROZEN: u16 = 1 << 4;
+    /// A sample of it is known, so its id is in the log or a file of samples, whatever becomes of
+    /// its labels.
+    pub const SAMPLED: u16 = 1 << 5;
+    /// Another family has its ordinal too, as in format 1.
+    pub const SHARES_ORDINAL: u16 = 1 << 6;
+
+    #[inline]
+    pub fn newest_ms(&self) -> i64 {
+        self.newest >> Self::FLAG_BITS
+    }
+
+    #[inline]
+    pub fn set_newest_ms(&mut self, time_ms: i64) {
+        self.newest = time_ms.max(Self::NO_TIME) << Self::FLAG_BITS | i64::from(self.newest as u16);
+    }
+
+    #[inline]
+    pub fn has(&self, flag: u16) -> bool {
+        self.newest as u16 & flag != 0
+    }
+
+    #[inline]
+    pub fn set(&mut self, flags: u16, is_set: bool) {
+        self.newest = self.newest & !i64::from(flags) | (i64::from(flags) * i64::from(is_set));
+    }
+
+    /// Whether this is the series' newest sample again. Senders keep one request in flight for a
+    /// series, so nearly every retry is, and needs no look-up.
+    #[inline]
+    pub fn is_newest(&self, time_ms: i64, value: f64) -> bool {
+        time_ms == self.newest_ms()
+            && self.has(Self::HAS_FLOAT)
+            && value.to_bits() == self.newest_float.to_bits()
+    }
+}
+
+/// The rest, which few samples need.
+#[derive(Clone, Copy)]
+pub struct Cold {
+    pub family: u32,
+    pub group: u32,
+    /// No sample is earlier.
+    pub first: Tick,
+    pub tenant: u32,
+}
+
+struct Page {
+    hot: [Hot; PAGE_SERIES],
+    cold: [Cold; PAGE_SERIES],
+}
+
+/// Open addressing with linear probing, at most four fifths full. An entry is a hash's prefix
+/// above 1 more than a slot, or 0.
+#[derive(Default)]
+struct Shard {
+    entries: Box<[u64]>,
+    count: usize,
+}
+
+impl Shard {
+    fn with_room(count: usize) -> Self {
+        Self { entries: vec![0; (count * 7 / 4).max(LEAST_SHARD_ENTRIES)].into(), count: 0 }
+    }
+
+    /// Rises with the prefix, so that growing walks both tables in order.
+    #[inline]
+    fn home(&self, prefix: u32) -> usize {
+        ((u64::from(prefix << SHARD_BITS) * self.entries.len() as u64) >> 32) as usize
+    }
+
+    fn used(&self) -> impl Iterator<Item = (u32, u32)> {
+        self.entries.iter().filter(|&&entry| entry != 0).map(|&e| ((e >> 32) as u32, e as u32 - 1))
+    }
+
+    #[inline]
+    fn next(&self, position: usize) -> usize {
+        if position + 1 == self.entries.len() { 0 } else { position + 1 }
+    }
+
+    #[inline]
+    fn insert(&mut self, prefix: u32, slot: u32) {
+        if 5 * (self.count + 1) > 4 * self.entries.len() {
+            self.rebuild(self.count + 1, Some);
+        }
+        let mut position = self.home(prefix);
+        while self.entries[position] != 0 {
+            position = self.next(position);
+        }
+        self.entries[position] = u64::from(prefix) << 32 | u64::from(slot + 1);
+        self.count += 1;
+    }
+
+    fn rebuild(&mut self, count: usize, moved: impl Fn(u32) -> Option<u32>) {
+        let old = std::mem::replace(self, Self::with_room(count));
+        for (prefix, slot) in old.used() {
+            moved(slot).into_iter().for_each(|slot| self.insert(prefix, slot));
+        }
+    }
+}
+
+pub struct SeriesSet {
+    shards: [Shard; 1 << SHARD_BITS],
+    pages: Vec<Box<Page>>,
+    count: usize,
+}
+
+impl SeriesSet {
+    /// An empty set that is about to be given this many series.
+    pub fn with_room(count: usize) -> Self {
+        let shard = |_| match count >> SHARD_BITS {
+            0 => Shard::default(),
+            count => Shard::with_room(count),
+        };
+        Self { shards: std::array::from_fn(shard), pages: Vec::new(), count: 0 }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let map: usize = self.shards.iter().map(|shard| size_of_val(&*shard.entries)).sum();
+        map + self.pages.len() * size_of::<Page>()
+    }
+
+    #[inline]
+    pub fn hot(&self, slot: u32) -> &Hot {
+        &self.pages[slot as usize / PAGE_SERIES].hot[slot as usize % PAGE_SERIES]
+    }
+
+    #[inline]
+    pub fn hot_mut(&mut self, slot: u32) -> &mut Hot {
+        &mut self.pages[slot as usize / PAGE_SERIES].hot[slot as usize % PAGE_SERIES]
+    }
+
+    #[inline]
+    pub fn cold(&self, slot: u32) -> &Cold {
+        &self.pages[slot as usize / PAGE_SERIES].cold[slot as usize % PAGE_SERIES]
+    }
+
+    #[inline]
+    pub fn cold_mut(&mut self, slot: u32) -> &mut Cold {
+        &mut self.pages[slot as usize / PAGE_SERIES].cold[slot as usize % PAGE_SERIES]
+    }
+
+    #[inline]
+    pub fn id(&self, slot: u32) -> Id {
+        let Cold { family, group, .. } = *self.cold(slot);
+        Id { family, group, ordinal: self.hot(slot).ordinal }
+    }
+
+    pub fn all_hot(&mut self) -> impl Iterator<Item = &mut Hot> {
+        self.pages.iter_mut().flat_map(|page| &mut page.hot).take(self.count)
+    }
+
+    #[inline]
+    fn shard(&self, prefix: u32) -> &Shard {
+        &self.shards[(prefix >> (32 - SHARD_BITS)) as usize]
+    }
+
+    /// Loads the entries of these prefixes. No load waits for another, so their misses overlap.
+    #[inline]
+    pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {
+        let entry = |prefix| {
+            let shard = self.shard(prefix);
+            shard.entries.get(shard.home(prefix)).copied().unwrap_or(0)
+        };
+        std::hint::black_box(prefixes.map(entry).fold(0, |all, entry| all ^ entry));
+    }
+
+    /// The slots of the series whose hashes have this prefix.
+    #[inline]
+    pub fn candidates(&self, prefix: u32) -> impl Iterator<Item = u32> {
+        let shard = self.shard(prefix);
+        let mut position = shard.home(prefix);
+        std::iter::from_fn(move || {
+            loop {
+                let entry = *shard.entries.get(position).filter(|&&entry| entry != 0)?;
+                position = shard.next(position);
+                if (entry >> 32) as u32 == prefix {
+                    return Some(entry as u32 - 1);
+                }
+            }
+        })
+    }
+
+    #[inline]
+    pub fn find(&self, hash: ShortHash) -> Option<u32> {
+        self.candidates(hash.prefix).find(|&slot| self.hot(slot).check == hash.check)
+    }
+
+    /// Adds a series that has had no sample, and returns its slot.
+    #[inline]
+    pub fn push(&mut self, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) -> u32 {
+        let slot = self.count as u32;
+        if self.count.is_multiple_of(PAGE_SERIES) {
+            let cold = Cold { family: 0, group: 0, first: Tick(0), tenant: 0 };
+            let page = Page { hot: [Hot::default(); PAGE_SERIES], cold: [cold; PAGE_SERIES] };
+            self.pages.push(Box::new(page));
+        }
+        self.count += 1;
+        self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize].insert(hash.prefix, slot);
+        self.reset(slot, hash, id, first_ms, tenant);
+        slot
+    }
+
+    /// Gives a slot to a series with the same prefix.
+    #[inline]
+    pub fn reset(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
+        let Id { family, group, ordinal } = id;
+        *self.cold_mut(slot) = Cold { family, group, first: Tick::of(first_ms), tenant };
+        *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
+        self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
+    }
+
+    /// Drops the series that `keep` rejects, and closes the gaps. If there were any, returns each
+    /// old slot's new one.
+    pub fn retain(
+        &mut self,
+        mut keep: impl FnMut(&mut Self, u32) -> bool,
+    ) -> Option<Vec<Option<u32>>> {
+        let (mut moved, mut kept) = (Vec::with_capacity(self.count), 0);
+        for slot in 0..self.count as u32 {
+            let is_kept = keep(self, slot);
+            if is_kept && kept < slot {
+                (*self.hot_mut(kept), *self.cold_mut(kept)) = (*self.hot(slot), *self.cold(slot));
+            }
+            moved.push(is_kept.then_some(kept));
+            kept += u32::from(is_kept);
+        }
+        if kept as usize == self.count {
+            return None;
+        }
+        self.count = kept as usize;
+        self.pages.truncate(self.count.div_ceil(PAGE_SERIES));
+        for shard in &mut self.shards {
+            shard.rebuild(self.count >> SHARD_BITS, |slot| moved[slot as usize]);
+        }
+        Some(moved)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_series_is_found_as_the_set_grows_and_shrinks() {
+        // Every eighth shares its prefix with the one before.
+        let hash = |n: u32| ShortHash {
+            prefix: (n - u32::from(n % 8 == 7)).wrapping_mul(0x9e37_79b9),
+            check: n.into(),
+        };
+        let mut set = SeriesSet::with_room(0);
+        for ordinal in 0..100_000 {
+            set.push(hash(ordinal), Id { ordinal, ..Id::MIN }, 0, 0);
+        }
+        assert!(set.memory_bytes() < 72 * set.count());
+        for divisor in [1, 3, 3000] {
+            set.retain(|set, slot| set.hot(slot).ordinal % divisor == 0);
+            for ordinal in 0..100_000 {
+                let found = set.find(hash(ordinal)).map(|slot| set.id(slot).ordinal);
+                assert_eq!(found, Some(ordinal).filter(|n| n % divisor == 0));
+            }
+        }
+        assert!(set.memory_bytes() < 40_000);
+    }
+}

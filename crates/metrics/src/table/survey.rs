@@ -1,0 +1,218 @@
+//! Finds a part's series, and what must be looked up before its rows can be judged.
+//!
+//! A row later than its series' newest time is new. Any other is doubtful, and is compared with
+//! the files, with memory and with the part's other rows. A row as old as an ended series is also
+//! compared with what its series had under earlier ids. Files are read outside the lock, so the
+//! decision is made only once every file in the current list has been read.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use treering_core::{FileMeta, Files, Result, Timestamp};
+
+use super::{State, past::Question, series::Hot};
+use crate::{
+    histogram::Flat,
+    id::Id,
+    identity::ShortHash,
+    part::{GROUP_SERIES, ParsedPart, Row, checksum_term},
+    row::Sample,
+    samples::Millis,
+    stored,
+};
+
+/// A group's checksum is tried against at most so many choices among series that share prefixes.
+const MAX_CHOICES: usize = 1 << 10;
+/// Once one in so many of a group's series is unknown, all their labels are asked for. Some other
+/// one may be new and share a known series' prefix, which would take a third trip to find.
+const MOSTLY_NEW_ONE_IN: usize = 4;
+
+/// What is known of a part's series and rows, under one hold of the lock.
+pub struct Survey {
+    /// Each series' slot, if it has one.
+    pub slots: Vec<Option<u32>>,
+    /// Rows of unknown series that came without labels.
+    pub incomplete: Vec<u32>,
+    pub doubts: Vec<Doubt>,
+    /// Rows that repeat their series' newest sample, in order.
+    pub repeats: Vec<u32>,
+    /// What must be asked of the files before the doubts are complete, and for which time.
+    pub questions: Vec<Question>,
+    pub questioned: Millis,
+    pub sweeps: u64,
+}
+
+pub struct Doubt {
+    id: Id,
+    time_ms: i64,
+    row: u32,
+}
+
+/// What the files read so far say about a part's rows.
+#[derive(Default)]
+pub struct Findings {
+    read: Vec<String>,
+    /// By row: whether the stored sample has the same value.
+    pub stored: HashMap<u32, bool>,
+}
+
+impl Findings {
+    /// The files that may hold a doubtful row and have not been read.
+    pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
+        if doubts.is_empty() {
+            return Vec::new();
+        }
+        let all = time_of(doubts).range();
+        let may_hold = |file: &FileMeta| {
+            let holds = |doubt: &Doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms));
+            file.records > 0 && file.time.overlaps(all) && doubts.iter().any(holds)
+        };
+        let unread = list.iter().filter(|file| may_hold(file));
+        unread.filter(|file| !self.read.contains(&file.name)).cloned().collect()
+    }
+
+    /// Looks doubts up in files. A row that becomes doubtful later is not in these files: it was
+    /// later than all that its series had when they were listed.
+    pub async fn read(
+        &mut self,
+        files: &Files,
+        list: Vec<FileMeta>,
+        doubts: &[Doubt],
+        rows: &[Row],
+    ) -> Result<()> {
+        let mut ids: Vec<_> = doubts.iter().map(|doubt| doubt.id).collect();
+        ids.sort_unstable();
+        ids.dedup();
+        let window = time_of(doubts);
+        let floats = stored::samples::<f64>(files, &list, &ids, window).await?;
+        let histograms = stored::samples::<Flat>(files, &list, &ids, window).await?;
+        for &Doubt { id, time_ms, row } in doubts {
+            let float = floats.find(id, time_ms).map(|&value| Sample::Float(value));
+            let histogram = || histograms.find(id, time_ms).cloned().map(Sample::Histogram);
+            if let Some(stored) = float.or_else(histogram) {
+                self.stored.insert(row, stored.same(&rows[row as usize].sample));
+            }
+        }
+        self.read.extend(list.into_iter().map(|file| file.name));
+        Ok(())
+    }
+}
+
+fn time_of(doubts: &[Doubt]) -> Millis {
+    doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms))
+}
+
+impl State {
+    /// Changes nothing that a reader or another write can see.
+    pub fn survey(&mut self, part: &ParsedPart<'_>) -> Survey {
+        let (slots, incomplete, doubts, repeats, questions) = Default::default();
+        let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
+        let mut out = Survey { slots, incomplete, doubts, repeats, questions, questioned, sweeps };
+        out.slots.reserve(part.series.len());
+        for (start, checksum) in (0..).step_by(GROUP_SERIES).zip(part.checksums) {
+            let group = start..part.series.len().min(start + GROUP_SERIES);
+            self.find_group(part, group, u64::from_le_bytes(*checksum), &mut out);
+        }
+        if !out.incomplete.is_empty() {
+            return out;
+        }
+        let forgotten_ms = self.ending.forgotten_ms;
+        for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
+            if let Some(slot) = out.slots[series as usize] {
+                let hot = self.series.hot_mut(slot);
+                hot.set(Hot::TOUCHED, true);
+                if time_ms <= hot.newest_ms() {
+                    if matches!(sample, Sample::Float(value) if hot.is_newest(time_ms, *value)) {
+                        out.repeats.push(row);
+                        continue;
+                    }
+                    out.doubts.push(Doubt { id: self.series.id(slot), time_ms, row });
+                }
+            }
+            if time_ms <= forgotten_ms {
+                self.doubt_past(part, row, &mut out);
+            }
+        }
+        if !out.questions.is_empty() {
+            // One answer must serve all of a series' rows, since it replaces the last.
+            let old = part.rows.iter().filter(|row| row.time_ms <= forgotten_ms);
+            out.questioned = old.fold(Millis::EMPTY, |all, row| all.include(row.time_ms));
+        }
+        out
+    }
+
+    /// Adds the slots of the series that share a checksum, or asks for their labels.
+    #[inline]
+    fn find_group(&self, part: &ParsedPart<'_>, group: Range<usize>, sent: u64, out: &mut Survey) {
+        let (set, series) = (&self.series, &part.series[group.clone()]);
+        set.warm(series.iter().map(|series| series.prefix));
+        out.slots.extend(series.iter().map(|series| match series.labelled {
+            Some(number) => set.find(part.labelled[number as usize].hash),
+            None => set.candidates(series.prefix).next(),
+        }));
+        let unlabelled = || group.clone().filter(|&at| part.series[at].labelled.is_none());
+        let (mut checksum, mut unknown) = (0u64, 0);
+        for at in unlabelled() {
+            let check = out.slots[at].map_or(0, |slot| set.hot(slot).check);
+            checksum = checksum.wrapping_add(checksum_term(at, check));
+            unknown += usize::from(out.slots[at].is_none());
+        }
+        if unknown == 0 && (checksum == sent || self.choose(part, &group, sent, &mut out.slots)) {
+            return;
+        }
+        let wants_all = unknown == 0 || unknown * MOSTLY_NEW_ONE_IN >= group.len();
+        let wanted = unlabelled().filter(|&at| wants_all || out.slots[at].is_none());
+        out.incomplete.extend(wanted.map(|at| part.series[at].first_row));
+    }
+
+    /// Tries each choice among known series that share a prefix, until the checksum is right.
+    #[cold]
+    fn choose(
+        &self,
+        part: &ParsedPart<'_>,
+        group: &Range<usize>,
+        sent: u64,
+        slots: &mut [Option<u32>],
+    ) -> bool {
+        let term = |at, slot| checksum_term(at, self.series.hot(slot).check);
+        let (mut missing, mut open, mut choices) = (sent, Vec::new(), 1usize);
+        for at in group.clone().filter(|&at| part.series[at].labelled.is_none()) {
+            let mut candidates = self.series.candidates(part.series[at].prefix);
+            match (candidates.next(), candidates.next()) {
+                (Some(only), None) => missing = missing.wrapping_sub(term(at, only)),
+                _ => {
+                    let all: Vec<_> = self.series.candidates(part.series[at].prefix).collect();
+                    choices = choices.saturating_mul(all.len());
+                    open.push((at, all));
+                }
+            }
+        }
+        (0..choices.min(MAX_CHOICES)).any(|mut choice| {
+            let mut sum = 0u64;
+            for (at, candidates) in &open {
+                let slot = candidates[choice % candidates.len()];
+                (slots[*at], choice) = (Some(slot), choice / candidates.len());
+                sum = sum.wrapping_add(term(*at, slot));
+            }
+            sum == missing
+        })
+    }
+
+    /// Notes that a row may be stored under an id that its series had before.
+    fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, out: &mut Survey) {
+        let Row { series, time_ms, .. } = part.rows[row as usize];
+        let question = match (out.slots[series as usize], part.labels_of(series as usize)) {
+            (Some(slot), _) => {
+                let (prefix, id) = (part.series[series as usize].prefix, self.series.id(slot));
+                let hash = ShortHash { prefix, check: self.series.hot(slot).check };
+                Question { family: id.family, hash, id: Some(id) }
+            }
+            (None, Some(new)) => Question { family: new.family, hash: new.hash, id: None },
+            (None, None) => unreachable!("the series would be incomplete"),
+        };
+        match self.pasts.ids(question.hash, time_ms) {
+            Some(ids) => out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row })),
+            None => out.questions.push(question),
+        }
+    }
+}
