@@ -98,10 +98,12 @@ with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
     )
     try:
         asyncio.run(offer(rig, start))
-        print(bench.communicate()[0])
+        shown = ("all writes", "dashboards")
+        print(*(line for line in bench.stdout or [] if any(w in line for w in shown)), sep="")
     finally:
         bench.kill()
-    totals = rig.totals()
-    print({name: round(value, 1) for name, value in totals.items() if "cpu" in name})
+    for name, seconds in rig.totals().items():
+        if "cpu_seconds" in name and seconds > 0.1:
+            print(name, round(seconds, 1))
     logs = "".join(path.read_text() for path in rig.folder.glob("node-*.log"))
     print("peak MiB", [node.peak_mib() for node in rig.nodes], "leases lost", logs.count("lost its"))

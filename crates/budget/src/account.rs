@@ -85,7 +85,7 @@ pub(crate) struct Usage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Place {
     pub class: Class,
-    /// For a cheap query, how many times its use has doubled.
+    /// For a query, how many times its use has doubled.
     pub level: u32,
     pub born: Option<Instant>,
 }
@@ -119,12 +119,13 @@ impl Usage {
     pub fn place(&self) -> Place {
         let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
         let used = Duration::from_nanos(self.used_nanos.load(Relaxed) / discount);
+        let level = (used.as_millis() + 1).ilog2() + u32::from(!self.is_rule);
         let (class, level) = if self.refusal().is_some() {
             (Class::Cheap, 0)
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {
-            (Class::Heavy, 0)
+            (Class::Heavy, level)
         } else {
-            (Class::Cheap, (used.as_millis() + 1).ilog2() + u32::from(!self.is_rule))
+            (Class::Cheap, level)
         };
         Place { class, level, born: Some(self.born) }
     }

@@ -9,7 +9,7 @@ use std::{
         Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
-    thread::{self, Thread},
+    thread::{self, Thread, ThreadId},
     time::{Duration, Instant},
 };
 
@@ -22,6 +22,8 @@ use crate::{Budget, Class, Refusal, queue::Queue, task::Runnable};
 const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
 /// How often floors are looked at while tasks wait.
 const BUSY_TICK: Duration = Duration::from_millis(4);
+/// A cheap query's poll that takes longer has failed to yield, and counts as a heavy one's.
+const LONG_POLL: Duration = Duration::from_millis(20);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
 
@@ -62,17 +64,33 @@ pub(crate) struct Cores {
 /// No account may be dropped while this is locked.
 struct State {
     queue: Queue,
+    polls: Vec<Poll>,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
-    used: [Duration; 5],
+    used: [CpuTime; 5],
     /// The last to stop is the next to start, so that spare threads stay cold.
     idle: Vec<Arc<Worker>>,
 }
 
+/// A poll that is under way.
+struct Poll {
+    worker: ThreadId,
+    class: Class,
+    started: Instant,
+    is_of_oldest: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CpuTime {
+    pub total: Duration,
+    /// The part in polls that held their thread too long for the order to be kept.
+    pub unyielding: Duration,
+}
+
 struct Worker {
     thread: Thread,
-    next: Mutex<Option<(Class, Runnable)>>,
+    next: Mutex<Option<Runnable>>,
     chore: Mutex<Option<fn()>>,
 }
 
@@ -82,7 +100,8 @@ impl Cores {
             queue: Queue::new(count),
             running: [0; 5],
             floor_due: [Instant::now(); 5],
-            used: [Duration::ZERO; 5],
+            used: Default::default(),
+            polls: Vec::new(),
             idle: Vec::new(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
@@ -91,7 +110,7 @@ impl Cores {
 
 impl Budget {
     /// The CPU time that each class has used, in the order of [`Class::ALL`].
-    pub fn cpu_time(&self) -> [Duration; 5] {
+    pub fn cpu_time(&self) -> [CpuTime; 5] {
         self.0.cores.state.lock().used
     }
 
@@ -127,7 +146,7 @@ impl Budget {
     }
 
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
-    fn next(&self, state: &mut State) -> Option<(Class, Runnable)> {
+    fn next(&self, state: &mut State, worker: ThreadId) -> Option<Runnable> {
         let (Cores { count, write_threads, .. }, now) = (&self.0.cores, Instant::now());
         let mut ahead = write_threads.0.0.load(SeqCst);
         Class::ALL.into_iter().find_map(|class| {
@@ -137,7 +156,9 @@ impl Budget {
             let may_start = is_due || ahead < *count;
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
-            Some((class, runnable))
+            let is_of_oldest = state.queue.is_turn_of_oldest();
+            state.polls.push(Poll { worker, class, started: now, is_of_oldest });
+            Some(runnable)
         })
     }
 
@@ -145,8 +166,8 @@ impl Budget {
         // Set first, so that a write thread that parks meanwhile is seen here or comes here.
         self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
         while !state.queue.is_empty()
-            && !state.idle.is_empty()
-            && let Some(next) = self.next(state)
+            && let Some(id) = state.idle.last().map(|worker| worker.thread.id())
+            && let Some(next) = self.next(state, id)
             && let Some(worker) = state.idle.pop()
         {
             *worker.next.lock() = Some(next);
@@ -159,22 +180,17 @@ impl Budget {
         let _timers = self.0.transfers.enter();
         let (next, chore) = Default::default();
         let worker = Arc::new(Worker { thread: thread::current(), next, chore });
-        let (mut ended, mut cpu_time) = (None::<(Class, Instant, Duration)>, thread_time());
+        let (id, mut used, mut cpu_time) = (worker.thread.id(), Duration::ZERO, thread_time());
         loop {
             let mut state = self.0.cores.state.lock();
-            if let Some((class, started, used)) = ended.take() {
-                let index = class as usize;
-                state.running[index] -= 1;
-                state.floor_due[index] = started + started.elapsed() * FLOORS[index];
-                state.used[index] += used;
-            }
-            let mut next = self.next(&mut state);
+            state.end_poll(id, used);
+            let mut next = self.next(&mut state, id);
             if next.is_none() {
                 state.idle.push(worker.clone());
             }
             self.dispatch(&mut state);
             drop(state);
-            let (class, runnable) = loop {
+            let runnable = loop {
                 match next.take().or_else(|| worker.next.lock().take()) {
                     Some(next) => break next,
                     None => thread::park(),
@@ -185,13 +201,12 @@ impl Budget {
                     cpu_time = thread_time();
                 }
             };
-            let (account, started) = (runnable.metadata().clone(), Instant::now());
+            let account = runnable.metadata().clone();
             account.enter(|| _ = runnable.run());
             // Not the time that passed, or a busy machine would make every query heavy.
-            let used = thread_time() - cpu_time;
+            used = thread_time() - cpu_time;
             cpu_time += used;
             account.usage().inspect(|usage| usage.spend(used));
-            ended = Some((class, started, used));
         }
     }
 
@@ -203,6 +218,7 @@ impl Budget {
             let is_due = reviewed.elapsed() >= REVIEW_EVERY;
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let state = &mut *self.0.cores.state.lock();
+            state.demote_long_polls(self.0.cores.count);
             if let Some(for_link) = for_link {
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(
@@ -216,6 +232,34 @@ impl Budget {
                 reviewed = Instant::now();
             }
             self.dispatch(state);
+        }
+    }
+}
+
+impl State {
+    fn end_poll(&mut self, worker: ThreadId, used: Duration) {
+        let Some(at) = self.polls.iter().position(|poll| poll.worker == worker) else { return };
+        let Poll { class, started, is_of_oldest, .. } = self.polls.swap_remove(at);
+        let index = class as usize;
+        self.running[index] -= 1;
+        self.floor_due[index] = started + started.elapsed() * FLOORS[index];
+        self.used[index].total += used;
+        if used > LONG_POLL {
+            self.used[index].unyielding += used;
+        }
+        if class == Class::Heavy {
+            self.queue.end_turn(is_of_oldest, used);
+        }
+    }
+
+    /// Lets other cheap queries start beside them, until that would take too many threads.
+    fn demote_long_polls(&mut self, cores: usize) {
+        for poll in self.polls.iter_mut().filter(|poll| poll.class == Class::Cheap) {
+            if poll.started.elapsed() > LONG_POLL && self.running[Class::Heavy as usize] < cores {
+                self.running[Class::Cheap as usize] -= 1;
+                self.running[Class::Heavy as usize] += 1;
+                poll.class = Class::Heavy;
+            }
         }
     }
 }

@@ -22,7 +22,7 @@ use tokio::runtime::Handle;
 
 pub use self::{
     account::{Account, Rank, Refusal},
-    cores::WriteThreads,
+    cores::{CpuTime, WriteThreads},
     headroom::Headroom,
     link::{download, upload},
     task::{Task, spawn},

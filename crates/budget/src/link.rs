@@ -15,7 +15,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Account, Budget, Shared, Task, account::Place};
+use crate::{Account, Budget, Class, Shared, Task, account::Place};
 
 /// A request counts for at least one part in this many of the window, however small it is.
 const MAX_REQUESTS: u64 = 256;
@@ -100,6 +100,12 @@ async fn transfer<T: Send + 'static>(
     .await
 }
 
+/// Heavy queries go by age alone, since what they have asked for counts as used at once.
+fn place_of(account: &Account) -> Place {
+    let place = account.place();
+    if place.class == Class::Heavy { Place { level: 0, ..place } } else { place }
+}
+
 impl Budget {
     /// Whether any file is on its way.
     pub fn is_transferring(&self) -> bool {
@@ -128,7 +134,8 @@ impl Link {
         let ((start, started), mut state) = (oneshot::channel(), self.0.lock());
         state.last_number += 1;
         let bytes = bytes.max(state.window_bytes / MAX_REQUESTS);
-        let (ticket, query) = ((account.place(), state.last_number), account.usage().map(|u| u.id));
+        let (ticket, query) =
+            ((place_of(account), state.last_number), account.usage().map(|u| u.id));
         state.wait(ticket, Waiter { bytes, query, start });
         (Arc::new(Permit { link: self.0.clone(), ticket: ticket.into(), bytes }), started)
     }
@@ -182,7 +189,7 @@ impl State {
 impl Permit {
     fn advance(&self, account: &Account) {
         let (mut state, mut ticket, place) =
-            (self.link.lock(), self.ticket.lock(), account.place());
+            (self.link.lock(), self.ticket.lock(), place_of(account));
         if place < ticket.0
             && let Some(waiter) = state.waiting[ticket.0.class as usize].remove(&ticket)
         {

@@ -1,11 +1,11 @@
 //! Which task of a class runs next, and which queries have waited too long.
 //!
-//! Tenants take turns. Of a tenant's cheap queries the least used goes first, so that one which
-//! needs little never waits for one which needs more. Its oldest heavy queries take turns, so that
-//! some finish however many arrive.
+//! Tenants take turns. Of a tenant's queries the least used goes first, so that one which needs
+//! little never waits for one which needs more. Every other turn of its heavy queries goes to the
+//! oldest instead, so that some finish however many arrive.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashMap, VecDeque, btree_map},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -25,18 +25,25 @@ const PATIENCE: Duration = Duration::from_secs(1);
 type Id = u64;
 
 pub(crate) struct Queue {
-    /// So many of a tenant's queries are being served, and are never refused for waiting.
+    /// So many queries at the front of a queue are never refused for waiting.
     seats: usize,
     /// By class, for the classes other than the queries'.
     background: [VecDeque<Runnable>; 5],
     queries: HashMap<Id, Entry>,
     /// The queries that have a task to poll, by class and tenant.
-    ready: BTreeMap<(Class, u64), BTreeSet<(Place, Id)>>,
+    ready: BTreeMap<(Class, u64), Ready>,
     last_tenant: [u64; 5],
     /// Oldest first, whether or not they are ready.
     heavy: BTreeSet<(Instant, Id)>,
-    polls: u64,
+    /// How much longer the oldest heavy queries have run than the least used, in seconds.
+    lead_of_oldest: f64,
     backlog_age: Duration,
+}
+
+#[derive(Default)]
+struct Ready {
+    by_use: BTreeSet<(Place, Id)>,
+    by_age: BTreeSet<(Instant, Id)>,
 }
 
 struct Entry {
@@ -44,7 +51,8 @@ struct Entry {
     tasks: VecDeque<Runnable>,
     /// Where it is in `ready`.
     place: Option<Place>,
-    last_poll: u64,
+    /// Since the last review.
+    was_polled: bool,
     waited: Duration,
 }
 
@@ -57,14 +65,15 @@ impl Queue {
             ready: BTreeMap::new(),
             last_tenant: [0; 5],
             heavy: BTreeSet::new(),
-            polls: 0,
+            lead_of_oldest: 0.0,
             backlog_age: Duration::ZERO,
         }
     }
 
     pub fn open(&mut self, usage: Arc<Usage>) {
         let (tasks, waited) = Default::default();
-        self.queries.insert(usage.id, Entry { usage, tasks, place: None, last_poll: 0, waited });
+        self.queries
+            .insert(usage.id, Entry { usage, tasks, place: None, was_polled: false, waited });
     }
 
     /// Each task keeps its account open, so none is left.
@@ -94,35 +103,46 @@ impl Queue {
             return self.background[class as usize].pop_front();
         }
         loop {
-            let (tenant, place, id) = self.choose(class, memory)?;
+            let id = self.choose(class, memory)?;
+            let entry = self.entry(id);
             // It may have used more since it was put there.
-            if self.entry(id).usage.place() != place {
+            if entry.place != Some(entry.usage.place()) {
                 self.update(id);
                 continue;
             }
-            (self.polls, self.last_tenant[class as usize]) = (self.polls + 1, tenant);
-            self.entry(id).last_poll = self.polls;
-            let task = self.entry(id).tasks.pop_front();
+            entry.was_polled = true;
+            let (task, tenant) = (entry.tasks.pop_front(), entry.usage.tenant);
+            self.last_tenant[class as usize] = tenant;
             self.update(id);
             return task;
         }
     }
 
-    fn choose(&self, class: Class, memory: &Memory) -> Option<(u64, Place, Id)> {
+    fn choose(&self, class: Class, memory: &Memory) -> Option<Id> {
         let last = self.last_tenant[class as usize];
         let later = self.ready.range((class, last)..=(class, u64::MAX));
         let earlier = self.ready.range((class, 0)..=(class, last));
         let mut tenants = later.filter(|((_, tenant), _)| *tenant != last).chain(earlier);
-        tenants.find_map(|(&(_, tenant), ready)| {
-            let &(place, id) = if class == Class::Cheap {
-                ready.first()
-            } else {
-                let may_run = memory.may_run(self.heavy());
-                let seated = ready.iter().filter(|(_, id)| may_run(&self.queries[id].usage));
-                seated.take(self.seats).min_by_key(|(_, id)| self.queries[id].last_poll)
-            }?;
-            Some((tenant, place, id))
+        tenants.find_map(|(_, Ready { by_use, by_age })| {
+            if class == Class::Cheap {
+                return by_use.first().map(|&(_, id)| id);
+            }
+            let may_run = memory.may_run(self.heavy());
+            let may_run = |id: &Id| may_run(&self.queries[id].usage);
+            match self.is_turn_of_oldest() {
+                true => by_age.iter().map(|&(_, id)| id).find(may_run),
+                false => by_use.iter().map(|&(_, id)| id).find(may_run),
+            }
         })
+    }
+
+    pub fn is_turn_of_oldest(&self) -> bool {
+        self.lead_of_oldest <= 0.0
+    }
+
+    /// Notes how long a heavy query's poll took, and whose turn that was.
+    pub fn end_turn(&mut self, was_of_oldest: bool, time: Duration) {
+        self.lead_of_oldest += time.as_secs_f64() * if was_of_oldest { 1.0 } else { -1.0 };
     }
 
     fn entry(&mut self, id: Id) -> &mut Entry {
@@ -138,15 +158,20 @@ impl Queue {
         }
         let new = Some(place).filter(|_| !entry.tasks.is_empty());
         let old = std::mem::replace(&mut entry.place, new);
-        if let Some(new) = new.filter(|&new| Some(new) != old) {
-            self.ready.entry((new.class, tenant)).or_default().insert((new, id));
-        }
-        if let Some(old) = old.filter(|&old| Some(old) != new)
-            && let Some(ready) = self.ready.get_mut(&(old.class, tenant))
-            && ready.remove(&(old, id))
-            && ready.is_empty()
+        let born = entry.usage.born;
+        if let Some(old) = old.filter(|_| old != new)
+            && let btree_map::Entry::Occupied(mut ready) = self.ready.entry((old.class, tenant))
         {
-            self.ready.remove(&(old.class, tenant));
+            ready.get_mut().by_use.remove(&(old, id));
+            ready.get_mut().by_age.remove(&(born, id));
+            if ready.get().by_use.is_empty() {
+                ready.remove();
+            }
+        }
+        if let Some(new) = new.filter(|_| old != new) {
+            let ready = self.ready.entry((new.class, tenant)).or_default();
+            ready.by_use.insert((new, id));
+            ready.by_age.insert((born, id));
         }
     }
 
@@ -171,14 +196,23 @@ impl Queue {
     /// those whose patience is spent. `for_link` is in order, and `running` counts each class's polls.
     pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], time: Duration) {
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
-            ready.iter().skip(self.seats.saturating_sub(running[class as usize]))
+            let seats = self.seats.saturating_sub(running[class as usize]);
+            // Old cheap queries are the ones that newcomers pass, so age earns them no seat.
+            let by_use =
+                ready.by_use.iter().map(|&(_, id)| id).filter(move |_| class == Class::Cheap);
+            let by_age =
+                ready.by_age.iter().map(|&(_, id)| id).filter(move |_| class == Class::Heavy);
+            by_use.chain(by_age).skip(seats)
         });
-        let mut waiting: HashMap<_, _> = for_cores.map(|&(_, id)| (id, Refusal::Cores)).collect();
+        let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
         self.backlog_age =
             if waiting.is_empty() { Duration::ZERO } else { self.backlog_age + time };
         for (id, refusal) in waiting {
             let Some(entry) = self.queries.get_mut(&id) else { continue };
+            if std::mem::take(&mut entry.was_polled) && refusal == Refusal::Cores {
+                continue;
+            }
             entry.waited += time;
             if self.backlog_age >= BURST && entry.waited >= PATIENCE {
                 self.refuse(id, refusal);

@@ -48,6 +48,7 @@ async fn eventually(condition: impl Fn() -> bool) {
 #[tokio::test]
 async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
     let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
+    let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
     let ranks = [(0, false, 60), (0, false, 10), (0, false, 0), (0, true, 0), (7, false, 90)];
     let tasks = ranks.map(|(tenant, is_rule, used)| {
@@ -66,12 +67,20 @@ async fn a_class_does_not_wait_for_a_lower_one_and_none_starves() {
     let accounts = [Class::Takeover, Class::Flush, Class::Compaction].map(|c| budget.background(c));
     let [takeover, flush, compaction] = accounts;
     let accounts = [takeover, flush, query(&budget, 0), query(&budget, 1000), compaction];
-    for blocked in 0..accounts.len() {
+    // A cheap query that blocks is soon counted as a heavy one.
+    for blocked in [0, 1, 3, 4] {
         let _release = block(&accounts[blocked]).await;
         for (_, other) in accounts.iter().enumerate().filter(|(index, _)| *index != blocked) {
             other.spawn(compute(3)).await;
         }
     }
+}
+
+#[tokio::test]
+async fn a_query_that_does_not_yield_holds_up_no_cheap_one() {
+    let budget = budget(Config::default());
+    let _release = block(&query(&budget, 0)).await;
+    query(&budget, 0).spawn(compute(3)).await;
 }
 
 #[tokio::test]
@@ -118,10 +127,12 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
 #[tokio::test]
 async fn a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on() {
     let budget = budget(Config::default());
-    let heavy: Vec<_> = (0..10).map(|_| query(&budget, 1000)).collect();
+    let heavy: Vec<_> = (0..10).map(|_| query(&budget, 100_000)).collect();
     let mut runs: Vec<_> = heavy.iter().map(|q| Box::pin(q.run(compute(u64::MAX)))).collect();
     runs.iter_mut().for_each(|run| assert!(run.now_or_never().is_none()));
-    assert_eq!(query(&budget, 0).run(compute(5)).await, Ok(()));
+    for used_millis in [0, 150] {
+        assert_eq!(query(&budget, used_millis).run(compute(5)).await, Ok(()));
+    }
     assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a burst was refused");
     assert_eq!(join_all(runs.split_off(4)).await, [Err(Refusal::Cores); 6]);
     assert!(runs.iter_mut().all(|run| run.now_or_never().is_none()), "a seated query was refused");

@@ -87,10 +87,15 @@ impl Telemetry {
             let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
             _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} {kind}\n{name} {value}\n");
         }
-        let (name, help) = ("treering_class_cpu_seconds_total", "CPU time, by class of work.");
+        let (name, times) = ("treering_class_cpu_seconds_total", budget.cpu_time());
+        let help = "CPU time by class of work, and by whether it yielded within 20 ms.";
         _ = writeln!(text, "# HELP {name} {help}\n# TYPE {name} counter");
-        for (class, time) in Class::ALL.into_iter().zip(budget.cpu_time()) {
-            _ = writeln!(text, "{name}{{class=\"{}\"}} {}", class.as_str(), time.as_secs_f64());
+        for (class, time) in Class::ALL.map(Class::as_str).into_iter().zip(times) {
+            for (yielded, time) in [(true, time.total - time.unyielding), (false, time.unyielding)]
+            {
+                let labels = format!("class=\"{class}\",yielded=\"{yielded}\"");
+                _ = writeln!(text, "{name}{{{labels}}} {}", time.as_secs_f64());
+            }
         }
         text
     }
