@@ -24,11 +24,12 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         let lines: Vec<_> = file.split(|&byte| byte == b'\n').collect();
         let mut sums = [0.0; 7];
         for rows in lines.chunks(BLOCK_ROWS) {
+            let strings = rows.iter().copied().collect();
             let joined = rows.join(&b'\n');
             let (zstd, zstd_ns) = timed(|| zstd::bulk::compress(&joined, 3));
             let ((tight, sieve), tight_ns) = timed(|| {
                 let mut stored = Vec::new();
-                let sieve = Encoder::new(Effort::Tight).text(rows, &[], &mut stored);
+                let sieve = Encoder::new(Effort::Tight).text(&strings, &[], &mut stored);
                 (stored, sieve)
             });
             let all: Vec<_> = (0..rows.len() as u32).collect();

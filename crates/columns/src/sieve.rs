@@ -13,7 +13,7 @@ use hashbrown::HashSet;
 use treering_core::Result;
 
 use crate::{
-    Filter,
+    Filter, Strings,
     needle::{is_mixed, is_word},
     token_hash,
 };
@@ -45,11 +45,11 @@ pub struct Sieve {
 
 impl Sieve {
     /// Filters that rule out ids alone.
-    pub fn of_ids(rows: &[&[u8]]) -> Self {
+    pub fn of_ids(rows: &Strings) -> Self {
         let (mut sieve, mut keys) = (Self::default(), <[Vec<u64>; ID_LANES]>::default());
         let mut add = |key| keys[lane_of(key)].push(key);
         let mut previous: &[u8] = &[];
-        for row in rows {
+        for row in rows.iter() {
             for (at, id) in ids(row) {
                 sieve.longest_id = sieve.longest_id.max(id.len() as u32);
                 if id.len() < ID_SPAN_BYTES || row[..at].ends_with(b"-") {

@@ -133,6 +133,14 @@ pub struct Strings {
     ends: Vec<u32>,
 }
 
+impl<'a> FromIterator<&'a [u8]> for Strings {
+    fn from_iter<I: IntoIterator<Item = &'a [u8]>>(rows: I) -> Self {
+        let mut strings = Self::default();
+        rows.into_iter().for_each(|row| strings.push(row));
+        strings
+    }
+}
+
 impl Strings {
     pub fn with_capacity(rows: usize, bytes: usize) -> Self {
         Self { bytes: Vec::with_capacity(bytes), ends: Vec::with_capacity(rows) }
@@ -197,6 +205,17 @@ impl Strings {
 
     pub fn memory_bytes(&self) -> usize {
         self.bytes.capacity() + 4 * self.ends.capacity()
+    }
+
+    /// The rows back to back.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    /// Undoes [`Self::into_parts`].
+    pub fn from_parts(bytes: Vec<u8>, ends: Vec<u32>) -> Result<Self> {
+        let fits = ends.is_sorted() && ends.last().map_or(0, |&end| end as usize) == bytes.len();
+        if fits { Ok(Self { bytes, ends }) } else { Err(damaged("string lengths")) }
     }
 
     /// The rows back to back, and where each ends.

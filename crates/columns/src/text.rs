@@ -1,6 +1,6 @@
 //! A searchable column of text, such as log lines, that is decoded only as far as needed.
 
-use treering_core::Result;
+use treering_core::{Result, Weigh};
 
 use crate::{
     Dictionary, Encoder, FieldNames, Needle, Sieve, Strings, Verdict,
@@ -19,8 +19,9 @@ const GAIN_OVER_SAMPLE: f64 = 0.6;
 impl Encoder {
     /// Writes a column and returns its filters. `times` has each
     /// row's time in nanoseconds: a timestamp in the text is stored as its distance from that.
-    pub fn text(&mut self, rows: &[&[u8]], times: &[i64], out: &mut Vec<u8>) -> Sieve {
+    pub fn text(&mut self, rows: &Strings, times: &[i64], out: &mut Vec<u8>) -> Sieve {
         let mut sieve = Sieve::of_ids(rows);
+        let rows = &rows.iter().collect::<Vec<_>>();
         let (split, start) = (Split::new(rows, times), out.len());
         out.push(TEMPLATES);
         split.encode(self, out);
@@ -138,8 +139,10 @@ impl Text {
             }
         }
     }
+}
 
-    pub fn memory_bytes(&self) -> usize {
+impl Weigh for Text {
+    fn weight_bytes(&self) -> usize {
         match &self.0 {
             Form::Decoded(rows) => rows.memory_bytes(),
             Form::Templates { templates, variables } => templates.memory_bytes() + variables.len(),

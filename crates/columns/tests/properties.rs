@@ -95,7 +95,7 @@ fn integer_rows(rng: &mut StdRng) -> Vec<i64> {
 fn encode_text(effort: Effort, rows: &[Vec<u8>]) -> (Vec<u8>, Vec<i64>, Sieve) {
     let times: Vec<_> = (0..rows.len() as i64).map(|row| NOW + row * 1_000_003).collect();
     let mut stored = Vec::new();
-    let sieve = Encoder::new(effort).text(&slices(rows), &times, &mut stored);
+    let sieve = Encoder::new(effort).text(&slices(rows).into_iter().collect(), &times, &mut stored);
     (stored, times, sieve)
 }
 

@@ -11,7 +11,7 @@ use treering_eval::{
 };
 
 use crate::{
-    convert::seconds,
+    convert::{SECOND, seconds},
     syntax::{RangeOp, RangeQuery},
 };
 
@@ -37,6 +37,12 @@ impl Windows {
     pub fn time(self) -> TimeRange {
         let before = Timestamp(self.grid.start.saturating_sub(self.width));
         TimeRange::inclusive(before.plus_nanos(1), Timestamp(self.grid.end()))
+    }
+
+    /// Whether every window starts and ends with a whole second.
+    pub fn are_whole_seconds(self) -> bool {
+        let step = if self.grid.len > 1 { self.grid.step } else { 0 };
+        [self.grid.start, step, self.width].iter().all(|nanos| nanos % SECOND == 0)
     }
 
     /// The pane that holds `time`, or `None` between windows, and how long that remains so.

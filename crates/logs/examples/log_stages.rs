@@ -119,7 +119,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let world = World::new(Spec::larkspur(share, START_NS));
     let local = Local::new(Arc::new(LogEngine::default())).await?;
 
-    let [mut build, mut write, mut flush, mut compact, mut close] = [Duration::ZERO; 5];
+    let [mut build, mut write, mut pack, mut flush, mut compact, mut close] = [Duration::ZERO; 6];
     let (mut lines, mut line_bytes, mut trace_id, mut word) = (0.0, 0.0, None, None);
     for second in 0..flushes * FLUSH_SECONDS {
         for request in requests(&world, second) {
@@ -135,6 +135,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
                 Arc::new(builder.finish())
             };
             timed(&mut write, local.write(timed(&mut build, building).await)).await?;
+            timed(&mut pack, local.tidy()).await?;
             for line in request.iter().flat_map(|(_, lines)| lines) {
                 (lines, line_bytes) = (lines + 1.0, line_bytes + line.text.len() as f64);
                 trace_id = trace_id.or(line.trace_id);
@@ -172,6 +173,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
     let stages = [
         ("build", build),
         ("write", write),
+        ("pack", pack),
         ("flush", flush),
         ("compact", compact),
         ("close", close),

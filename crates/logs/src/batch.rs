@@ -126,7 +126,7 @@ impl Batch for LogBatch {
         for (key, labels, rows) in sections {
             entries.clear();
             for row in rows {
-                entries.push(row.time.0, row.ordinal, [&[], &self.texts[row.text.clone()]]);
+                entries.push(row.time.0, row.ordinal, &self.texts[row.text.clone()]);
             }
             part.section(key, labels, &entries);
         }

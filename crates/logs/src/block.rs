@@ -1,158 +1,159 @@
-//! A block: the entries of some streams, one run after another, as three columns.
+//! A block: the entries of some streams, one run after another, in columns that are stored apart.
 
-use std::ops::Range;
+use std::array;
 
 use bytes::Bytes;
-use treering_columns::{Effort, Encoder, LANES, Strings, Text, cursor::damaged, decode_integers};
-use treering_core::{Result, TimeRange, Timestamp, Weigh};
+use treering_columns::{Effort, Encoder, LANES, Strings};
+use treering_core::Timestamp;
 
 use crate::{
-    entry::{Entry, Form},
-    index::RunEntry,
+    entry::{Entry, line_of},
+    index::{BlockEntry, RunEntry},
+    levels::Levels,
+    page::Page,
+    part::StreamEntries,
+    prefilter::escapes_in,
+    rows::{Times, second_of},
     stream::Stream,
 };
 
 pub(crate) const MAX_ROWS: usize = 16 << 10;
-pub(crate) const MAX_TEXT_BYTES: usize = 4 << 20;
+const MAX_TEXT_BYTES: usize = 4 << 20;
+/// A block's templates and word filter take a few kilobytes, which this many entries make up for.
+const SETTLED_ROWS: usize = 4096;
+const SETTLED_TEXT_BYTES: usize = 2 << 20;
+
+/// A block's columns, which follow the lanes of its filters. This one also has each row's second.
+pub(crate) const LEVELS: usize = LANES;
+pub(crate) const TIMES: usize = LANES + 1;
+pub(crate) const TEXT: usize = LANES + 2;
+pub(crate) const COLUMNS: usize = LANES + 3;
+
+/// What fills a block.
+#[derive(Clone, Copy)]
+pub(crate) struct Room {
+    pub rows: usize,
+    pub text_bytes: usize,
+}
+
+impl Room {
+    pub const MOST: Self = Self { rows: MAX_ROWS, text_bytes: MAX_TEXT_BYTES };
+}
 
 /// A block being filled.
 #[derive(Default)]
 pub(crate) struct Draft {
-    pub runs: Vec<(Stream, RunEntry)>,
-    times: Vec<i64>,
-    ordinals: Vec<i64>,
+    runs: Vec<(Stream, RunEntry)>,
+    times: Times,
+    levels: Levels,
     texts: Strings,
     label_bytes: usize,
 }
 
-/// A block as a file holds it.
-pub(crate) struct Encoded {
+/// A finished block, with what an index says of it.
+pub(crate) struct Finished<T> {
+    pub entry: BlockEntry,
     pub runs: Vec<(Stream, RunEntry)>,
-    pub data: Bytes,
-    pub lanes: [Bytes; LANES],
-    pub longest_id: u32,
-    pub settled: bool,
+    pub content: T,
 }
+
+pub(crate) type Encoded = Finished<[Bytes; COLUMNS]>;
 
 impl Draft {
     pub fn with_capacity(rows: usize, text_bytes: usize) -> Self {
         Self { texts: Strings::with_capacity(rows, text_bytes), ..Self::default() }
     }
 
+    /// The even blocks of a service that has enough entries for blocks of its own.
+    pub fn settled<'a>(
+        service: &'a [StreamEntries<'_>],
+    ) -> Option<impl Iterator<Item = Self> + Send + 'a> {
+        let entries = || service.iter().flat_map(|(_, entries)| entries);
+        let (rows, bytes) = (entries().count(), entries().map(|e| e.text.len()).sum::<usize>());
+        if rows < SETTLED_ROWS && bytes < SETTLED_TEXT_BYTES {
+            return None;
+        }
+        let blocks = rows.div_ceil(MAX_ROWS).max(bytes.div_ceil(MAX_TEXT_BYTES * 7 / 8));
+        let room = Room { rows: rows.div_ceil(blocks), ..Room::MOST };
+        let streams = service.iter().filter(|(_, entries)| !entries.is_empty());
+        let mut streams = streams.map(|(stream, entries)| (stream, &entries[..])).peekable();
+        Some(std::iter::from_fn(move || {
+            streams.peek()?;
+            let mut draft = Self::with_capacity(room.rows, bytes / blocks * 9 / 8);
+            while let Some((stream, entries)) = streams.peek_mut() {
+                let is_full = draft.fill(stream, entries, room);
+                streams.next_if(|(_, entries)| entries.is_empty());
+                if is_full {
+                    break;
+                }
+            }
+            Some(draft)
+        }))
+    }
+
     pub fn rows(&self) -> usize {
-        self.times.len()
+        self.texts.len()
     }
 
     pub fn text_bytes(&self) -> usize {
         self.texts.total_bytes()
     }
 
-    /// Moves entries from the front of `entries` into a run, until the block has `rows` of them or
-    /// its most text. Returns whether it is full.
-    pub fn fill(
-        &mut self,
-        stream: &Stream,
-        entries: &mut &[Entry<'_>],
-        form: Form,
-        rows: usize,
-    ) -> bool {
+    /// Moves entries from the front of `entries` into a run. Returns whether the block is full.
+    pub fn fill(&mut self, stream: &Stream, entries: &mut &[Entry<'_>], room: Room) -> bool {
         let (row, mut line_bytes) = (self.rows(), 0);
         let is_full = |draft: &Self| {
-            draft.rows() >= rows || draft.text_bytes().max(draft.label_bytes) >= MAX_TEXT_BYTES
+            draft.rows() >= room.rows
+                || draft.text_bytes() >= room.text_bytes
+                || draft.label_bytes >= MAX_TEXT_BYTES
         };
         while !is_full(self)
             && let Some(entry) = entries.split_off_first()
         {
-            self.times.push(entry.time);
-            self.ordinals.push(entry.ordinal as i64);
+            self.times.push(entry.time, entry.ordinal);
             self.texts.push(entry.text);
-            line_bytes += form.line_bytes(entry.text);
+            let length = line_of(entry.text).len();
+            self.levels.push(&entry.text[length..]);
+            line_bytes += length as u64;
         }
-        if let Some(&first) = self.times.get(row) {
-            let (first, last) = (Timestamp(first), Timestamp(self.times[self.rows() - 1]));
+        if let Some(&first) = self.times.nanos.get(row) {
+            let (first, last) = (Timestamp(first), Timestamp(self.times.nanos[self.rows() - 1]));
             self.label_bytes += stream.labels.packed().len();
             let (row, count) = (row as u32, (self.rows() - row) as u32);
-            self.runs.push((
-                stream.clone(),
-                RunEntry { stream: 0, row, count, first, last, line_bytes },
-            ));
+            let run = RunEntry { stream: 0, row, count, first, last, line_bytes };
+            self.runs.push((stream.clone(), run));
         }
         is_full(self)
     }
 
     pub fn encode(self, settled: bool) -> Encoded {
-        let (mut encoder, mut data) = (Encoder::new(Effort::Tight), Vec::new());
-        // The index has each run's first time.
-        let steps = self.runs.iter().flat_map(|(_, run)| self.times[run.rows()].windows(2));
-        let steps: Vec<_> = steps.map(|pair| pair[1].wrapping_sub(pair[0])).collect();
-        encoder.integers(&steps, &mut data);
-        encoder.integers(&self.ordinals, &mut data);
-        let sieve = encoder.text(&self.texts.iter().collect::<Vec<_>>(), &self.times, &mut data);
-        let (lanes, longest_id) = (sieve.lanes.map(Bytes::from), sieve.longest_id);
-        Encoded { runs: self.runs, data: data.into(), lanes, longest_id, settled }
+        let mut encoder = Encoder::new(Effort::Tight);
+        let mut columns: [Vec<u8>; COLUMNS] = array::from_fn(|_| Vec::new());
+        encoder.integers(&self.steps(second_of), &mut columns[LEVELS]);
+        self.levels.encode(&mut encoder, &mut columns[LEVELS]);
+        encoder.integers(&self.steps(|nanos| nanos), &mut columns[TIMES]);
+        self.times.encode_ordinals(&mut encoder, &mut columns[TIMES]);
+        let sieve = encoder.text(&self.texts, &self.times.nanos, &mut columns[TEXT]);
+        columns.iter_mut().zip(sieve.lanes).for_each(|(column, lane)| *column = lane);
+        let (longest_id, escapes) = (sieve.longest_id, escapes_in(self.texts.as_bytes()));
+        let entry = BlockEntry { longest_id, escapes, settled, ..BlockEntry::default() };
+        let content = columns.map(|column| column.into_boxed_slice().into());
+        Finished { entry, runs: self.runs, content }
     }
 
-    pub fn into_rows(self) -> Rows {
-        Rows::new(self.times, self.ordinals, self.texts.into())
-    }
-}
-
-/// An open block. Its text is decoded only when it is asked for.
-pub(crate) struct Rows {
-    pub times: Vec<i64>,
-    /// Empty if all are zero.
-    ordinals: Vec<i64>,
-    pub text: Text,
-}
-
-impl Rows {
-    fn new(times: Vec<i64>, ordinals: Vec<i64>, text: Text) -> Self {
-        let ordinals =
-            if ordinals.iter().all(|&ordinal| ordinal == 0) { Vec::new() } else { ordinals };
-        Self { times, ordinals, text }
-    }
-
-    pub fn decode(mut input: &[u8], runs: &[RunEntry]) -> Result<Self> {
-        let count = runs.last().map_or(0, |run| run.rows().end);
-        let mut steps = decode_integers(&mut input, count - runs.len())?.into_iter();
-        let mut times = Vec::with_capacity(count);
-        for run in runs {
-            let mut time = run.first.0;
-            times.push(time);
-            times.extend(steps.by_ref().take(run.count as usize - 1).map(|step| {
-                time = time.wrapping_add(step);
-                time
-            }));
-            if time != run.last.0 || !times[run.rows()].is_sorted() {
-                return Err(damaged("a block's times"));
-            }
+    /// The differences within each run. The index has its first time.
+    fn steps(&self, unit: impl Fn(i64) -> i64) -> Vec<i64> {
+        let mut steps = Vec::with_capacity(self.rows());
+        for (_, run) in &self.runs {
+            let pairs = self.times.nanos[run.rows()].windows(2);
+            steps.extend(pairs.map(|pair| unit(pair[1]).wrapping_sub(unit(pair[0]))));
         }
-        let ordinals = decode_integers(&mut input, count)?;
-        Ok(Self::new(times, ordinals, Text::open(input, count)?))
+        steps
     }
 
-    /// The rows of `run` that lie in `time`.
-    pub fn within(&self, run: &RunEntry, time: TimeRange) -> Range<usize> {
-        if time.covers(run.time()) {
-            return run.rows();
-        }
-        let before = |end: Timestamp| self.times[run.rows()].partition_point(|&own| own < end.0);
-        run.row as usize + before(time.start)..run.row as usize + before(time.end)
-    }
-
-    #[inline]
-    pub fn ordinal(&self, row: usize) -> u64 {
-        self.ordinals.get(row).map_or(0, |&ordinal| ordinal as u64)
-    }
-
-    /// The texts of `rows`, which rise strictly.
-    pub fn texts(&self, rows: &[u32]) -> Result<Strings> {
-        self.text.render(rows, &self.times)
-    }
-}
-
-impl Weigh for Rows {
-    fn weight_bytes(&self) -> usize {
-        8 * (self.times.len() + self.ordinals.len()) + self.text.memory_bytes()
+    pub fn into_page(self, compressed: bool) -> Finished<Page> {
+        let entry = BlockEntry { escapes: escapes_in(self.texts.as_bytes()), ..Default::default() };
+        let content = Page::new(self.times, self.levels.finish(), self.texts, compressed);
+        Finished { entry, runs: self.runs, content }
     }
 }

@@ -1,15 +1,18 @@
 //! Which streams exist and how large they are. Blocks are read only at the edges of the time
 //! range, and where a retry may have been stored twice.
 
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, Matcher, Result, Shard, TimeRange};
 
 use crate::{
-    Blocks, Order, Scan, Select, Unit,
-    entry::Form,
+    Order, Scan, Select, Unit,
+    entry::line_of,
     output::{Kept, Projection},
-    scan::plan,
+    piece::Piece,
+    rows::Columns,
+    scan,
+    survey::Survey,
 };
 
 const PARALLEL_UNITS: usize = 16;
@@ -23,48 +26,46 @@ pub struct StreamVolume {
     pub line_bytes: u64,
 }
 
-async fn plan_all(
+/// Shows `visit` the matching streams that have an entry in `time`, in any order and often more
+/// than once. It holds only a few files' streams at a time.
+pub async fn each_stream(
     shard: &Shard,
     matchers: &[Matcher],
     time: TimeRange,
-    form: Form,
-) -> Result<Scan> {
-    let (lines, metadata) = (form == Form::Digest, Some(Vec::new()));
-    let select = Select { lines, metadata, ..Select::all(matchers.to_vec(), time) };
-    plan(shard, select, Order::OldestFirst, form).await
+    mut visit: impl FnMut(&Labels) -> Result<()>,
+) -> Result<()> {
+    let survey =
+        Survey::new(shard, Select::all(matchers.to_vec(), time), Order::OldestFirst).await?;
+    let keep = |_, streams: Vec<Labels>| streams.iter().try_for_each(&mut visit);
+    survey.visit(present_streams, keep).await.map(drop)
 }
 
-fn read(units: Vec<Unit>) -> impl Stream<Item = Result<Blocks>> {
-    stream::iter(units).map(Unit::read).buffer_unordered(PARALLEL_UNITS)
-}
-
-/// The matching streams that have an entry in `time`, in any order. Label names and values
-/// follow from them.
-pub async fn streams(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Vec<Labels>> {
-    let Scan { streams, mut units } = plan_all(shard, matchers, time, Form::Presence).await?;
-    let mut present = vec![false; streams.len()];
-    for Unit { pieces, time, .. } in &units {
-        for (piece, pick) in pieces.iter().flat_map(|p| p.picks.iter().map(move |pick| (p, pick))) {
-            let run = piece.run(pick);
-            present[pick.stream as usize] |= time.contains(run.first) || time.contains(run.last);
+async fn present_streams(pieces: Vec<Piece>, time: TimeRange) -> Result<Vec<Labels>> {
+    let mut found = Vec::new();
+    for pieces in pieces.chunk_by(Piece::shares_source) {
+        let source = &pieces[0].source;
+        let mut present = vec![false; source.index.streams.len()];
+        for run in pieces.iter().flat_map(Piece::runs) {
+            present[run.stream as usize] |= time.contains(run.first) || time.contains(run.last);
         }
-    }
-    for unit in &mut units {
-        unit.pieces.retain(|piece| piece.picks.iter().any(|pick| !present[pick.stream as usize]));
-    }
-    let mut undecided = read(units);
-    while let Some(blocks) = undecided.try_next().await? {
-        for block in blocks {
-            block?.runs().iter().for_each(|run| present[run.stream] = true);
+        let undecided = pieces.iter().filter(|p| p.runs().any(|run| !present[run.stream as usize]));
+        let undecided: Vec<_> = undecided.collect();
+        let blocks: Vec<_> = undecided.iter().map(|piece| piece.block).collect();
+        for (piece, rows) in undecided.iter().zip(source.open(&blocks, Columns::TIMES).await?) {
+            for run in piece.runs() {
+                present[run.stream as usize] |= !rows.within(run, time).is_empty();
+            }
         }
+        let streams = source.index.streams.iter().zip(present);
+        found.extend(streams.filter(|own| own.1).map(|own| own.0.labels.clone()));
     }
-    Ok(streams.iter().zip(present).filter(|s| s.1).map(|s| s.0.clone()).collect())
+    Ok(found)
 }
 
 /// Each run's stream, entries and bytes of lines.
 fn sizes_of(kept: Kept<'_>, _: &Projection) -> Result<Vec<(usize, u64, u64)>> {
     let sizes = kept.runs.iter().map(|run| {
-        let line_bytes = run.rows.clone().map(|row| kept.form.line_bytes(kept.text(row)));
+        let line_bytes = run.rows.clone().map(|row| line_of(kept.text(row)).len() as u64);
         (run.stream, run.rows.len() as u64, line_bytes.sum())
     });
     Ok(sizes.collect())
@@ -76,7 +77,8 @@ pub async fn volumes(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<StreamVolume>> {
-    let Scan { streams, mut units } = plan_all(shard, matchers, time, Form::Digest).await?;
+    let select = Select { metadata: Some(Vec::new()), ..Select::all(matchers.to_vec(), time) };
+    let Scan { streams, mut units } = scan(shard, select, Order::OldestFirst).await?;
     let empty =
         |labels: &Labels| StreamVolume { labels: labels.clone(), ..StreamVolume::default() };
     let mut volumes: Vec<_> = streams.iter().map(empty).collect();
@@ -92,7 +94,7 @@ pub async fn volumes(
             true
         });
     }
-    let mut rest = read(units);
+    let mut rest = stream::iter(units).map(Unit::read).buffer_unordered(PARALLEL_UNITS);
     while let Some(mut blocks) = rest.try_next().await? {
         while let Some(sizes) = blocks.next_as(sizes_of).transpose()? {
             sizes.into_iter().for_each(|(stream, entries, bytes)| add(stream, entries, bytes));

@@ -1,48 +1,71 @@
-//! Merges files in service order: settled blocks move as they are, and loose ones are regrouped.
+//! Merges files or unflushed blocks in service order: settled blocks move as they are, and loose ones are regrouped.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_columns::{LANES, Strings};
+use treering_columns::Strings;
 use treering_core::{FileMeta, FileWriter, Files, Result, tiers};
 
 use crate::{
-    block::Encoded,
+    block::{COLUMNS, Encoded, Finished, TEXT},
     entry::Entry,
     overlap::{self, Opened, StreamNumbers},
-    source::{Piece, Source},
+    piece::Piece,
+    rows::Columns,
+    source::{Held, Source},
     stream::Stream,
+    summary::Summary,
     writer::SegmentWriter,
 };
 
 const PARALLEL_INDEXES: usize = 16;
-/// How many stored bytes are fetched at once.
-const WINDOW_BYTES: u64 = 32 << 20;
+/// How many stored bytes of text are fetched at once.
+const WINDOW_BYTES: usize = 8 << 20;
 /// Past this much decoded text, services are written before all their entries are in.
-const MAX_PENDING_BYTES: usize = 96 << 20;
+const MAX_PENDING_BYTES: usize = 48 << 20;
 
 pub(crate) async fn compact(
     inputs: &[FileMeta],
     files: &Files,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
-    let sources = inputs.iter().map(|file| Source::file(files.passing(), file.clone()));
-    let sources = stream::iter(sources.collect::<Vec<_>>()).buffered(PARALLEL_INDEXES);
-    let sources: Vec<_> = sources.map_ok(Arc::new).try_collect().await?;
+    let files = files.passing();
+    let sources = inputs.iter().map(|file| sources_of(&files, file)).collect::<Vec<_>>();
+    let sources = stream::iter(sources).buffered(PARALLEL_INDEXES).try_concat().await?;
+    merge(&sources, tiers::successor(inputs), out).await
+}
+
+pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
+    let summary = Summary::of(file).map_err(|error| files.blame(file, error))?;
+    Source::of_file(files, file, &summary.partitions).await
+}
+
+pub(crate) fn count_repeats(repeats: u64) {
+    metrics::counter!("treering_repeated_lines_total").increment(repeats);
+}
+
+/// Writes the entries of sources, given oldest first, as files with the level and sequence of `meta`.
+pub(crate) async fn merge(
+    sources: &[Arc<Source>],
+    meta: FileMeta,
+    out: &FileWriter,
+) -> Result<Vec<FileMeta>> {
     let mut pieces: Vec<_> =
         sources.iter().flat_map(|source| Piece::select(source, |_| true)).collect();
     let mut numbers = StreamNumbers::default();
-    numbers.assign(&mut pieces);
-    overlap::find_rivals(&mut pieces, numbers.labels.len());
-    pieces.sort_by_key(first_service);
+    numbers.assign(&mut pieces).await;
+    overlap::find_rivals(&mut pieces, numbers.labels.len()).await;
+    drop(numbers);
+    pieces.sort_by_cached_key(first_service);
 
-    let mut writer = SegmentWriter::new(out, tiers::successor(inputs));
+    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta), 0);
     let (mut pending, mut rest) = (Pending::default(), pieces.as_slice());
     while !rest.is_empty() {
         let mut bytes = 0;
-        let count = rest.iter().take_while(|piece| {
+        let count = rest.iter().take_while(|Piece { source, block, .. }| {
             let fits = bytes < WINDOW_BYTES;
-            bytes += u64::from(piece.source.index.blocks[piece.block].data.length);
+            let stored = source.index.blocks[*block].columns[TEXT].length as usize;
+            bytes += source.held().get(*block).map_or(stored, Held::memory_bytes);
             fits
         });
         let window;
@@ -53,14 +76,17 @@ pub(crate) async fn compact(
                 .write_before(if is_crowded { u32::MAX } else { first_service(piece) }, &mut writer)
                 .await?;
             match fetched {
-                Fetched::Moved(block) => writer.add_block(block).await?,
-                Fetched::Opened(opened) => pending.add(piece, &opened)?,
+                Fetched::Moved(block) => writer.add_block(*block).await?,
+                Fetched::Opened(opened) => {
+                    repeats += opened.repeats.len() as u64;
+                    pending.add(piece, &opened)?;
+                }
             }
             tokio::task::yield_now().await;
         }
     }
     pending.write_before(u32::MAX, &mut writer).await?;
-    writer.finish().await
+    writer.finish().await.inspect(|_| count_repeats(repeats))
 }
 
 fn first_service(piece: &Piece) -> u32 {
@@ -68,7 +94,7 @@ fn first_service(piece: &Piece) -> u32 {
 }
 
 enum Fetched {
-    Moved(Encoded),
+    Moved(Box<Encoded>),
     Opened(Opened),
 }
 
@@ -83,32 +109,31 @@ async fn fetch(window: &[Piece]) -> Result<Vec<Fetched>> {
     Ok(fetched.into_iter().map(|(_, fetched)| fetched).collect())
 }
 
-async fn fetch_from_one_source(pieces: &[(usize, &Piece)]) -> Result<Vec<(usize, Fetched)>> {
+async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<(usize, Fetched)>> {
     let source = &pieces[0].1.source;
     let is_settled = |piece: &Piece| source.index.blocks[piece.block].settled;
     let (mut moving, opening): (Vec<_>, Vec<_>) =
         pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && !piece.is_contested());
-    let opened =
-        overlap::open(&opening.iter().map(|(_, piece)| *piece).collect::<Vec<_>>()).await?;
-    let mut fetched = Vec::new();
-    for ((position, piece), opened) in opening.into_iter().zip(opened) {
-        if is_settled(piece) && opened.repeats.is_empty() {
-            moving.push((position, piece));
-        } else {
-            fetched.push((position, Fetched::Opened(opened)));
-        }
+    let (settled, loose): (Vec<_>, Vec<_>) = opening.into_iter().partition(|own| is_settled(own.1));
+    let open = |some: &[(usize, &'a Piece)], columns| {
+        let pieces: Vec<_> = some.iter().map(|(_, piece)| *piece).collect();
+        async move { overlap::open(&pieces, columns).await }
+    };
+    // A settled block's text is opened only if it turns out to hold a repeat.
+    let mut opening = loose;
+    for (own, opened) in settled.iter().zip(open(&settled, Columns::TIMES).await?) {
+        if opened.repeats.is_empty() { moving.push(*own) } else { opening.push(*own) }
     }
 
-    let wanted: Vec<_> = moving.iter().map(|(_, piece)| (piece.block, [true; LANES + 1])).collect();
-    for ((position, piece), [lanes @ .., data]) in
-        moving.into_iter().zip(source.stored(&wanted).await?)
-    {
-        let index = &source.index;
-        let runs =
-            index.runs_of(piece.block).iter().map(|run| (index.stream_of(run).clone(), *run));
-        let longest_id = index.blocks[piece.block].longest_id;
-        let block = Encoded { runs: runs.collect(), data, lanes, longest_id, settled: true };
-        fetched.push((position, Fetched::Moved(block)));
+    let wanted: Vec<_> = moving.iter().map(|(_, piece)| (piece.block, [true; COLUMNS])).collect();
+    let (opened, stored) =
+        futures::try_join!(open(&opening, Columns::TEXT), source.stored(&wanted))?;
+    let positions = opening.iter().map(|(position, _)| *position);
+    let mut fetched: Vec<_> = positions.zip(opened.into_iter().map(Fetched::Opened)).collect();
+    for ((position, piece), content) in moving.into_iter().zip(stored) {
+        let entry = source.index.blocks[piece.block].clone();
+        let block = Finished { entry, runs: source.index.streams_and_runs(piece.block), content };
+        fetched.push((position, Fetched::Moved(block.into())));
     }
     Ok(fetched)
 }
@@ -143,12 +168,12 @@ impl DecodedRun {
 
 impl Pending {
     fn add(&mut self, piece: &Piece, Opened { rows, repeats }: &Opened) -> Result<()> {
-        let all: Vec<_> = (0..rows.times.len() as u32).collect();
-        let texts = Arc::new(rows.texts(&all).map_err(|error| piece.source.blame(error))?);
+        let texts = Arc::new(rows.all_texts().map_err(|error| piece.source.blame(error))?);
         for run in piece.picks.iter().map(|pick| piece.run(pick)) {
             let kept = run.rows().filter(|&row| repeats.binary_search(&(row as u32)).is_err());
-            let entries =
-                kept.map(|row| (rows.times[row], rows.ordinal(row), row as u32)).collect();
+            let entries = kept
+                .map(|row| (rows.times.nanos[row], rows.times.ordinal(row), row as u32))
+                .collect();
             let decoded = DecodedRun { texts: texts.clone(), entries };
             self.bytes += decoded.bytes();
             self.streams

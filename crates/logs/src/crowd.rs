@@ -9,8 +9,12 @@ use hashbrown::HashSet;
 use itertools::Itertools;
 use tokio::sync::OnceCell;
 use treering_core::Result;
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{block::Rows, source::Piece};
+use crate::{
+    piece::Piece,
+    rows::{Columns, Rows},
+};
 
 /// More entries than this are dealt into rounds, which bounds the memory.
 const ROUND_ROWS: usize = 8 << 20;
@@ -34,13 +38,13 @@ impl Crowd {
     }
 
     async fn find_repeats(&self) -> Result<Vec<Vec<u32>>> {
-        let runs = self.members.iter().flat_map(|p| p.picks.iter().map(|pick| p.run(pick)));
+        let runs = self.members.iter().flat_map(Piece::runs);
         let rounds = runs.map(|run| run.count as usize).sum::<usize>().div_ceil(ROUND_ROWS) as u64;
         let mut repeats = vec![Vec::new(); self.members.len()];
         for round in 0..rounds {
             let is_due = |instant: u64| ((instant >> 32) * rounds) >> 32 == round;
             let mut all = Vec::new();
-            self.each_block(|_, piece, rows| {
+            self.each_block(Columns::TIMES, |_, piece, rows| {
                 all.extend(instants(piece, rows).map(|own| own.2).filter(|&own| is_due(own)));
                 Ok(())
             })
@@ -53,12 +57,13 @@ impl Crowd {
             }
 
             let mut seen = HashSet::new();
-            self.each_block(|member, piece, rows| {
+            self.each_block(Columns::TEXT, |member, piece, rows| {
                 let ties = instants(piece, rows).filter(|own| tied.contains(&own.2)).collect_vec();
                 let texts = rows.texts(&ties.iter().map(|tie| tie.0).collect_vec())?;
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
-                    let (time, ordinal) = (rows.times[row as usize], rows.ordinal(row as usize));
-                    if !seen.insert((stream, ordinal, time, piece.source.form.digest(text))) {
+                    let (time, ordinal) =
+                        (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
+                    if !seen.insert((stream, ordinal, time, xxh3_128(text))) {
                         repeats[member].push(row);
                     }
                 }
@@ -72,6 +77,7 @@ impl Crowd {
 
     async fn each_block(
         &self,
+        columns: Columns,
         mut visit: impl FnMut(usize, &Piece, &Rows) -> Result<()>,
     ) -> Result<()> {
         let of_sources = self.members.chunk_by(Piece::shares_source);
@@ -80,7 +86,7 @@ impl Crowd {
         for pieces in batches {
             let (source, blocks) =
                 (&pieces[0].source, pieces.iter().map(|p| p.block).collect_vec());
-            for (piece, rows) in pieces.iter().zip(source.open(&blocks).await?) {
+            for (piece, rows) in pieces.iter().zip(source.open(&blocks, columns).await?) {
                 visit(member, piece, &rows).map_err(|error| source.blame(error))?;
                 member += 1;
                 tokio::task::yield_now().await;
@@ -94,7 +100,7 @@ impl Crowd {
 fn instants<'a>(piece: &'a Piece, rows: &'a Rows) -> impl Iterator<Item = (u32, u32, u64)> {
     piece.picks.iter().flat_map(move |pick| {
         piece.run(pick).rows().map(move |row| {
-            let time = rows.times[row].to_le_bytes();
+            let time = rows.times.nanos[row].to_le_bytes();
             (row as u32, pick.stream, treering_columns::token_hash(&time, pick.stream.into()))
         })
     })

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
     Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal,
@@ -11,10 +12,20 @@ use treering_core::{
 };
 
 use crate::{
-    active::ActiveStreams, compact::compact, entry::Form, source::Source, table::LogTable,
+    active::ActiveStreams,
+    block::COLUMNS,
+    compact::{compact, sources_of},
+    entry::line_of,
+    levels::Levels,
+    rows::Columns,
+    source::Source,
+    summary::{Directory, Summary},
+    table::LogTable,
 };
 
 const TIERS: Tiers = Tiers { fan_in: 8, max_job_bytes: 4 << 30 };
+/// A compaction holds all its inputs' indexes, which are large where streams are many.
+const MAX_JOB_INDEX_BYTES: u64 = 96 << 20;
 const VERIFIED_AT_ONCE: usize = 32;
 
 /// The engine to register for [`Signal::Logs`].
@@ -49,8 +60,12 @@ impl Engine for LogEngine {
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
-        let groups = TIERS.plan(list, phase).into_iter();
-        groups.map(|inputs| Job { inputs, detail: Bytes::new() }).collect()
+        let by_name: HashMap<_, _> = list.iter().map(|file| (&file.name, file)).collect();
+        let job = |group: Vec<FileMeta>| {
+            let inputs = group.iter().map(|file| by_name[&file.name].clone()).collect();
+            Job { inputs, detail: Bytes::new() }
+        };
+        TIERS.plan(&as_planned(list), phase).into_iter().map(job).collect()
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
@@ -59,13 +74,42 @@ impl Engine for LogEngine {
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
         for file in list {
-            verify(&Source::file(files.passing(), file.clone()).await?, file, bounds).await?;
+            let (files, mut records) = (files.passing(), 0);
+            for source in sources_of(&files, file).await? {
+                records += verify(&source, file, bounds).await?;
+            }
+            if records != file.records {
+                let cause = "it holds another number of lines than the manifest gives";
+                return Err(files.blame(file, Error::Corrupt(cause.into())));
+            }
+            if let Some(extent) = Summary::of(file)?.directory {
+                files.decoded(file, extent, |stored| Directory::decode(&stored)).await?;
+            }
         }
         Ok(list.iter().map(|file| file.records).sum())
     }
 }
 
-async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<()> {
+/// The files as the planner must see them, for no job to hold too much of indexes: each counts as
+/// large as its index is, and a flush that is too much by itself counts as compacted.
+fn as_planned(list: &[FileMeta]) -> Vec<FileMeta> {
+    let (mut planned, mut by_run) = (list.to_vec(), HashMap::<u64, u64>::new());
+    for file in &mut planned {
+        let index_bytes = Summary::of(file).map_or(0, |summary| summary.index_memory_bytes);
+        file.size = file.size.max(index_bytes * (TIERS.max_job_bytes / MAX_JOB_INDEX_BYTES));
+        *by_run.entry(file.sequence).or_default() += index_bytes;
+    }
+    if by_run.values().sum::<u64>() <= MAX_JOB_INDEX_BYTES {
+        return list.to_vec();
+    }
+    for file in planned.iter_mut().filter(|file| by_run[&file.sequence] > MAX_JOB_INDEX_BYTES) {
+        file.level = file.level.max(1);
+    }
+    planned
+}
+
+/// Counts the entries.
+async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64> {
     let fault = |cause: &str| Err(source.blame(Error::Corrupt(cause.into())));
     let index = &source.index;
     for run in &index.runs {
@@ -78,23 +122,28 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<()> 
             return fault("a line lies outside the keys or times that the manifest gives");
         }
     }
-    if index.runs.iter().map(|run| u64::from(run.count)).sum::<u64>() != file.records {
-        return fault("it holds another number of lines than the manifest gives");
-    }
 
     let blocks: Vec<_> = (0..index.blocks.len()).collect();
-    let lanes = std::array::from_fn(|part| part < LANES);
+    let lanes: [_; COLUMNS] = std::array::from_fn(|column| column < LANES);
     source.stored(&blocks.iter().map(|&block| (block, lanes)).collect::<Vec<_>>()).await?;
+    let columns = Columns { levels: true, ..Columns::TEXT };
     for some in blocks.chunks(VERIFIED_AT_ONCE) {
-        for (&block, rows) in some.iter().zip(source.open(some).await?) {
-            let all: Vec<_> = (0..rows.times.len() as u32).collect();
-            let texts = rows.texts(&all).map_err(|error| source.blame(error))?;
-            let line_bytes = |row| Form::Whole.line_bytes(texts.get(row));
+        for (&block, rows) in some.iter().zip(source.open(some, columns).await?) {
+            let texts = rows.all_texts().map_err(|error| source.blame(error))?;
+            let line_bytes = |row| line_of(texts.get(row)).len() as u64;
             let mut runs = index.runs_of(block).iter();
             if runs.any(|run| run.rows().map(line_bytes).sum::<u64>() != run.line_bytes) {
                 return fault("a block's lines differ from its index");
             }
+            let mut levels = Levels::default();
+            texts.iter().for_each(|text| levels.push(&text[line_of(text).len()..]));
+            let differs =
+                |own: &Arc<Levels>| own.kinds != levels.kinds || own.values != levels.values;
+            if rows.levels.as_ref().is_some_and(differs) {
+                return fault("a block's levels differ from its text");
+            }
+            tokio::task::yield_now().await;
         }
     }
-    Ok(())
+    Ok(index.runs.iter().map(|run| u64::from(run.count)).sum())
 }

@@ -4,14 +4,10 @@
 //! Neither byte occurs in UTF-8.
 
 use hashbrown::HashSet;
-use serde::{Deserialize, Serialize};
 use treering_core::LabelsRef;
-use xxhash_rust::xxh3::xxh3_128;
 
 pub(crate) const END: u8 = 0xff;
 const EQUALS: u8 = 0xfe;
-const DIGEST_BYTES: usize = 16;
-pub(crate) const SUMMARY_BYTES: usize = DIGEST_BYTES + 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Entry<'a> {
@@ -59,11 +55,11 @@ pub(crate) fn labels_of(after_line: &[u8]) -> impl Iterator<Item = (&[u8], &[u8]
     })
 }
 
-/// Sorts one stream's entries by time and drops repeats. Those of one nanosecond keep their order,
-/// which is all that holds a stack trace together when the clock is coarse.
-pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) {
+/// Sorts one stream's entries by time and drops repeats, which it counts. Those of one nanosecond
+/// keep their order, which is all that holds a stack trace together when the clock is coarse.
+pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) -> usize {
     if entries.is_sorted_by(|a, b| a.time < b.time) {
-        return;
+        return 0;
     }
     entries.sort_by_key(|entry| entry.time);
     let (mut seen, mut kept) = (HashSet::new(), 0);
@@ -79,49 +75,5 @@ pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) {
             kept += 1;
         }
     }
-    entries.truncate(kept);
-}
-
-/// What stands in an entry's text on its way from a writer to a reader.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Form {
-    Whole,
-    /// The wanted metadata, then a hash of the text and the line's length: enough to count
-    /// entries and to find repeats.
-    Digest,
-    /// Nothing, and only enough entries to show that a stream has some.
-    Presence,
-}
-
-impl Form {
-    pub fn summarise(text: &[u8]) -> [u8; SUMMARY_BYTES] {
-        let mut summary = [0; SUMMARY_BYTES];
-        summary[..DIGEST_BYTES].copy_from_slice(&xxh3_128(text).to_le_bytes());
-        summary[DIGEST_BYTES..].copy_from_slice(&(line_of(text).len() as u32).to_le_bytes());
-        summary
-    }
-
-    pub fn digest(self, text: &[u8]) -> u128 {
-        match (self, text.last_chunk::<SUMMARY_BYTES>()) {
-            (Self::Digest, Some(&[digest @ .., _, _, _, _])) => u128::from_le_bytes(digest),
-            _ => xxh3_128(text),
-        }
-    }
-
-    /// The line, and what follows it.
-    #[inline]
-    pub fn split(self, text: &[u8]) -> (&[u8], &[u8]) {
-        match self {
-            Self::Digest => (&[], &text[..text.len().saturating_sub(SUMMARY_BYTES)]),
-            _ => text.split_at(line_of(text).len()),
-        }
-    }
-
-    #[inline]
-    pub fn line_bytes(self, text: &[u8]) -> u64 {
-        match (self, text.last_chunk()) {
-            (Self::Digest, Some(&length)) => u32::from_le_bytes(length).into(),
-            _ => line_of(text).len() as u64,
-        }
-    }
+    entries.drain(kept..).len()
 }

@@ -1,234 +1,211 @@
-//! A writer's answer to a reader: one section for each stream, with no more than the reader needs.
+//! A table's unflushed lines. Nothing in it changes once it is shared, so a copy is a snapshot.
 
-use std::{collections::BTreeSet, sync::Arc};
-
-use bytes::Bytes;
-use hashbrown::{HashMap, hash_map::Entry as Slot};
-use treering_columns::Verdict;
-use treering_core::{Charge, Key, LabelsRef, Query, Result, Selection, TimeRange, Timestamp};
-
-use crate::{
-    Order, Select,
-    chunk::{Chunk, Place},
-    entry::{END, Entry, Form, labels_of, put_label},
-    part::{EntryWriter, Part, PartWriter},
-    prefilter::{StreamTest, Test},
+use std::{
+    ops::Range,
+    sync::{Arc, OnceLock},
 };
 
-const WEIGH_EVERY_BYTES: usize = 8 << 20;
+use bytes::Bytes;
+use treering_core::{Charge, Key, Result, Tenant, TimeRange};
 
-/// What a reader asks of a writer.
-#[derive(serde::Serialize, serde::Deserialize)]
-pub(crate) struct HeadRequest {
-    pub select: Select,
-    pub order: Order,
-    pub form: Form,
+use crate::{
+    pack::{Gathered, Packed, Purpose},
+    part::{Body, Part, Section},
+    scan::Search,
+    source::Source,
+    stream::signature,
+};
+
+/// A snapshot copies a pointer for each part of the open chunk, and one for all closed chunks.
+const CHUNK_PARTS: usize = 32;
+const CHUNK_BYTES: usize = 512 << 10;
+/// Parts are packed this much at a time. More would compress better, and make readers of the
+/// parts that wait do more.
+const BATCH_BYTES: usize = 8 << 20;
+
+#[derive(Clone, Default)]
+pub(crate) struct Head {
+    /// What a flush is writing.
+    pub frozen: Generation,
+    pub live: Generation,
+    open: Chunk,
 }
 
-/// A matching stream, and its wanted entries so far.
-struct Found<'a> {
-    entries: EntryWriter,
+/// Oldest first.
+#[derive(Clone, Default)]
+pub(crate) struct Generation {
+    /// How many were frozen before it.
+    pub number: u64,
+    pub packed: Arc<Vec<Arc<Packed>>>,
+    pub chunks: Arc<Vec<Arc<Chunk>>>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Chunk {
+    arrivals: Vec<Arc<Arrival>>,
+    bytes: usize,
+}
+
+/// A part as it arrived. Its readers list its sections, so a write only keeps it.
+struct Arrival {
+    part: Bytes,
+    places: OnceLock<Result<Vec<Place>>>,
+    signatures: OnceLock<Result<Vec<u128>>>,
+}
+
+/// Side by side, so that a reader passes over other streams without a cache miss each.
+struct Place {
     key: Key,
-    labels: LabelsRef<'a>,
-    test: StreamTest<'a>,
-}
-
-struct Search<'a> {
-    request: &'a HeadRequest,
-    selection: &'a Selection,
-    test: &'a Test,
-    /// Narrows once there are enough entries for the limit.
     time: TimeRange,
-    /// The nearest distinct times so far. Copies of an entry share theirs, and so count once.
-    nearest: BTreeSet<i64>,
-    numbers: HashMap<[u64; 2], Option<u32>>,
-    found: Vec<Found<'a>>,
-    scratch: Vec<u8>,
+    body: Range<u32>,
 }
 
-pub(crate) fn answer(
-    chunks: &[Arc<Chunk>],
-    selection: &Selection,
-    request: &HeadRequest,
-    query: &Query,
-) -> Result<Bytes> {
-    let test = &Test::new(&request.select.prefilter);
-    let (nearest, numbers, found, scratch) = Default::default();
-    let time = selection.time;
-    let mut search = Search { request, selection, test, time, nearest, numbers, found, scratch };
-    let size = |found: &Found<'_>| {
-        PartWriter::section_bytes(0, found.labels.packed().len() + found.entries.size())
-    };
-    let (mut charge, mut unweighed_bytes) = (Charge::new(query), 0);
-    let mut add = |chunk| {
-        search.add_chunk(chunk)?;
-        // Weighing visits every stream found.
-        unweighed_bytes += Chunk::memory_bytes(chunk);
-        if unweighed_bytes >= WEIGH_EVERY_BYTES {
-            unweighed_bytes = 0;
-            charge.raise_to(search.found.iter().map(size).sum())?;
+impl Head {
+    pub fn push(&mut self, part: Bytes) {
+        self.open.bytes += part.len() + size_of::<Arrival>();
+        let (places, signatures) = Default::default();
+        self.open.arrivals.push(Arc::new(Arrival { part, places, signatures }));
+        if self.open.arrivals.len() >= CHUNK_PARTS || self.open.bytes >= CHUNK_BYTES {
+            self.close_chunk();
         }
-        Result::<()>::Ok(())
-    };
-    // From the near end, so that a limit soon rules out the rest.
-    match request.order {
-        Order::OldestFirst => chunks.iter().try_for_each(|chunk| add(chunk))?,
-        Order::NewestFirst => chunks.iter().rev().try_for_each(|chunk| add(chunk))?,
-    }
-    let mut reply = PartWriter::new(&selection.tenant, search.found.iter().map(size).sum());
-    for Found { key, labels, entries, .. } in search.found {
-        reply.section(key, labels.packed(), &entries);
-    }
-    Ok(reply.finish())
-}
-
-impl<'a> Search<'a> {
-    fn add_chunk(&mut self, chunk: &'a Chunk) -> Result<()> {
-        let probes = || self.test.leaves.iter().map(|leaf| leaf.probe.as_ref());
-        let seeks_id = probes().flatten().any(|probe| probe.has_id());
-        let sieve = chunk.sieve().filter(|_| seeks_id);
-        let admitted = probes().map(|probe| match (probe, sieve) {
-            (Some(probe), Some(sieve)) => {
-                probe.admits(sieve.longest_id, sieve.lanes.each_ref().map(Vec::as_slice))
-            }
-            _ => Ok(true),
-        });
-        let admitted = admitted.collect::<Result<Vec<_>>>()?;
-        if self.test.rules_out_all(&admitted) {
-            return Ok(());
-        }
-        let sections = self.wanted_sections(chunk)?;
-        let is_much = chunk.is_much(sections.len());
-        if seeks_id && is_much {
-            chunk.count_search()?;
-        }
-        let Select { limit, metadata, .. } = &self.request.select;
-        if self.request.form == Form::Digest
-            && self.test.leaves.is_empty()
-            && limit.is_none()
-            && let Some(gists) = chunk.gists(is_much)?
-        {
-            let mut kinds = vec![None; gists.kind_count()];
-            let mut projected = Vec::new();
-            for (section, stream) in sections {
-                for gist in gists.of_section(section) {
-                    if !self.time.contains(Timestamp(gist.time)) {
-                        continue;
-                    }
-                    let place = kinds[gist.kind as usize].get_or_insert_with(|| {
-                        let (start, rest) = (projected.len(), gists.after_line(chunk, gist.kind));
-                        project(rest, metadata.as_deref(), &mut projected);
-                        start..projected.len()
-                    });
-                    let text = [&projected[place.clone()], &gist.summary];
-                    self.found[stream].entries.push(gist.time, gist.ordinal, text);
-                }
-            }
-            return Ok(());
-        }
-        for (section, stream) in sections {
-            if self.found[stream].test.verdict_from_filters(&admitted) != Verdict::No {
-                self.add_section(chunk, &chunk.sections[section], stream)?;
-            }
-        }
-        Ok(())
     }
 
-    /// Each is a section's number, and its stream's place in `found`.
-    fn wanted_sections(&mut self, chunk: &'a Chunk) -> Result<Vec<(usize, usize)>> {
-        let (mut part, mut is_tenants, mut wanted) = (u32::MAX, false, Vec::new());
-        for (section, place) in chunk.sections.iter().enumerate() {
-            if !self.time.overlaps(place.time) || !self.selection.keys.contains(place.key) {
-                continue;
-            }
-            if std::mem::replace(&mut part, place.part) != place.part {
-                let tenant = Part::parse(&chunk.parts[part as usize])?.tenant;
-                is_tenants = tenant == self.selection.tenant.as_str();
-            }
-            if is_tenants && let Some(stream) = self.number(chunk, place)? {
-                wanted.push((section, stream));
-            }
+    fn close_chunk(&mut self) {
+        if self.open.bytes > 0 {
+            Arc::make_mut(&mut self.live.chunks).push(Arc::new(std::mem::take(&mut self.open)));
         }
-        Ok(wanted)
     }
 
-    /// The section's stream's place in `found`, if it matches.
-    #[inline]
-    fn number(&mut self, chunk: &'a Chunk, place: &Place) -> Result<Option<usize>> {
-        let number = match self.numbers.entry(place.stream) {
-            Slot::Occupied(slot) => *slot.get(),
-            Slot::Vacant(slot) => {
-                let labels = chunk.body(place)?.labels;
-                let matches =
-                    self.request.select.matchers.iter().all(|m| m.matches_labels(&labels));
-                *slot.insert(matches.then(|| {
-                    let test = self.test.for_stream(&labels);
-                    self.found.push(Found {
-                        entries: EntryWriter::default(),
-                        key: place.key,
-                        labels,
-                        test,
-                    });
-                    self.found.len() as u32 - 1
-                }))
-            }
+    pub fn freeze(&mut self) {
+        self.close_chunk();
+        let next = Generation { number: self.live.number + 1, ..Generation::default() };
+        self.frozen = std::mem::replace(&mut self.live, next);
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let of_generation = |own: &Generation| {
+            let packed = own.packed.iter().map(|packed| packed.memory_bytes);
+            packed.chain(own.chunks.iter().map(|chunk| chunk.bytes)).sum::<usize>()
         };
-        Ok(number.map(|number| number as usize))
+        of_generation(&self.frozen) + of_generation(&self.live) + self.open.bytes
     }
 
-    #[inline]
-    fn add_section(&mut self, chunk: &Chunk, place: &Place, stream: usize) -> Result<()> {
-        let HeadRequest { select, order, form } = self.request;
-        let (Found { entries, test, .. }, time) = (&mut self.found[stream], &mut self.time);
-        if *form == Form::Presence && entries.is_empty() && time.contains(place.time.start) {
-            entries.push(place.time.start.0, 0, [&[], &[]]);
-        }
-        if *form == Form::Presence && !entries.is_empty() || !time.overlaps(place.time) {
-            return Ok(());
-        }
-        for entry in chunk.body(place)? {
-            let Entry { time: own, ordinal, text } = entry?;
-            if !time.contains(Timestamp(own)) || !test.passes(text) {
-                continue;
-            }
-            match form {
-                Form::Whole => entries.push(own, ordinal, [&[], text]),
-                Form::Presence => entries.push(own, 0, [&[], &[]]),
-                Form::Digest => {
-                    self.scratch.clear();
-                    project(
-                        Form::Whole.split(text).1,
-                        select.metadata.as_deref(),
-                        &mut self.scratch,
-                    );
-                    entries.push(own, ordinal, [&self.scratch, &Form::summarise(text)]);
-                }
-            }
-            let nearest = &mut self.nearest;
-            if select.limit.is_some_and(|limit| nearest.insert(own) && nearest.len() > limit) {
-                match order {
-                    Order::NewestFirst => {
-                        time.start = Timestamp(nearest.pop_first().unwrap_or(own))
-                    }
-                    Order::OldestFirst => {
-                        time.end = Timestamp(nearest.pop_last().unwrap_or(own)).plus_nanos(1)
-                    }
-                }
+    /// Sources, oldest first, that have all the entries which a search may want within `time`.
+    /// Those that are made for it count against `charge`.
+    pub async fn sources(
+        &self,
+        search: &Search,
+        time: TimeRange,
+        charge: &mut Charge,
+    ) -> Result<Vec<Arc<Source>>> {
+        let mut sources = Vec::new();
+        for (generation, open) in [(&self.frozen, None), (&self.live, Some(&self.open))] {
+            sources.extend(generation.sources());
+            let chunks: Vec<_> = generation.chunks.iter().map(|own| &**own).chain(open).collect();
+            for batch in batches(&chunks) {
+                let packed = select(batch, search, time)?.pack(Purpose::Read, &[]).await?;
+                charge.add(packed.memory_bytes)?;
+                sources.extend(packed.sources);
             }
         }
-        Ok(())
+        Ok(sources)
     }
 }
 
-/// Appends what follows a line, with only the metadata of these names, or all.
-fn project(after_line: &[u8], names: Option<&[String]>, out: &mut Vec<u8>) {
-    if names.is_some_and(<[_]>::is_empty) {
-        return;
+impl Generation {
+    pub fn sources(&self) -> impl Iterator<Item = Arc<Source>> {
+        self.packed.iter().flat_map(|packed| packed.sources.iter().cloned())
     }
-    out.push(END);
-    for (name, value) in labels_of(after_line) {
-        if names.is_none_or(|names| names.iter().any(|own| own.as_bytes() == name)) {
-            put_label(name, value, out);
+
+    /// Packs the oldest chunks, if they fill a batch or if `is_ending`. Returns how many they were.
+    pub async fn pack_batch(&self, is_ending: bool) -> Result<Option<(usize, Packed)>> {
+        let chunks: Vec<_> = self.chunks.iter().map(|chunk| &**chunk).collect();
+        let Some(batch) = batches(&chunks).next() else { return Ok(None) };
+        let purpose = match batch.iter().map(|chunk| chunk.bytes).sum() {
+            BATCH_BYTES.. => Purpose::Keep,
+            _ if is_ending => Purpose::Flush,
+            _ => return Ok(None),
+        };
+        let mut gathered = Gathered::default();
+        for arrival in batch.iter().flat_map(|chunk| &chunk.arrivals) {
+            let part = Part::parse(&arrival.part)?;
+            let (tenant, seed) = (part.tenant, Tenant::from_stored(part.tenant).seed());
+            for section in part {
+                let section = section?;
+                gathered.push(tenant, seed, &section, Body::parse(section.body)?);
+            }
         }
+        let earlier = self.packed.last().map_or(&[][..], |packed| &packed.sources);
+        Ok(Some((batch.len(), gathered.pack(purpose, earlier).await?)))
+    }
+
+    /// Puts what [`Self::pack_batch`] gave in the place of its chunks.
+    pub fn replace(&mut self, chunks: usize, packed: Arc<Packed>) {
+        Arc::make_mut(&mut self.chunks).drain(..chunks);
+        Arc::make_mut(&mut self.packed).push(packed);
+    }
+}
+
+fn batches<'a, 'b>(chunks: &'a [&'b Chunk]) -> impl Iterator<Item = &'a [&'b Chunk]> {
+    let mut bytes = 0;
+    chunks.split_inclusive(move |chunk| {
+        bytes += chunk.bytes;
+        bytes >= BATCH_BYTES && std::mem::take(&mut bytes) > 0
+    })
+}
+
+/// The sections that a search may want.
+fn select<'a>(chunks: &[&'a Chunk], search: &'a Search, time: TimeRange) -> Result<Gathered<'a>> {
+    let (selector, mut found) = (&search.selector, Vec::new());
+    let (tenant, seed) = (selector.tenant.as_str(), selector.tenant.seed());
+    for arrival in chunks.iter().flat_map(|chunk| &chunk.arrivals) {
+        if Part::parse(&arrival.part)?.tenant != tenant {
+            continue;
+        }
+        let places = arrival.places()?;
+        let add = |place: &Place| {
+            if place.time.overlaps(time) && selector.keys.contains(place.key) {
+                let section = arrival.section(place);
+                let body = Body::parse(section.body)?;
+                found.extend(selector.matches(&body.labels).then_some((section, body)));
+            }
+            Result::<()>::Ok(())
+        };
+        if selector.seeks_labels() {
+            let candidates = selector.candidates(arrival.signatures()?);
+            candidates.into_iter().map(|at| &places[at]).try_for_each(add)?;
+        } else {
+            places.iter().try_for_each(add)?;
+        }
+    }
+    let time = search.within_limit(time, found.iter().map(|(section, _)| section.time()));
+    let mut gathered = Gathered::default();
+    for (section, body) in found.into_iter().filter(|(section, _)| section.time().overlaps(time)) {
+        gathered.push(tenant, seed, &section, body);
+    }
+    Ok(gathered)
+}
+
+impl Arrival {
+    fn places(&self) -> Result<&[Place]> {
+        let place = |section: Section<'_>| {
+            let start = (section.body.as_ptr().addr() - self.part.as_ptr().addr()) as u32;
+            let body = start..start + section.body.len() as u32;
+            Place { key: section.key, time: section.time(), body }
+        };
+        let list = || Part::parse(&self.part)?.map(|section| section.map(place)).collect();
+        self.places.get_or_init(list).as_deref().map_err(Clone::clone)
+    }
+
+    fn signatures(&self) -> Result<&[u128]> {
+        let of_place = |place| Ok(signature(Body::parse(self.section(place).body)?.labels));
+        let list = || self.places()?.iter().map(of_place).collect();
+        self.signatures.get_or_init(list).as_deref().map_err(Clone::clone)
+    }
+
+    #[inline]
+    fn section(&self, Place { key, time, body }: &Place) -> Section<'_> {
+        let body = &self.part[body.start as usize..body.end as usize];
+        Section { key: *key, first: time.start, last: time.end.plus_nanos(-1), body }
     }
 }

@@ -1,75 +1,82 @@
-//! A file's index: its streams, where its blocks lie, and the totals of each stream in each block.
+//! The index of some blocks: their streams, where their columns lie, and the totals of each stream
+//! in each block. A file has several, as partitions.
 
 use std::{
     array,
     ops::Range,
-    sync::atomic::{AtomicU64, Ordering},
+    sync::{
+        OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_columns::{
-    Effort, Encoder, LANES, MAX_ROWS,
+    Effort, Encoder, MAX_ROWS,
     cursor::{damaged, put_varint, take_count},
     decode_dictionary, decode_integers, decode_strings,
 };
-use treering_core::{
-    Error, Extent, FileMeta, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp, Weigh,
-    wire,
-};
+use treering_core::{Extent, Labels, Result, SERVICE_NAME, Tenant, TimeRange, Timestamp, Weigh};
 
 use crate::{
-    block,
-    stream::{Stream, StreamId},
+    block::{self, COLUMNS},
+    stream::{Stream, StreamId, signature},
 };
 
-/// The [`FileMeta::kind`] of this layout.
-pub(crate) const KIND: u8 = 1;
+/// A reader of one service fetches and walks an index of about this size.
+const PARTITION_STREAMS: usize = 512;
+const PARTITION_RUNS: usize = 16 << 10;
+/// A stream's share of an index, beside its labels: itself, their header and its signature.
+const STREAM_BYTES: usize = size_of::<Stream>() + 32;
 
-/// What a manifest says of a file, beyond what it says of any.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Summary {
-    pub index: Extent,
-    pub first_service: u32,
-    pub last_service: u32,
-}
-
-impl Summary {
-    pub fn of(file: &FileMeta) -> Result<Self> {
-        if file.kind != KIND {
-            return Err(Error::Newer(format!("kind {}", file.kind)));
-        }
-        wire::decode(&file.summary)
-    }
-}
-
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Index {
     pub streams: Vec<Stream>,
-    /// The streams, cut wherever tenant or service name changes.
-    pub services: Vec<Range<usize>>,
     pub blocks: Vec<BlockEntry>,
     pub runs: Vec<RunEntry>,
+    #[serde(skip)]
+    pub derived: Derived,
+}
+
+/// What [`Index::for_readers`] works out.
+pub(crate) struct Derived {
+    /// The streams, cut wherever tenant or service name changes, each with that service's hash.
+    pub services: Vec<(u32, Range<usize>)>,
+    /// The least and the greatest of those hashes.
+    pub service_span: (u32, u32),
+    pub time: TimeRange,
     /// Tells it from every other index that this process has read.
     pub serial: u64,
     /// For each block, the rivals with which it was last found to share no entry. Requests that
     /// pass each other make many runs overlap, and few of them hold a repeat.
     pub cleared: Vec<AtomicU64>,
+    label_bytes: usize,
+    signatures: OnceLock<Vec<u128>>,
 }
 
-#[derive(Clone, Default)]
+impl Default for Derived {
+    fn default() -> Self {
+        let (services, service_span, serial, cleared, label_bytes, signatures) = Default::default();
+        let time = TimeRange::EMPTY;
+        Self { services, service_span, time, serial, cleared, label_bytes, signatures }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct BlockEntry {
-    pub data: Extent,
-    /// An empty lane has the default extent.
-    pub lanes: [Extent; LANES],
+    /// An empty lane has the default extent, as has every column of a block in memory.
+    pub columns: [Extent; COLUMNS],
     pub longest_id: u32,
+    /// A bit for each ASCII character that the text spells as `\u00XX`.
+    pub escapes: u128,
     /// It is large and of one service, so compaction moves it as it is.
     pub settled: bool,
     pub runs: Range<usize>,
 }
 
 /// One stream's entries in one block. There is at least one.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct RunEntry {
     pub stream: u32,
     pub row: u32,
@@ -95,7 +102,6 @@ impl RunEntry {
 #[derive(Default)]
 pub(crate) struct IndexBuilder {
     pub index: Index,
-    pub label_bytes: usize,
     numbers: hashbrown::HashMap<Stream, u32>,
 }
 
@@ -104,7 +110,7 @@ impl IndexBuilder {
         let (start, index) = (self.index.runs.len(), &mut self.index);
         for (stream, run) in runs {
             let stream = *self.numbers.entry(stream).or_insert_with_key(|stream| {
-                self.label_bytes += stream.labels.packed().len();
+                index.derived.label_bytes += stream.labels.packed().len();
                 index.streams.push(stream.clone());
                 index.streams.len() as u32 - 1
             });
@@ -112,23 +118,52 @@ impl IndexBuilder {
         }
         index.blocks.push(BlockEntry { runs: start..index.runs.len(), ..block });
     }
+
+    pub fn is_full(&self) -> bool {
+        self.index.streams.len() >= PARTITION_STREAMS || self.index.runs.len() >= PARTITION_RUNS
+    }
 }
 
 impl Index {
-    /// Fills in `services`, `serial` and `cleared`, which are not stored.
     #[must_use]
     pub fn for_readers(mut self) -> Self {
-        let names = self.streams.iter().map(|s| (&s.tenant, s.labels.get(SERVICE_NAME)));
-        let mut end = 0;
-        let ranges = names.dedup_with_count().map(|(count, _)| {
-            end += count;
-            end - count..end
-        });
-        self.services = ranges.collect();
         static SERIALS: AtomicU64 = AtomicU64::new(0);
-        self.serial = SERIALS.fetch_add(1, Ordering::Relaxed);
-        self.cleared = self.blocks.iter().map(|_| AtomicU64::new(0)).collect();
+        let streams = &self.streams;
+        let names = streams.iter().map(|s| (&s.tenant, s.labels.get(SERVICE_NAME)));
+        let mut end = 0;
+        let services = names.dedup_with_count().map(|(count, _)| {
+            end += count;
+            (streams[end - 1].id.service(), end - count..end)
+        });
+        let services: Vec<_> = services.collect();
+        let span = services.iter().map(|(service, _)| *service).minmax().into_option();
+        self.derived = Derived {
+            services,
+            service_span: span.unwrap_or_default(),
+            time: self.runs.iter().map(RunEntry::time).fold(TimeRange::EMPTY, TimeRange::hull),
+            serial: SERIALS.fetch_add(1, Ordering::Relaxed),
+            cleared: self.blocks.iter().map(|_| AtomicU64::new(0)).collect(),
+            label_bytes: streams.iter().map(|stream| stream.labels.packed().len()).sum(),
+            signatures: OnceLock::new(),
+        };
+        self.streams.shrink_to_fit();
+        self.runs.shrink_to_fit();
         self
+    }
+
+    /// Each stream's [`signature`]. The first reader that has a use for them makes them.
+    pub fn signatures(&self) -> &[u128] {
+        let all = || self.streams.iter().map(|stream| signature(stream.labels.iter())).collect();
+        self.derived.signatures.get_or_init(all)
+    }
+
+    /// The memory that it holds, without its streams' labels.
+    pub fn own_bytes(&self) -> usize {
+        STREAM_BYTES * self.streams.len() + size_of_val(&*self.blocks) + size_of_val(&*self.runs)
+    }
+
+    pub fn streams_and_runs(&self, block: usize) -> Vec<(Stream, RunEntry)> {
+        self.runs_of(block).iter().map(|run| (self.stream_of(run).clone(), *run)).collect()
     }
 
     pub fn runs_of(&self, block: usize) -> &[RunEntry] {
@@ -138,10 +173,6 @@ impl Index {
     #[inline]
     pub fn stream_of(&self, run: &RunEntry) -> &Stream {
         &self.streams[run.stream as usize]
-    }
-
-    pub fn time(&self) -> TimeRange {
-        self.runs.iter().map(RunEntry::time).fold(TimeRange::EMPTY, TimeRange::hull)
     }
 
     pub fn encode(&self) -> Vec<u8> {
@@ -160,10 +191,11 @@ impl Index {
         blocks(&|block| block.runs.len() as i64);
         blocks(&|block| block.longest_id.into());
         blocks(&|block| block.settled.into());
-        for part in 0..=LANES {
-            let extent = |block: &BlockEntry| block.lanes.get(part).copied().unwrap_or(block.data);
-            blocks(&|block| extent(block).offset.into());
-            blocks(&|block| extent(block).length.into());
+        blocks(&|block| block.escapes as i64);
+        blocks(&|block| (block.escapes >> 64) as i64);
+        for column in 0..COLUMNS {
+            blocks(&|block| block.columns[column].offset.into());
+            blocks(&|block| block.columns[column].length.into());
         }
 
         let fields: [fn(&RunEntry) -> i64; 5] = [
@@ -179,19 +211,38 @@ impl Index {
         out
     }
 
-    pub fn decode(mut input: &[u8]) -> Result<Self> {
+    pub fn decode(input: &[u8]) -> Result<Self> {
+        Self::decode_with(input, |input, count| {
+            let [longest_ids, settled, low, high] = columns(input, count)?;
+            let block = |at: usize| BlockEntry {
+                longest_id: longest_ids[at] as u32,
+                escapes: u128::from(high[at] as u64) << 64 | u128::from(low[at] as u64),
+                settled: settled[at] != 0,
+                ..BlockEntry::default()
+            };
+            let mut blocks: Vec<_> = (0..count).map(block).collect();
+            (0..COLUMNS).try_for_each(|column| decode_extents(input, &mut blocks, column))?;
+            Ok(blocks)
+        })
+    }
+
+    /// `blocks` takes what is said of so many blocks, after the number of their runs.
+    pub fn decode_with(
+        mut input: &[u8],
+        blocks: impl FnOnce(&mut &[u8], usize) -> Result<Vec<BlockEntry>>,
+    ) -> Result<Self> {
         let input = &mut input;
         let stream_count = take_count(input, MAX_ROWS)?;
         let block_count = take_count(input, MAX_ROWS)?;
         let run_count = take_count(input, block_count.saturating_mul(block::MAX_ROWS))?;
         let mut index = Self { streams: decode_streams(input, stream_count)?, ..Self::default() };
-        let [run_counts, longest_ids, settled] = columns(input, block_count)?;
-        let places: [_; 2 * (LANES + 1)] = columns(input, block_count)?;
+        let run_counts = decode_integers(input, block_count)?;
+        index.blocks = blocks(input, block_count)?;
         let [streams, counts, firsts, spans, line_bytes] = columns(input, run_count)?;
 
-        for block in 0..block_count {
+        for (block, count) in index.blocks.iter_mut().zip(run_counts) {
             let (start, mut row) = (index.runs.len(), 0);
-            for run in (start..run_count).take(run_counts[block] as usize) {
+            for run in (start..run_count).take(count as usize) {
                 let (first, last) = (firsts[run], firsts[run].wrapping_add(spans[run]));
                 let fits = (1..=block::MAX_ROWS as i64 - i64::from(row)).contains(&counts[run]);
                 if !fits || streams[run] as usize >= stream_count || first > last {
@@ -210,23 +261,25 @@ impl Index {
             if row == 0 {
                 return Err(damaged("an index's blocks"));
             }
-            let extent = |part: usize| Extent {
-                offset: places[2 * part][block] as u32,
-                length: places[2 * part + 1][block] as u32,
-            };
-            index.blocks.push(BlockEntry {
-                data: extent(LANES),
-                lanes: array::from_fn(extent),
-                longest_id: longest_ids[block] as u32,
-                settled: settled[block] != 0,
-                runs: start..index.runs.len(),
-            });
+            block.runs = start..index.runs.len();
         }
         Ok(index.for_readers())
     }
 }
 
-fn columns<const N: usize>(input: &mut &[u8], count: usize) -> Result<[Vec<i64>; N]> {
+pub(crate) fn decode_extents(
+    input: &mut &[u8],
+    blocks: &mut [BlockEntry],
+    column: usize,
+) -> Result<()> {
+    let [offsets, lengths] = columns(input, blocks.len())?;
+    for ((block, offset), length) in blocks.iter_mut().zip(offsets).zip(lengths) {
+        block.columns[column] = Extent { offset: offset as u32, length: length as u32 };
+    }
+    Ok(())
+}
+
+pub(crate) fn columns<const N: usize>(input: &mut &[u8], count: usize) -> Result<[Vec<i64>; N]> {
     let mut columns = array::from_fn(|_| Vec::new());
     for column in &mut columns {
         *column = decode_integers(input, count)?;
@@ -249,13 +302,7 @@ fn decode_streams(input: &mut &[u8], count: usize) -> Result<Vec<Stream>> {
 
 impl Weigh for Index {
     fn weight_bytes(&self) -> usize {
-        let labels: usize =
-            self.streams.iter().map(|stream| 16 + stream.labels.packed().len()).sum();
-        labels
-            + size_of_val(&*self.services)
-            + size_of_val(&*self.streams)
-            + size_of_val(&*self.blocks)
-            + size_of_val(&*self.runs)
+        self.own_bytes() + self.derived.label_bytes
     }
 }
 
@@ -265,8 +312,10 @@ mod tests {
 
     use super::*;
     use crate::{
-        block::{Draft, Rows},
-        entry::{Entry, Form},
+        block::{Draft, LEVELS, Room, TEXT, TIMES},
+        entry::Entry,
+        rows::Columns,
+        source::Held,
     };
 
     /// Checksums catch damage first. This is for what a faulty writer would have checksummed.
@@ -285,26 +334,26 @@ mod tests {
                 ordinal: 0,
                 text: text.as_bytes(),
             });
-            draft.fill(
-                &stream,
-                &mut &entries.collect::<Vec<_>>()[..],
-                Form::Whole,
-                block::MAX_ROWS,
-            );
+            draft.fill(&stream, &mut &entries.collect::<Vec<_>>()[..], Room::MOST);
         }
         let encoded = draft.encode(false);
         builder.push(BlockEntry::default(), encoded.runs);
-        let sound = [builder.index.encode(), encoded.data.to_vec()];
+        let index = builder.index.encode();
+        let [levels, times, text] = [LEVELS, TIMES, TEXT].map(|at| encoded.content[at].to_vec());
+        let sound = [index, levels, times, text];
 
         let (rng, mut refused) = (&mut StdRng::seed_from_u64(1), 0);
-        for round in 0..6000 {
+        for round in 0..12_000 {
             let mut stored = sound.clone();
-            let at = rng.random_range(0..stored[round % 2].len());
-            stored[round % 2][at] = rng.random();
-            let texts = Index::decode(&stored[0]).and_then(|index| {
+            let at = rng.random_range(0..stored[round % 4].len());
+            stored[round % 4][at] = rng.random();
+            let [index, columns @ ..] = stored;
+            let mut content = encoded.content.clone();
+            content[LEVELS..].clone_from_slice(&columns.map(Into::into));
+            let texts = Index::decode(&index).and_then(|index| {
                 let runs = index.blocks.first().map_or(&[][..], |_| index.runs_of(0));
-                let rows = Rows::decode(&stored[1], runs)?;
-                rows.texts(&(0..rows.times.len() as u32).collect::<Vec<_>>())
+                let columns = Columns { levels: true, ..Columns::TEXT };
+                Held::Encoded(content.into()).open(runs, columns)?.all_texts()
             });
             refused += usize::from(texts.is_err());
         }

@@ -1,7 +1,8 @@
 //! Storage for log lines.
 //!
 //! A gateway collects a request in a [`LogBatchBuilder`] and cuts it into parts. A database's
-//! table keeps those parts untouched until a flush sorts them into blocks. A query calls [`scan`].
+//! table packs those into blocks in memory, and a flush merges the blocks into a file. A query
+//! calls [`scan`], which reads both alike.
 //!
 //! An entry's identity is its tenant, stream, nanosecond, line, metadata and ordinal. No file holds
 //! an entry twice. Between files, and between files and unflushed data, `overlap` finds repeats
@@ -12,27 +13,36 @@ mod admit;
 mod batch;
 mod block;
 mod catalog;
-mod chunk;
 mod compact;
 mod crowd;
 mod engine;
 mod entry;
+mod format_1;
 mod head;
 mod index;
+mod levels;
 mod ordinal;
 mod output;
 mod overlap;
+mod pack;
+mod page;
 mod part;
+mod piece;
 mod prefilter;
+mod reply;
+mod rows;
 mod scan;
+mod selector;
 mod source;
 mod stream;
+mod summary;
+mod survey;
 mod table;
 mod unit;
 mod writer;
 
 pub use batch::{LogBatch, LogBatchBuilder};
-pub use catalog::{StreamVolume, streams, volumes};
+pub use catalog::{StreamVolume, each_stream, volumes};
 pub use engine::LogEngine;
 pub use output::{Block, Run};
 pub use prefilter::Prefilter;

@@ -3,12 +3,14 @@
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use treering_columns::{Dictionary, FieldNames, Strings, Text, cursor::damaged};
+use treering_columns::{Dictionary, FieldNames, Strings, cursor::damaged};
 use treering_core::{Labels, LabelsRef, Result, Timestamp};
 
 use crate::{
     Select,
-    entry::{END, Form, label_opening, labels_of},
+    entry::{END, label_opening, labels_of, line_of},
+    levels,
+    rows::Rows,
 };
 
 /// This many kinds of metadata are searched one by one, before any text is made.
@@ -44,17 +46,31 @@ impl Projection {
         self.names.as_ref().is_none_or(|names| names.iter().any(|own| own.as_bytes() == name))
     }
 
-    /// The values of each wanted name, if the templates have all that is wanted.
-    pub fn fixed_fields<'a>(&self, text: &'a Text) -> Option<Fields<'a>> {
-        let names = self.names.as_ref().filter(|_| !self.lines)?;
+    /// The slot of each wanted name, if the column of levels has all that is wanted.
+    pub fn levels(&self) -> Option<Vec<usize>> {
+        self.names.as_ref().filter(|_| !self.lines)?.iter().map(|n| levels::slot_of(n)).collect()
+    }
+
+    /// The values of each wanted name, if the levels or the templates have all that is wanted.
+    pub fn fixed_fields<'a>(&self, rows: &'a Rows) -> Result<Option<Fields<'a>>> {
+        let Some(names) = self.names.as_ref().filter(|_| !self.lines) else { return Ok(None) };
+        if names.is_empty() {
+            return Ok(Some(Fields { values: Vec::new(), templates: &[], template_count: 0 }));
+        } else if let Some((slots, levels)) = self.levels().zip(rows.levels.as_ref()) {
+            let values = slots.into_iter().map(|slot| levels.field(slot)).collect();
+            let (templates, template_count) = (&levels.kinds[..], levels.values.len());
+            return Ok(Some(Fields { values, templates, template_count }));
+        }
+        let text = rows.text()?;
         let values = names.iter().map(|name| text.fixed_field(&label_opening(name), END));
-        let (templates, template_count) =
-            if names.is_empty() { (&[][..], 0) } else { text.templates()? };
-        Some(Fields { values: values.collect::<Option<_>>()?, templates, template_count })
+        Ok(text.templates().zip(values.collect()).map(|((templates, template_count), values)| {
+            Fields { values, templates, template_count }
+        }))
     }
 }
 
-/// Metadata that follows from each row's template.
+/// Metadata that follows from each row's template, or from its kind of level, which then stands
+/// in for that.
 pub(crate) struct Fields<'a> {
     /// For each wanted name, its value by template.
     values: Vec<Dictionary>,
@@ -70,7 +86,6 @@ pub(crate) struct Kept<'a> {
     pub places: Vec<u32>,
     pub fields: Option<Fields<'a>>,
     pub texts: Strings,
-    pub form: Form,
     /// Whether one text stands for all the entries whose wanted fields are alike.
     pub is_abridged: bool,
 }
@@ -196,7 +211,7 @@ impl Block {
         let count = if kept.is_abridged { kept.texts.len() } else { kept.places.len() };
         for row in 0..count {
             let place = if kept.is_abridged { row } else { kept.places[row] as usize };
-            let (line, rest) = kept.form.split(kept.texts.get(place));
+            let (line, rest) = kept.texts.get(place).split_at(line_of(kept.texts.get(place)).len());
             if projection.lines {
                 let start = kept.texts.span(place).start as u32;
                 self.lines.push(start..start + utf8(line)?.len() as u32);

@@ -10,17 +10,34 @@ use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
 use treering_columns::token_hash;
 use treering_core::{Labels, Result, Tenant, TimeRange};
+use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    block::Rows,
     crowd::Crowd,
-    source::{Pick, Piece, Rival, Source},
+    piece::{Pick, Piece, Rival},
+    rows::{Columns, Rows},
+    source::Source,
 };
 
 /// How many rival blocks are open at once.
 const RIVALS_AT_ONCE: usize = 32;
 /// A stream with more overlapping pairs than this for each run is left to [`Crowd`].
 const MAX_PAIRS_PER_RUN: usize = 3;
+
+/// Yields to other tasks after about a millisecond of planning.
+#[derive(Default)]
+struct Turn(usize);
+
+impl Turn {
+    async fn count(&mut self, pieces: &[Piece]) {
+        const PICKS_PER_TURN: usize = 32 << 10;
+        self.0 += pieces.iter().map(|piece| piece.picks.len()).sum::<usize>();
+        if self.0 >= PICKS_PER_TURN {
+            self.0 = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+}
 
 /// Gives each stream one number across sources.
 #[derive(Default)]
@@ -31,8 +48,10 @@ pub(crate) struct StreamNumbers {
 }
 
 impl StreamNumbers {
-    pub fn assign(&mut self, pieces: &mut [Piece]) {
+    pub async fn assign(&mut self, pieces: &mut [Piece]) {
+        let mut turn = Turn::default();
         for pieces in pieces.chunk_by_mut(Piece::shares_source) {
+            turn.count(pieces).await;
             let index = pieces[0].source.index.clone();
             let mut known = vec![None; index.streams.len()];
             let stream_of = |pick: &Pick| index.runs[pick.run as usize].stream as usize;
@@ -66,9 +85,9 @@ struct Suspect {
 
 /// Notes each piece's rivals, or its place in a crowd. The pieces are of one database, in source
 /// order, and numbered below `stream_count`.
-pub(crate) fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
+pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
     let mut crowded = Vec::new();
-    for runs in suspects(pieces, stream_count).chunk_by(|a, b| a.stream == b.stream) {
+    for runs in suspects(pieces, stream_count).await.chunk_by(|a, b| a.stream == b.stream) {
         let pairs = runs.iter().enumerate().flat_map(|(at, run)| {
             let later = runs[at + 1..].iter().take_while(|other| other.time.start < run.time.end);
             later.map(move |other| [run, other])
@@ -115,7 +134,7 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
     let hashes = rivals.iter().map(|rival| {
         let runs = u64::from(rival.run) << 32 | u64::from(rival.own_run);
         token_hash(
-            &(u128::from(rival.source.index.serial) << 64 | u128::from(runs)).to_le_bytes(),
+            &(u128::from(rival.source.index.derived.serial) << 64 | u128::from(runs)).to_le_bytes(),
             0,
         )
     });
@@ -123,10 +142,12 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
 }
 
 /// By stream and start. A stream that is sent in order has none, and costs no sorting.
-fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
+async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     let mut earlier = vec![TimeRange::EMPTY; stream_count];
     let mut shared = earlier.clone();
+    let mut turn = Turn::default();
     for own in pieces.chunk_by(Piece::shares_source) {
+        turn.count(own).await;
         let runs = own.iter().flat_map(|piece| {
             piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))
         });
@@ -150,15 +171,15 @@ fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
 
 /// An open block, and those of its rows that an earlier source has, rising.
 pub(crate) struct Opened {
-    pub rows: Arc<Rows>,
+    pub rows: Rows,
     pub repeats: Vec<u32>,
 }
 
-/// Opens pieces of one source.
-pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
+/// Opens pieces of one source. Only those that nothing contests may have rounded times.
+pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Opened>> {
     let Some(first) = pieces.first() else { return Ok(Vec::new()) };
     let blocks: Vec<_> = pieces.iter().map(|piece| piece.block).collect();
-    let opened = first.source.open(&blocks).await?.into_iter();
+    let opened = first.source.open(&blocks, columns).await?.into_iter();
     let mut opened: Vec<_> = opened.map(|rows| Opened { rows, repeats: Vec::new() }).collect();
 
     let mut contests = Vec::new();
@@ -181,13 +202,30 @@ pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
         let by_block: Vec<_> = of_source.chunk_by(|a, b| a.0.block == b.0.block).collect();
         for some in by_block.chunks(RIVALS_AT_ONCE) {
             let blocks: Vec<_> = some.iter().map(|contests| contests[0].0.block).collect();
-            for (theirs, contests) in source.open(&blocks).await?.iter().zip(some) {
+            let mut tied = Vec::new();
+            for (theirs, contests) in source.open(&blocks, Columns::TIMES).await?.iter().zip(some) {
                 for contests in contests.chunk_by(|a, b| a.1 == b.1) {
-                    let own = &mut opened[contests[0].1];
-                    let sides = [(&*first.source, &*own.rows), (&**source, &**theirs)];
-                    let repeats = shared_rows(sides, contests.iter().map(|contest| contest.0))?;
-                    own.repeats = own.repeats.iter().copied().merge(repeats).dedup().collect();
+                    let (rival, at) = contests[0];
+                    let sides = [(&*first.source, &opened[at].rows), (&**source, theirs)];
+                    let ties = ties(sides, contests.iter().map(|contest| contest.0));
+                    tied.extend((!ties[0].is_empty()).then_some((at, rival.block, ties)));
                 }
+            }
+            let (own, theirs): (Vec<_>, Vec<_>) =
+                tied.iter().map(|&(at, block, _)| (pieces[at].block, block)).unzip();
+            let [own, theirs] = [own, theirs].map(|all| all.into_iter().unique().collect_vec());
+            let texts = futures::try_join!(
+                first.source.open(&own, Columns::TEXT),
+                source.open(&theirs, Columns::TEXT)
+            )?;
+            let own: HashMap<_, _> = own.into_iter().zip(texts.0).collect();
+            let theirs: HashMap<_, _> = theirs.into_iter().zip(texts.1).collect();
+            for (at, block, ties) in tied {
+                let sides =
+                    [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
+                let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
+                *known = known.iter().copied().merge(more).dedup().collect();
+                tokio::task::yield_now().await;
             }
             tokio::task::yield_now().await;
         }
@@ -200,19 +238,18 @@ pub(crate) async fn open(pieces: &[&Piece]) -> Result<Vec<Opened>> {
     Ok(opened)
 }
 
-/// The rows of the first block that the second has too.
-fn shared_rows<'a>(
-    sides: [(&Source, &Rows); 2],
-    rivals: impl Iterator<Item = &'a Rival>,
-) -> Result<Vec<u32>> {
-    // For each side, the rows that tie with one on the other side, and the first side's run.
+/// For each of two blocks, the rows that share a stream and a time with one of the other's, each
+/// with the first block's run.
+type Ties = [Vec<(u32, u32)>; 2];
+
+fn ties<'a>(sides: [(&Source, &Rows); 2], rivals: impl Iterator<Item = &'a Rival>) -> Ties {
     let mut ties = [Vec::new(), Vec::new()];
     for rival in rivals {
         let runs = [(0, rival.own_run), (1, rival.run)]
             .map(|(side, run)| &sides[side].0.index.runs[run as usize]);
         let [mut own, mut theirs] =
             [0, 1].map(|side| sides[side].1.within(runs[side], runs[1 - side].time()));
-        let times = sides.map(|(_, rows)| &rows.times);
+        let times = sides.map(|(_, rows)| &rows.times.nanos);
         while !own.is_empty() && !theirs.is_empty() {
             let (time, their_time) = (times[0][own.start], times[1][theirs.start]);
             for (side, rows) in [&mut own, &mut theirs].into_iter().enumerate() {
@@ -225,7 +262,11 @@ fn shared_rows<'a>(
             }
         }
     }
+    ties
+}
 
+/// The rows of the first block that the second has too.
+fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>> {
     let [own, theirs] = [0, 1].map(|side| {
         let ((source, rows), ties) = (sides[side], &mut ties[side]);
         ties.sort_unstable();
@@ -233,9 +274,17 @@ fn shared_rows<'a>(
         let texts = rows.texts(&distinct).map_err(|error| source.blame(error))?;
         let identities =
             ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
-                let digest = source.form.digest(text);
+                let digest = xxh3_128(text);
                 ties.iter().map(move |&(row, run)| {
-                    (row, (run, rows.times[row as usize], rows.ordinal(row as usize), digest))
+                    (
+                        row,
+                        (
+                            run,
+                            rows.times.nanos[row as usize],
+                            rows.times.ordinal(row as usize),
+                            digest,
+                        ),
+                    )
                 })
             });
         Result::<Vec<_>>::Ok(identities.collect())

@@ -1,4 +1,4 @@
-//! The row format of a part, which is also a log record and a writer's reply to a reader.
+//! The row format of a part, which is also a log record.
 //!
 //! A part is a tenant, then sections. A section is one stream's labels and some of its entries.
 
@@ -6,12 +6,9 @@ use treering_columns::cursor::{
     damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_signed, take_varint,
     take_version,
 };
-use treering_core::{Key, Labels, LabelsRef, Result, Tenant, TimeRange, Timestamp};
+use treering_core::{Key, LabelsRef, Result, Tenant, TimeRange, Timestamp};
 
-use crate::{
-    entry::{Entry, sort_and_deduplicate},
-    stream::{Stream, StreamId},
-};
+use crate::{entry::Entry, stream::Stream};
 
 const VERSION: u8 = 1;
 /// The key, the first and last time, and the length of the rest.
@@ -80,28 +77,19 @@ pub(crate) struct EntryWriter {
 }
 
 impl EntryWriter {
-    /// Adds an entry whose text is in two halves.
     #[inline]
-    pub fn push(&mut self, time: i64, ordinal: u64, [start, end]: [&[u8]; 2]) {
+    pub fn push(&mut self, time: i64, ordinal: u64, text: &[u8]) {
         if self.is_empty() {
             (self.first, self.last, self.previous) = (time, time, 0);
         }
         put_signed(&mut self.bytes, time.wrapping_sub(self.previous));
         put_varint(&mut self.bytes, ordinal);
-        put_varint(&mut self.bytes, (start.len() + end.len()) as u64);
-        if !start.is_empty() {
-            self.bytes.extend_from_slice(start);
-        }
-        self.bytes.extend_from_slice(end);
+        put_bytes(&mut self.bytes, text);
         (self.first, self.last, self.previous) = (self.first.min(time), self.last.max(time), time);
     }
 
     pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
-    }
-
-    pub fn size(&self) -> usize {
-        self.bytes.len()
     }
 
     pub fn clear(&mut self) {
@@ -196,37 +184,3 @@ impl<'a> Iterator for Body<'a> {
 
 /// One stream's entries, by time and without repeats.
 pub(crate) type StreamEntries<'a> = (Stream, Vec<Entry<'a>>);
-
-/// The sections of many parts, in stream order and then in order of arrival.
-pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
-
-impl<'a> Gathered<'a> {
-    pub fn new(parts: impl IntoIterator<Item = &'a [u8]>) -> Result<Self> {
-        let mut sections = Vec::new();
-        for part in parts {
-            let part = Part::parse(part)?;
-            let (tenant, seed) = (part.tenant, Tenant::from_stored(part.tenant).seed());
-            for section in part {
-                let body = Body::parse(section?.body)?;
-                sections.push((StreamId::new(seed, &body.labels), tenant, body));
-            }
-        }
-        sections.sort_by_key(|section| section.0);
-        Ok(Self(sections))
-    }
-
-    /// The streams of one service after another.
-    pub fn services(&self) -> impl Iterator<Item = Result<Vec<StreamEntries<'a>>>> + Send {
-        self.0.chunk_by(|a, b| a.0.service() == b.0.service()).map(|service| {
-            let streams = service.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)).map(|sections| {
-                let (id, tenant, body) = &sections[0];
-                let labels = Labels::from_packed(body.labels.packed());
-                let entries = sections.iter().flat_map(|section| section.2.clone());
-                let mut entries = entries.collect::<Result<_>>()?;
-                sort_and_deduplicate(&mut entries);
-                Ok((Stream { id: *id, tenant: Tenant::from_stored(tenant), labels }, entries))
-            });
-            streams.collect()
-        })
-    }
-}

@@ -1,11 +1,20 @@
 //! Tests on an entry's text, answered from the cheapest thing that can: a block's filters, its
 //! templates, or the text itself.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use treering_columns::{Needle, Probe, Verdict};
-use treering_core::LabelsRef;
+use treering_core::{LabelsRef, Result};
 
-use crate::entry::{END, put_label};
+use crate::{
+    entry::{END, line_of, put_label},
+    index::BlockEntry,
+    levels,
+    rows::Rows,
+};
+
+const ESCAPE: &[u8] = br"\u00";
 
 /// A test on entries. It is applied exactly: a scan returns the entries that pass, and no others.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +25,8 @@ pub enum Prefilter {
     Contains(String),
     /// The line contains this text, with its ASCII letters in either case.
     ContainsAnyCase(String),
+    /// The line spells one of this text's ASCII characters as `\u00XX`.
+    EscapeOf(String),
     /// The entry's metadata or its stream has this label, with this value.
     Label {
         name: String,
@@ -33,10 +44,57 @@ pub(crate) struct Test {
 }
 
 pub(crate) struct Leaf {
-    pub needle: Needle,
+    needle: Needle,
     /// Absent if case is ignored, and under a negation, where a filter's "no" rules nothing out.
     pub probe: Option<Probe>,
     label: Option<(String, String)>,
+    /// The characters of a [`Prefilter::EscapeOf`], as bits.
+    escapes: Option<u128>,
+}
+
+impl Leaf {
+    pub fn may_be_in(&self, block: &BlockEntry) -> bool {
+        self.escapes.is_none_or(|escapes| escapes & block.escapes != 0)
+    }
+
+    /// The slot and value that it tests, if the column of levels can answer it.
+    pub fn level(&self) -> Option<(usize, &str)> {
+        let (name, value) = self.label.as_ref().filter(|(_, value)| !value.is_empty())?;
+        Some((levels::slot_of(name)?, value))
+    }
+
+    /// What can be said of each row without putting its text together.
+    pub fn search(&self, block: &BlockEntry, rows: &Rows) -> Result<Vec<Verdict>> {
+        if let Some(((slot, value), levels)) = self.level().zip(rows.levels.as_ref()) {
+            let kinds = levels.values.iter().map(|own| (own[slot] == value.as_bytes()).into());
+            let kinds: Vec<Verdict> = kinds.collect();
+            return Ok(levels.kinds.iter().map(|&kind| kinds[kind as usize]).collect());
+        } else if !self.may_be_in(block) {
+            return Ok(vec![Verdict::No; rows.len()]);
+        }
+        let mut verdicts = rows.text()?.search(&self.needle)?;
+        if self.escapes.is_some() {
+            verdicts.iter_mut().for_each(|verdict| *verdict = Verdict::Maybe.min(*verdict));
+        }
+        Ok(verdicts)
+    }
+
+    #[inline]
+    fn is_in(&self, text: &[u8]) -> bool {
+        match self.escapes {
+            None => self.needle.is_in(text),
+            Some(escapes) => escapes & escapes_in(line_of(text)) != 0,
+        }
+    }
+}
+
+/// A bit for each ASCII character that `text` spells as `\u00XX`.
+pub(crate) fn escapes_in(text: &[u8]) -> u128 {
+    let codes = memchr::memmem::find_iter(text, ESCAPE).filter_map(|at| {
+        let digits = str::from_utf8(text[at + ESCAPE.len()..].get(..2)?).ok()?;
+        u8::from_str_radix(digits, 16).ok().filter(u8::is_ascii)
+    });
+    codes.fold(0, |bits, code| bits | 1 << code)
 }
 
 enum Node {
@@ -60,7 +118,13 @@ impl Node {
             Prefilter::Contains(text) => (text.clone().into_bytes(), Some(END), None),
             Prefilter::ContainsAnyCase(text) => {
                 let needle = Needle::any_case(text.as_bytes(), Some(END));
-                leaves.push(Leaf { needle, probe: None, label: None });
+                leaves.push(Leaf { needle, probe: None, label: None, escapes: None });
+                return Self::Leaf(leaves.len() - 1);
+            }
+            Prefilter::EscapeOf(text) => {
+                let bits = text.bytes().filter(u8::is_ascii).fold(0, |bits, code| bits | 1 << code);
+                let needle = Needle::new(ESCAPE, Some(END));
+                leaves.push(Leaf { needle, probe: None, label: None, escapes: Some(bits) });
                 return Self::Leaf(leaves.len() - 1);
             }
             Prefilter::Label { name, value } => {
@@ -70,7 +134,7 @@ impl Node {
             }
         };
         let probe = (!negated).then(|| Probe::new(&text));
-        leaves.push(Leaf { needle: Needle::new(&text, stop), probe, label });
+        leaves.push(Leaf { needle: Needle::new(&text, stop), probe, label, escapes: None });
         Self::Leaf(leaves.len() - 1)
     }
 
@@ -131,6 +195,37 @@ impl StreamTest<'_> {
         self.test.root.verdict(&leaf)
     }
 
+    /// The verdicts on some rows, given each leaf's on all.
+    pub fn verdicts(&self, leaves: &[Vec<Verdict>], rows: Range<usize>) -> Vec<Verdict> {
+        self.verdicts_of(&self.test.root, leaves, rows)
+    }
+
+    fn verdicts_of(
+        &self,
+        node: &Node,
+        leaves: &[Vec<Verdict>],
+        rows: Range<usize>,
+    ) -> Vec<Verdict> {
+        let (nodes, neutral) = match node {
+            Node::Leaf(leaf) if self.settled.contains(leaf) => {
+                return vec![Verdict::Yes; rows.len()];
+            }
+            Node::Leaf(leaf) => return leaves[*leaf][rows].to_vec(),
+            Node::Not(inner) => {
+                return self.verdicts_of(inner, leaves, rows).into_iter().map(|own| !own).collect();
+            }
+            Node::And(all) => (all, Verdict::Yes),
+            Node::Or(any) => (any, Verdict::No),
+        };
+        let mut all = vec![neutral; rows.len()];
+        for node in nodes {
+            for (all, own) in all.iter_mut().zip(self.verdicts_of(node, leaves, rows.clone())) {
+                *all = if neutral == Verdict::Yes { own.min(*all) } else { own.max(*all) };
+            }
+        }
+        all
+    }
+
     #[inline]
     pub fn verdict_from_filters(&self, admitted: &[bool]) -> Verdict {
         self.verdict(|leaf| Verdict::from(admitted[leaf]).min(Verdict::Maybe))
@@ -138,6 +233,6 @@ impl StreamTest<'_> {
 
     #[inline]
     pub fn passes(&self, text: &[u8]) -> bool {
-        self.verdict(|index| self.test.leaves[index].needle.is_in(text).into()) == Verdict::Yes
+        self.verdict(|index| self.test.leaves[index].is_in(text).into()) == Verdict::Yes
     }
 }

@@ -1,29 +1,26 @@
-//! Plans a read: prunes files by the manifest, runs by the index and blocks by their filters.
+//! Plans a read: prunes runs by the index and blocks by their filters, and groups what is left.
 
 use std::{cmp::Reverse, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tokio::task::JoinSet;
-use treering_columns::{LANES, Verdict};
+use treering_columns::Verdict;
 use treering_core::{
-    FileMeta, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Shard, Signal, Snapshot,
-    Tenant, TimeRange, wire,
+    Charge, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Shard, Tenant, TimeRange, Weigh,
 };
 
 use crate::{
     Prefilter, Unit,
-    entry::Form,
-    head::HeadRequest,
-    index::Summary,
     overlap::{StreamNumbers, find_rivals},
+    piece::Piece,
     prefilter::Test,
-    source::{Piece, Source},
-    stream::{Stream, service_keys},
+    selector::Selector,
+    source::Source,
+    survey::Survey,
 };
 
-/// How many files are planned at once. Each takes two round trips when it is cold.
-const PARALLEL_FILES: usize = 64;
 const UNIT_BLOCKS: usize = 16;
+/// A scan's indexes are shared with the cache, so only a scan that holds more is charged for them.
+const FREE_INDEX_BYTES: usize = 16 << 20;
 
 /// The keys that a stream selector can match.
 pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
@@ -68,60 +65,50 @@ pub struct Scan {
 /// What the units of one scan share.
 pub(crate) struct Context {
     pub query: Query,
-    pub select: Select,
-    pub test: Test,
-    keys: KeySet,
-    /// The unflushed entries that the scan holds.
-    charged_bytes: usize,
+    pub search: Arc<Search>,
+    /// The indexes and unflushed entries that the scan holds.
+    _charges: Vec<Charge>,
 }
 
-impl Drop for Context {
-    fn drop(&mut self) {
-        self.query.release(self.charged_bytes);
-    }
+/// A [`Select`], ready to run.
+pub(crate) struct Search {
+    pub select: Select,
+    pub order: Order,
+    pub selector: Selector,
+    pub test: Test,
 }
 
 pub async fn scan(shard: &Shard, select: Select, order: Order) -> Result<Scan> {
-    let form = if select.lines { Form::Whole } else { Form::Digest };
-    plan(shard, select, order, form).await
-}
-
-/// `form` is how writers send their unflushed entries.
-pub(crate) async fn plan(shard: &Shard, select: Select, order: Order, form: Form) -> Result<Scan> {
-    let Shard { query, keys, .. } = shard;
-    let keys = keys.intersect(&selector_keys(query.tenant(), &select.matchers));
-    if keys.is_empty() || select.time.is_empty() {
-        return Ok(Scan { streams: Arc::default(), units: Vec::new() });
-    }
-    let request = HeadRequest { select, order, form };
-    let (time, filter) = (request.select.time, wire::encode(&request));
-    let snapshots = shard.within(&keys).snapshots(Signal::Logs, time, filter).await?;
-    let select = request.select;
-    let charged_bytes = snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum();
-    let test = Test::new(&select.prefilter);
-    let context = Arc::new(Context { query: query.clone(), select, test, keys, charged_bytes });
-    query.charge(charged_bytes)?;
-
-    let (mut numbers, mut units) = (StreamNumbers::default(), Vec::new());
-    for (snapshot, mut pieces) in
-        snapshots.iter().zip(select_pieces(&context, &snapshots, form).await?)
-    {
-        numbers.assign(&mut pieces);
-        if form != Form::Presence {
-            find_rivals(&mut pieces, numbers.labels.len());
+    let (survey, query) = (Survey::new(shard, select, order).await?, &shard.query);
+    let (mut found, mut charge, mut held_bytes) = (Vec::new(), Charge::new(query), 0);
+    let keep = |place, pieces: Vec<Piece>| {
+        for own in pieces.chunk_by(Piece::shares_source) {
+            let picks = own.iter().map(|piece| size_of::<Piece>() + size_of_val(&*piece.picks));
+            held_bytes += own[0].source.index.weight_bytes() + picks.sum::<usize>();
         }
-        let time = context.time_in(snapshot);
+        found.push((place, pieces));
+        charge.raise_to(held_bytes.saturating_sub(FREE_INDEX_BYTES))
+    };
+    let unflushed = survey.visit(|pieces, _| std::future::ready(Ok(pieces)), keep).await?;
+    found.sort_by_key(|(place, _)| *place);
+
+    let (search, _charges) = (survey.search.clone(), vec![charge, unflushed]);
+    let context = Arc::new(Context { query: query.clone(), search, _charges });
+    let (mut numbers, mut units) = (StreamNumbers::default(), Vec::new());
+    for database in found.chunk_by_mut(|a, b| a.0.database == b.0.database) {
+        let time = survey.time_in(database[0].0.database);
+        let pieces = database.iter_mut().flat_map(|(_, pieces)| std::mem::take(pieces));
+        let mut pieces: Vec<_> = pieces.collect();
+        numbers.assign(&mut pieces).await;
+        find_rivals(&mut pieces, numbers.labels.len()).await;
         while let Some(last) = pieces.last() {
             let others = pieces.iter().rposition(|piece| !piece.shares_source(last));
             let mut own = pieces.split_off(others.map_or(0, |other| other + 1));
             sort_in(order, &mut own, Piece::time);
             let mut own = own.into_iter();
             while own.len() > 0 {
-                units.push(Unit::new(
-                    context.clone(),
-                    own.by_ref().take(UNIT_BLOCKS).collect(),
-                    time,
-                ));
+                let some = own.by_ref().take(UNIT_BLOCKS).collect();
+                units.push(Unit::new(context.clone(), some, time));
             }
         }
     }
@@ -136,121 +123,61 @@ fn sort_in<T>(order: Order, items: &mut [T], time: impl Fn(&T) -> TimeRange) {
     }
 }
 
-/// Each snapshot's pieces: those of its oldest file first, and its unflushed ones last.
-async fn select_pieces(
-    context: &Arc<Context>,
-    snapshots: &[Snapshot],
-    form: Form,
-) -> Result<Vec<Vec<Piece>>> {
-    let (mut tasks, mut found) = (JoinSet::new(), Vec::new());
-    for (database, snapshot) in snapshots.iter().enumerate() {
-        let time = context.time_in(snapshot);
-        let mut files: Vec<_> =
-            snapshot.list.iter().filter(|f| context.may_want(f, time)).collect();
-        files.sort_by_key(|file| file.sequence);
-        context.query.record(|stats| {
-            stats.files_read += files.len() as u64;
-            stats.files_pruned += (snapshot.list.len() - files.len()) as u64;
-        });
-        let head = (!snapshot.unflushed.is_empty()).then_some(None);
-        for (rank, file) in files.into_iter().cloned().map(Some).chain(head).enumerate() {
-            if tasks.len() >= PARALLEL_FILES
-                && let Some(pieces) = tasks.join_next().await
-            {
-                found.push(pieces??);
-            }
-            let (context, snapshot) = (context.clone(), snapshot.clone());
-            tasks.spawn(async move {
-                let source = match file {
-                    Some(file) => Source::file(snapshot.files, file).await?,
-                    None => Source::reply(&snapshot.unflushed, form)?,
-                };
-                Result::<_>::Ok((
-                    (database, rank),
-                    context.pieces_of(Arc::new(source), time).await?,
-                ))
-            });
+impl Search {
+    pub fn new(tenant: &Tenant, keys: KeySet, select: Select, order: Order) -> Self {
+        let selector = Selector::new(tenant, keys, &select.matchers);
+        Self { test: Test::new(&select.prefilter), select, order, selector }
+    }
+
+    /// The part of `time` that a limit leaves, given the times of some matching runs. Copies of an
+    /// entry share their time, so distinct times are distinct entries.
+    pub fn within_limit(
+        &self,
+        time: TimeRange,
+        runs: impl Iterator<Item = TimeRange>,
+    ) -> TimeRange {
+        let Some(limit) = self.select.limit.filter(|_| self.select.prefilter == Prefilter::All)
+        else {
+            return time;
+        };
+        let ends = runs.flat_map(|run| [run.start, run.end.plus_nanos(-1)]);
+        let mut ends: Vec<_> = ends.filter(|&end| time.contains(end)).collect();
+        ends.sort_unstable();
+        ends.dedup();
+        match self.order {
+            _ if ends.len() < limit.max(1) => time,
+            Order::OldestFirst => TimeRange::inclusive(time.start, ends[limit.max(1) - 1]),
+            Order::NewestFirst => TimeRange::new(ends[ends.len() - limit.max(1)], time.end),
         }
     }
-    while let Some(pieces) = tasks.join_next().await {
-        found.push(pieces??);
-    }
-    found.sort_by_key(|(place, _)| *place);
-    let mut by_database: Vec<_> = snapshots.iter().map(|_| Vec::new()).collect();
-    found.into_iter().for_each(|((database, _), pieces)| by_database[database].extend(pieces));
-    Ok(by_database)
-}
 
-impl Context {
-    fn time_in(&self, snapshot: &Snapshot) -> TimeRange {
-        self.select.time.intersect(snapshot.bounds.time)
-    }
-
-    /// A summary that cannot be read is reported when the file is opened.
-    fn may_want(&self, file: &FileMeta, time: TimeRange) -> bool {
-        file.time.overlaps(time)
-            && self.keys.overlaps(file.keys)
-            && Summary::of(file).map_or(true, |summary| {
-                let services = service_keys(summary.first_service..=summary.last_service);
-                services.clip(file.keys).ranges().iter().any(|&range| self.keys.overlaps(range))
-            })
-    }
-
-    async fn pieces_of(&self, source: Arc<Source>, time: TimeRange) -> Result<Vec<Piece>> {
+    pub async fn pieces_of(&self, source: &Arc<Source>, time: TimeRange) -> Result<Vec<Piece>> {
         let index = &source.index;
-        let (of_service, others): (Vec<_>, Vec<_>) =
-            self.select.matchers.iter().partition(|matcher| matcher.name() == SERVICE_NAME);
-        let mut wanted = vec![false; index.streams.len()];
-        for own in &index.services {
-            let streams = &index.streams[own.clone()];
-            let matches = |stream: &Stream, matchers: &[&Matcher]| {
-                matchers.iter().all(|matcher| matcher.matches_labels(&stream.labels.iter()))
-            };
-            let mut is_service = None;
-            for (stream, wanted) in streams.iter().zip(&mut wanted[own.clone()]) {
-                *wanted = self.keys.contains(stream.id.key())
-                    && *is_service.get_or_insert_with(|| {
-                        stream.tenant == *self.query.tenant() && matches(stream, &of_service)
-                    })
-                    && matches(stream, &others);
-            }
-        }
+        let wanted = index.derived.time.overlaps(time).then(|| self.selector.streams_in(index));
+        let Some(wanted) = wanted.flatten() else { return Ok(Vec::new()) };
         let mut pieces =
-            Piece::select(&source, |run| wanted[run.stream as usize] && run.time().overlaps(time));
-        if !source.is_filtered() && !self.test.leaves.is_empty() {
-            self.sift(&source, &mut pieces).await?;
+            Piece::select(source, |run| wanted[run.stream as usize] && run.time().overlaps(time));
+        if !self.test.leaves.is_empty() {
+            self.sift(source, &mut pieces).await?;
         }
-        let pruned = source.index.blocks.len() - pieces.len();
-        self.query.record(|stats| stats.blocks_pruned += pruned as u64);
         Ok(pieces)
     }
 
     /// Drops the runs that their block's filters rule out.
     async fn sift(&self, source: &Source, pieces: &mut Vec<Piece>) -> Result<()> {
-        let longest_id = |piece: &Piece| source.index.blocks[piece.block].longest_id;
-        let probes = || self.test.leaves.iter().map(|leaf| leaf.probe.as_ref());
-        let wanted = pieces.iter().map(|piece| {
-            let mut parts = [false; LANES + 1];
-            for probe in probes().flatten() {
-                parts
-                    .iter_mut()
-                    .zip(probe.lanes(longest_id(piece)))
-                    .for_each(|(all, own)| *all |= own);
+        let (index, leaves) = (&source.index, &self.test.leaves);
+        let probes: Vec<_> = leaves.iter().map(|leaf| leaf.probe.as_ref()).collect();
+        let blocks: Vec<_> = pieces.iter().map(|piece| piece.block).collect();
+        for (piece, mut admitted) in pieces.iter_mut().zip(source.admitted(&blocks, &probes).await?)
+        {
+            for (admitted, leaf) in admitted.iter_mut().zip(leaves) {
+                *admitted &= leaf.may_be_in(&index.blocks[piece.block]);
             }
-            (piece.block, parts)
-        });
-        let stored = source.stored(&wanted.collect::<Vec<_>>()).await?;
-        for (piece, [lanes @ .., _]) in pieces.iter_mut().zip(&stored) {
-            let lanes = lanes.each_ref().map(|lane| &lane[..]);
-            let admitted = probes()
-                .map(|probe| probe.map_or(Ok(true), |p| p.admits(longest_id(piece), lanes)));
-            let admitted =
-                admitted.collect::<Result<Vec<_>>>().map_err(|error| source.blame(error))?;
             if self.test.rules_out_all(&admitted) {
                 piece.picks.clear();
             }
             piece.picks.retain(|pick| {
-                let stream = source.index.stream_of(&source.index.runs[pick.run as usize]);
+                let stream = index.stream_of(&index.runs[pick.run as usize]);
                 let test = self.test.for_stream(&stream.labels.iter());
                 test.verdict_from_filters(&admitted) != Verdict::No
             });

@@ -1,173 +1,226 @@
-//! Where blocks come from, a file or a writer's reply, and the parts of them that are wanted.
+//! Where blocks come from: a partition of a file, or a table's memory.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use treering_columns::LANES;
-use treering_core::{Error, FileMeta, Files, Result, TimeRange};
+use serde::{Deserialize, Serialize};
+use treering_columns::{LANES, Probe, Text};
+use treering_core::{Error, Extent, FileMeta, Files, Result};
 
 use crate::{
-    block::{Draft, MAX_ROWS, Rows},
-    crowd::Crowd,
-    entry::Form,
-    index::{BlockEntry, Index, IndexBuilder, RunEntry, Summary},
-    part::Gathered,
+    block::{COLUMNS, LEVELS, TEXT, TIMES},
+    format_1,
+    index::{Index, RunEntry},
+    levels::Levels,
+    page::Page,
+    rows::{Columns, LazyText, Rows, Times},
+    summary::Partition,
 };
 
 /// Blocks that hold no entry twice.
 pub(crate) struct Source {
     pub index: Arc<Index>,
-    pub form: Form,
     home: Home,
 }
 
 enum Home {
-    File(Files, Box<FileMeta>),
-    /// The writer has already applied the reader's prefilter.
-    Reply(Vec<Arc<Rows>>),
+    File(Files, Arc<FileMeta>),
+    Memory(Vec<Held>),
+}
+
+/// A block in memory.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Held {
+    /// As a file will have it.
+    Encoded(Box<[Bytes; COLUMNS]>),
+    Page(Arc<Page>),
+}
+
+impl Held {
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Encoded(columns) => columns.iter().map(Bytes::len).sum(),
+            Self::Page(page) => page.memory_bytes(),
+        }
+    }
+
+    pub fn open(&self, runs: &[RunEntry], columns: Columns) -> Result<Rows> {
+        match self {
+            Self::Page(page) => {
+                let (times, levels) = (page.times.clone(), Some(page.levels.clone()));
+                Ok(Rows { times, levels, text: LazyText::Page(page.clone(), OnceLock::new()) })
+            }
+            Self::Encoded(stored) => {
+                let times = (!columns.rounded).then(|| Times::decode(&stored[TIMES], runs));
+                let text = LazyText::Stored(stored[TEXT].clone(), OnceLock::new());
+                assemble(times.transpose()?.map(Arc::new), &stored[LEVELS], text, runs, columns)
+            }
+        }
+    }
+}
+
+/// Adds what is wanted of the column of levels, which stands in for `times` if there are none.
+fn assemble(
+    times: Option<Arc<Times>>,
+    mut stored: &[u8],
+    text: LazyText,
+    runs: &[RunEntry],
+    columns: Columns,
+) -> Result<Rows> {
+    let times = match times {
+        Some(times) if !columns.levels => times,
+        times => {
+            let rounded = Times::decode_rounded(&mut stored, runs)?;
+            times.unwrap_or_else(|| Arc::new(rounded))
+        }
+    };
+    let levels = columns.levels.then(|| Levels::decode(&mut stored, times.nanos.len()));
+    Ok(Rows { times, levels: levels.transpose()?.map(Arc::new), text })
 }
 
 impl Source {
-    pub async fn file(files: Files, file: FileMeta) -> Result<Self> {
-        let extent = Summary::of(&file).map_err(|error| files.blame(&file, error))?.index;
-        let index = files.decoded(&file, extent, |bytes| Index::decode(&bytes)).await?;
-        Ok(Self { index, form: Form::Whole, home: Home::File(files, file.into()) })
+    pub async fn of_file(
+        files: &Files,
+        file: &FileMeta,
+        partitions: &[Partition],
+    ) -> Result<Vec<Arc<Self>>> {
+        let extents: Vec<_> = partitions.iter().map(|partition| partition.index).collect();
+        let decode = if file.kind == format_1::KIND { format_1::index } else { Index::decode };
+        let indexes = files.decoded_many(file, &extents, |_, stored| decode(&stored)).await?;
+        let file = Arc::new(file.clone());
+        let source =
+            |index| Arc::new(Self { index, home: Home::File(files.clone(), file.clone()) });
+        Ok(indexes.into_iter().map(source).collect())
     }
 
-    pub fn reply(reply: &[u8], form: Form) -> Result<Self> {
-        let (mut index, mut blocks) = (IndexBuilder::default(), Vec::new());
-        let mut close = |mut draft: Draft| {
-            if draft.rows() > 0 {
-                index.push(BlockEntry::default(), std::mem::take(&mut draft.runs));
-                blocks.push(Arc::new(draft.into_rows()));
-            }
-        };
-        let mut draft = Draft::default();
-        for service in Gathered::new([reply])?.services() {
-            for (stream, entries) in service? {
-                let mut entries = entries.as_slice();
-                while draft.fill(&stream, &mut entries, form, MAX_ROWS) {
-                    close(std::mem::take(&mut draft));
-                }
-            }
+    pub fn in_memory(index: Index, blocks: Vec<Held>) -> Arc<Self> {
+        Arc::new(Self { index: Arc::new(index.for_readers()), home: Home::Memory(blocks) })
+    }
+
+    /// Empty for a file.
+    pub fn held(&self) -> &[Held] {
+        match &self.home {
+            Home::File(..) => &[],
+            Home::Memory(blocks) => blocks,
         }
-        close(draft);
-        let index = Arc::new(index.index.for_readers());
-        Ok(Self { index, form, home: Home::Reply(blocks) })
-    }
-
-    pub fn is_filtered(&self) -> bool {
-        matches!(self.home, Home::Reply(_))
     }
 
     /// Names the file in an error about damaged bytes.
     pub fn blame(&self, error: Error) -> Error {
         match &self.home {
             Home::File(files, file) => files.blame(file, error),
-            Home::Reply(_) => error,
+            Home::Memory(_) => error,
         }
     }
 
-    pub async fn open(&self, blocks: &[usize]) -> Result<Vec<Arc<Rows>>> {
-        match &self.home {
-            Home::Reply(all) => Ok(blocks.iter().map(|&block| all[block].clone()).collect()),
-            Home::File(files, file) => {
-                let extents: Vec<_> = blocks.iter().map(|&b| self.index.blocks[b].data).collect();
-                let decode =
-                    |at: usize, data: Bytes| Rows::decode(&data, self.index.runs_of(blocks[at]));
-                files.decoded_many(file, &extents, decode).await
+    pub async fn open(&self, blocks: &[usize], columns: Columns) -> Result<Vec<Rows>> {
+        let runs = |at: usize| self.index.runs_of(blocks[at]);
+        let (files, file) = match &self.home {
+            Home::File(files, file) => (files, file),
+            Home::Memory(held) => {
+                return (0..blocks.len())
+                    .map(|at| held[blocks[at]].open(runs(at), columns))
+                    .collect();
             }
+        };
+        let extents = |column: usize, is_wanted: bool| -> Vec<Extent> {
+            let wanted = blocks.iter().filter(|_| is_wanted);
+            wanted.map(|&block| self.index.blocks[block].columns[column]).collect()
+        };
+        if file.kind == format_1::KIND {
+            let decode = |at, stored: Bytes| format_1::Block::decode(&stored, runs(at));
+            let opened = files.decoded_many(file, &extents(TEXT, true), decode).await?;
+            let rows = opened.iter().map(|block| Rows {
+                times: block.times.clone(),
+                levels: None,
+                text: LazyText::Open(block.text.clone()),
+            });
+            return Ok(rows.collect());
         }
+
+        let (times, texts) = (extents(TIMES, !columns.rounded), extents(TEXT, columns.text));
+        let levels = extents(LEVELS, columns.rounded || columns.levels);
+        let count = |at: usize| runs(at).last().map_or(0, |run| run.rows().end);
+        let (times, levels, texts) = futures::try_join!(
+            files.decoded_many(file, &times, |at, stored| Times::decode(&stored, runs(at))),
+            files.blocks(file, &levels),
+            files.decoded_many(file, &texts, |at, stored| Text::open(&stored, count(at))),
+        )?;
+        let rows = (0..blocks.len()).map(|at| {
+            let text = texts.get(at).cloned().map_or(LazyText::Unfetched, LazyText::Open);
+            let levels = levels.get(at).map_or(&[][..], |stored| stored);
+            assemble(times.get(at).cloned(), levels, text, runs(at), columns)
+        });
+        rows.collect::<Result<_>>().map_err(|error| self.blame(error))
     }
 
-    /// Some blocks' lanes and data as they are stored, the data last. What is not wanted is empty.
+    /// Some columns of encoded blocks, as they are stored. What is not wanted is empty.
     pub async fn stored(
         &self,
-        wanted: &[(usize, [bool; LANES + 1])],
-    ) -> Result<Vec<[Bytes; LANES + 1]>> {
-        let mut stored = vec![<[Bytes; LANES + 1]>::default(); wanted.len()];
-        let Home::File(files, file) = &self.home else { return Ok(stored) };
+        wanted: &[(usize, [bool; COLUMNS])],
+    ) -> Result<Vec<[Bytes; COLUMNS]>> {
+        let mut stored = vec![<[Bytes; COLUMNS]>::default(); wanted.len()];
+        let Home::File(files, file) = &self.home else {
+            for (own, (block, _)) in stored.iter_mut().zip(wanted) {
+                if let Held::Encoded(columns) = &self.held()[*block] {
+                    own.clone_from(columns);
+                }
+            }
+            return Ok(stored);
+        };
         let (mut slots, mut extents) = (Vec::new(), Vec::new());
-        for (at, (block, parts)) in wanted.iter().enumerate() {
-            let block = &self.index.blocks[*block];
-            for (part, &extent) in block.lanes.iter().chain([&block.data]).enumerate() {
-                if parts[part] && extent.length > 0 {
-                    slots.push((at, part));
+        for (at, (block, columns)) in wanted.iter().enumerate() {
+            for (column, &extent) in self.index.blocks[*block].columns.iter().enumerate() {
+                if columns[column] && extent.length > 0 {
+                    slots.push((at, column));
                     extents.push(extent);
                 }
             }
         }
-        for ((at, part), bytes) in slots.into_iter().zip(files.blocks(file, &extents).await?) {
-            stored[at][part] = bytes;
+        for ((at, column), bytes) in slots.into_iter().zip(files.blocks(file, &extents).await?) {
+            stored[at][column] = bytes;
         }
         Ok(stored)
     }
-}
 
-/// The wanted runs of one block.
-pub(crate) struct Piece {
-    pub source: Arc<Source>,
-    pub block: usize,
-    /// In row order.
-    pub picks: Vec<Pick>,
-    pub rivals: Vec<Rival>,
-    /// The crowd that has some of its runs, and its number there.
-    pub crowd: Option<(Arc<Crowd>, usize)>,
-}
-
-#[derive(Clone, Copy)]
-pub(crate) struct Pick {
-    /// A position in the index's runs.
-    pub run: u32,
-    /// The same for one stream in every source.
-    pub stream: u32,
-    /// Whether it has a rival or is in a crowd.
-    pub contested: bool,
-}
-
-/// A run in an earlier source, of the same stream as one of a piece's own, at overlapping times.
-pub(crate) struct Rival {
-    pub source: Arc<Source>,
-    pub block: usize,
-    pub run: u32,
-    pub own_run: u32,
-}
-
-impl Piece {
-    pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
-        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
-    }
-
-    pub fn cleared(&self) -> &AtomicU64 {
-        &self.source.index.cleared[self.block]
-    }
-
-    pub fn is_contested(&self) -> bool {
-        self.picks.iter().any(|pick| pick.contested)
-    }
-
-    /// A piece for each block that has a run which passes `wanted`.
-    pub fn select(source: &Arc<Source>, wanted: impl Fn(&RunEntry) -> bool) -> Vec<Self> {
-        let index = &source.index;
-        let pieces = index.blocks.iter().enumerate().filter_map(|(block, entry)| {
-            let runs = entry.runs.clone().filter(|&run| wanted(&index.runs[run]));
-            let picks: Vec<_> =
-                runs.map(|run| Pick { run: run as u32, stream: 0, contested: false }).collect();
-            (!picks.is_empty()).then(|| Self::new(source, block, picks))
+    /// For each block, whether its filters admit each probe.
+    pub async fn admitted(
+        &self,
+        blocks: &[usize],
+        probes: &[Option<&Probe>],
+    ) -> Result<Vec<Vec<bool>>> {
+        let wanted = blocks.iter().map(|&block| {
+            let mut columns = [false; COLUMNS];
+            for probe in probes.iter().flatten() {
+                let lanes = probe.lanes(self.index.blocks[block].longest_id);
+                columns.iter_mut().zip(lanes).for_each(|(all, own)| *all |= own);
+            }
+            (block, columns)
         });
-        pieces.collect()
-    }
-
-    #[inline]
-    pub fn run(&self, pick: &Pick) -> &RunEntry {
-        &self.source.index.runs[pick.run as usize]
-    }
-
-    pub fn time(&self) -> TimeRange {
-        self.picks.iter().map(|pick| self.run(pick).time()).fold(TimeRange::EMPTY, TimeRange::hull)
-    }
-
-    pub fn shares_source(&self, other: &Self) -> bool {
-        Arc::ptr_eq(&self.source, &other.source)
+        let stored = self.stored(&wanted.collect::<Vec<_>>()).await?;
+        let seeks_id = probes.iter().flatten().any(|probe| probe.has_id());
+        let mut all = Vec::with_capacity(blocks.len());
+        for (&block, stored) in blocks.iter().zip(&stored) {
+            let filters: Option<(u32, [&[u8]; LANES])> = match self.held().get(block) {
+                Some(Held::Page(_)) if !seeks_id => None,
+                Some(Held::Page(page)) => {
+                    if all.len() % 16 == 15 {
+                        tokio::task::yield_now().await;
+                    }
+                    let sieve = page.sieve()?;
+                    sieve.map(|own| (own.longest_id, own.lanes.each_ref().map(Vec::as_slice)))
+                }
+                _ => {
+                    let lanes = std::array::from_fn(|lane| &stored[lane][..]);
+                    Some((self.index.blocks[block].longest_id, lanes))
+                }
+            };
+            let admitted = probes.iter().map(|probe| match probe.zip(filters) {
+                Some((probe, (longest_id, lanes))) => probe.admits(longest_id, lanes),
+                None => Ok(true),
+            });
+            all.push(admitted.collect::<Result<_>>().map_err(|error| self.blame(error))?);
+        }
+        Ok(all)
     }
 }

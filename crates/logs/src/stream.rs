@@ -6,7 +6,9 @@ use std::{
     ops::RangeInclusive,
 };
 
-use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, SERVICE_NAME, Tenant};
+use serde::{Deserialize, Serialize};
+use treering_columns::token_hash;
+use treering_core::{Key, KeyRange, Labels, LabelsRef, SERVICE_NAME, Tenant};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 /// The layout of [`Key::named`].
@@ -15,14 +17,14 @@ const SPREAD_BITS: u32 = 32;
 
 /// A stream's key with the salt moved to the end, then a hash of its labels. A database that spans
 /// several salts thus keeps each service together.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct StreamId {
     order: u64,
     hash: [u64; 2],
 }
 
 #[inline]
-pub(crate) fn label_hash(tenant_seed: u64, labels: &LabelsRef<'_>) -> [u64; 2] {
+fn label_hash(tenant_seed: u64, labels: &LabelsRef<'_>) -> [u64; 2] {
     let hash = xxh3_128_with_seed(labels.packed().as_bytes(), tenant_seed);
     [hash as u64, (hash >> 64) as u64]
 }
@@ -34,6 +36,12 @@ impl StreamId {
         let service = labels.get(SERVICE_NAME).unwrap_or_default();
         let key = Key::named(tenant_seed, service, hash[0]);
         Self { order: key.0.rotate_left(SALT_BITS), hash }
+    }
+
+    /// For labels whose key has been checked.
+    #[inline]
+    pub fn of_key(key: Key, tenant_seed: u64, labels: &LabelsRef<'_>) -> Self {
+        Self { order: key.0.rotate_left(SALT_BITS), hash: label_hash(tenant_seed, labels) }
     }
 
     #[inline]
@@ -53,18 +61,33 @@ impl StreamId {
 }
 
 /// Every key of some services.
-pub(crate) fn service_keys(services: RangeInclusive<u32>) -> KeySet {
+pub(crate) fn service_keys(services: RangeInclusive<u32>) -> impl Iterator<Item = KeyRange> {
     let key =
         |salt: u64, service: u32| salt << (64 - SALT_BITS) | u64::from(service) << SPREAD_BITS;
-    let ranges = (0..1 << SALT_BITS).map(|salt| {
+    (0..1 << SALT_BITS).map(move |salt| {
         let last = key(salt, *services.end()) | ((1 << SPREAD_BITS) - 1);
         KeyRange::new(Key(key(salt, *services.start())), Key(last))
-    });
-    ranges.collect()
+    })
+}
+
+/// The hash by which a label enters a directory's filter. Part of the storage format.
+#[inline]
+pub(crate) fn label_key((name, value): (&str, &str)) -> u64 {
+    token_hash(value.as_bytes(), token_hash(name.as_bytes(), 0))
+}
+
+/// A Bloom filter of one stream's labels, which rules it out in a nanosecond.
+pub(crate) fn signature(labels: LabelsRef<'_>) -> u128 {
+    labels.map(label_key).map(signature_bits).fold(0, |all, bits| all | bits)
+}
+
+#[inline]
+pub(crate) fn signature_bits(label_key: u64) -> u128 {
+    (0..3).fold(0, |bits, part| bits | 1 << (label_key >> (7 * part) & 127))
 }
 
 /// Compared by id and tenant, so that matching up streams never touches their labels.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Stream {
     pub id: StreamId,
     pub tenant: Tenant,
@@ -99,12 +122,17 @@ impl PartialOrd for Stream {
 
 #[cfg(test)]
 mod tests {
+    use treering_core::KeySet;
+
     use super::*;
 
     #[test]
     fn a_services_keys_are_those_that_its_name_gives() {
         let (tenant, labels) = (Tenant::default(), Labels::from_pairs([(SERVICE_NAME, "cart")]));
         let service = StreamId::new(tenant.seed(), &labels.iter()).service();
-        assert_eq!(service_keys(service..=service), KeySet::named(&tenant, "cart"));
+        assert_eq!(
+            service_keys(service..=service).collect::<KeySet>(),
+            KeySet::named(&tenant, "cart")
+        );
     }
 }

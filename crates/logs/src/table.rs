@@ -1,4 +1,6 @@
-//! A database's unflushed lines: the parts as they arrived, and a flat list of their sections.
+//! A database's unflushed lines: parts as they arrived, until they are packed into blocks.
+//!
+//! The lock is held only to copy or to swap a few pointers.
 
 use std::sync::Arc;
 
@@ -6,46 +8,55 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, wire,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, View,
 };
 
 use crate::{
     active::ActiveStreams,
     admit::{Admitted, admit},
-    chunk::{Chunk, Place},
-    head,
-    part::Gathered,
-    writer::SegmentWriter,
+    compact::{count_repeats, merge},
+    head::{Generation, Head},
+    part::Part,
+    reply,
 };
 
-pub(crate) struct LogTable(Mutex<Head>, Arc<ActiveStreams>);
-
-#[derive(Default)]
-struct Head {
-    /// Oldest first. The first `frozen` are being flushed.
-    chunks: Vec<Arc<Chunk>>,
-    frozen: usize,
-    open: Chunk,
-}
-
-impl Head {
-    fn close_chunk(&mut self) {
-        if !self.open.parts.is_empty() {
-            self.chunks.push(Arc::new(std::mem::take(&mut self.open)));
-        }
-    }
+pub(crate) struct LogTable {
+    head: Mutex<Head>,
+    active: Arc<ActiveStreams>,
 }
 
 impl LogTable {
     pub fn new(active: Arc<ActiveStreams>) -> Self {
-        Self(Mutex::default(), active)
+        Self { head: Mutex::default(), active }
+    }
+
+    fn snapshot(&self) -> Head {
+        self.head.lock().clone()
+    }
+
+    /// Packs one generation batch by batch, and returns it as it then is.
+    async fn pack(&self, is_frozen: bool) -> Result<Generation> {
+        let of: fn(&mut Head) -> &mut Generation =
+            if is_frozen { |head| &mut head.frozen } else { |head| &mut head.live };
+        loop {
+            // This copy outlives the lock, and so frees the parts outside it.
+            let before = of(&mut self.head.lock()).clone();
+            let Some((chunks, packed)) = before.pack_batch(is_frozen).await? else {
+                return Ok(before);
+            };
+            let (packed, mut head) = (Arc::new(packed), self.head.lock());
+            if of(&mut head).number == before.number {
+                of(&mut head).replace(chunks, packed.clone());
+                count_repeats(packed.repeats);
+            }
+        }
     }
 }
 
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let Admitted { record, time, refusals } = admit(part, bounds, &self.1)?;
+        let Admitted { record, time, refusals } = admit(part, bounds, &self.active)?;
         if !time.is_empty() {
             log.append(record, time).await?;
         }
@@ -53,56 +64,40 @@ impl Table for LogTable {
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        let places = Place::all_in(&record)?;
-        let mut head = self.0.lock();
-        head.open.push(record, places);
-        if head.open.is_full() {
-            head.close_chunk();
-        }
+        Part::parse(&record)?;
+        self.head.lock().push(record);
         Ok(())
     }
 
     fn freeze(&self) {
-        let mut head = self.0.lock();
-        head.close_chunk();
-        head.frozen = head.chunks.len();
+        self.head.lock().freeze();
+    }
+
+    async fn tidy(&self) -> Result<()> {
+        self.pack(false).await.map(drop)
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let frozen = {
-            let head = self.0.lock();
-            head.chunks[..head.frozen].to_vec()
-        };
-        let gathered = Gathered::new(frozen.iter().flat_map(|chunk| &chunk.parts).map(|p| &p[..]))?;
-        let meta = FileMeta { sequence, ..FileMeta::default() };
-        let mut writer = SegmentWriter::new(out, meta);
-        for service in gathered.services() {
-            writer.add_service(&service?).await?;
-        }
-        writer.finish().await
+        let sources: Vec<_> = self.pack(true).await?.sources().collect();
+        merge(&sources, FileMeta { sequence, ..FileMeta::default() }, out).await
     }
 
     fn committed(&self, _list: FileList, flushed: bool) {
         if flushed {
-            let mut head = self.0.lock();
-            let frozen = std::mem::take(&mut head.frozen);
-            let released: Vec<_> = head.chunks.drain(..frozen).collect();
-            // Freeing takes long enough to hold up `apply`.
-            drop(head);
-            drop(released);
+            // Freeing takes long enough to hold up `apply`, so it comes after the lock.
+            let _released = std::mem::take(&mut self.head.lock().frozen);
         }
     }
 
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        let chunks: Vec<_> = {
-            let head = self.0.lock();
-            head.chunks.iter().cloned().chain([Arc::new(head.open.copy())]).collect()
-        };
-        head::answer(&chunks, selection, &wire::decode(&selection.filter)?, query)
+        reply::encode(self.snapshot(), selection, query).await
+    }
+
+    fn view(&self) -> Option<View> {
+        Some(Arc::new(self.snapshot()))
     }
 
     fn memory_bytes(&self) -> usize {
-        let head = self.0.lock();
-        head.chunks.iter().map(|chunk| &**chunk).chain([&head.open]).map(Chunk::memory_bytes).sum()
+        self.snapshot().memory_bytes()
     }
 }

@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
-use treering_columns::{FieldNames, Verdict};
+use treering_columns::{FieldNames, Strings, Verdict};
 use treering_core::{Result, TimeRange, Timestamp};
 
 use crate::{
     Block, Run,
+    ordinal::SECOND_NANOS,
     output::{Kept, Projection},
     overlap::{self, Opened},
+    piece::Piece,
+    prefilter::StreamTest,
+    rows::Columns,
     scan::Context,
-    source::{Pick, Piece},
 };
 
 /// Some blocks that are fetched together. It can move to a task of its own.
@@ -19,6 +22,7 @@ pub struct Unit {
     pub(crate) pieces: Vec<Piece>,
     pub(crate) time: TimeRange,
     projection: Projection,
+    may_round: bool,
 }
 
 /// Some entries of one stream, summed.
@@ -34,8 +38,8 @@ pub struct Tally {
 impl Unit {
     pub(crate) fn new(context: Arc<Context>, pieces: Vec<Piece>, within: TimeRange) -> Self {
         let time = pieces.iter().map(Piece::time).fold(TimeRange::EMPTY, TimeRange::hull);
-        let projection = Projection::of(&context.select);
-        Self { context, pieces, time: time.intersect(within), projection }
+        let projection = Projection::of(&context.search.select);
+        Self { context, pieces, time: time.intersect(within), projection, may_round: false }
     }
 
     /// Covers every entry of the unit.
@@ -61,6 +65,12 @@ impl Unit {
         self.projection.fields = FieldNames::new(names);
     }
 
+    /// Says that the reader treats all times in `(second - 1, second]` alike. A block may then give
+    /// a later time of the same second, which is far cheaper to fetch.
+    pub fn round_times(&mut self) {
+        self.may_round = true;
+    }
+
     /// Offers each group of entries whose totals the index knows exactly. Those that `take`
     /// accepts are left out of [`Self::read`], and a block with nothing left is never fetched.
     pub fn take_tallies(&mut self, mut take: impl FnMut(&Tally) -> bool) {
@@ -68,9 +78,12 @@ impl Unit {
             picks.retain(|pick| {
                 let run = &source.index.runs[pick.run as usize];
                 let all_pass = || {
-                    let test =
-                        self.context.test.for_stream(&source.index.stream_of(run).labels.iter());
-                    source.is_filtered() || test.verdict(|_| Verdict::Maybe) == Verdict::Yes
+                    let test = self
+                        .context
+                        .search
+                        .test
+                        .for_stream(&source.index.stream_of(run).labels.iter());
+                    test.verdict(|_| Verdict::Maybe) == Verdict::Yes
                 };
                 let tally = Tally {
                     stream: pick.stream as usize,
@@ -85,8 +98,24 @@ impl Unit {
         self.pieces.retain(|piece| !piece.picks.is_empty());
     }
 
+    fn columns(&self) -> Columns {
+        let (leaves, slots) = (&self.context.search.test.leaves, self.projection.levels());
+        let Some(slots) = slots.filter(|_| leaves.iter().all(|leaf| leaf.level().is_some())) else {
+            return Columns::TEXT;
+        };
+        let is_between_seconds = |edge: Timestamp| edge.0.rem_euclid(SECOND_NANOS) == 1;
+        let is_cut_well = |piece: &Piece| {
+            let (own, TimeRange { start, end }) = (piece.time(), self.time);
+            (start <= own.start || is_between_seconds(start))
+                && (end >= own.end || is_between_seconds(end))
+        };
+        let rounded = self.may_round
+            && self.pieces.iter().all(|piece| is_cut_well(piece) && !piece.is_contested());
+        Columns { rounded, levels: !slots.is_empty() || !leaves.is_empty(), text: false }
+    }
+
     pub async fn read(self) -> Result<Blocks> {
-        let opened = overlap::open(&self.pieces.iter().collect::<Vec<_>>()).await?;
+        let opened = overlap::open(&self.pieces.iter().collect::<Vec<_>>(), self.columns()).await?;
         let pieces: Vec<_> = self.pieces.into_iter().zip(opened).collect();
         let Self { context, time, projection, .. } = self;
         Ok(Blocks { context, pieces: pieces.into_iter(), time, projection })
@@ -99,6 +128,14 @@ pub struct Blocks {
     pieces: std::vec::IntoIter<(Piece, Opened)>,
     time: TimeRange,
     projection: Projection,
+}
+
+struct Candidates<'a> {
+    /// Each names places in `rows`.
+    runs: Vec<(Run, StreamTest<'a>)>,
+    rows: Vec<u32>,
+    /// The places in `rows` of those that only their text can decide.
+    doubts: Vec<u32>,
 }
 
 impl Blocks {
@@ -123,96 +160,83 @@ impl Blocks {
     }
 
     fn keep<'a>(&self, piece: &Piece, opened: &'a Opened) -> Result<Kept<'a>> {
-        let (Context { query, test, .. }, Opened { rows, repeats }) = (&*self.context, opened);
+        let (rows, times) = (&opened.rows, &opened.rows.times.nanos);
+        let Candidates { mut runs, rows: mut kept, doubts } = self.candidates(piece, opened)?;
+        let fields = if kept.is_empty() { None } else { self.projection.fixed_fields(rows)? };
+        let names = self.projection.fields.as_ref().filter(|_| fields.is_none());
+
+        // Text is put together once if it is wanted anyway, and else only where there is doubt.
+        let mut whole = None;
+        if !doubts.is_empty() {
+            let is_whole = fields.is_none() && (names.is_none() || 2 * doubts.len() > kept.len());
+            let doubtful: Vec<_> = doubts.iter().map(|&at| kept[at as usize]).collect();
+            let texts = rows.texts(if is_whole { &kept } else { &doubtful })?;
+            let mut doubts = doubts.iter().enumerate().peekable();
+            let mut passed = Vec::with_capacity(kept.len());
+            for (run, test) in &mut runs {
+                let start = passed.len();
+                passed.extend((run.rows.start as u32..run.rows.end as u32).filter(|at| {
+                    doubts.next_if(|doubt| doubt.1 == at).is_none_or(|(nth, _)| {
+                        test.passes(texts.get(if is_whole { *at as usize } else { nth }))
+                    })
+                }));
+                run.rows = start..passed.len();
+            }
+            kept = passed.iter().map(|&at| kept[at as usize]).collect();
+            whole = is_whole.then_some((texts, passed));
+        }
+
+        let runs = runs.into_iter().map(|(run, _)| run).filter(|run| !run.rows.is_empty());
+        let own_times = kept.iter().map(|&row| Timestamp(times[row as usize])).collect();
+        let mut is_abridged = false;
+        let (texts, places) = if let Some(whole) = whole {
+            whole
+        } else if fields.is_some() || kept.is_empty() {
+            (Strings::default(), kept)
+        } else if let Some(names) = names
+            && let Some(classes) = rows.text()?.classes(names, &kept, times)?
+        {
+            let mut firsts = Vec::new();
+            for (&class, &row) in classes.iter().zip(&kept) {
+                firsts.extend((class as usize == firsts.len()).then_some(row));
+            }
+            is_abridged = true;
+            (rows.texts(&firsts)?, classes)
+        } else {
+            (rows.texts(&kept)?, (0..kept.len() as u32).collect())
+        };
+        Ok(Kept { runs: runs.collect(), times: own_times, places, fields, texts, is_abridged })
+    }
+
+    /// The wanted rows, as far as their times, levels and templates tell.
+    fn candidates(&self, piece: &Piece, opened: &Opened) -> Result<Candidates<'_>> {
+        let (Context { query, search, .. }, Opened { rows, repeats }) = (&*self.context, opened);
+        let (index, test) = (&piece.source.index, &search.test);
         let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), self.time)));
         let spans: Vec<_> = spans.filter(|(_, span)| !span.is_empty()).collect();
         let scanned: usize = spans.iter().map(|(_, span)| span.len()).sum();
         query.record(|stats| stats.records_scanned += scanned as u64);
 
-        let fields = self.projection.fixed_fields(&rows.text);
-        let wants_text = fields.is_none();
-
-        if repeats.is_empty() && (test.leaves.is_empty() || piece.source.is_filtered()) {
-            let passes = |pick: &Pick| {
-                let stream = piece.source.index.stream_of(piece.run(pick));
-                piece.source.is_filtered() || test.for_stream(&stream.labels.iter()).passes(&[])
-            };
-            let (mut runs, mut times, mut places) =
-                (Vec::new(), Vec::with_capacity(scanned), Vec::with_capacity(scanned));
-            for (pick, span) in spans.into_iter().filter(|(pick, _)| passes(pick)) {
-                let own = times.len()..times.len() + span.len();
-                runs.push(Run { stream: pick.stream as usize, rows: own });
-                times.extend(rows.times[span.clone()].iter().map(|&time| Timestamp(time)));
-                places.extend(span.start as u32..span.end as u32);
-            }
-            let names = self.projection.fields.as_ref().filter(|_| wants_text);
-            let classes = names.map(|names| rows.text.classes(names, &places, &rows.times));
-            let classes = classes.transpose()?.flatten();
-            let (is_abridged, mut needed) = (classes.is_some(), Vec::new());
-            if let Some(classes) = classes {
-                for (&class, &row) in classes.iter().zip(&places) {
-                    needed.extend((class as usize == needed.len()).then_some(row));
-                }
-                places = classes;
-            } else if wants_text {
-                needed = std::mem::replace(&mut places, (0..times.len() as u32).collect());
-            }
-            let (texts, form) = (rows.texts(&needed)?, piece.source.form);
-            return Ok(Kept { runs, times, places, fields, texts, form, is_abridged });
-        }
-
-        // First what the templates say, then the text of the rows that they leave open.
-        let is_tested = scanned > 0 && !piece.source.is_filtered();
-        let leaves = if is_tested { test.leaves.as_slice() } else { &[] };
-        let verdicts = leaves.iter().map(|leaf| rows.text.search(&leaf.needle));
+        let leaves = test.leaves.iter().filter(|_| scanned > 0);
+        let verdicts = leaves.map(|leaf| leaf.search(&index.blocks[piece.block], rows));
         let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
-        let (mut candidates, mut needed, mut runs) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut runs, mut kept, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
         for (pick, span) in spans {
-            let test =
-                test.for_stream(&piece.source.index.stream_of(piece.run(pick)).labels.iter());
-            let fixed = if is_tested { test.verdict(|_| Verdict::Maybe) } else { Verdict::Yes };
-            let start = candidates.len();
-            let unmatched = test.verdict(|_| Verdict::No);
-            for row in span {
-                let verdict = match fixed {
-                    Verdict::Maybe if verdicts.iter().all(|own| own[row] == Verdict::No) => {
-                        unmatched
-                    }
-                    Verdict::Maybe => test.verdict(|leaf| verdicts[leaf][row]),
-                    fixed => fixed,
-                };
-                if verdict != Verdict::No && repeats.binary_search(&(row as u32)).is_err() {
-                    candidates.push((row as u32, needed.len() as u32, verdict));
-                    if wants_text || verdict == Verdict::Maybe {
-                        needed.push(row as u32);
+            let test = test.for_stream(&index.stream_of(piece.run(pick)).labels.iter());
+            let start = kept.len();
+            if repeats.is_empty() && test.verdict(|_| Verdict::Maybe) == Verdict::Yes {
+                kept.extend(span.start as u32..span.end as u32);
+            } else {
+                for (row, verdict) in span.clone().zip(test.verdicts(&verdicts, span)) {
+                    if verdict != Verdict::No && repeats.binary_search(&(row as u32)).is_err() {
+                        doubts.extend((verdict == Verdict::Maybe).then_some(kept.len() as u32));
+                        kept.push(row as u32);
                     }
                 }
             }
-            runs.push((pick.stream as usize, start..candidates.len(), test));
+            runs.push((Run { stream: pick.stream as usize, rows: start..kept.len() }, test));
         }
-
-        let mut kept = Kept {
-            runs: Vec::new(),
-            times: Vec::with_capacity(candidates.len()),
-            places: Vec::with_capacity(candidates.len()),
-            fields,
-            texts: rows.texts(&needed)?,
-            form: piece.source.form,
-            is_abridged: false,
-        };
-        for (stream, span, test) in runs {
-            let start = kept.times.len();
-            for &(row, place, verdict) in &candidates[span] {
-                if verdict == Verdict::Yes || test.passes(kept.texts.get(place as usize)) {
-                    kept.times.push(Timestamp(rows.times[row as usize]));
-                    kept.places.push(if wants_text { place } else { row });
-                }
-            }
-            if kept.times.len() > start {
-                kept.runs.push(Run { stream, rows: start..kept.times.len() });
-            }
-        }
-        Ok(kept)
+        Ok(Candidates { runs, rows: kept, doubts })
     }
 }
 

@@ -7,75 +7,76 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use itertools::Itertools;
-use tokio::task::JoinHandle;
-use treering_columns::LANES;
-use treering_core::{FileBuilder, FileMeta, FileWriter, KeyRange, Result, wire};
-
-use crate::{
-    block::{Draft, Encoded, MAX_ROWS, MAX_TEXT_BYTES},
-    entry::Form,
-    index::{BlockEntry, IndexBuilder, KIND, Summary},
-    part::StreamEntries,
+use treering_columns::token_hash;
+use treering_core::{
+    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh, budget, wire,
 };
 
-/// A block's templates and word filter take a few kilobytes, which this many entries make up for.
-const SETTLED_ROWS: usize = 4096;
-const SETTLED_TEXT_BYTES: usize = 2 << 20;
+use crate::{
+    block::{Draft, Encoded, Finished, Room, TEXT},
+    index::IndexBuilder,
+    part::StreamEntries,
+    summary::{Directory, KIND, Partition, Summary},
+};
+
 const LOOSE_ROWS: usize = 8192;
 const FILE_BYTES: usize = 64 << 20;
-/// These keep an index small enough to cache, however few entries each stream has.
-const FILE_RUNS: usize = 100_000;
-const FILE_LABEL_BYTES: usize = 16 << 20;
+/// These keep a summary short and an index small, however few entries each stream has.
+const FILE_PARTITIONS: usize = 64;
+const FILE_INDEX_BYTES: usize = 24 << 20;
 /// Blocks being encoded at once, so that one busy database can use several cores.
-const PARALLEL_BLOCKS: usize = 4;
+const PARALLEL_BLOCKS: usize = 3;
 
 pub(crate) struct SegmentWriter<'a> {
     out: &'a FileWriter,
     /// The level and sequence of every file.
     meta: FileMeta,
     loose: Draft,
-    encoding: VecDeque<JoinHandle<Encoded>>,
+    encoding: VecDeque<budget::Task<Encoded>>,
     file: OpenFile,
+    directory: Vec<(u64, Vec<Bytes>)>,
     written: Vec<FileMeta>,
 }
 
 #[derive(Default)]
 struct OpenFile {
+    /// Each block's text.
     bytes: FileBuilder,
-    index: IndexBuilder,
-    filters: Vec<[Bytes; LANES]>,
+    /// Each block's other columns, which lie column by column, so that one request reads many.
+    columns: Vec<[Bytes; TEXT]>,
+    column_bytes: usize,
+    partitions: Vec<IndexBuilder>,
+}
+
+impl OpenFile {
+    fn is_full(&self) -> bool {
+        let index_bytes = self.partitions.iter().map(|own| own.index.weight_bytes()).sum::<usize>();
+        self.bytes.size() + self.column_bytes >= FILE_BYTES
+            || self.partitions.len() >= FILE_PARTITIONS
+            || index_bytes >= FILE_INDEX_BYTES
+    }
 }
 
 impl<'a> SegmentWriter<'a> {
     pub fn new(out: &'a FileWriter, meta: FileMeta) -> Self {
-        let (loose, encoding, file, written) = Default::default();
-        Self { out, meta, loose, encoding, file, written }
+        let (loose, encoding, file, directory, written) = Default::default();
+        Self { out, meta, loose, encoding, file, directory, written }
     }
 
     pub async fn add_service(&mut self, streams: &[StreamEntries<'_>]) -> Result<()> {
-        let entries = || streams.iter().flat_map(|(_, entries)| entries);
-        let (rows, bytes) = (entries().count(), entries().map(|e| e.text.len()).sum::<usize>());
-        if rows < SETTLED_ROWS && bytes < SETTLED_TEXT_BYTES {
-            for (stream, entries) in streams {
-                let mut entries = entries.as_slice();
-                while self.loose.fill(stream, &mut entries, Form::Whole, MAX_ROWS) {
-                    self.close_loose().await?;
-                }
+        if let Some(drafts) = Draft::settled(streams) {
+            for draft in drafts {
+                self.encode(draft, true).await?;
             }
-            return if self.loose.rows() >= LOOSE_ROWS { self.close_loose().await } else { Ok(()) };
+            return Ok(());
         }
-
-        let blocks = rows.div_ceil(MAX_ROWS).max(bytes.div_ceil(MAX_TEXT_BYTES * 7 / 8));
-        let block_rows = rows.div_ceil(blocks);
-        let fresh = || Draft::with_capacity(block_rows, bytes / blocks * 9 / 8);
-        let mut draft = fresh();
         for (stream, entries) in streams {
             let mut entries = entries.as_slice();
-            while draft.fill(stream, &mut entries, Form::Whole, block_rows) {
-                self.encode(std::mem::replace(&mut draft, fresh()), true).await?;
+            while self.loose.fill(stream, &mut entries, Room::MOST) {
+                self.close_loose().await?;
             }
         }
-        self.encode(draft, true).await
+        if self.loose.rows() >= LOOSE_ROWS { self.close_loose().await } else { Ok(()) }
     }
 
     async fn close_loose(&mut self) -> Result<()> {
@@ -86,7 +87,7 @@ impl<'a> SegmentWriter<'a> {
 
     async fn encode(&mut self, draft: Draft, settled: bool) -> Result<()> {
         if draft.rows() > 0 {
-            self.encoding.push_back(tokio::spawn(async move { draft.encode(settled) }));
+            self.encoding.push_back(budget::spawn(async move { draft.encode(settled) }));
         }
         self.collect_until(PARALLEL_BLOCKS - 1).await
     }
@@ -95,59 +96,67 @@ impl<'a> SegmentWriter<'a> {
         while self.encoding.len() > remaining
             && let Some(task) = self.encoding.pop_front()
         {
-            self.add_block(task.await?).await?;
+            self.add_block(task.await).await?;
         }
         Ok(())
     }
 
     pub async fn add_block(&mut self, block: Encoded) -> Result<()> {
-        let Encoded { runs, data, lanes, longest_id, settled } = block;
-        let file = &mut self.file;
-        let entry = BlockEntry {
-            data: file.bytes.push(&data),
-            longest_id,
-            settled,
-            ..BlockEntry::default()
-        };
-        file.index.push(entry, runs);
-        // A moved block's lanes are slices of whole replies from the store.
-        file.filters.push(lanes.map(|lane| Bytes::copy_from_slice(&lane)));
-        if file.bytes.size() >= FILE_BYTES
-            || file.index.index.runs.len() >= FILE_RUNS
-            || file.index.label_bytes >= FILE_LABEL_BYTES
-        {
-            self.close_file().await?;
+        if self.file.is_full() {
+            self.close_file(false).await?;
         }
+        let (Finished { mut entry, runs, content: [columns @ .., text] }, file) =
+            (block, &mut self.file);
+        entry.columns = Default::default();
+        entry.columns[TEXT] = file.bytes.push(&text);
+        if file.partitions.last().is_none_or(IndexBuilder::is_full) {
+            file.partitions.push(IndexBuilder::default());
+        }
+        file.partitions.last_mut().expect("one is open").push(entry, runs);
+        file.column_bytes += columns.iter().map(Bytes::len).sum::<usize>();
+        // A moved block's columns are slices of whole replies from the store.
+        file.columns.push(columns.map(|column| Bytes::copy_from_slice(&column)));
         Ok(())
     }
 
-    async fn close_file(&mut self) -> Result<()> {
-        let OpenFile { mut bytes, index, filters } = std::mem::take(&mut self.file);
-        let mut index = index.index;
-        let ids = || index.streams.iter().map(|stream| stream.id);
-        let (Some((first, last)), Some((first_service, last_service))) = (
-            ids().map(|id| id.key()).minmax().into_option(),
-            ids().map(|id| id.service()).minmax().into_option(),
-        ) else {
-            return Ok(());
-        };
-        // Each lane of all blocks lies together, so that one request reads it.
-        for lane in 0..LANES {
-            for (block, lanes) in index.blocks.iter_mut().zip(&filters) {
-                if !lanes[lane].is_empty() {
-                    block.lanes[lane] = bytes.push(&lanes[lane]);
-                }
+    async fn close_file(&mut self, is_last: bool) -> Result<()> {
+        let OpenFile { mut bytes, columns, partitions, .. } = std::mem::take(&mut self.file);
+        let mut indexes = partitions.into_iter().map(|own| own.index.for_readers()).collect_vec();
+        let keys = indexes.iter().flat_map(|index| &index.streams).map(|stream| stream.id.key());
+        let Some((first, last)) = keys.minmax().into_option() else { return Ok(()) };
+        for column in 0..TEXT {
+            let blocks = indexes.iter_mut().flat_map(|index| &mut index.blocks).zip(&columns);
+            for (block, own) in blocks.filter(|(_, own)| !own[column].is_empty()) {
+                block.columns[column] = bytes.push(&own[column]);
             }
         }
-        let summary = Summary { index: bytes.push(&index.encode()), first_service, last_service };
+        drop(columns);
+
+        let (mut id, mut partitions, mut filters) = (0, Vec::new(), Vec::new());
+        for index in &indexes {
+            let (stored, (first_service, last_service)) =
+                (index.encode(), index.derived.service_span);
+            id = token_hash(&stored, id);
+            partitions.push(Partition { index: bytes.push(&stored), first_service, last_service });
+            filters.push(Directory::filter_of(index));
+            tokio::task::yield_now().await;
+        }
+        self.directory.push((id, filters));
+        let directory = is_last.then(|| bytes.push(&Directory::encode(&self.directory)));
+        let index_memory_bytes = indexes.iter().map(|index| index.weight_bytes() as u64).sum();
+        let runs = indexes.iter().flat_map(|index| &index.runs);
         let meta = FileMeta {
             kind: KIND,
             keys: KeyRange::new(first, last),
-            time: index.time(),
-            records: index.runs.iter().map(|run| u64::from(run.count)).sum(),
-            summary: wire::encode(&summary),
+            time: indexes
+                .iter()
+                .map(|index| index.derived.time)
+                .fold(TimeRange::EMPTY, TimeRange::hull),
+            records: runs.map(|run| u64::from(run.count)).sum(),
+            summary: wire::encode(&Summary { id, partitions, index_memory_bytes, directory }),
             ..self.meta.clone()
         };
+        drop(indexes);
         self.written.push(self.out.put(bytes, meta).await?);
         Ok(())
     }
@@ -155,7 +164,7 @@ impl<'a> SegmentWriter<'a> {
     pub async fn finish(mut self) -> Result<Vec<FileMeta>> {
         self.close_loose().await?;
         self.collect_until(0).await?;
-        self.close_file().await?;
+        self.close_file(true).await?;
         Ok(self.written)
     }
 }

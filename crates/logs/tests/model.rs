@@ -14,7 +14,9 @@ use treering_core::{
     Labels, MatchOp, Matcher, Phase, Query, QueryLimits, SERVICE_NAME, Shard, Sink, Tenant,
     TimeRange, Timestamp, local::Local,
 };
-use treering_logs::{LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, streams, volumes};
+use treering_logs::{
+    LogBatchBuilder, LogEngine, Order, Prefilter, Select, each_stream, scan, volumes,
+};
 
 const START: i64 = 1_799_151_747_000_000_000;
 const TICK: i64 = 1_000_003;
@@ -44,6 +46,9 @@ fn passes(prefilter: &Prefilter, line: &Line) -> bool {
         Prefilter::ContainsAnyCase(text) => {
             line.line.to_ascii_lowercase().contains(&text.to_ascii_lowercase())
         }
+        Prefilter::EscapeOf(text) => {
+            text.bytes().any(|code| line.line.contains(&format!("\\u00{code:02x}")))
+        }
         Prefilter::Label { name, value } => {
             [&line.stream, &line.metadata].iter().any(|labels| labels.get(name) == Some(value))
         }
@@ -72,7 +77,7 @@ impl World {
         let level = self.pick(&["info", "info", "error"]);
         let line = match self.rng.random_range(0..5) {
             0 => String::new(),
-            1 => "tick".into(),
+            1 => self.pick(&["tick", "tick", r"\u003cb\u003e", r"\u0061"]).into(),
             2 => format!("level={level} msg=\"served é\" took={number}ms trace_id={id}"),
             3 => format!(r#"{{"ts":"2027-01-05T12:22:27.{number:03}Z","id":"req{id}{id}"}}"#),
             _ => format!("10.0.0.{} GET /cart/{} {level}", number % 256, &id[..16]),
@@ -108,8 +113,16 @@ impl World {
             }
             4 if self.rng.random_bool(0.4) => {
                 let count = self.pick(&[5000, 5000, 18_000]);
-                let lines = (0..count).map(|_| self.line("cart")).collect();
+                let mut lines: Vec<_> = (0..count).map(|_| self.line("cart")).collect();
+                // Enough streams for several partitions, and enough text for the table to pack.
+                for (number, line) in lines.iter_mut().enumerate().take(self.pick(&[0, 1200])) {
+                    let service = format!("s{}", number % 40);
+                    line.stream =
+                        line.stream.with("pod", &number.to_string()).with(SERVICE_NAME, &service);
+                    line.line += &" padding".repeat(900);
+                }
                 self.send(Tenant::default(), lines).await;
+                self.local.tidy().await.unwrap();
             }
             4..7 => {
                 let Some((tenant, mut lines)) = self.sent.choose(&mut self.rng).cloned() else {
@@ -132,7 +145,7 @@ impl World {
         let Some((_, lines)) = self.sent.choose(&mut self.rng) else { return Prefilter::All };
         let line = lines.choose(&mut self.rng).unwrap().clone();
         match self.rng.random_range(0..if depth == 0 { 5 } else { 8 }) {
-            0 => Prefilter::All,
+            0 => self.pick(&[Prefilter::All, Prefilter::EscapeOf("ab".into())]),
             1 => Prefilter::Contains(self.pick(&["error", "absent", "", "level", "é"]).into()),
             2 | 3 => {
                 let (skipped, length) = (self.rng.random_range(0..50), self.pick(&[5, 16, 32, 45]));
@@ -162,6 +175,8 @@ impl World {
             vec![Matcher::equal(SERVICE_NAME, "")],
             vec![Matcher::new(SERVICE_NAME, MatchOp::Regex, "mail|auth").unwrap()],
             vec![Matcher::new("pod", MatchOp::NotEqual, "a").unwrap()],
+            vec![Matcher::equal("pod", "b"), Matcher::equal("level", "")],
+            vec![Matcher::new("pod", MatchOp::Regex, "c|17|901").unwrap()],
         ]);
         let (one, other) = (self.time(), self.time());
         let time = self.pick(&[
@@ -214,8 +229,12 @@ impl World {
             let size = sizes.entry(line.stream.clone()).or_default();
             *size = (size.0 + 1, size.1 + line.line.len() as u64);
         }
-        let mut found = streams(&shard, &select.matchers, select.time).await.unwrap();
-        found.sort();
+        let mut found = BTreeSet::new();
+        let add = |labels: &Labels| {
+            found.insert(labels.clone());
+            Ok(())
+        };
+        each_stream(&shard, &select.matchers, select.time, add).await.unwrap();
         assert!(found.iter().eq(sizes.keys()), "streams of {select:?}");
         let mut found = volumes(&shard, &select.matchers, select.time).await.unwrap();
         found.sort_by(|a, b| a.labels.cmp(&b.labels));

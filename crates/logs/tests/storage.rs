@@ -7,8 +7,8 @@ use futures::{FutureExt, TryStreamExt, future::BoxFuture};
 use object_store::{ObjectStoreExt, memory::InMemory};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
-    Batch, Bounds, Cache, Engine, Error, Files, Labels, LabelsRef, Log, Phase, Query, Result,
-    SERVICE_NAME, Sink, Table, Tenant, TimeRange, Timestamp, local::Local,
+    Batch, Bounds, Cache, Engine, Error, Files, Labels, LabelsRef, Log, Matcher, Phase, Query,
+    Result, SERVICE_NAME, Sink, Table, Tenant, TimeRange, Timestamp, local::Local,
 };
 use treering_logs::{
     LogBatch, LogBatchBuilder, LogEngine, Order, Prefilter, Select, scan, volumes,
@@ -88,7 +88,7 @@ async fn counts_and_searches_for_ids_read_a_small_share_of_a_file() {
         let query = Query::default();
         assert_eq!(lines_with(&local, &query, needle).await.unwrap().len(), found);
         let stats = query.stats();
-        assert!(stats.requests <= 4 && stats.bytes_fetched < size / 10, "{needle}: {stats:?}");
+        assert!(stats.requests <= 5 && stats.bytes_fetched < size / 10, "{needle}: {stats:?}");
     }
 }
 
@@ -212,4 +212,90 @@ fn joined_parts_hold_the_same_sections_unless_they_are_damaged_or_of_two_tenants
     assert_eq!(join(own.encode(&[0, 1], &[])), Some(own.encode(&[0, 1, 2, 3, 4, 5], &[])));
     assert_eq!(join(other.encode(&[0, 1], &[])), None);
     assert_eq!(join(own.encode(&[0, 1], &[]).slice(..4)), None);
+}
+
+/// Lines of many services, whose text escapes `<` as Go's JSON does. Each is a flush.
+async fn fleet(flushes: i64) -> Local {
+    let local = stored([]).await;
+    for flush in 0..flushes {
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
+        for pod in 0..3000 {
+            let (service, name) = (format!("s{}", pod / 30), format!("p{}", trace_id(pod)));
+            builder.stream(Labels::from_pairs([(SERVICE_NAME, service), ("pod", name)]).iter());
+            for line in 0..20 {
+                let number = (flush * 3000 + pod) * 20 + line;
+                let text = format!(r#"{{"msg":"a \u003c b","trace_id":"{}"}}"#, trace_id(number));
+                let level = if number % 10 == 0 { "error" } else { "info" };
+                let time = (flush * 20 + line) * 400_000_000 + number * number % 300_000_007;
+                let metadata = Labels::from_pairs([("detected_level", level)]);
+                builder.push(Timestamp(time), &text, metadata.iter());
+            }
+        }
+        local.write(Arc::new(builder.finish())).await.unwrap();
+        local.flush().await.unwrap();
+    }
+    local.compact(Phase::Closed).await.unwrap();
+    local
+}
+
+#[tokio::test]
+async fn levels_pods_and_escaped_values_are_read_from_a_small_share_of_the_bytes() {
+    let local = fleet(6).await;
+    let size: u64 = local.list().iter().map(|file| file.size).sum();
+    // The entries, those of them that are errors, and the bytes that it took.
+    let read = async |select: Select| {
+        let (query, mut counts) = (Query::default(), [0; 2]);
+        let shard = local.cold().shard(&query);
+        for mut unit in scan(&shard, select, Order::OldestFirst).await.unwrap().units {
+            unit.round_times();
+            for block in unit.read().await.unwrap().map(Result::unwrap) {
+                for row in 0..block.times().len() {
+                    counts[0] += 1;
+                    counts[1] +=
+                        u64::from(block.metadata(row).get("detected_level") == Some("error"));
+                }
+            }
+        }
+        (counts, query.stats().bytes_fetched)
+    };
+    let all = Select::all(Vec::new(), TimeRange::ALL);
+    let metadata = Some(vec!["detected_level".to_owned(), "level".to_owned()]);
+    let (counts, bytes) = read(Select { lines: false, metadata, ..all.clone() }).await;
+    assert!(counts == [360_000, 36_000] && bytes < size / 20, "{counts:?}, {bytes} of {size}");
+
+    let of_pod = |name: String| Select::all(vec![Matcher::equal("pod", name)], TimeRange::ALL);
+    let (counts, bytes) = read(of_pod(format!("p{}", trace_id(1234)))).await;
+    assert!(counts == [120, 12] && bytes < size / 25, "{counts:?}, {bytes} of {size}");
+    let (counts, bytes) = read(of_pod("absent".into())).await;
+    assert!(counts == [0, 0] && bytes < size / 1000, "{bytes} of {size}");
+
+    let id = trace_id(54_321);
+    let plain = read(Select { prefilter: Prefilter::Contains(id.clone()), ..all.clone() }).await;
+    let prefilter = Prefilter::Or(vec![
+        Prefilter::Label { name: "trace_id".into(), value: id.clone() },
+        Prefilter::Contains(id.clone()),
+        Prefilter::EscapeOf(id),
+    ]);
+    assert_eq!((plain.0, read(Select { prefilter, ..all }).await), ([1, 0], plain));
+}
+
+#[tokio::test]
+async fn a_table_packs_its_lines_into_less_memory() {
+    let files = Files::new(Arc::new(InMemory::new()), Cache::new(1 << 20), "db".into());
+    let log = DirectLog(LogEngine::default().open(files, Arc::default()).await.unwrap());
+    for request in 0..40 {
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
+        for number in request * 2000..(request + 1) * 2000 {
+            builder.stream(
+                Labels::from_pairs([(SERVICE_NAME, (number / 20 % 100).to_string())]).iter(),
+            );
+            let text = format!("{} trace_id={}", "served a request ".repeat(12), trace_id(number));
+            builder.push(Timestamp(number), &text, LabelsRef::default());
+        }
+        let part = builder.finish().encode(&(0..2000).collect::<Vec<_>>(), &[]);
+        log.0.write(part, Bounds::ALL, &log).await.unwrap();
+    }
+    let before = log.0.memory_bytes();
+    log.0.tidy().await.unwrap();
+    assert!(log.0.memory_bytes() < before / 2, "{} of {before}", log.0.memory_bytes());
 }

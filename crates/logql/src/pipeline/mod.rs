@@ -97,7 +97,8 @@ impl Pipeline {
     /// The names that are all it takes from a line, if it reads lines only as JSON or logfmt.
     pub fn fields_read(&self) -> Option<Vec<String>> {
         let by_name = |step: &Step| match step {
-            Step::Json => true,
+            // Lines of one template have one outline.
+            Step::Json | Step::Outline(_) => true,
             Step::Logfmt(parser) => !parser.strict && parser.fields.is_empty(),
             _ => !step.uses_line(),
         };

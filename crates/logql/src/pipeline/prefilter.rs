@@ -121,7 +121,10 @@ pub fn for_labels(steps: &[Step]) -> Prefilter {
             let stored = Prefilter::Label { name: name.into(), value: value.into() };
             // Escapes can spell the value another way, though a plain one only by its codes.
             let plain = value.bytes().all(|b| b.is_ascii_graphic() && !br#""'/\"#.contains(&b));
-            let escape = unescaped.then(|| contains(if plain { br"\u00" } else { br"\" }));
+            let escape = unescaped.then(|| match plain {
+                true => Prefilter::EscapeOf(value.into()),
+                false => contains(br"\"),
+            });
             let in_line = parsed.then(|| contains(value.as_bytes()));
             tests.push(any_of([Some(stored), in_line, escape].into_iter().flatten()));
         }

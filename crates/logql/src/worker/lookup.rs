@@ -3,10 +3,14 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Labels, Matcher, Result, Shard, TimeRange};
-use treering_logs::{StreamVolume, selector_keys, streams, volumes};
+use treering_core::{Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange};
+use treering_logs::{StreamVolume, each_stream, selector_keys, volumes};
 
 use super::{Source, Task};
+
+/// What is found is held as it is, and in the reply.
+const HELD_COPIES: usize = 2;
+const FOUND_OVERHEAD_BYTES: usize = 80;
 
 /// The streams that match any of some selectors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -39,20 +43,33 @@ impl Streams {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Vec<Labels>> {
-        let mut found = Vec::new();
-        for matchers in &self.selectors {
-            let more = streams(shard, matchers, self.time).await?;
-            shard.query.charge(size_of_val(more.as_slice()))?;
-            found.extend(more);
-        }
-        let labels = found.iter().flat_map(Labels::iter);
-        let distinct: foldhash::HashSet<_> = match &self.shape {
-            Shape::Whole => return Ok(found),
-            Shape::Labels => labels.collect(),
-            Shape::Names => labels.map(|(name, _)| (name, "")).collect(),
-            Shape::Label(sought) => labels.filter(|(name, _)| name == sought).collect(),
+        let (mut found, mut charge) = (foldhash::HashSet::default(), Charge::new(&shard.query));
+        let mut packed = String::new();
+        let mut add = |packed: &str| match found.contains(packed) {
+            true => Ok(()),
+            false => {
+                found.insert(packed.to_owned());
+                charge.add(HELD_COPIES * packed.len() + FOUND_OVERHEAD_BYTES)
+            }
         };
-        Ok(distinct.into_iter().map(|label| Labels::from_sorted([label])).collect())
+        let mut visit = |labels: &Labels| {
+            for (name, value) in labels.iter() {
+                let value = match &self.shape {
+                    Shape::Whole => return add(labels.packed()),
+                    Shape::Label(sought) if name != sought => continue,
+                    Shape::Names => "",
+                    Shape::Labels | Shape::Label(_) => value,
+                };
+                packed.clear();
+                Labels::pack(&mut packed, name, value);
+                add(&packed)?;
+            }
+            Ok(())
+        };
+        for matchers in &self.selectors {
+            each_stream(shard, matchers, self.time, &mut visit).await?;
+        }
+        Ok(found.into_iter().map(|packed| Labels::from_packed(&packed)).collect())
     }
 }
 

@@ -7,10 +7,11 @@ mod reuse;
 mod samples;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::task::JoinSet;
-use treering_core::{Backend, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, wire};
+use treering_core::{
+    Backend, KeySet, Query, Result, Scope, Shard, Signal, TimeRange, budget, wire,
+};
 use treering_logs::Unit;
 
 pub use self::{
@@ -74,17 +75,17 @@ async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
     mut start: impl FnMut(Unit) -> Option<F>,
     mut finish: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
-    let (mut units, mut tasks) = (units.into_iter(), JoinSet::new());
+    let (mut units, mut tasks) = (units.into_iter(), FuturesUnordered::new());
     loop {
         while tasks.len() < width
             && let Some(unit) = units.next()
         {
             if let Some(task) = start(unit) {
-                tasks.spawn(task);
+                tasks.push(budget::spawn(task));
             }
         }
-        let Some(outcome) = tasks.join_next().await else { return Ok(()) };
-        finish(outcome??)?;
+        let Some(outcome) = tasks.next().await else { return Ok(()) };
+        finish(outcome?)?;
         width = (width + 3).min(MAX_PARALLEL_UNITS);
     }
 }

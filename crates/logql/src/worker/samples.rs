@@ -117,6 +117,9 @@ impl Samples {
 
         let (query, op, (settled, groups)) = (shard.query.clone(), range.op, Default::default());
         let by_labels = !uses_line && measure != Measure::Value;
+        if by_labels && windows.are_whole_seconds() {
+            units.iter_mut().for_each(Unit::round_times);
+        }
         let mut plan = Plan {
             query,
             op,

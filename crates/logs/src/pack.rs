@@ -1,0 +1,148 @@
+//! Sorts unflushed sections by stream, and cuts them into blocks in memory.
+//!
+//! A table packs its parts this way a few megabytes at a time. A reader does the same with its own
+//! streams of the parts that are not packed yet.
+
+use std::sync::Arc;
+
+use hashbrown::HashMap;
+use treering_core::{Labels, Result, Tenant};
+
+use crate::{
+    block::{Draft, Finished, Room},
+    entry::sort_and_deduplicate,
+    index::IndexBuilder,
+    part::{Body, Section, StreamEntries},
+    source::{Held, Source},
+    stream::{Stream, StreamId},
+};
+
+/// A reader of one small service decompresses a whole page, which at this size takes about 50 µs.
+const PAGE_TEXT_BYTES: usize = 48 << 10;
+const PAGE_ROOM: Room = Room { rows: 4096, text_bytes: 128 << 10 };
+const BYTES_PER_TURN: usize = 512 << 10;
+
+/// Sections of any parts, in order of arrival.
+#[derive(Default)]
+pub(crate) struct Gathered<'a>(Vec<(StreamId, &'a str, Body<'a>)>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// Pages are compressed. A large service is encoded as a file will have it.
+    Keep,
+    /// The same, for a flush that is about to decode the pages.
+    Flush,
+    /// Everything is in plain pages.
+    Read,
+}
+
+#[derive(Default)]
+pub(crate) struct Packed {
+    pub sources: Vec<Arc<Source>>,
+    pub memory_bytes: usize,
+    pub repeats: u64,
+}
+
+impl<'a> Gathered<'a> {
+    #[inline]
+    pub fn push(&mut self, tenant: &'a str, seed: u64, section: &Section<'a>, body: Body<'a>) {
+        self.0.push((StreamId::of_key(section.key, seed, &body.labels), tenant, body));
+    }
+
+    /// Streams that are in `earlier` share their labels with it.
+    pub async fn pack(self, purpose: Purpose, earlier: &[Arc<Source>]) -> Result<Packed> {
+        let known = earlier.iter().flat_map(|source| &source.index.streams);
+        let known: HashMap<_, _> = known.map(|stream| (stream.id, stream)).collect();
+        let mut order: Vec<_> = self.0.iter().collect();
+        order.sort_by_key(|section| section.0);
+
+        let mut packer = Packer { is_compressed: purpose == Purpose::Keep, ..Packer::default() };
+        let (mut tenant, mut streams) = (Tenant::default(), Vec::new());
+        for service in order.chunk_by(|a, b| a.0.service() == b.0.service()) {
+            streams.clear();
+            for sections in service.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+                let &(id, name, ref body) = sections[0];
+                if tenant.as_str() != name {
+                    tenant = Tenant::from_stored(name);
+                }
+                let labels = known.get(&id).map(|stream| stream.labels.clone());
+                let labels = labels.unwrap_or_else(|| {
+                    packer.packed.memory_bytes += body.labels.packed().len();
+                    Labels::from_packed(body.labels.packed())
+                });
+                let entries = sections.iter().flat_map(|section| section.2.clone());
+                let mut entries: Vec<_> = entries.collect::<Result<_>>()?;
+                packer.packed.repeats += sort_and_deduplicate(&mut entries) as u64;
+                streams.push((Stream { id, tenant: tenant.clone(), labels }, entries));
+            }
+            match (purpose != Purpose::Read).then(|| Draft::settled(&streams)).flatten() {
+                Some(drafts) => {
+                    for draft in drafts {
+                        packer.add(draft.encode(true), |columns| Held::Encoded(columns.into()));
+                        tokio::task::yield_now().await;
+                    }
+                }
+                None => packer.add_to_pages(&streams).await,
+            }
+        }
+        packer.close_page();
+        packer.close_source();
+        Ok(packer.packed)
+    }
+}
+
+#[derive(Default)]
+struct Packer {
+    is_compressed: bool,
+    page: Draft,
+    index: IndexBuilder,
+    held: Vec<Held>,
+    bytes_since_turn: usize,
+    packed: Packed,
+}
+
+impl Packer {
+    async fn add_to_pages(&mut self, service: &[StreamEntries<'_>]) {
+        for (stream, entries) in service {
+            let mut entries = entries.as_slice();
+            while self.page.fill(stream, &mut entries, PAGE_ROOM) {
+                self.close_page();
+            }
+            if self.bytes_since_turn >= BYTES_PER_TURN {
+                self.bytes_since_turn = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        if self.page.text_bytes() >= PAGE_TEXT_BYTES {
+            self.close_page();
+        }
+    }
+
+    fn close_page(&mut self) {
+        let (rows, bytes) = (self.page.rows(), self.page.text_bytes());
+        if rows > 0 {
+            let draft =
+                std::mem::replace(&mut self.page, Draft::with_capacity(rows, bytes * 9 / 8));
+            self.bytes_since_turn += bytes;
+            self.add(draft.into_page(self.is_compressed), |page| Held::Page(page.into()));
+        }
+    }
+
+    fn add<T>(&mut self, Finished { entry, runs, content }: Finished<T>, hold: fn(T) -> Held) {
+        self.index.push(entry, runs);
+        self.held.push(hold(content));
+        if self.index.is_full() {
+            self.close_source();
+        }
+    }
+
+    fn close_source(&mut self) {
+        let (builder, held) = (std::mem::take(&mut self.index), std::mem::take(&mut self.held));
+        if !held.is_empty() {
+            let blocks: usize = held.iter().map(Held::memory_bytes).sum();
+            // Labels are counted where they are made.
+            self.packed.memory_bytes += blocks + builder.index.own_bytes();
+            self.packed.sources.push(Source::in_memory(builder.index, held));
+        }
+    }
+}

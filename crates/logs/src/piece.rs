@@ -1,0 +1,78 @@
+//! The wanted runs of one block.
+
+use std::sync::{Arc, atomic::AtomicU64};
+
+use treering_core::TimeRange;
+
+use crate::{crowd::Crowd, index::RunEntry, source::Source};
+
+pub(crate) struct Piece {
+    pub source: Arc<Source>,
+    pub block: usize,
+    /// In row order.
+    pub picks: Vec<Pick>,
+    pub rivals: Vec<Rival>,
+    /// The crowd that has some of its runs, and its number there.
+    pub crowd: Option<(Arc<Crowd>, usize)>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Pick {
+    /// A position in the index's runs.
+    pub run: u32,
+    /// The same for one stream in every source.
+    pub stream: u32,
+    /// Whether it has a rival or is in a crowd.
+    pub contested: bool,
+}
+
+/// A run in an earlier source, of the same stream as one of a piece's own, at overlapping times.
+pub(crate) struct Rival {
+    pub source: Arc<Source>,
+    pub block: usize,
+    pub run: u32,
+    pub own_run: u32,
+}
+
+impl Piece {
+    pub fn new(source: &Arc<Source>, block: usize, picks: Vec<Pick>) -> Self {
+        Self { source: source.clone(), block, picks, rivals: Vec::new(), crowd: None }
+    }
+
+    pub fn cleared(&self) -> &AtomicU64 {
+        &self.source.index.derived.cleared[self.block]
+    }
+
+    pub fn is_contested(&self) -> bool {
+        self.picks.iter().any(|pick| pick.contested)
+    }
+
+    /// A piece for each block that has a run which passes `wanted`.
+    pub fn select(source: &Arc<Source>, wanted: impl Fn(&RunEntry) -> bool) -> Vec<Self> {
+        let index = &source.index;
+        let pieces = index.blocks.iter().enumerate().filter_map(|(block, entry)| {
+            let runs = entry.runs.clone().filter(|&run| wanted(&index.runs[run]));
+            let picks: Vec<_> =
+                runs.map(|run| Pick { run: run as u32, stream: 0, contested: false }).collect();
+            (!picks.is_empty()).then(|| Self::new(source, block, picks))
+        });
+        pieces.collect()
+    }
+
+    #[inline]
+    pub fn run(&self, pick: &Pick) -> &RunEntry {
+        &self.source.index.runs[pick.run as usize]
+    }
+
+    pub fn runs(&self) -> impl Iterator<Item = &RunEntry> {
+        self.picks.iter().map(|pick| self.run(pick))
+    }
+
+    pub fn time(&self) -> TimeRange {
+        self.runs().map(RunEntry::time).fold(TimeRange::EMPTY, TimeRange::hull)
+    }
+
+    pub fn shares_source(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.source, &other.source)
+    }
+}

@@ -1,0 +1,108 @@
+//! A stream selector, which rules streams out by their key, by filters of their labels and by
+//! their signatures before it reads a label.
+
+use treering_columns::Filter;
+use treering_core::{KeyRange, KeySet, LabelsRef, MatchOp, Matcher, SERVICE_NAME, Tenant};
+
+use crate::{
+    index::Index,
+    stream::{label_key, service_keys, signature_bits},
+};
+
+/// A longer list of values rules out too little.
+const MAX_SOUGHT_VALUES: usize = 64;
+
+pub(crate) struct Selector {
+    pub tenant: Tenant,
+    pub keys: KeySet,
+    of_service: Vec<Matcher>,
+    others: Vec<Matcher>,
+    /// A matching stream has a label of each list. Empty if the keys narrow the search enough.
+    sought: Vec<Vec<u64>>,
+}
+
+impl Selector {
+    pub fn new(tenant: &Tenant, keys: KeySet, matchers: &[Matcher]) -> Self {
+        let sought = matchers.iter().filter(|_| !keys.is_named()).filter_map(|matcher| {
+            let is_positive = matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex);
+            let values = matcher.literals().filter(|values| values.len() <= MAX_SOUGHT_VALUES)?;
+            let keys = values.iter().map(|value| label_key((matcher.name(), value)));
+            (is_positive && !values.contains(&"")).then(|| keys.collect())
+        });
+        let sought = sought.collect();
+        let (of_service, others) =
+            matchers.iter().cloned().partition(|matcher| matcher.name() == SERVICE_NAME);
+        Self { tenant: tenant.clone(), keys, of_service, others, sought }
+    }
+
+    /// Whether filters and signatures can help it.
+    pub fn seeks_labels(&self) -> bool {
+        !self.sought.is_empty()
+    }
+
+    pub fn may_want_services(&self, first: u32, last: u32, within: KeyRange) -> bool {
+        let mut ranges = service_keys(first..=last).filter_map(|range| range.intersect(within));
+        ranges.any(|range| self.keys.overlaps(range))
+    }
+
+    pub fn passes_filter(&self, filter: &Filter<'_>) -> bool {
+        self.sought.iter().all(|keys| keys.iter().any(|&key| filter.may_contain(key)))
+    }
+
+    /// The positions of the signatures that a matching stream may have.
+    pub fn candidates(&self, signatures: &[u128]) -> Vec<usize> {
+        let mut all: Option<Vec<usize>> = None;
+        for keys in &self.sought {
+            let bits: Vec<_> = keys.iter().map(|&key| signature_bits(key)).collect();
+            let passes = |&at: &usize| bits.iter().any(|&bits| bits & !signatures[at] == 0);
+            all = Some(match all {
+                None => (0..signatures.len()).filter(passes).collect(),
+                Some(all) => all.into_iter().filter(passes).collect(),
+            });
+        }
+        all.unwrap_or_else(|| (0..signatures.len()).collect())
+    }
+
+    pub fn matches(&self, labels: &LabelsRef<'_>) -> bool {
+        all_match(&self.of_service, labels) && all_match(&self.others, labels)
+    }
+
+    /// Whether each stream of an index matches. `None` if none does.
+    pub fn streams_in(&self, index: &Index) -> Option<Vec<bool>> {
+        let mut wanted = None;
+        let mut add = |at: usize| {
+            wanted.get_or_insert_with(|| vec![false; index.streams.len()])[at] = true;
+        };
+        if self.seeks_labels() {
+            for at in self.candidates(index.signatures()) {
+                let stream = &index.streams[at];
+                if self.keys.contains(stream.id.key())
+                    && stream.tenant == self.tenant
+                    && self.matches(&stream.labels.iter())
+                {
+                    add(at);
+                }
+            }
+            return wanted;
+        }
+        for (service, own) in &index.derived.services {
+            let first = &index.streams[own.start];
+            if self.may_want_services(*service, *service, KeyRange::ALL)
+                && first.tenant == self.tenant
+                && all_match(&self.of_service, &first.labels.iter())
+            {
+                let matching = own.clone().filter(|&at| {
+                    let stream = &index.streams[at];
+                    self.keys.contains(stream.id.key())
+                        && all_match(&self.others, &stream.labels.iter())
+                });
+                matching.for_each(&mut add);
+            }
+        }
+        wanted
+    }
+}
+
+fn all_match(matchers: &[Matcher], labels: &LabelsRef<'_>) -> bool {
+    matchers.iter().all(|matcher| matcher.matches_labels(labels))
+}
