@@ -1,7 +1,8 @@
 //! Measures each stage of span storage on the load generator's traces, on one thread.
 //!
 //! `cargo run --release -p treering-traces --example span_stages [SCALE] [FLUSHES] [FLUSH_SECONDS]`.
-//! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1.
+//! The scale sets the number of services and pods: 6,000 and 90,000 at the default of 1. Searches
+//! are left out if `NO_SEARCHES` is set.
 
 use std::{sync::Arc, time::Duration};
 
@@ -14,7 +15,7 @@ use treering_load::{
 };
 use treering_traces::{Field, Filter, Place, Reader, Search, SpanBatch, SpanEngine, Test};
 
-/// One database's share of Larkspur.
+/// One writer's share of Larkspur.
 const SPANS_PER_SECOND: f64 = 400_000.0 / 12.0;
 const START_NS: i64 = 1_800_000_000 * SECOND_NS;
 
@@ -34,10 +35,10 @@ fn argument<T: std::str::FromStr>(position: usize, default: T) -> T {
 async fn main() -> Result<()> {
     let spec = Spec::larkspur(argument(1, 1.0), START_NS);
     let world = World::new(Spec { spans_per_second: SPANS_PER_SECOND, ..spec });
-    let (flushes, flush_seconds) = (argument(2, 12), argument(3, 15));
+    let (flushes, flush_seconds) = (argument(2, 16), argument(3, 9));
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
     let [mut decode, mut write, mut flush, mut compact] = [Duration::ZERO; 4];
-    let (mut spans, mut sent_bytes, mut part_bytes, mut flushed_bytes) = (0, 0, 0, 0);
+    let (mut spans, mut sent_bytes, mut part_bytes) = (0, 0, 0);
     for second in 0..flushes * flush_seconds {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
         let batch = Batch { sources: 0..world.lane_count(), window_ns, request_records: 512 };
@@ -54,9 +55,6 @@ async fn main() -> Result<()> {
                 read(&local).await?;
             }
             timed(&mut flush, local.flush()).await?;
-            flushed_bytes +=
-                local.list().iter().max_by_key(|file| file.sequence).map_or(0, |f| f.size);
-            timed(&mut compact, local.compact(Phase::Live)).await?;
         }
     }
     let each = |total: f64| total / spans as f64;
@@ -66,7 +64,7 @@ async fn main() -> Result<()> {
         each(sent_bytes as f64),
         each(part_bytes as f64)
     );
-    println!("flushed: {:.2} bytes each; live: {:.2}", each(flushed_bytes as f64), stored());
+    println!("flushed: {:.2} bytes each", stored());
     read(&local).await?;
     timed(&mut compact, local.compact(Phase::Closed)).await?;
     println!("compacted: {:.2} bytes each, in {} files", stored(), local.list().len());
@@ -78,44 +76,71 @@ async fn main() -> Result<()> {
     read(&local).await
 }
 
+/// A test for the field's value in the first span that has one.
+async fn first_value(local: &Local, field: Field) -> Result<Filter> {
+    let reader = Reader::new(local.shard(&Query::default()));
+    let values = reader.tag_values(TimeRange::ALL, &field, &Filter::All, 1).await?;
+    Ok(Filter::Field(
+        field,
+        Test::Text(Matcher::equal("", values.get(0).as_str().unwrap_or_default())),
+    ))
+}
+
+/// Runs `work` through an empty cache and again, and prints what it returns and what it cost.
+async fn report(
+    local: &Local,
+    name: &str,
+    mut work: impl AsyncFnMut(Reader) -> Result<usize>,
+) -> Result<()> {
+    let (local, mut times, mut found) = (local.cold(), [Duration::ZERO; 2], 0);
+    let queries = [Query::default(), Query::default()];
+    for (time, query) in times.iter_mut().zip(&queries) {
+        found = timed(time, work(Reader::new(local.shard(query)))).await?;
+    }
+    let (stats, [cold, warm]) = (queries[0].stats(), times);
+    let stored: u64 = local.list().iter().map(|file| file.size).sum();
+    let (requests, share) =
+        (stats.requests, 100.0 * stats.bytes_fetched as f64 / stored.max(1) as f64);
+    println!(
+        "  {name}: {found}; {requests} requests, {share:.2}% of the bytes, {cold:.1?} cold, {warm:.1?} warm"
+    );
+    Ok(())
+}
+
 async fn read(local: &Local) -> Result<()> {
-    let reader = |local: &Local| Reader::new(local.shard(&Query::default()));
-    let services =
-        reader(local).tag_values(TimeRange::ALL, &Field::service(), &Filter::All, 1).await?;
-    let service = Test::Text(Matcher::equal("", services.get(0).as_str().unwrap_or_default()));
-    let service = Filter::Field(Field::service(), service);
+    if std::env::var_os("NO_SEARCHES").is_some() {
+        return Ok(());
+    }
+    let service = first_value(local, Field::service()).await?;
+    let id = first_value(local, Field::new(Place::SpanAttribute, "messaging.message.id")).await?;
     let errors = Filter::Field(Place::StatusCode.into(), Test::Number { min: 2.0, max: 2.0 });
     let slow = Filter::Duration { min_nanos: 500_000_000, max_nanos: u64::MAX };
     let mut found_id = [0; 16];
     for (name, filter, whole_traces) in [
+        ("spans of a service", service.clone(), false),
         ("slow spans of a service", Filter::And(vec![service, slow]), false),
+        ("spans with an id", id, false),
         ("errors", errors.clone(), false),
         ("every span", Filter::All, false),
-        ("whole traces with an error", errors, true),
+        ("spans of traces with an error", errors, true),
     ] {
-        let (local, mut times, mut rows) = (local.cold(), [Duration::ZERO; 2], 0);
-        for time in &mut times {
-            let (filter, fields) = (filter.clone(), vec![Field::service(), Place::Name.into()]);
-            let search = Search { filter, fields, whole_traces, ..Search::default() };
-            rows = 0;
-            for unit in timed(time, reader(&local).search(search)).await? {
-                let spans = timed(time, unit.read()).await?;
-                rows += spans.starts.len();
-                found_id = spans.traces.first().map_or(found_id, |trace| trace.0);
+        let search =
+            Search { filter, fields: vec![Field::service()], whole_traces, ..Search::default() };
+        report(local, name, async |reader| {
+            let mut rows = 0;
+            for unit in reader.search(search.clone()).await? {
+                for unit in unit.split().await? {
+                    let spans = unit.read().await?;
+                    rows += spans.starts.len();
+                    found_id = spans.traces.first().map_or(found_id, |trace| trace.0);
+                }
             }
-        }
-        println!("  search for {name}: {rows} rows, {:.0?} cold, {:.0?} warm", times[0], times[1]);
+            Ok(rows)
+        })
+        .await?;
     }
-    for (name, id) in [("present", found_id), ("absent", [7; 16])] {
-        let (local, query, mut times) = (local.cold(), Query::default(), [Duration::ZERO; 2]);
-        for time in &mut times {
-            timed(time, Reader::new(local.shard(&query)).traces(&[id])).await?;
-        }
-        let (requests, kilobytes) = (query.stats().requests, query.stats().bytes_fetched / 1000);
-        println!(
-            "  {name} trace: {requests} requests, {kilobytes} kB, {:.1?} cold, {:.1?} warm",
-            times[0], times[1]
-        );
+    for (name, id) in [("bytes of a trace", found_id), ("bytes of an absent trace", [7; 16])] {
+        report(local, name, async |reader| Ok(reader.traces(&[id]).await?[0].len())).await?;
     }
     Ok(())
 }

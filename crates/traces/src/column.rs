@@ -56,6 +56,28 @@ impl Column {
         start as usize..self.ends[row] as usize
     }
 
+    /// The column of some rows, with only their values.
+    pub(crate) fn select(&self, rows: &[u32]) -> Self {
+        let (mut own, mut known) = (Self::default(), vec![NO_VALUE; self.values.len()]);
+        for &row in rows.iter().filter(|_| !self.codes.is_empty()) {
+            let codes = self.codes(row as usize);
+            for &code in codes {
+                if known[code as usize] == NO_VALUE {
+                    known[code as usize] =
+                        own.values.push(self.values.kind(code), self.values.bytes(code));
+                }
+                own.codes.push(known[code as usize]);
+            }
+            if self.ends.is_empty() {
+                own.codes.extend(codes.is_empty().then_some(NO_VALUE));
+            } else {
+                own.items.extend_from_slice(self.items(row as usize));
+                own.ends.push(own.codes.len() as u32);
+            }
+        }
+        own
+    }
+
     /// Changes a column with `ends` to one code a row, where that loses nothing.
     pub(crate) fn simplified(mut self) -> Self {
         if self.codes.is_empty() {

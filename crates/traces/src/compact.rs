@@ -1,160 +1,278 @@
-//! Merges segments by key, a few blocks at a time. This joins the pieces of each trace, drops
+//! Merges files into a segment, service by service. This joins the pieces of each trace, drops
 //! repeats, and spreads the cost of the dictionaries over more spans.
+//!
+//! A first pass reads only ids, to number the traces and rank their spans. The second writes.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_columns::{Effort, cursor::damaged};
-use treering_core::{FileMeta, FileWriter, Files, Key, Result, Timestamp};
+use futures::future::{OptionFuture, try_join_all};
+use itertools::Itertools;
+use treering_columns::{Effort, Encoder, cursor::damaged};
+use treering_core::{FileBuilder, FileMeta, FileWriter, Files, KeyRange, Result, Timestamp};
 
 use crate::{
-    head::LATE_NANOS,
-    rows::{Row, Rows},
+    Filter,
+    flush::LATE_NANOS,
+    identity::sort_and_drop_repeats,
+    names::Names,
+    rows::{Header, Row, Rows},
     segment::{
-        block::{Block, BlockSource, Translation},
-        dictionary::Dictionary,
-        directory::{BlockEntry, Directory, Section},
+        directory::{Directory, Section},
+        stored::{Decoded, Fetched, LastDictionary, Stored},
+        trace_table::{Census, SpanIds, TraceIds},
         writer::{SectionWriter, SegmentWriter},
     },
-    summary::Summary,
+    service::Services,
+    source::Frame,
+    summary::{SEGMENT, Summary, key_hull},
 };
 
-const FETCH_BYTES: u32 = 4 << 20;
-const SECTIONS_OPENED_AHEAD: usize = 8;
-/// Past this, a trace is written in pieces, and repeats between them are left to readers.
-const MAX_HELD_BYTES: usize = 256 << 20;
-
-/// Expands a section's blocks in order.
-pub(crate) struct SectionReader<'a> {
-    files: &'a Files,
-    file: &'a FileMeta,
-    tenant_seed: u64,
-    dictionary: Arc<Dictionary>,
-    translation: Translation,
-    unread: &'a [BlockEntry],
-    fetched: VecDeque<Bytes>,
-}
-
-impl<'a> SectionReader<'a> {
-    pub async fn open(files: &'a Files, file: &'a FileMeta, section: &'a Section) -> Result<Self> {
-        let (dictionary, fetched) = futures::try_join!(
-            section.dictionary(files, file),
-            fetch(files, file, &section.blocks)
-        )?;
-        let (tenant_seed, translation) = (section.tenant.seed(), Translation::new(&dictionary));
-        Ok(Self {
-            files,
-            file,
-            tenant_seed,
-            dictionary,
-            translation,
-            unread: &section.blocks,
-            fetched,
-        })
-    }
-
-    /// Adds the next block's spans to `out`, whose catalog must be the same in every call.
-    pub async fn expand_next(&mut self, out: &mut Rows) -> Result<()> {
-        if self.fetched.is_empty() {
-            self.fetched = fetch(self.files, self.file, self.unread).await?;
-        }
-        let next = self.unread.split_off_first().zip(self.fetched.pop_front());
-        let expanded = next.ok_or_else(|| damaged("a missing block")).and_then(|(entry, bytes)| {
-            let block =
-                Block::decode(&bytes, &self.dictionary, self.tenant_seed, entry.first_span)?;
-            let source =
-                BlockSource { block: Arc::new(block), dictionary: self.dictionary.clone() };
-            let rows: Vec<_> = (0..source.frame().len() as u32).collect();
-            source.expand(&rows, &mut self.translation, out)
-        });
-        expanded.map_err(|error| self.files.blame(self.file, error))
-    }
-
-    fn next_key(&self) -> Option<Key> {
-        self.unread.first().map(|entry| entry.keys.first)
-    }
-}
-
-async fn fetch(files: &Files, file: &FileMeta, blocks: &[BlockEntry]) -> Result<VecDeque<Bytes>> {
-    let extents = blocks.iter().map(|entry| entry.extent);
-    let near = extents.take_while(|e| e.offset.wrapping_sub(blocks[0].extent.offset) < FETCH_BYTES);
-    let extents: Vec<_> = near.collect();
-    Ok(files.blocks(file, &extents).await?.into())
-}
+/// What is fetched at a time, from all inputs.
+const FETCH_BYTES: usize = 24 << 20;
+/// Spans are sorted and written once this many more have been read.
+const BATCH_SPANS: usize = 16 << 10;
+/// Past this, a service is written in pieces, and repeats between them are left to readers.
+const MAX_HELD_BYTES: usize = 16 << 20;
+const SPANS_PER_YIELD: usize = 2048;
 
 /// Writes one segment with every span of `inputs`. `next` gives its level and sequence.
-pub(crate) async fn merge_segments(
+pub(crate) async fn merge_files(
     files: &Files,
     inputs: &[FileMeta],
     next: FileMeta,
     out: &FileWriter,
-) -> Result<FileMeta> {
-    let directories = try_join_all(inputs.iter().map(|file| Directory::read(files, file))).await?;
+) -> Result<(FileMeta, Names)> {
     let (mut main_start, mut last_sequence) = (Timestamp::MAX, 0);
     for file in inputs {
         let summary = Summary::of(files, file)?;
         main_start = main_start.min(summary.main_start);
         last_sequence = last_sequence.max(summary.last_sequence);
     }
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for (file, directory) in inputs.iter().zip(&directories) {
-        for section in &directory.sections {
-            let late = section.late && section.time.start < main_start.plus_nanos(-LATE_NANOS);
-            groups.entry((&section.tenant, late)).or_default().push((file, section));
-        }
+    let mut tenants = BTreeMap::<_, Vec<_>>::new();
+    let opened = try_join_all(inputs.iter().map(|file| Stored::open(files, file))).await?;
+    for stored in opened.into_iter().flatten() {
+        tenants.entry(stored.section().tenant.clone()).or_default().push(stored);
     }
 
-    let mut segment = SegmentWriter::new(Effort::Tight);
-    let opening: Vec<_> = (groups.iter())
-        .map(|(&group, sections)| {
-            let each =
-                sections.iter().map(|(file, section)| SectionReader::open(files, file, section));
-            try_join_all(each).map(move |readers| readers.map(|readers| (group, readers))).boxed()
-        })
-        .collect();
-    let mut opened = stream::iter(opening).buffered(SECTIONS_OPENED_AHEAD);
-    while let Some(((tenant, late), readers)) = opened.try_next().await? {
-        merge_sections(readers, segment.section(tenant, late)).await?;
+    let (file, encoder) = (FileBuilder::default(), Encoder::new(Effort::Tight));
+    let mut segment = SegmentWriter { file, encoder, names: Names::default(), dictionary_bytes: 0 };
+    let mut directory = Directory::default();
+    for sections in tenants.into_values() {
+        let late_before = main_start.plus_nanos(-LATE_NANOS);
+        directory.sections.push(merge_sections(&sections, late_before, &mut segment).await?);
     }
-    let (file, meta, summary) = segment.finish();
-    let meta = FileMeta { level: next.level, sequence: next.sequence, ..meta };
-    out.put(file, Summary { last_sequence, ..summary }.attach_to(meta)).await
+    let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
+    let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
+    let keys = inputs.iter().map(|file| file.keys).reduce(key_hull).unwrap_or(KeyRange::ALL);
+    let meta = FileMeta { kind: SEGMENT, keys, level: next.level, sequence: next.sequence, ..meta };
+    let summary = Summary { last_sequence, dictionary_bytes, ..summary };
+    Ok((out.put(file, summary.attach_to(meta)).await?, names))
+}
+
+/// An input's block, and whether its spans stay late.
+#[derive(Clone, Copy)]
+struct Step {
+    input: usize,
+    block: u32,
+    late: bool,
 }
 
 async fn merge_sections(
-    mut readers: Vec<SectionReader<'_>>,
-    mut out: SectionWriter<'_>,
-) -> Result<()> {
-    let (mut all, mut ready) = (Rows::default(), Vec::<Row>::new());
-    // Each expanded block's buffer, and its rows that are not written yet.
-    let (mut waiting, mut held_bytes) = (Vec::<(usize, VecDeque<Row>)>::new(), 0);
-    loop {
-        let open = readers.iter_mut().filter(|reader| reader.next_key().is_some());
-        let Some(reader) = open.min_by_key(|reader| reader.next_key()) else { break };
-        reader.expand_next(&mut all).await?;
-        held_bytes += all.buffers.last().map_or(0, Bytes::len);
-        waiting.push((all.buffers.len() - 1, std::mem::take(&mut all.rows).into()));
+    inputs: &[Stored],
+    late_before: Timestamp,
+    segment: &mut SegmentWriter,
+) -> Result<Section> {
+    let steps = inputs.iter().enumerate().flat_map(|(input, stored)| {
+        (0..).zip(&stored.section().blocks).map(move |(block, entry)| Step {
+            input,
+            block,
+            late: entry.late && entry.time.start < late_before,
+        })
+    });
+    let mut steps: Vec<_> = steps.collect();
+    let position = |step: &Step| {
+        let entry = inputs[step.input].entry(step.block);
+        (step.late, *entry.services.start(), entry.time.start)
+    };
 
-        // No unread block has a key below the frontier.
-        let frontier = readers.iter().filter_map(SectionReader::next_key).min();
-        let is_full = held_bytes > MAX_HELD_BYTES;
-        let is_ready =
-            |row: &Row| frontier.is_none_or(|f| row.key < f || (is_full && row.key == f));
-        for (_, rows) in &mut waiting {
-            ready.extend(rows.drain(..rows.partition_point(is_ready)));
+    // An input that is a segment has numbered its traces, and ranked parents, in its own way.
+    let each = inputs.iter().map(|stored| async {
+        OptionFuture::from(stored.traces().map(|traces| traces.ids(traces.all_pages())))
+            .await
+            .transpose()
+    });
+    let trace_ids = try_join_all(each).await?;
+    let mut census = Census::default();
+    let mut own: Vec<_> =
+        inputs.iter().map(|stored| stored.traces().map(|_| Census::default())).collect();
+    let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false);
+    while let Some((step, decoded, named)) = blocks.next().await? {
+        let frame = named.as_ref().unwrap_or(decoded.frame());
+        census.add(frame);
+        own[step.input].iter_mut().for_each(|own| own.add(frame));
+    }
+    let (ids, mut own_ids) = (census.finish().await, Vec::new());
+    for own in own {
+        own_ids.push(own.unwrap_or_default().finish().await);
+    }
+
+    steps.sort_by_key(position);
+    let out = SectionWriter::new(segment, inputs[0].section().tenant.clone(), &ids);
+    let mut pool = Pool {
+        out,
+        ids: &ids,
+        all: Rows::default(),
+        services: Services::default(),
+        waiting: Vec::new(),
+    };
+    let (mut blocks, mut ahead, mut fresh) =
+        (Blocks::new(inputs, &trace_ids, &steps, true), &steps[..], 0);
+    while let Some((step, decoded, named)) = blocks.next().await? {
+        let rows: Vec<_> = (0..decoded.frame().len() as u32).collect();
+        let added = decoded.expand(&rows, &mut pool.all).and_then(|()| {
+            if let Some(mut frame) = named {
+                frame.find_parents(&own_ids[step.input])?;
+                pool.all.set_headers(&frame);
+            }
+            pool.take_new_rows()
+        });
+        added.map_err(|error| inputs[step.input].blame(error))?;
+        (ahead, fresh) = (&ahead[1..], fresh + rows.len());
+        // No unread block has a service below the frontier.
+        let frontier = ahead.first().map(position).filter(|next| next.0 == step.late);
+        if frontier.is_none() || fresh >= BATCH_SPANS {
+            pool.write(step.late, frontier.map(|(_, service, _)| service)).await;
+            fresh = 0;
         }
-        ready.sort_by_key(|row| row.key);
-        out.write(&all, &ready);
-        ready.clear();
-        for (buffer, _) in waiting.extract_if(.., |(_, rows)| rows.is_empty()) {
-            held_bytes -= std::mem::take(&mut all.buffers[buffer]).len();
+    }
+    Ok(pool.out.finish().await)
+}
+
+/// Decodes blocks in a given order, and fetches them ahead.
+struct Blocks<'a> {
+    inputs: &'a [Stored],
+    ids: &'a [Option<TraceIds>],
+    steps: &'a [Step],
+    wants_values: bool,
+    fetched: Vec<std::vec::IntoIter<Fetched>>,
+    dictionaries: Vec<LastDictionary>,
+}
+
+impl<'a> Blocks<'a> {
+    fn new(
+        inputs: &'a [Stored],
+        ids: &'a [Option<TraceIds>],
+        steps: &'a [Step],
+        wants_values: bool,
+    ) -> Self {
+        let fetched = inputs.iter().map(|_| Default::default()).collect();
+        Self { inputs, ids, steps, wants_values, fetched, dictionaries: vec![None; inputs.len()] }
+    }
+
+    /// With a block that numbers its traces comes a copy of its frame that names them.
+    async fn next(&mut self) -> Result<Option<(Step, Decoded, Option<Frame>)>> {
+        let Some(&step) = self.steps.first() else { return Ok(None) };
+        if self.fetched[step.input].len() == 0 {
+            self.fetch().await?;
+        }
+        self.steps = &self.steps[1..];
+        let (stored, last) = (&self.inputs[step.input], &mut self.dictionaries[step.input]);
+        let fetched = self.fetched[step.input].next().expect("each step is fetched");
+        let decoded =
+            stored.decode(fetched, &Filter::All, last).map_err(|error| stored.blame(error))?;
+        let decoded = decoded.expect("every span passes");
+        let mut named = None;
+        if let Some(ids) = &self.ids[step.input] {
+            ids.name(named.insert(decoded.frame().clone())).map_err(|error| stored.blame(error))?;
         }
         tokio::task::yield_now().await;
+        Ok(Some((step, decoded, named)))
     }
-    out.finish();
-    Ok(())
+
+    async fn fetch(&mut self) -> Result<()> {
+        let (mut blocks, mut bytes) = (vec![Vec::new(); self.inputs.len()], 0);
+        for step in self.steps {
+            let entry = self.inputs[step.input].entry(step.block);
+            blocks[step.input].push(step.block);
+            bytes += entry.front.length as usize + entry.values.length as usize;
+            if bytes >= FETCH_BYTES {
+                break;
+            }
+        }
+        let wants_values = self.wants_values;
+        let each = self
+            .inputs
+            .iter()
+            .zip(&blocks)
+            .map(|(input, blocks)| input.fetch(blocks, move |_| wants_values));
+        self.fetched = try_join_all(each).await?.into_iter().map(Vec::into_iter).collect();
+        Ok(())
+    }
+}
+
+/// The spans that have been read and not yet written.
+struct Pool<'a> {
+    out: SectionWriter<'a>,
+    ids: &'a SpanIds,
+    all: Rows,
+    services: Services,
+    /// Each after its service and its trace's number.
+    waiting: Vec<(u64, Row)>,
+}
+
+impl Pool<'_> {
+    fn take_new_rows(&mut self) -> Result<()> {
+        self.services.catch_up(&self.all.catalog);
+        let mut last = None;
+        for row in &self.all.rows {
+            let id = Header::read(self.all.bytes(row)).trace_id;
+            let trace = match last {
+                Some((known, trace)) if known == id => trace,
+                _ => {
+                    last.insert((id, self.ids.number(&id).ok_or_else(|| damaged("a trace's id"))?))
+                        .1
+                }
+            };
+            let service = self.services.of(row.shared.resource);
+            self.waiting.push((u64::from(service) << 32 | u64::from(trace), *row));
+        }
+        self.all.rows.clear();
+        Ok(())
+    }
+
+    /// Writes the services below `frontier`, and that one too if it is large.
+    async fn write(&mut self, late: bool, frontier: Option<u32>) {
+        let service = |order: u64| (order >> 32) as u32;
+        let of_frontier =
+            self.waiting.iter().filter(|(order, _)| Some(service(*order)) == frontier);
+        let is_large =
+            of_frontier.map(|(_, row)| row.length as usize).sum::<usize>() > MAX_HELD_BYTES;
+        let end = frontier.map_or(u64::MAX, |frontier| u64::from(frontier) + u64::from(is_large));
+        let mut ready = self.waiting.extract_if(.., |(order, _)| *order >> 32 < end).collect_vec();
+        ready.sort_unstable_by_key(|&(order, _)| order);
+        let (mut spans, mut unyielded) = (Vec::new(), 0);
+        for piece in ready.chunk_by(|a, b| a.0 == b.0) {
+            spans.clear();
+            spans.extend(piece.iter().map(|(_, row)| self.all.span(row)));
+            sort_and_drop_repeats(&self.all.catalog, &mut spans, |span| *span);
+            self.out.write(
+                &self.all.catalog,
+                (late, service(piece[0].0)),
+                piece[0].0 as u32,
+                &spans,
+            );
+            unyielded += piece.len();
+            if unyielded >= SPANS_PER_YIELD {
+                unyielded = 0;
+                tokio::task::yield_now().await;
+            }
+        }
+        let mut is_used = vec![false; self.all.buffers.len()];
+        self.waiting.iter().for_each(|(_, row)| is_used[row.buffer as usize] = true);
+        for (buffer, _) in self.all.buffers.iter_mut().zip(is_used).filter(|(_, is_used)| !is_used)
+        {
+            *buffer = Bytes::new();
+        }
+    }
 }

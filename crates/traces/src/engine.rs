@@ -5,23 +5,26 @@ use std::{collections::BTreeSet, sync::Arc};
 use async_trait::async_trait;
 use bytes::Bytes;
 use treering_core::{
-    Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal,
-    Table, TimeRange, Timestamp,
+    Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal, Table,
+    TimeRange,
     tiers::{Tiers, successor},
 };
 
 use crate::{
-    compact::{SectionReader, merge_segments},
+    compact::merge_files,
     head::Head,
     index,
     names::Names,
     read::count_distinct,
-    rows::Rows,
     segment::directory::Directory,
-    summary::{INDEX, SEGMENT, Summary},
+    summary::{FLUSHED, INDEX, SEGMENT, Summary},
+    verify::verify_file,
 };
 
-const SEGMENT_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 256 << 20 };
+/// What a merge holds of each span, counted as its size where that is less.
+const MERGE_BYTES_PER_SPAN: u64 = 64;
+
+const SEGMENT_TIERS: Tiers = Tiers { fan_in: 16, max_job_bytes: 384 << 20 };
 
 /// Each run of indexes costs every look-up a request, and merging them is cheap.
 const INDEX_TIERS: Tiers = Tiers { fan_in: 4, max_job_bytes: 8 << 30 };
@@ -58,7 +61,9 @@ impl Engine for SpanEngine {
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
-        let mut segments: Vec<_> = list.iter().filter(|file| file.kind == SEGMENT).collect();
+        // Files of format 1 stay as they are until they expire.
+        let mut segments: Vec<_> =
+            list.iter().filter(|file| matches!(file.kind, FLUSHED | SEGMENT)).collect();
         segments.sort_by_key(|file| std::cmp::Reverse(file.sequence));
         let mut groups = Vec::new();
         let stretches = segments.split(|file| file.level > 0 && file.size >= self.settled_bytes);
@@ -77,31 +82,29 @@ impl Engine for SpanEngine {
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let (next, mut outputs) = (successor(&job.inputs), Vec::new());
-        let (indexed, sequence, meta): (Vec<_>, _, _);
+        let time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
+        let (next, entries) = (successor(&job.inputs), self.index_file_entries);
         if job.inputs.iter().all(|file| file.kind == INDEX) {
-            (indexed, sequence, meta) = (job.inputs.iter().collect(), None, next);
-        } else {
-            outputs.push(merge_segments(files, &job.inputs, next, out).await?);
-            // The other inputs' keys went into index files when they were first compacted.
-            indexed = job.inputs.iter().filter(|file| file.level == 0).collect();
-            let first = indexed.iter().map(|file| file.sequence).min().unwrap_or_default();
-            sequence = Some(first);
-            meta = FileMeta { level: 1, sequence: first, ..FileMeta::default() };
-        }
-        let time = indexed.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
-        outputs.extend(
-            index::merge(
+            let inputs: Vec<_> = job.inputs.iter().collect();
+            return index::merge(
                 files,
-                &indexed,
-                sequence,
-                self.index_file_entries,
-                FileMeta { time, ..meta },
+                &inputs,
+                None,
+                None,
+                entries,
+                FileMeta { time, ..next },
                 out,
             )
-            .await?,
-        );
-        Ok(outputs)
+            .await;
+        }
+        let (segment, names) = merge_files(files, &job.inputs, next, out).await?;
+        // The other inputs' keys went into index files when they were first compacted.
+        let flushed: Vec<_> = job.inputs.iter().filter(|file| file.kind == FLUSHED).collect();
+        let sequence = flushed.iter().map(|file| file.sequence).min().unwrap_or_default();
+        let meta = FileMeta { level: 1, sequence, time, ..FileMeta::default() };
+        let indexes =
+            index::merge(files, &flushed, Some(sequence), Some(&names), entries, meta, out);
+        Ok([vec![segment], indexes.await?].concat())
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
@@ -112,8 +115,8 @@ impl Engine for SpanEngine {
                 pages.read(files, file, 0..pages.count()).await?;
             }
             Names::read(files, file).await?;
-            if file.kind == SEGMENT {
-                verify_segment(files, list, file, bounds).await?;
+            if file.kind != INDEX {
+                verify_file(files, list, file, bounds).await?;
                 let directory = Directory::read(files, file).await?;
                 tenants.extend(directory.sections.iter().map(|section| section.tenant.clone()));
             }
@@ -125,53 +128,8 @@ impl Engine for SpanEngine {
 /// A segment's entry with the size that it takes to merge.
 fn weighed(file: &FileMeta) -> FileMeta {
     let dictionary_bytes = Summary::decode(file).map_or(0, |summary| summary.dictionary_bytes);
-    FileMeta { size: file.size.max(dictionary_bytes), ..file.clone() }
-}
-
-async fn verify_segment(
-    files: &Files,
-    list: &[FileMeta],
-    file: &FileMeta,
-    bounds: Bounds,
-) -> Result<()> {
-    let fault = |cause: &str| Err(files.blame(file, Error::Corrupt(cause.into())));
-    let flushes = file.sequence..=Summary::of(files, file)?.last_sequence;
-    let listed = Bounds { keys: file.keys, time: file.time };
-    // A segment that was compacted twice can outlive the index of its oldest spans, but not of
-    // those as new as the last span of the file that will expire next.
-    let next_expiry = list.iter().map(|other| other.time.end).min().filter(|_| file.level > 1);
-    let indexed_from = next_expiry.map_or(Timestamp::MIN, |end| end.plus_nanos(-1));
-    let indexes = list.iter().filter(|other| other.name == file.name || other.kind == INDEX);
-    let indexes: Vec<_> = indexes.collect();
-    let mut records = 0;
-    for section in &Directory::read(files, file).await?.sections {
-        let (mut reader, mut all) =
-            (SectionReader::open(files, file, section).await?, Rows::default());
-        for entry in &section.blocks {
-            reader.expand_next(&mut all).await?;
-            let within = [bounds, listed, Bounds { keys: entry.keys, time: entry.time }];
-            let mut due = Vec::new();
-            for row in &all.rows {
-                let start = all.span(row).header.start;
-                if !within.iter().all(|bounds| bounds.contains(row.key, start)) {
-                    return fault(
-                        "a span lies outside the keys and times of its block, file or database",
-                    );
-                }
-                if start >= indexed_from {
-                    due.push(row.key);
-                }
-            }
-            due.dedup();
-            let found = index::look_up(files, &indexes, &due).await?;
-            let found = found.into_iter().filter(|(sequence, _)| flushes.contains(sequence));
-            if found.map(|(_, key)| key).collect::<foldhash::HashSet<_>>().len() < due.len() {
-                return fault("one of its traces is missing from the trace index");
-            }
-            records += all.rows.len() as u64;
-            all.rows.clear();
-            all.buffers.clear();
-        }
+    FileMeta {
+        size: file.size.max(dictionary_bytes).max(file.records * MERGE_BYTES_PER_SPAN),
+        ..file.clone()
     }
-    if records == file.records { Ok(()) } else { fault("its span count is not the manifest's") }
 }

@@ -107,6 +107,11 @@ impl Field {
         self.place == Place::ResourceAttribute && self.key == SERVICE_KEY
     }
 
+    /// Whether a segment's blocks have it without their values.
+    pub(crate) fn is_in_front(&self) -> bool {
+        self.place <= Place::StatusCode
+    }
+
     /// Whether each file lists its values.
     pub(crate) fn is_listed(&self) -> bool {
         self.is_service() || matches!(self.place, Place::Name | Place::Kind)

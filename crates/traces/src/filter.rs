@@ -1,5 +1,6 @@
 //! The prefilter of a search. It may pass spans that the query rejects, never the reverse.
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{MatchOp, Matcher};
 
@@ -48,8 +49,25 @@ impl Filter {
         }
     }
 
+    /// `others`, and each field that it tests.
+    pub(crate) fn fields_with(&self, others: &[Field]) -> Vec<Field> {
+        let mut tests = Vec::new();
+        self.tests(&mut tests);
+        others.iter().chain(tests.into_iter().map(|(field, _)| field)).unique().cloned().collect()
+    }
+
+    /// A filter that passes all that this one does, and tests only the fields that are known.
+    pub(crate) fn relaxed(&self, is_known: &impl Fn(&Field) -> bool) -> Self {
+        match self {
+            Self::And(all) => Self::And(all.iter().map(|one| one.relaxed(is_known)).collect()),
+            Self::Or(any) => Self::Or(any.iter().map(|one| one.relaxed(is_known)).collect()),
+            Self::Field(field, _) if !is_known(field) => Self::All,
+            _ => self.clone(),
+        }
+    }
+
     /// Whether any span can pass, given which fields may have a value that passes a test.
-    pub(crate) fn is_possible(&self, may_pass: &impl Fn(&Field, &Test) -> bool) -> bool {
+    pub(crate) fn is_possible(&self, may_pass: &mut impl FnMut(&Field, &Test) -> bool) -> bool {
         match self {
             Self::And(all) => all.iter().all(|filter| filter.is_possible(may_pass)),
             Self::Or(any) => any.iter().any(|filter| filter.is_possible(may_pass)),
@@ -60,6 +78,16 @@ impl Filter {
 }
 
 impl Test {
+    /// The only texts that pass, if they can be listed.
+    pub(crate) fn texts(&self) -> Option<Vec<&str>> {
+        match self {
+            Self::Text(text) if matches!(text.op(), MatchOp::Equal | MatchOp::Regex) => {
+                text.literals()
+            }
+            _ => None,
+        }
+    }
+
     /// Whether a span that lacks the field passes: an empty status message is not stored.
     pub(crate) fn passes_without(&self, field: &Field) -> bool {
         field.place == Place::StatusMessage && self.passes(Value::Str(""))

@@ -1,35 +1,47 @@
-//! A database's unflushed spans: the log records as they came, and a list of their keys.
+//! A database's unflushed spans: the log records as they came, in chunks that readers index.
+//!
+//! A write only appends a record. A reader copies a few pointers, and then holds no lock that a
+//! write needs.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+mod answer;
+mod chunk;
+mod parsed;
 
+use std::sync::Arc;
+
+pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_columns::Effort;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, Tenant,
-    TimeRange, Timestamp,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, View,
 };
 
-use crate::{
-    chunk::{Chunk, answer},
-    index::{Entry, Pages},
-    part::Part,
-    rows::{Row, Rows},
-    segment::writer::SegmentWriter,
-    summary::Summary,
-};
+use self::chunk::Chunk;
+use crate::{flush::flush, part::Part};
 
-/// A span is late if it starts this long before nearly all others of its flush.
-pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
-const LATE_SHARE: usize = 20;
-const TIME_SAMPLES: usize = 1000;
-const ROWS_PER_YIELD: usize = 16 << 10;
+const CHUNK_SPANS: usize = 16 << 10;
+const MAX_TAIL_CHUNKS: usize = 32;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Chunks {
-    frozen: Vec<Arc<Chunk>>,
-    open: Vec<Arc<Chunk>>,
+    frozen: Arc<[Arc<Chunk>]>,
+    full: Arc<[Arc<Chunk>]>,
+    /// A chunk that a reader has met takes no more records, so these are small until joined.
+    tail: Vec<Arc<Chunk>>,
+}
+
+impl Chunks {
+    fn iter(&self) -> impl DoubleEndedIterator<Item = &Chunk> {
+        self.frozen.iter().chain(&*self.full).chain(&self.tail).map(Arc::as_ref)
+    }
+
+    /// Returns what was replaced, to be freed once the lock is released.
+    fn join_tail(&mut self) -> Vec<Arc<Chunk>> {
+        let joined = (!self.tail.is_empty()).then(|| Arc::new(Chunk::join(&self.tail)));
+        self.full = self.full.iter().cloned().chain(joined).collect();
+        std::mem::take(&mut self.tail)
+    }
 }
 
 #[derive(Default)]
@@ -41,61 +53,39 @@ impl Table for Head {
         let part = Part::open(&record)?;
         part.places().try_for_each(|(key, time)| bounds.check(key, time))?;
         part.check()?;
-        let time = TimeRange::around(part.places().map(|(_, time)| time));
+        let time = part.time();
         log.append(record, time).await?;
         Ok(Outcome::default())
     }
 
     fn apply(&self, record: Bytes) -> Result<()> {
-        let (part, open) = (Part::open(&record)?, &mut self.0.lock().open);
-        // A chunk that a reader holds stays as it is.
-        if !open.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::has_room) {
-            open.push(Arc::default());
+        let part = Part::open(&record)?;
+        let (spans, time) = (part.len(), part.time());
+        let mut chunks = self.0.lock();
+        if !chunks.tail.last_mut().and_then(Arc::get_mut).is_some_and(Chunk::is_unread) {
+            chunks.tail.push(Arc::default());
         }
-        open.last_mut().and_then(Arc::get_mut).expect("no reader has it").push(&record, &part);
+        let open = chunks.tail.last_mut().and_then(Arc::get_mut).expect("no reader has it");
+        open.push(record, spans, time);
+        let held: usize = chunks.tail.iter().map(|chunk| chunk.spans).sum();
+        if held >= CHUNK_SPANS || chunks.tail.len() >= MAX_TAIL_CHUNKS {
+            let _replaced = chunks.join_tail();
+            drop(chunks);
+        }
         Ok(())
     }
 
     fn freeze(&self) {
-        let Chunks { frozen, open } = &mut *self.0.lock();
-        frozen.append(open);
+        let mut chunks = self.0.lock();
+        let (_replaced, full) = (chunks.join_tail(), std::mem::take(&mut chunks.full));
+        chunks.frozen = chunks.frozen.iter().chain(&*full).cloned().collect();
+        drop(chunks);
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let frozen = self.0.lock().frozen.clone();
-        let mut tenants = BTreeMap::<&str, Rows>::new();
-        for chunk in &frozen {
-            for part in chunk.parts() {
-                let part = part?;
-                part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
-            }
-            tokio::task::yield_now().await;
-        }
-
-        let (mut segment, mut entries) = (SegmentWriter::new(Effort::Fast), Vec::new());
-        for (tenant, mut all) in tenants {
-            let late = take_late(&mut all);
-            for (mut rows, is_late) in [(std::mem::take(&mut all.rows), false), (late, true)] {
-                rows.sort_unstable_by_key(|row| row.key);
-                let by_key = rows.chunk_by(|a, b| a.key == b.key);
-                entries.extend(by_key.map(|rows| Entry::new(rows[0].key, sequence)));
-                let mut section = segment.section(&Tenant::from_stored(tenant), is_late);
-                for stretch in stretches(&rows, ROWS_PER_YIELD) {
-                    section.write(&all, &rows[stretch]);
-                    tokio::task::yield_now().await;
-                }
-                section.finish();
-            }
-        }
-        if entries.is_empty() {
-            return Ok(Vec::new());
-        }
-        entries.sort();
-        entries.dedup();
-        let pages = Some(Pages::write(&entries, Effort::Fast, &mut segment.file));
-        let (file, meta, summary) = segment.finish();
-        let summary = Summary { last_sequence: sequence, pages, ..summary };
-        Ok(vec![out.put(file, summary.attach_to(FileMeta { sequence, ..meta })).await?])
+        let records: Vec<_> = frozen.iter().flat_map(|chunk| &chunk.records).collect();
+        flush(&records, sequence, out).await
     }
 
     fn committed(&self, _: FileList, flushed: bool) {
@@ -105,40 +95,17 @@ impl Table for Head {
         }
     }
 
+    fn view(&self) -> Option<View> {
+        let chunks = self.0.lock().clone();
+        Some(Arc::new(chunks))
+    }
+
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
-        let chunks: Vec<_> = {
-            let Chunks { frozen, open } = &*self.0.lock();
-            frozen.iter().chain(open).cloned().collect()
-        };
-        answer(&chunks, selection, query)
+        let chunks = self.0.lock().clone();
+        answer::for_another_node(&chunks, selection, query).await
     }
 
     fn memory_bytes(&self) -> usize {
-        let Chunks { frozen, open } = &*self.0.lock();
-        frozen.iter().chain(open).map(|chunk| chunk.memory_bytes()).sum()
+        self.0.lock().iter().map(Chunk::memory_bytes).sum()
     }
-}
-
-/// Takes out the rows that started long before the rest.
-fn take_late(all: &mut Rows) -> Vec<Row> {
-    let mut rows = std::mem::take(&mut all.rows);
-    let start = |row: &Row| all.span(row).header.start;
-    let sample = rows.iter().step_by(1 + rows.len() / TIME_SAMPLES);
-    let mut times: Vec<_> = sample.map(start).collect();
-    times.sort_unstable();
-    let early = times.get(times.len() / LATE_SHARE);
-    let cutoff = early.map_or(Timestamp::MIN, |time| time.plus_nanos(-LATE_NANOS));
-    let late = rows.extract_if(.., |row| start(row) < cutoff).collect();
-    all.rows = rows;
-    late
-}
-
-/// Cuts rows in key order into stretches of about `length`, between keys.
-pub(crate) fn stretches(rows: &[Row], length: usize) -> impl Iterator<Item = Range<usize>> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        let last = rows[start..].iter().take(length).next_back()?.key;
-        let end = rows.partition_point(|row| row.key <= last);
-        Some(std::mem::replace(&mut start, end)..end)
-    })
 }

@@ -1,6 +1,7 @@
 //! The trace index: which flushes hold spans of a key.
 //!
-//! It names flushes, not files, so merging segments never rewrites it. Keys are hashes, so pages
+//! In a flush's own file it names blocks. Later it names flushes, not files, so merging segments
+//! never rewrites it. Keys are hashes, so pages
 //! of equal key width fill evenly, and the manifest alone tells which page to fetch.
 
 use std::ops::Range;
@@ -31,6 +32,7 @@ const PAGES_PER_FETCH: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
     pub prefix: u64,
+    /// Or, in a flush's own file, a block's position.
     pub sequence: u64,
 }
 
@@ -165,11 +167,12 @@ pub(crate) fn keys_within(keys: &[Key], range: KeyRange) -> &[Key] {
 }
 
 /// Merges indexes into one run of index files. `meta` gives their level, sequence and time. If
-/// `sequence` is given, it replaces each entry's own.
+/// `sequence` is given, it replaces each entry's own, as `names` do the inputs'.
 pub(crate) async fn merge(
     files: &Files,
     inputs: &[&FileMeta],
     sequence: Option<u64>,
+    names: Option<&Names>,
     file_entries: usize,
     meta: FileMeta,
     out: &FileWriter,
@@ -201,9 +204,8 @@ pub(crate) async fn merge(
         tokio::task::yield_now().await;
     }
     if !merged.is_empty() {
-        outputs.push(
-            write_file(&merged, Some(&Names::union(files, &inputs).await?), meta, out).await?,
-        );
+        let union = Names::union(files, if names.is_none() { &inputs } else { &[] }).await?;
+        outputs.push(write_file(&merged, names.or(Some(&union)), meta, out).await?);
     }
     Ok(outputs)
 }

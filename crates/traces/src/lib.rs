@@ -1,17 +1,16 @@
 //! Storage for spans.
 //!
-//! A gateway shreds each OTLP span into a canonical row ([`SpanBatch`]). A database keeps rows as
-//! they came until a flush writes them as a segment, sorted by trace, with a trace index beside it
-//! ([`SpanEngine`]). A [`Reader`] finds traces and searches spans. Repeats are dropped wherever
-//! copies meet: in a flush, in a compaction, and in every read.
+//! A gateway shreds each OTLP span into a row ([`SpanBatch`]). A database keeps rows as they came
+//! until a flush sorts them by service, and a compaction encodes them as a segment ([`SpanEngine`]).
+//! A [`Reader`] finds traces and searches spans. Repeats are dropped in a compaction, and in every read.
 
 mod batch;
-mod chunk;
 mod column;
 mod compact;
 mod engine;
 mod field;
 mod filter;
+mod flush;
 mod head;
 mod identity;
 mod index;
@@ -22,11 +21,13 @@ mod read;
 mod record;
 mod rows;
 mod segment;
+mod service;
 mod source;
 mod summary;
+mod token;
 mod value;
 mod values;
-mod wanted;
+mod verify;
 
 pub use batch::SpanBatch;
 pub use column::Column;

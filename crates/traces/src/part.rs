@@ -4,7 +4,7 @@ use bytes::Bytes;
 use treering_columns::cursor::{
     damaged, put_bytes, put_varint, take, take_bytes, take_count, take_version,
 };
-use treering_core::{Key, Result, Tenant, Timestamp};
+use treering_core::{Key, Result, Tenant, TimeRange, Timestamp};
 
 use crate::{
     rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared},
@@ -39,26 +39,64 @@ impl<'a> Used<'a> {
     }
 }
 
+/// Numbers the layouts and origins that some rows use.
+pub(crate) struct Numbering<'a> {
+    catalog: &'a Catalog,
+    layouts: Used<'a>,
+    origins: Used<'a>,
+    row_bytes: usize,
+}
+
+impl<'a> Numbering<'a> {
+    pub fn of<'r>(catalog: &'a Catalog, rows: impl Iterator<Item = &'r Row>) -> Self {
+        let (mut layouts, mut origins) =
+            (Used::of(&catalog.layouts.values), Used::of(&catalog.origins.values));
+        let mut row_bytes = 0;
+        for row in rows {
+            origins.number(row.shared.resource);
+            origins.number(row.shared.scope);
+            layouts.number(row.shared.layout);
+            row_bytes += 8 + row.length as usize;
+        }
+        for &origin in &origins.ids {
+            layouts.number(catalog.origin_values(origin).0);
+        }
+        Self { catalog, layouts, origins, row_bytes }
+    }
+
+    /// About what the lists and the rows take.
+    pub fn bytes(&self) -> usize {
+        16 + self.layouts.bytes + self.origins.bytes + self.row_bytes
+    }
+
+    pub fn put_lists(&mut self, out: &mut Vec<u8>) {
+        put_varint(out, self.layouts.ids.len() as u64);
+        self.layouts.ids.iter().for_each(|&id| put_bytes(out, self.catalog.layout(id)));
+        put_varint(out, self.origins.ids.len() as u64);
+        for &id in &self.origins.ids {
+            let (layout, values) = self.catalog.origin_values(id);
+            put_varint(out, self.layouts.number(layout));
+            put_bytes(out, values);
+        }
+    }
+
+    #[inline(always)]
+    pub fn put_row(&mut self, row: &Row, bytes: &[u8], out: &mut Vec<u8>) {
+        put_varint(out, self.origins.number(row.shared.resource));
+        put_varint(out, self.origins.number(row.shared.scope));
+        put_varint(out, self.layouts.number(row.shared.layout));
+        put_bytes(out, bytes);
+    }
+}
+
 pub(crate) fn encode<'a>(
     tenant: &Tenant,
     from: &Rows,
     rows: impl ExactSizeIterator<Item = &'a Row> + Clone,
 ) -> Bytes {
-    let mut layouts = Used::of(&from.catalog.layouts.values);
-    let mut origins = Used::of(&from.catalog.origins.values);
-    let mut size = 32 + tenant.as_str().len();
-    for row in rows.clone() {
-        origins.number(row.shared.resource);
-        origins.number(row.shared.scope);
-        layouts.number(row.shared.layout);
-        size += PLACE_BYTES + 8 + row.length as usize;
-    }
-
-    for &origin in &origins.ids {
-        layouts.number(from.catalog.origin_values(origin).0);
-    }
-
-    let mut out = Vec::with_capacity(size + layouts.bytes + origins.bytes);
+    let mut numbering = Numbering::of(&from.catalog, rows.clone());
+    let front_bytes = 16 + tenant.as_str().len() + PLACE_BYTES * rows.len();
+    let mut out = Vec::with_capacity(front_bytes + numbering.bytes());
     out.push(VERSION);
     put_bytes(&mut out, tenant.as_str().as_bytes());
     put_varint(&mut out, rows.len() as u64);
@@ -66,20 +104,8 @@ pub(crate) fn encode<'a>(
         out.extend_from_slice(&row.key.0.to_le_bytes());
         out.extend_from_slice(&Header::read(from.bytes(row)).start.0.to_le_bytes());
     }
-    put_varint(&mut out, layouts.ids.len() as u64);
-    layouts.ids.iter().for_each(|&id| put_bytes(&mut out, from.catalog.layout(id)));
-    put_varint(&mut out, origins.ids.len() as u64);
-    for &id in &origins.ids {
-        let (layout, values) = from.catalog.origin_values(id);
-        put_varint(&mut out, layouts.number(layout));
-        put_bytes(&mut out, values);
-    }
-    for row in rows {
-        put_varint(&mut out, origins.number(row.shared.resource));
-        put_varint(&mut out, origins.number(row.shared.scope));
-        put_varint(&mut out, layouts.number(row.shared.layout));
-        put_bytes(&mut out, from.bytes(row));
-    }
+    numbering.put_lists(&mut out);
+    rows.for_each(|row| numbering.put_row(row, from.bytes(row), &mut out));
     out.into()
 }
 
@@ -124,12 +150,21 @@ impl<'a> Part<'a> {
         })
     }
 
+    pub fn len(&self) -> usize {
+        self.places.len() / PLACE_BYTES
+    }
+
+    /// Covers the starts.
+    pub fn time(&self) -> TimeRange {
+        TimeRange::around(self.places().map(|(_, start)| start))
+    }
+
     /// Checks that [`Self::read_into`] cannot fail.
     pub fn check(&self) -> Result<()> {
         let mut rest = self.rest;
         let lists = Lists::take(&mut rest)?;
         for (_, time) in self.places() {
-            if Header::read(lists.take_row(&mut rest)?.1).start != time {
+            if Header::read(lists.take_span(&mut rest)?.1).start != time {
                 return Err(damaged("a span's start"));
             }
         }
@@ -145,13 +180,9 @@ impl<'a> Part<'a> {
         let mut rest = self.rest;
         let mut lists = Lists::take(&mut rest)?;
         for (key, time) in self.places() {
-            let ([resource, scope, layout], span) = lists.take_row(&mut rest)?;
+            let (numbers, span) = lists.take_span(&mut rest)?;
             if keep(key, time) {
-                let shared = Shared {
-                    resource: lists.origin(resource, &mut out.catalog),
-                    scope: lists.origin(scope, &mut out.catalog),
-                    layout: lists.layout(layout, &mut out.catalog),
-                };
+                let shared = lists.shared(numbers, &mut out.catalog);
                 let end = self.whole.len() - rest.len();
                 out.push(key, shared, &self.whole[..end], end - span.len());
             }
@@ -162,7 +193,7 @@ impl<'a> Part<'a> {
 }
 
 /// A part's layouts and origins, each with its id in the reader's catalog once it has one.
-struct Lists<'a> {
+pub(crate) struct Lists<'a> {
     layouts: Vec<(&'a [u8], u32)>,
     /// Each begins with its layout's number.
     origins: Vec<(usize, &'a [u8], u32)>,
@@ -177,7 +208,7 @@ fn take_number(input: &mut &[u8], bound: usize) -> Result<usize> {
 }
 
 impl<'a> Lists<'a> {
-    fn take(input: &mut &'a [u8]) -> Result<Self> {
+    pub fn take(input: &mut &'a [u8]) -> Result<Self> {
         let count = take_count(input, input.len())?;
         let mut layouts = Vec::with_capacity(count);
         for _ in 0..count {
@@ -192,14 +223,31 @@ impl<'a> Lists<'a> {
     }
 
     #[inline(always)]
-    fn take_row(&self, input: &mut &'a [u8]) -> Result<([usize; 3], &'a [u8])> {
+    pub fn take_row(&self, input: &mut &'a [u8]) -> Result<([usize; 3], &'a [u8])> {
         let resource = take_number(input, self.origins.len())?;
         let scope = take_number(input, self.origins.len())?;
         let layout = take_number(input, self.layouts.len())?;
-        match take_bytes(input)? {
-            span if span.len() >= HEADER_BYTES => Ok(([resource, scope, layout], span)),
+        Ok(([resource, scope, layout], take_bytes(input)?))
+    }
+
+    /// A row that begins with a header.
+    #[inline(always)]
+    fn take_span(&self, input: &mut &'a [u8]) -> Result<([usize; 3], &'a [u8])> {
+        match self.take_row(input)? {
+            (numbers, span) if span.len() >= HEADER_BYTES => Ok((numbers, span)),
             _ => Err(damaged("a span's header")),
         }
+    }
+
+    /// The ids in `catalog` for a row's numbers.
+    #[inline(always)]
+    pub fn shared(
+        &mut self,
+        [resource, scope, layout]: [usize; 3],
+        catalog: &mut Catalog,
+    ) -> Shared {
+        let (resource, scope) = (self.origin(resource, catalog), self.origin(scope, catalog));
+        Shared { resource, scope, layout: self.layout(layout, catalog) }
     }
 
     #[inline]

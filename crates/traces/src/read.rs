@@ -1,31 +1,44 @@
 //! The read side: look-ups by id, searches, and tag listings over one shard.
 
 mod count;
+mod extract;
 mod gather;
 mod hits;
-mod projected;
+mod prune;
 mod search;
 mod spans;
-mod stored;
+mod split;
 mod tags;
+mod unit;
 
+use bytes::Bytes;
 pub(crate) use count::count_distinct;
+pub(crate) use extract::{Detail, Wish, extract, name_traces};
+pub(crate) use gather::{locate_blocks, locate_files};
 pub(crate) use hits::{Hits, Newest};
-use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
-pub use search::{Search, Unit};
+use prost::encoding::message;
+pub use search::Search;
 pub use spans::Spans;
-use treering_core::{Charge, Key, Query, Result, Shard, Signal, Snapshot, TimeRange, wire};
+use treering_core::{
+    Charge, Key, Query, Result, Selection, Shard, Signal, Snapshot, TimeRange, wire,
+};
+pub use unit::Unit;
 
+use self::{
+    hits::{keep_traces, require},
+    spans::Order,
+};
 use crate::{
-    Field, TraceId,
-    otlp::assemble::assemble,
-    rows::Rows,
-    summary::{INDEX, SEGMENT},
-    wanted::Wanted,
+    Field, Filter, TraceId,
+    head::{Answer, Wanted, ask},
+    otlp::assemble::{assemble, sort_by_origin},
+    rows::{Row, Rows},
+    summary::KINDS,
 };
 
-/// About how much larger a span is as OTLP structures than as a row.
-const OTLP_GROWTH: usize = 8;
+/// As OTLP's structures a span is many times its size, so only this many are held at once. A
+/// resource with more is repeated.
+const ASSEMBLED_SPANS: usize = 2048;
 
 /// Reads the spans of one shard.
 #[derive(Clone)]
@@ -38,44 +51,94 @@ impl Reader {
         Self { shard }
     }
 
-    /// Every span of each trace, in the order of `ids`. Empty if absent or outside the shard.
-    pub async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Vec<ResourceSpans>>> {
+    /// Each trace as an encoded `TracesData`, in the order of `ids`. Empty if it is absent or
+    /// outside the shard.
+    pub async fn traces(&self, ids: &[TraceId]) -> Result<Vec<Bytes>> {
         let (mut all, mut charge) = (Rows::default(), Charge::new(self.query()));
-        for hits in self.gather_ids(ids).await? {
+        for hits in self.gather(self.keys(ids), TimeRange::ALL, Detail::Whole).await? {
             hits.expand(&hits.rows, &mut all, &mut charge)?;
             tokio::task::yield_now().await;
         }
         all.sort_and_drop_repeats();
-        // The reply lives until the query ends.
-        self.query()
-            .charge(OTLP_GROWTH * all.rows.iter().map(|row| row.length as usize).sum::<usize>())?;
-        let trace_of = |row: &crate::rows::Row| all.span(row).header.trace_id;
-        let each = ids.iter().map(|id| {
-            let wanted = *id;
-            let rows = &all.rows[all.rows.partition_point(|row| trace_of(row) < wanted)..];
-            assemble(&all, &rows[..rows.partition_point(|row| trace_of(row) == wanted)])
-        });
-        Ok(each.collect())
+        let (trace_of, mut traces) = (|row: &Row| all.span(row).header.trace_id, Vec::new());
+        for id in ids {
+            let rows = &all.rows[all.rows.partition_point(|row| trace_of(row) < *id)..];
+            let (mut rows, mut out) =
+                (rows[..rows.partition_point(|row| trace_of(row) == *id)].to_vec(), Vec::new());
+            sort_by_origin(&all.catalog, &mut rows);
+            for rows in rows.chunks(ASSEMBLED_SPANS) {
+                let before = out.len();
+                assemble(&all, rows).iter().for_each(|own| message::encode(1, own, &mut out));
+                // The reply lives until the task ends.
+                self.query().charge(out.len() - before)?;
+                tokio::task::yield_now().await;
+            }
+            traces.push(out.into());
+        }
+        Ok(traces)
     }
 
     /// Every span of these traces, as columns.
     pub async fn trace_columns(&self, ids: &[TraceId], fields: &[Field]) -> Result<Spans> {
-        Spans::collect(self.query(), &self.gather_ids(ids).await?, fields)
+        let mut spans = self.whole_traces(self.keys(ids), &[], fields).await?;
+        // Two ids can share a key.
+        let wanted: foldhash::HashSet<_> = ids.iter().collect();
+        spans.traces.retain(|(id, _)| wanted.contains(id));
+        Ok(spans)
+    }
+
+    /// Every span of those traces that have, for each of `required`, a span that passes.
+    async fn whole_traces(
+        &self,
+        keys: Vec<Key>,
+        required: &[Filter],
+        fields: &[Field],
+    ) -> Result<Spans> {
+        let read = Filter::And(required.to_vec()).fields_with(fields);
+        let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(&read)).await?;
+        for filter in required {
+            require(&mut all, filter)?;
+            tokio::task::yield_now().await;
+        }
+        let mut order = Order::of(self.query(), &all)?;
+        if !order.unsettled.is_empty() {
+            // A span may be a repeat. Its trace is read again, with all content.
+            let keys = std::mem::take(&mut order.unsettled);
+            drop(order);
+            keep_traces(&mut all, |key| !keys.contains(&key));
+            all.extend(
+                self.gather(keys.into_iter().collect(), TimeRange::ALL, Detail::Whole).await?,
+            );
+            order = Order::of(self.query(), &all)?;
+        }
+        tokio::task::yield_now().await;
+        Spans::arrange(self.query(), &all, order, fields)
     }
 
     fn query(&self) -> &Query {
         &self.shard.query
     }
 
-    fn key(&self, id: &TraceId) -> Key {
-        Key::trace(self.query().tenant().seed(), id)
+    fn keys(&self, ids: &[TraceId]) -> Vec<Key> {
+        let seed = self.query().tenant().seed();
+        ids.iter().map(|id| Key::trace(seed, id)).collect()
     }
 }
 
-async fn snapshots(shard: &Shard, time: TimeRange, wanted: &Wanted) -> Result<Vec<Snapshot>> {
-    let snapshots = shard.snapshots(Signal::Traces, time, wire::encode(wanted)).await?;
-    for Snapshot { files, list, .. } in &snapshots {
-        files.check_kinds(list, &[SEGMENT, INDEX])?;
+/// Each database's files, and its head's answer.
+async fn snapshots(
+    shard: &Shard,
+    time: TimeRange,
+    wanted: &Wanted,
+) -> Result<Vec<(Snapshot, Answer)>> {
+    let (tenant, keys) = (shard.query.tenant().clone(), shard.keys.clone());
+    let selection =
+        Selection { signal: Signal::Traces, tenant, keys, time, filter: wire::encode(wanted) };
+    let mut all = Vec::new();
+    for mut snapshot in shard.databases.snapshots(&shard.query, selection.clone()).await? {
+        snapshot.files.check_kinds(&snapshot.list, &KINDS)?;
+        let answer = ask(&mut snapshot, &selection, wanted, &shard.query).await?;
+        all.push((snapshot, answer));
     }
-    Ok(snapshots)
+    Ok(all)
 }

@@ -7,12 +7,14 @@ use crate::{
     TraceId,
     identity::sort_and_drop_repeats,
     record::Record,
-    value::{Type, take_sized},
+    source::Frame,
+    value::{Type, read_number, take_sized},
     values::Interner,
 };
 
 /// Trace id, span id, parent id, start and end.
 pub(crate) const HEADER_BYTES: usize = 48;
+const STATUS_ERROR: i64 = 2;
 const CACHE_LINE_BYTES: usize = 64;
 
 /// What spans share, each stored once, so that equal ids mean equal content.
@@ -122,6 +124,18 @@ pub(crate) struct Span<'a> {
 }
 
 impl<'a> Span<'a> {
+    /// Its third value.
+    #[inline]
+    pub fn status(&self) -> i64 {
+        read_number(take_sized(&mut &self.values[self.operation().len()..]).unwrap_or_default())
+            as i64
+    }
+
+    #[inline]
+    pub fn is_error(&self) -> bool {
+        self.status() == STATUS_ERROR
+    }
+
     /// The bytes of its first two values, which are its name and kind.
     #[inline]
     pub fn operation(&self) -> &'a [u8] {
@@ -156,6 +170,50 @@ impl Rows {
     pub fn push(&mut self, key: Key, shared: Shared, buffer: &[u8], offset: usize) {
         let (length, buffer) = ((buffer.len() - offset) as u32, self.buffers.len() as u32);
         self.rows.push(Row { key, shared, buffer, offset: offset as u32, length });
+    }
+
+    /// Adds the spans at `rows` to `out`, in a buffer of their own.
+    pub fn copy(&self, rows: &[u32], out: &mut Self) {
+        let (catalog, rows) = (&self.catalog, rows.iter().map(|&row| &self.rows[row as usize]));
+        let mut buffer = Vec::with_capacity(rows.clone().map(|row| row.length as usize).sum());
+        let mut last = None;
+        for row in rows {
+            let mut origin = |id| out.catalog.add_origin(catalog.origin(id));
+            let shared = match last {
+                Some((own, shared)) if own == row.shared => shared,
+                _ => Shared {
+                    resource: origin(row.shared.resource),
+                    scope: origin(row.shared.scope),
+                    layout: out.catalog.add_layout(catalog.layout(row.shared.layout)),
+                },
+            };
+            let offset = buffer.len();
+            buffer.extend_from_slice(self.bytes(row));
+            out.push(row.key, shared, &buffer, offset);
+            last = Some((row.shared, shared));
+        }
+        out.buffers.push(buffer.into());
+    }
+
+    /// Gives the rows, which all lie in the last buffer, the keys and ids that `frame` has for them.
+    pub fn set_headers(&mut self, frame: &Frame) {
+        let (mut buffer, mut header) =
+            (Vec::from(self.buffers.pop().unwrap_or_default()), Vec::new());
+        for trace in &frame.traces {
+            for position in trace.rows.clone() {
+                let row = &mut self.rows[position as usize];
+                frame.header(trace, position).put(&mut header);
+                buffer[row.offset as usize..][..HEADER_BYTES].copy_from_slice(&header);
+                row.key = trace.key;
+                header.clear();
+            }
+        }
+        self.buffers.push(buffer.into());
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let spans = self.rows.iter().map(|row| size_of::<Row>() + row.length as usize);
+        self.catalog.memory_bytes() + spans.sum::<usize>()
     }
 
     /// Orders the rows by trace, start and content.

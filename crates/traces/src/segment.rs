@@ -1,15 +1,21 @@
-//! Segments, the files that hold spans. `docs/format/traces.md` draws the layout.
+//! The files that hold spans. `docs/format/traces.md` draws the layouts.
 //!
-//! A section's dictionary holds whatever its spans have in common: resources, and for each shape
-//! of span the values, children and siblings that it usually has. Blocks hold what that leaves
-//! open, so a value that a shape always has costs nothing per span.
+//! In a segment, a dictionary holds whatever some services' spans have in common: resources, and for
+//! each shape of span the values, children and siblings that it usually has. Blocks hold what that
+//! leaves open, so a value that a shape always has costs nothing per span.
 
-pub(crate) mod block;
+mod block;
 mod contexts;
-pub(crate) mod dictionary;
+mod dictionary;
 pub(crate) mod directory;
+mod format1;
 mod model;
+mod postings;
+pub(crate) mod row_block;
+pub(crate) mod stored;
+pub(crate) mod trace_table;
 mod tree;
+pub(crate) mod value_index;
 pub(crate) mod writer;
 
 /// The code of a value or shape that its context does not list, and that follows as a literal.

@@ -3,41 +3,40 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use treering_core::{Key, Result, TimeRange, Timestamp};
+use treering_columns::cursor::damaged;
+use treering_core::{Charge, Key, Result, TimeRange, Timestamp};
 
 use crate::{
-    Field, Filter, Place, TraceId,
+    Field, Filter, TraceId,
     column::{Column, keep},
     record::{Items, slots},
-    rows::{HEADER_BYTES, Header, Rows, Shared},
+    rows::{HEADER_BYTES, Header, Rows},
+    segment::trace_table::SpanIds,
     value::{Type, take_sized},
     values::Interner,
 };
 
 /// Stands in [`Frame::parents`] for a span without one.
 pub(crate) const NO_PARENT: u32 = u32::MAX;
+/// Added in [`Frame::parents`] to the rank of a parent among its trace's span ids in a segment.
+pub(crate) const RANKED: u32 = 1 << 31;
 
 const PREFETCH_ROWS: usize = 64;
 
-/// Spans, which readers get in key order. A trace may come in several pieces, and a span more than once.
+/// Spans, in any order. A trace may come in several pieces, and a span more than once.
 pub(crate) trait Source: Send + Sync {
     fn frame(&self) -> &Frame;
-
-    /// Whether it has every field of its spans.
-    fn is_whole(&self) -> bool {
-        true
-    }
 
     /// A value may stand in it more than once.
     fn column(&self, field: &Field) -> Result<Arc<Column>>;
 
-    /// Shows `visit` the place and key of each field that any of `rows` has, at least once.
-    fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8]));
-
-    /// Adds the spans at `rows`, which rise, to `out` in that order.
-    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()>;
+    /// Its spans as rows, if it has every field of them.
+    fn whole(&self) -> Option<&Rows> {
+        None
+    }
 }
 
+#[derive(Clone)]
 pub(crate) struct Trace {
     pub id: TraceId,
     pub key: Key,
@@ -45,11 +44,12 @@ pub(crate) struct Trace {
 }
 
 /// Ids and times.
+#[derive(Clone)]
 pub(crate) struct Frame {
     pub traces: Vec<Trace>,
     /// Eight bytes for each row, and then for each parent that is not among the rows.
     pub ids: Bytes,
-    /// Positions in `ids`.
+    /// Positions in `ids`, ranks, or [`NO_PARENT`].
     pub parents: Vec<u32>,
     pub starts: Vec<i64>,
     pub ends: Vec<i64>,
@@ -74,12 +74,74 @@ impl Frame {
         self.ids.as_chunks().0.get(position as usize).map_or(0, |&id| u64::from_be_bytes(id))
     }
 
+    /// Not yet the right one for a parent that is ranked, but never 0 then.
+    #[inline(always)]
+    pub fn parent_id(&self, row: usize) -> u64 {
+        match self.parents[row] {
+            NO_PARENT => 0,
+            RANKED.. => u64::MAX,
+            position => self.id(position),
+        }
+    }
+
+    pub fn has_ranked_parents(&self) -> bool {
+        self.parents.iter().any(|parent| (RANKED..NO_PARENT).contains(parent))
+    }
+
+    /// Replaces ranks with ids. `all` must have every span that the segment has of these traces.
+    pub fn find_parents(&mut self, all: &SpanIds) -> Result<()> {
+        let mut ids = Vec::from(std::mem::take(&mut self.ids));
+        for trace in &self.traces {
+            let parents = &mut self.parents[trace.rows.start as usize..trace.rows.end as usize];
+            for parent in parents.iter_mut().filter(|parent| (RANKED..NO_PARENT).contains(parent)) {
+                let id = all
+                    .number(&trace.id)
+                    .and_then(|own| all.of(own).get((*parent - RANKED) as usize));
+                *parent = ids.len() as u32 / 8;
+                ids.extend_from_slice(&id.ok_or_else(|| damaged("a parent's rank"))?.to_be_bytes());
+            }
+        }
+        self.ids = ids.into();
+        Ok(())
+    }
+
+    pub fn reserve(&mut self, rows: usize) {
+        self.parents.reserve(rows);
+        self.starts.reserve(rows);
+        self.ends.reserve(rows);
+    }
+
+    /// The frame of some rows, which rise.
+    pub fn select(&self, rows: &[u32]) -> Self {
+        if rows.len() == self.len() {
+            return self.clone();
+        }
+        let (mut own, mut ids, mut last) = (Self::default(), vec![[0; 8]; rows.len()], None);
+        own.reserve(rows.len());
+        for (position, (trace, row)) in (0..).zip(self.with_traces(rows)) {
+            if last.replace(trace.rows.start) != Some(trace.rows.start) {
+                own.traces.push(Trace { rows: position..position, ..*trace });
+            }
+            own.traces.last_mut().expect("one was added").rows.end += 1;
+            ids[position as usize] = self.id(row).to_be_bytes();
+            own.parents.push(match self.parents[row as usize] {
+                parent @ RANKED.. => parent,
+                parent => (ids.len() as u32, ids.push(self.id(parent).to_be_bytes())).0,
+            });
+            own.starts.push(self.starts[row as usize]);
+            own.ends.push(self.ends[row as usize]);
+        }
+        own.ids = ids.into_flattened().into();
+        own.find_time();
+        own
+    }
+
     #[inline(always)]
     pub fn header(&self, trace: &Trace, row: u32) -> Header {
         Header {
             trace_id: trace.id,
             span_id: self.id(row),
-            parent_id: self.id(self.parents[row as usize]),
+            parent_id: self.parent_id(row as usize),
             start: Timestamp(self.starts[row as usize]),
             end: self.ends[row as usize],
         }
@@ -108,8 +170,9 @@ impl Frame {
     pub fn with_traces<'a>(&'a self, rows: &'a [u32]) -> impl Iterator<Item = (&'a Trace, u32)> {
         let mut at = 0;
         rows.iter().map(move |&row| {
-            while self.traces[at].rows.end <= row {
-                at += 1;
+            at += usize::from(self.traces[at].rows.end <= row);
+            if self.traces[at].rows.end <= row {
+                at += self.traces[at..].partition_point(|trace| trace.rows.end <= row);
             }
             (&self.traces[at], row)
         })
@@ -144,7 +207,7 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
             }
             rows.retain(|&row| passed[row as usize]);
         }
-        Filter::Root => keep(rows, |row| frame.id(frame.parents[row]) == 0),
+        Filter::Root => keep(rows, |row| frame.parent_id(row) == 0),
         Filter::Duration { min_nanos, max_nanos } => keep(rows, |row| {
             (*min_nanos..=*max_nanos).contains(&duration_nanos(frame.starts[row], frame.ends[row]))
         }),
@@ -155,39 +218,43 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
     Ok(())
 }
 
-/// A stretch of rows as a source.
+/// Rows as a source.
 pub(crate) struct RowSource {
-    pub all: Arc<Rows>,
-    range: Range<usize>,
-    frame: Frame,
+    pub all: Rows,
+    pub frame: Frame,
+    #[expect(dead_code, reason = "it counts the rows for as long as they live")]
+    pub charge: Charge,
 }
 
 impl RowSource {
-    pub fn new(all: Arc<Rows>, range: Range<usize>) -> Self {
-        let mut frame = Frame::default();
-        let (mut ids, mut parent_ids) = (Vec::new(), Vec::new());
-        for (index, row) in (0..).zip(&all.rows[range.clone()]) {
-            if (index as usize).is_multiple_of(PREFETCH_ROWS) {
-                let ahead = &all.rows[range.start + index as usize..range.end];
-                all.prefetch(&ahead[..ahead.len().min(PREFETCH_ROWS)]);
+    pub fn new(all: Rows) -> Self {
+        let (mut frame, count) = (Frame::default(), all.rows.len());
+        let mut ids = vec![[0; 8]; 2 * count];
+        frame.reserve(count);
+        for (index, row) in all.rows.iter().enumerate() {
+            if index.is_multiple_of(PREFETCH_ROWS) {
+                all.prefetch(&all.rows[index..count.min(index + PREFETCH_ROWS)]);
             }
             let header = Header::read(all.bytes(row));
             match frame.traces.last_mut() {
                 Some(trace) if trace.id == header.trace_id => trace.rows.end += 1,
                 _ => {
-                    let rows = index..index + 1;
+                    let rows = index as u32..index as u32 + 1;
                     frame.traces.push(Trace { id: header.trace_id, key: row.key, rows });
                 }
             }
-            ids.extend_from_slice(&header.span_id.to_be_bytes());
-            parent_ids.extend_from_slice(&header.parent_id.to_be_bytes());
-            frame.parents.push(range.len() as u32 + index);
+            (ids[index], ids[count + index]) =
+                (header.span_id.to_be_bytes(), header.parent_id.to_be_bytes());
+            frame.parents.push((count + index) as u32);
             frame.starts.push(header.start.0);
             frame.ends.push(header.end);
         }
-        ids.append(&mut parent_ids);
         frame.find_time();
-        Self { all, range, frame: Frame { ids: ids.into(), ..frame } }
+        Self {
+            all,
+            frame: Frame { ids: ids.into_flattened().into(), ..frame },
+            charge: Charge::default(),
+        }
     }
 }
 
@@ -196,73 +263,55 @@ impl Source for RowSource {
         &self.frame
     }
 
-    fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8])) {
-        let catalog = &self.all.catalog;
-        let shared =
-            || rows.iter().map(|&row| self.all.rows[self.range.start + row as usize].shared);
-        let of_origin = |id| catalog.origin_values(id).0;
-        let layouts =
-            shared().flat_map(|ids| [ids.layout, of_origin(ids.resource), of_origin(ids.scope)]);
-        let layouts = distinct(catalog.layouts.values.len(), layouts);
-        layouts
-            .flat_map(|id| slots(catalog.layout(id)))
-            .for_each(|slot| visit(slot.place, slot.key));
-    }
-
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
-        let catalog = &self.all.catalog;
-        let is_wanted =
-            |place: Place, key: &[u8]| place == field.place && key == field.key.as_bytes();
+        let (catalog, place) = (&self.all.catalog, field.place);
         let (mut cells, mut own) = (Column::default(), Interner::default());
-        // For each origin, its codes; for each layout, the positions, types and items of the field.
-        let mut of_origin = foldhash::HashMap::<u32, Vec<u32>>::default();
-        let mut of_layout = foldhash::HashMap::<u32, Vec<(usize, Type, u32)>>::default();
-        for row in &self.all.rows[self.range.clone()] {
-            if field.place.in_origin() {
-                let id =
-                    if field.place.in_resource() { row.shared.resource } else { row.shared.scope };
-                cells.codes.extend_from_slice(of_origin.entry(id).or_insert_with(|| {
-                    let found =
-                        catalog.origin(id).cells().filter(|(s, _)| is_wanted(s.place, s.key));
-                    found.map(|(slot, bytes)| own.intern(slot.kind, bytes)).collect()
-                }));
-            } else {
-                let wanted = of_layout.entry(row.shared.layout).or_insert_with(|| {
-                    let mut items = Items::default();
-                    let all = slots(catalog.layout(row.shared.layout)).enumerate();
-                    let found = all.filter_map(|(position, slot)| {
-                        let item = items.ordinal_of(slot.place);
-                        is_wanted(slot.place, slot.key).then_some((position, slot.kind, item))
-                    });
-                    found.collect()
-                });
-                let (mut values, mut next) = (&self.all.bytes(row)[HEADER_BYTES..], 0);
-                let mut values = std::iter::from_fn(|| take_sized(&mut values));
-                for &(position, kind, item) in &*wanted {
-                    cells.items.extend(field.place.item_opener().map(|_| item));
-                    cells.codes.push(own.intern(kind, values.nth(position - next).unwrap_or(&[])));
-                    next = position + 1;
+        // For each layout, the positions, types and items of the field.
+        let mut of_layout = vec![None; catalog.layouts.values.len()];
+        let find = |layout: u32| {
+            let mut items = Items::default();
+            let found = slots(catalog.layout(layout)).enumerate().filter_map(|(position, slot)| {
+                let (item, is_wanted) = (
+                    items.ordinal_of(slot.place),
+                    slot.place == place && slot.key == field.key.as_bytes(),
+                );
+                is_wanted.then_some((position, slot.kind, item))
+            });
+            found.collect::<Vec<(usize, Type, u32)>>()
+        };
+        // For each origin, where its codes first stood.
+        let mut of_origin =
+            vec![None; if place.in_origin() { catalog.origins.values.len() } else { 0 }];
+        cells.ends.reserve(self.all.rows.len());
+        for row in &self.all.rows {
+            let origin = if place.in_resource() { row.shared.resource } else { row.shared.scope };
+            let (layout, mut values) = match of_origin.get_mut(origin as usize) {
+                Some(&mut Some((start, end))) => {
+                    cells.codes.extend_from_within(start..end);
+                    cells.ends.push(cells.codes.len() as u32);
+                    continue;
                 }
+                Some(_) => catalog.origin_values(origin),
+                None => (row.shared.layout, &self.all.bytes(row)[HEADER_BYTES..]),
+            };
+            let (mut values, mut next, start) =
+                (std::iter::from_fn(|| take_sized(&mut values)), 0, cells.codes.len());
+            for &(position, kind, item) in
+                &*of_layout[layout as usize].get_or_insert_with(|| find(layout))
+            {
+                cells.items.extend(place.item_opener().map(|_| item));
+                cells.codes.push(own.intern(kind, values.nth(position - next).unwrap_or(&[])));
+                next = position + 1;
+            }
+            if let Some(known) = of_origin.get_mut(origin as usize) {
+                *known = Some((start, cells.codes.len()));
             }
             cells.ends.push(cells.codes.len() as u32);
         }
         Ok(Arc::new(Column { values: own.values, ..cells }.simplified()))
     }
 
-    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
-        let (catalog, mut buffer) = (&self.all.catalog, Vec::new());
-        for row in rows.iter().map(|&row| &self.all.rows[self.range.start + row as usize]) {
-            let mut origin = |id| out.catalog.add_origin(catalog.origin(id));
-            let shared = Shared {
-                resource: origin(row.shared.resource),
-                scope: origin(row.shared.scope),
-                layout: out.catalog.add_layout(catalog.layout(row.shared.layout)),
-            };
-            let offset = buffer.len();
-            buffer.extend_from_slice(self.all.bytes(row));
-            out.push(row.key, shared, &buffer, offset);
-        }
-        out.buffers.push(buffer.into());
-        Ok(())
+    fn whole(&self) -> Option<&Rows> {
+        Some(&self.all)
     }
 }

@@ -6,19 +6,22 @@ use treering_core::{Error, Extent, FileMeta, Files, KeyRange, Result, Timestamp,
 use crate::index::Pages;
 
 /// The values of [`FileMeta::kind`].
-pub(crate) const SEGMENT: u8 = 1;
+pub(crate) const FORMAT_1_SEGMENT: u8 = 1;
 pub(crate) const INDEX: u8 = 2;
+pub(crate) const FLUSHED: u8 = 3;
+pub(crate) const SEGMENT: u8 = 4;
+pub(crate) const KINDS: [u8; 4] = [FORMAT_1_SEGMENT, INDEX, FLUSHED, SEGMENT];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Summary {
     /// A segment holds spans of the flushes from its own sequence to this one.
     pub last_sequence: u64,
-    /// The earliest start outside a segment's late sections.
+    /// The earliest start outside the late blocks.
     pub main_start: Timestamp,
     /// The memory that a segment's dictionaries take, which bounds how many are merged at once.
     pub dictionary_bytes: u64,
     pub directory: Extent,
-    /// The trace index, in an index file or in a segment that has not been compacted.
+    /// The trace index, in an index file or a flush's file.
     pub pages: Option<Pages>,
     /// In each segment, and in the last file of each run of indexes.
     pub names: Option<Extent>,
@@ -31,7 +34,7 @@ impl Summary {
 
     pub fn decode(file: &FileMeta) -> Result<Self> {
         match file.kind {
-            SEGMENT | INDEX => wire::decode(&file.summary),
+            kind if KINDS.contains(&kind) => wire::decode(&file.summary),
             kind => Err(Error::Newer(format!("kind {kind}"))),
         }
     }

@@ -116,6 +116,7 @@ pub struct Projection {
     kind: Option<Slot>,
     numbers_every_trace: bool,
     pub whole_traces: bool,
+    pub parent_ids: bool,
 }
 
 impl Projection {
@@ -139,6 +140,7 @@ impl Projection {
 
     pub fn bind(&mut self, field: &Field) -> Source {
         self.whole_traces |= field.needs_trace();
+        self.parent_ids |= *field == Intrinsic::ParentId.into();
         let slots: Vec<_> = stored_fields(field).into_iter().map(|f| self.slot(f)).collect();
         match (field, &slots[..]) {
             (_, &[slot]) => Source::Stored(slot),

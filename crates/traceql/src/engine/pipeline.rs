@@ -118,7 +118,14 @@ impl Program {
     pub fn search(&self, time: TimeRange) -> Search {
         let (filter, fields) = (self.prefilter.clone(), self.projection.fields().to_vec());
         let (whole_traces, required) = (self.projection.whole_traces, self.required.clone());
-        Search { time, filter, fields, whole_traces, required }
+        Search {
+            time,
+            filter,
+            fields,
+            whole_traces,
+            required,
+            parent_ids: self.projection.parent_ids,
+        }
     }
 
     /// About the most memory that running it adds to a batch.

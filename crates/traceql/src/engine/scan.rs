@@ -1,9 +1,9 @@
 //! Reads a search's units in parallel, newest first, and folds what each one yields.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use tokio::task::JoinSet;
-use treering_core::{Charge, Query, Result, Shard, TimeRange};
+use futures::{StreamExt, stream::FuturesUnordered};
+use treering_core::{Charge, Query, Result, Shard, TimeRange, Timestamp, budget};
 use treering_traces::{Reader, Spans, Unit};
 
 use super::{Frame, Program, Row};
@@ -15,8 +15,8 @@ const MAX_WIDTH: usize = 32;
 /// Units in flight get one of this many shares of the query's memory. Without that bound, a wide
 /// scan would fail where a narrower one succeeds.
 const MEMORY_SHARES: usize = 4;
-/// A scan for the newest spans first evaluates about this many of each unit.
-const NEWEST_SPANS: usize = 256;
+/// When the newest spans were not enough, this many times more are read.
+const GROWTH: usize = 8;
 const EXPECTED_BATCH_SPANS: usize = 128 << 10;
 /// About what the reader holds for a span, and for each of its columns.
 const READ_SPAN_BYTES: usize = 64;
@@ -24,8 +24,10 @@ const READ_VALUE_BYTES: usize = 12;
 
 /// Gathers the results of a scan's units, in any order.
 pub trait Fold<T> {
-    /// Whether a few new spans may satisfy it, and seeing a span twice changes nothing.
-    const WANTS_NEWEST: bool = false;
+    /// About how many of the newest spans may satisfy it, if seeing a span twice changes nothing.
+    fn newest_spans(&self) -> Option<usize> {
+        None
+    }
 
     fn add(&mut self, part: T) -> Result<()>;
 
@@ -37,7 +39,7 @@ pub trait Fold<T> {
 
 /// Tasks that evaluate one program. Dropping this aborts them, and those that are busy give up.
 pub struct Evaluations<T> {
-    tasks: JoinSet<Result<(usize, T)>>,
+    tasks: FuturesUnordered<budget::Task<Result<(usize, T)>>>,
     program: Arc<Program>,
     query: Query,
     wanted: Arc<()>,
@@ -46,7 +48,7 @@ pub struct Evaluations<T> {
 impl<T: Send + 'static> Evaluations<T> {
     pub fn new(query: &Query, program: Program) -> Self {
         let (program, query) = (Arc::new(program), query.clone());
-        Self { tasks: JoinSet::new(), program, query, wanted: Arc::default() }
+        Self { tasks: FuturesUnordered::new(), program, query, wanted: Arc::default() }
     }
 
     /// `read` may hand `digest` something besides the spans.
@@ -57,17 +59,17 @@ impl<T: Send + 'static> Evaluations<T> {
     ) {
         let (program, mut held) = (self.program.clone(), Charge::new(&self.query));
         let wanted = Arc::downgrade(&self.wanted);
-        self.tasks.spawn(async move {
+        self.tasks.push(budget::spawn(async move {
             let (spans, extra) = read.await?;
             let rows = spans.span_ids.len();
             held.add(rows * program.bytes_per_span())?;
             Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted), extra)?))
-        });
+        }));
     }
 
     /// The next result to be ready, after the size of its batch.
     pub async fn next(&mut self) -> Result<Option<(usize, T)>> {
-        self.tasks.join_next().await.map(|joined| joined?).transpose()
+        self.tasks.next().await.transpose()
     }
 }
 
@@ -84,48 +86,81 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
     let span_bytes = READ_SPAN_BYTES + columns * READ_VALUE_BYTES + program.bytes_per_span();
     let budget_spans = shard.query.limits().memory_bytes as usize / MEMORY_SHARES / span_bytes;
     let (digest, mut running) = (Arc::new(digest), Evaluations::new(&shard.query, program));
-    let (mut width, mut largest_batch) = (FIRST_WIDTH, None);
-    let (mut unplanned, mut is_first) = (time, F::WANTS_NEWEST);
+    let (mut newest, mut unplanned, mut largest_batch) = (fold.newest_spans(), time, None);
+    let mut width = if newest.is_some() { FIRST_WIDTH } else { MAX_WIDTH };
     while !unplanned.intersect(fold.wanted()).is_empty() {
         let search = running.program.search(unplanned.intersect(fold.wanted()));
-        let (planned_from, units) = match std::mem::take(&mut is_first) {
-            true => reader.search_newest(search).await?,
-            false => (time.start, reader.search(search).await?),
+        let (planned_from, units) = match newest {
+            Some(count) => reader.search_newest(search, count).await?,
+            None => (time.start, reader.search(search).await?),
         };
         unplanned.end = planned_from;
-        // Each unit, and how many of its spans to read at first.
-        let count = F::WANTS_NEWEST.then_some(NEWEST_SPANS);
-        let mut queue: VecDeque<_> = units.into_iter().map(|unit| (unit, count)).collect();
+        let mut queue = Queue::default();
+        units.into_iter().for_each(|unit| queue.push(Step { unit, is_split: false, newest }));
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
             while running.tasks.len() < affordable.clamp(1, width)
-                && let Some((unit, count)) = queue.pop_front()
+                && let Some((_, step)) = queue.steps.pop_last()
             {
-                let Some(unit) = unit.within(fold.wanted()) else { continue };
+                let Some(unit) = step.unit.within(fold.wanted()) else { continue };
                 let digest = digest.clone();
-                running.spawn(read(unit, count), move |program, frame, rest| {
-                    Ok((digest(frame, program.rows(frame, time))?, rest))
+                running.spawn(Step { unit, ..step }.take(), move |program, frame, next| {
+                    let has_spans = !frame.all_rows().is_empty();
+                    let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
+                    Ok((part.transpose()?, next))
                 });
             }
-            let Some((spans, (part, rest))) = running.next().await? else { break };
-            fold.add(part)?;
-            // The rest follows its slice's other units, whose spans may make it needless.
-            if let Some(rest) = rest {
-                let at = queue.iter().take_while(|(unit, _)| unit.time().end > rest.time().end);
-                queue.insert(at.count(), (rest, None));
+            let Some((spans, (part, next))) = running.next().await? else { break };
+            // Blocks that a split has found may well be enough, so they do not widen the scan.
+            width = MAX_WIDTH.min(width + usize::from(part.is_some() || next.is_empty()));
+            next.into_iter().for_each(|step| queue.push(step));
+            if let Some(part) = part {
+                fold.add(part)?;
+                // The newest spans of one unit say nothing of the size of another's rest.
+                let least = EXPECTED_BATCH_SPANS / if newest.is_some() { 1 } else { 8 };
+                largest_batch = largest_batch.max(Some(spans.max(least)));
             }
-            // The newest spans of one unit say nothing of the size of another's rest.
-            let least = EXPECTED_BATCH_SPANS / if F::WANTS_NEWEST { 1 } else { 8 };
-            largest_batch = largest_batch.max(Some(spans.max(least)));
-            width = MAX_WIDTH.min(2 * width);
         }
+        newest = newest.map(grown);
     }
     Ok(())
 }
 
-async fn read(unit: Unit, newest: Option<usize>) -> Result<(Spans, Option<Unit>)> {
-    match newest {
-        Some(count) => unit.read_newest(count).await,
-        None => Ok((unit.read().await?, None)),
+fn grown(count: usize) -> usize {
+    count.saturating_mul(GROWTH)
+}
+
+struct Step {
+    unit: Unit,
+    is_split: bool,
+    /// How many of its newest spans to read at first.
+    newest: Option<usize>,
+}
+
+impl Step {
+    /// Splits the unit or reads it, and returns the steps that are left of it.
+    async fn take(self) -> Result<(Spans, Vec<Self>)> {
+        let Self { unit, is_split, newest } = self;
+        let step = |unit, newest| Self { unit, is_split: true, newest };
+        if !is_split {
+            let units = unit.split().await?.into_iter();
+            return Ok((Spans::default(), units.map(|unit| step(unit, newest)).collect()));
+        }
+        let (spans, rest) = unit.read_newest(newest.unwrap_or(usize::MAX)).await?;
+        Ok((spans, Vec::from_iter(rest.map(|rest| step(rest, newest.map(grown))))))
+    }
+}
+
+/// Steps by the end of their time, and then by age.
+#[derive(Default)]
+struct Queue {
+    steps: BTreeMap<(Timestamp, Reverse<usize>), Step>,
+    pushed: usize,
+}
+
+impl Queue {
+    fn push(&mut self, step: Step) {
+        self.pushed += 1;
+        self.steps.insert((step.unit.time().end, Reverse(self.pushed)), step);
     }
 }

@@ -2,8 +2,6 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use opentelemetry_proto::tonic::trace::v1::TracesData;
-use prost::Message;
 use treering_core::{Result, Shard, TimeRange};
 use treering_traces::{Reader, TraceId};
 
@@ -23,7 +21,5 @@ impl Querier {
 
 pub async fn run(shard: &Shard, ids: Vec<TraceId>) -> Result<Found> {
     let traces = Reader::new(shard.clone()).traces(&ids).await?;
-    let present = ids.into_iter().zip(traces).filter(|(_, trace)| !trace.is_empty());
-    let encode = |resource_spans| TracesData { resource_spans }.encode_to_vec().into();
-    Ok(present.map(|(id, trace)| (id, encode(trace))).collect())
+    Ok(ids.into_iter().zip(traces).filter(|(_, trace)| !trace.is_empty()).collect())
 }

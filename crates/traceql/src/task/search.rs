@@ -10,7 +10,7 @@ use std::{
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Result, Shard, TimeRange, Timestamp};
+use treering_core::{Charge, KeySet, Result, Shard, TimeRange, Timestamp};
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};
@@ -24,11 +24,24 @@ use crate::{
 /// spans are stored, so neither does the answer.
 type Ranked = (Timestamp, TraceId);
 
+/// How many matching spans are read at first for each trace that is wanted.
+const SPANS_PER_TRACE: usize = 4;
+
 #[derive(Serialize, Deserialize)]
 pub struct Find {
     pipeline: Vec<Stage>,
     time: TimeRange,
     limit: usize,
+    /// Whether each shard looks only for its likely share of the winners.
+    is_shared: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Found {
+    /// They rise.
+    ranked: Vec<Ranked>,
+    /// The shard's keys, if it stopped at its share.
+    cut_short: KeySet,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,9 +89,22 @@ impl Querier {
         limit: usize,
     ) -> Result<Vec<TraceId>> {
         let keys = trace_keys(self.query.tenant(), pipeline);
-        let task = Task::Find(Find { pipeline: pipeline.to_vec(), time, limit });
-        let replies: Vec<Vec<Ranked>> = self.scatter(keys, time, task).await?;
-        Ok(replies.into_iter().flatten().k_largest(limit).map(|(_, id)| id).collect())
+        let task = |time, is_shared| {
+            Task::Find(Find { pipeline: pipeline.to_vec(), time, limit, is_shared })
+        };
+        let is_shared = keys == KeySet::all();
+        let replies: Vec<Found> = self.scatter(keys, time, task(time, is_shared)).await?;
+        let mut newest = Newest::new(limit);
+        replies.iter().try_for_each(|reply| newest.add(reply.ranked.clone()))?;
+
+        // A shard whose whole share is among the winners may have more of them.
+        let may_win = |reply: &&Found| reply.ranked.first() > newest.threshold();
+        let cut_short = replies.iter().filter(may_win).flat_map(|reply| reply.cut_short.ranges());
+        let (keys, time) = (cut_short.copied().collect(), time.intersect(newest.wanted()));
+        for reply in self.scatter::<Found>(keys, time, task(time, false)).await? {
+            newest.add(reply.ranked)?;
+        }
+        Ok(newest.ranked.into_iter().rev().map(|(_, id)| id).collect())
     }
 
     /// The pipeline's results for these traces, the latest to start first.
@@ -107,13 +133,19 @@ struct Newest {
 }
 
 impl Newest {
+    fn new(limit: usize) -> Self {
+        Self { limit, ranked: BTreeSet::new(), ranks: HashMap::default() }
+    }
+
     fn threshold(&self) -> Option<&Ranked> {
         self.ranked.first().filter(|_| self.ranked.len() >= self.limit)
     }
 }
 
 impl Fold<Vec<Ranked>> for Newest {
-    const WANTS_NEWEST: bool = true;
+    fn newest_spans(&self) -> Option<usize> {
+        Some(SPANS_PER_TRACE * self.limit)
+    }
 
     fn add(&mut self, part: Vec<Ranked>) -> Result<()> {
         for (time, id) in part {
@@ -139,8 +171,15 @@ impl Fold<Vec<Ranked>> for Newest {
 }
 
 impl Find {
-    pub async fn run(self, shard: &Shard) -> Result<Vec<Ranked>> {
-        let limit = self.limit;
+    /// Keys are hashes, so a shard's count of winners follows Poisson's law, and rarely reaches this.
+    fn share(&self, keys: &KeySet) -> usize {
+        let width: f64 = keys.ranges().iter().map(|own| (own.last.0 - own.first.0) as f64).sum();
+        let mean = self.limit as f64 * width / u64::MAX as f64;
+        self.limit.min((mean + 2.0 * mean.sqrt()).ceil() as usize + 1)
+    }
+
+    pub async fn run(self, shard: &Shard) -> Result<Found> {
+        let limit = if self.is_shared { self.share(&shard.keys) } else { self.limit };
         let digest = move |frame: &Frame, rows: Vec<Row>| {
             let traces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
             let ranked = traces.filter_map(<[Row]>::last).map(|&row| {
@@ -148,9 +187,11 @@ impl Find {
             });
             Ok(ranked.k_largest_relaxed(limit).collect())
         };
-        let mut newest = Newest { limit, ranked: BTreeSet::new(), ranks: HashMap::default() };
+        let mut newest = Newest::new(limit);
         scan(shard, Program::matching(&self.pipeline)?, self.time, digest, &mut newest).await?;
-        Ok(newest.ranked.into_iter().collect())
+        let is_cut_short = limit < self.limit && newest.threshold().is_some();
+        let cut_short = if is_cut_short { shard.keys.clone() } else { KeySet::default() };
+        Ok(Found { ranked: newest.ranked.into_iter().collect(), cut_short })
     }
 }
 

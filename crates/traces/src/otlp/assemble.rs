@@ -1,5 +1,7 @@
 //! Turns rows back into OTLP's messages.
 
+use std::cmp::Ordering;
+
 use opentelemetry_proto::tonic::{
     common::v1::{EntityRef, InstrumentationScope},
     resource::v1::Resource,
@@ -14,15 +16,22 @@ use crate::{
     Place::*,
     Value,
     record::Record,
-    rows::{Header, Row, Rows},
+    rows::{Catalog, Header, Row, Rows},
     value::key_value,
 };
 
-/// Groups spans by resource and scope, in an order that depends on their content alone.
+/// Orders rows by resource and scope, in a way that depends on their content alone.
+pub(crate) fn sort_by_origin(catalog: &Catalog, rows: &mut [Row]) {
+    let compare =
+        |a, b| if a == b { Ordering::Equal } else { catalog.origin(a).cmp(&catalog.origin(b)) };
+    rows.sort_by(|Row { shared: a, .. }, Row { shared: b, .. }| {
+        compare(a.resource, b.resource).then_with(|| compare(a.scope, b.scope))
+    });
+}
+
+/// Groups neighbours that share a resource and scope.
 pub(crate) fn assemble(from: &Rows, rows: &[Row]) -> Vec<ResourceSpans> {
-    let origin = |id| from.catalog.origin(id);
-    let mut spans: Vec<_> = rows.iter().map(|row| from.span(row)).collect();
-    spans.sort_by_key(|span| (origin(span.shared.resource), origin(span.shared.scope)));
+    let spans: Vec<_> = rows.iter().map(|row| from.span(row)).collect();
     let by_resource = spans.chunk_by(|a, b| a.shared.resource == b.shared.resource);
     let by_resource = by_resource.map(|spans| {
         let by_scope = spans.chunk_by(|a, b| a.shared.scope == b.shared.scope).map(|spans| {

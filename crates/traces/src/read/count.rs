@@ -41,7 +41,9 @@ pub(crate) async fn count_distinct(
         let reader =
             Reader::new(Shard { query, keys: KeySet::all(), databases: databases.clone() });
         for unit in reader.search(Search::default()).await? {
-            count += unit.read().await?.starts.len() as u64;
+            for unit in unit.split().await? {
+                count += unit.read().await?.starts.len() as u64;
+            }
         }
     }
     Ok(count)

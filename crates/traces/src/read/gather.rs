@@ -1,33 +1,33 @@
 //! Finds every span of some keys, in any epoch, through the trace index.
 
-use std::sync::Arc;
-
+use foldhash::HashSet;
 use futures::future::try_join_all;
-use treering_core::{Key, KeyRange, KeySet, Query, Result, Snapshot, TimeRange};
+use treering_core::{
+    Charge, FileMeta, Files, Key, KeyRange, Query, Result, Shard, Snapshot, TimeRange,
+};
 
-use super::{Hits, Reader, snapshots, stored::load_blocks};
+use super::{
+    Hits, Reader,
+    extract::{Detail, Wish, extract, name_traces},
+    snapshots,
+};
 use crate::{
-    Filter, TraceId,
+    head::{Answer, Wanted},
     index::{keys_within, look_up},
-    segment::directory::BlockEntry,
-    source::{RowSource, Trace},
-    summary::{SEGMENT, Summary},
-    wanted::{Wanted, unflushed_rows},
+    part::Part,
+    rows::Rows,
+    segment::{stored::Stored, trace_table::Census},
+    source::RowSource,
+    summary::{FLUSHED, FORMAT_1_SEGMENT, INDEX, Summary},
 };
 
 impl Reader {
-    pub(super) async fn gather_ids(&self, ids: &[TraceId]) -> Result<Vec<Hits>> {
-        let wanted: foldhash::HashSet<_> = ids.iter().collect();
-        let keys = ids.iter().map(|id| self.key(id)).collect();
-        self.gather(keys, TimeRange::ALL, &|trace| wanted.contains(&trace.id)).await
-    }
-
-    /// The spans in `time` of the traces that have one of `keys` and pass `wants`.
+    /// The spans in `time` of the traces that have one of `keys`, with repeats.
     pub(super) async fn gather(
         &self,
         mut keys: Vec<Key>,
         time: TimeRange,
-        wants: &(dyn Fn(&Trace) -> bool + Sync),
+        detail: Detail<'_>,
     ) -> Result<Vec<Hits>> {
         keys.retain(|&key| self.shard.keys.contains(key));
         keys.sort_unstable();
@@ -35,72 +35,139 @@ impl Reader {
         if keys.is_empty() {
             return Ok(Vec::new());
         }
-        let points: KeySet = keys.iter().map(|&key| KeyRange::new(key, key)).collect();
-        let shard = treering_core::Shard { keys: points, ..self.shard.clone() };
-        let snapshots = snapshots(&shard, time, &Wanted::Rows).await?;
-        let each = snapshots.iter().map(|snapshot| async {
-            let keys = keys_within(&keys, snapshot.bounds.keys);
-            let time = time.intersect(snapshot.bounds.time);
-            let mut all = sources(self.query(), snapshot, keys, time).await?;
-            all.retain_mut(|hits| {
-                let frame = hits.source.frame();
-                let (Some(first), Some(last)) = (frame.traces.first(), frame.traces.last()) else {
-                    return false;
-                };
-                let (mut keys, traces) =
-                    (keys_within(keys, KeyRange::new(first.key, last.key)), &frame.traces);
-                let skipped =
-                    traces.partition_point(|trace| keys.first().is_none_or(|&key| trace.key < key));
-                for trace in &traces[skipped..] {
-                    keys = &keys[keys.iter().take_while(|&&key| key < trace.key).count()..];
-                    match keys.first() {
-                        Some(&key) if key == trace.key && wants(trace) => {
-                            hits.rows.extend(trace.rows.clone())
-                        }
-                        Some(_) => {}
-                        None => break,
-                    }
+        let points = keys.iter().map(|&key| KeyRange::new(key, key)).collect();
+        let shard = Shard { keys: points, ..self.shard.clone() };
+        let each =
+            snapshots(&shard, time, &Wanted::Rows).await?.into_iter().map(|(snapshot, head)| {
+                let (keys, time) = (
+                    keys_within(&keys, snapshot.bounds.keys),
+                    time.intersect(snapshot.bounds.time),
+                );
+                async move {
+                    let mut all = stored_spans(self.query(), &snapshot, keys, time, detail).await?;
+                    all.extend(unflushed_spans(self.query(), head)?);
+                    all.retain_mut(|hits| {
+                        hits.source.frame().narrow_to(time, &mut hits.rows);
+                        !hits.rows.is_empty()
+                    });
+                    Result::<_>::Ok(all)
                 }
-                frame.narrow_to(time, &mut hits.rows);
-                !hits.rows.is_empty()
             });
-            Result::<_>::Ok(all)
-        });
         Ok(try_join_all(each).await?.into_iter().flatten().collect())
     }
 }
 
-/// The blocks and unflushed rows of one database that may hold `keys`.
-async fn sources(
+fn unflushed_spans(query: &Query, head: Answer) -> Result<Option<Hits>> {
+    let (mut all, mut charge) = (Rows::default(), Charge::new(query));
+    head.parts.iter().try_for_each(|part| Part::open(part)?.read_into(&mut all, |_, _| true))?;
+    charge.add(all.memory_bytes())?;
+    let rows: Vec<_> = (0..all.rows.len() as u32).collect();
+    let source = || std::sync::Arc::new(RowSource { charge, ..RowSource::new(all) });
+    Ok((!rows.is_empty()).then(|| Hits { source: source(), rows }))
+}
+
+/// A file that has some keys, each after its block if the file is a flush's.
+pub(crate) type Located<'a> = (&'a FileMeta, Vec<(u64, Key)>);
+
+/// The files of `list` that the trace indexes name for `keys`, which rise.
+pub(crate) async fn locate_files<'a>(
+    files: &Files,
+    list: &[&'a FileMeta],
+    keys: &[Key],
+) -> Result<Vec<Located<'a>>> {
+    let (flushed, others): (Vec<&FileMeta>, Vec<_>) =
+        list.iter().partition(|file| file.kind == FLUSHED);
+    let of_flushed =
+        flushed.iter().map(|&file| async move { Ok((file, look_up(files, &[file], keys).await?)) });
+    let (mut located, mut found): (Vec<_>, _) =
+        futures::try_join!(try_join_all(of_flushed), look_up(files, &others, keys))?;
+    found.sort_unstable();
+    for file in others.into_iter().filter(|file| file.kind != INDEX) {
+        let from = &found[found.partition_point(|&(sequence, _)| sequence < file.sequence)..];
+        if !from.is_empty() {
+            let last_sequence = Summary::of(files, file)?.last_sequence;
+            located.push((
+                file,
+                from.iter().take_while(|own| own.0 <= last_sequence).copied().collect(),
+            ));
+        }
+    }
+    located.retain(|(_, keys)| !keys.is_empty());
+    Ok(located)
+}
+
+/// What stands for the located keys in a section's blocks, and the blocks that may have them.
+pub(crate) async fn locate_blocks(
+    stored: &Stored,
+    located: &[(u64, Key)],
+    time: TimeRange,
+) -> Result<(HashSet<Key>, Vec<u32>)> {
+    let (keys, entries): (HashSet<_>, _) =
+        (located.iter().map(|&(_, key)| key).collect(), &stored.section().blocks);
+    // A parent's rank counts all the spans of its trace, whatever their time.
+    if let Some(traces) = stored.traces() {
+        return traces.locate(&keys).await;
+    }
+    let mut blocks: Vec<u32> = if stored.file().kind == FORMAT_1_SEGMENT {
+        let mut sorted = Vec::from_iter(keys.iter().copied());
+        sorted.sort_unstable();
+        let has = |range| !keys_within(&sorted, range).is_empty();
+        (0..)
+            .zip(entries)
+            .filter(|(_, entry)| entry.keys.is_none_or(has))
+            .map(|(block, _)| block)
+            .collect()
+    } else {
+        let first = stored.first_block() as u64;
+        let own = located.iter().filter_map(|(block, _)| block.checked_sub(first));
+        own.filter(|&block| block < entries.len() as u64).map(|block| block as u32).collect()
+    };
+    blocks.sort_unstable();
+    blocks.dedup();
+    blocks.retain(|&block| stored.entry(block).time.overlaps(time));
+    Ok((keys, blocks))
+}
+
+async fn stored_spans(
     query: &Query,
     snapshot: &Snapshot,
     keys: &[Key],
     time: TimeRange,
+    detail: Detail<'_>,
 ) -> Result<Vec<Hits>> {
     let list: Vec<_> = snapshot.list.iter().filter(|file| file.time.overlaps(time)).collect();
-    let mut found = look_up(&snapshot.files, &list, keys).await?;
-    found.sort_unstable();
-    let (mut wanted, mut pruned) = (Vec::new(), 0);
-    for file in list.into_iter().filter(|file| file.kind == SEGMENT) {
-        let from = &found[found.partition_point(|&(sequence, _)| sequence < file.sequence)..];
-        let last_sequence = Summary::of(&snapshot.files, file)?.last_sequence;
-        let within = from.iter().take_while(|&&(sequence, _)| sequence <= last_sequence);
-        let mut keys: Vec<_> = within.map(|&(_, key)| key).collect();
-        keys.sort();
-        if keys.is_empty() { pruned += 1 } else { wanted.push((file, keys)) }
-    }
+    let located = locate_files(&snapshot.files, &list, keys).await?;
     query.record(|stats| {
-        stats.files_pruned += pruned;
-        stats.files_read += wanted.len() as u64;
+        stats.files_pruned +=
+            (list.iter().filter(|file| file.kind != INDEX).count() - located.len()) as u64;
+        stats.files_read += located.len() as u64;
     });
-    let each = wanted.iter().map(|(file, keys)| async move {
-        let wants = |b: &BlockEntry| b.time.overlaps(time) && !keys_within(keys, b.keys).is_empty();
-        load_blocks(query, snapshot, file, &Filter::All, &wants).await
+    let each = located.iter().map(|(file, located)| async move {
+        let sections = Stored::open(&snapshot.files, file).await?;
+        let own = sections.iter().filter(|stored| stored.section().tenant == *query.tenant());
+        try_join_all(own.map(|stored| section_spans(query, stored, located, time, detail))).await
     });
-    let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
+    Ok(try_join_all(each).await?.into_iter().flatten().flatten().collect())
+}
 
-    let rows = unflushed_rows(snapshot)?;
-    let range = 0..rows.rows.len();
-    all.push(Hits::new(RowSource::new(Arc::new(rows), range)));
-    Ok(all)
+async fn section_spans(
+    query: &Query,
+    stored: &Stored,
+    located: &[(u64, Key)],
+    time: TimeRange,
+    detail: Detail<'_>,
+) -> Result<Vec<Hits>> {
+    let (traces, blocks) = locate_blocks(stored, located, time).await?;
+    let wish = Wish { traces: Some(&traces), ..Wish::every_span(detail) };
+    let mut extracts = extract(query, stored, &blocks, &wish).await?;
+    name_traces(stored, &mut extracts).await?;
+    if extracts.iter().any(|extract| extract.frame.has_ranked_parents()) {
+        let mut census = Census::default();
+        extracts.iter().for_each(|extract| census.add(&extract.frame));
+        let ids = census.finish().await;
+        for extract in &mut extracts {
+            extract.frame.find_parents(&ids).map_err(|error| stored.blame(error))?;
+        }
+    }
+    Ok(extracts.into_iter().map(|extract| extract.into_hits()).collect())
 }

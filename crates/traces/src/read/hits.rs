@@ -6,11 +6,12 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_core::{Charge, Key, Result, TimeRange, Timestamp};
 
+use super::extract::not_asked_for;
 use crate::{
     Filter,
     column::keep,
     rows::Rows,
-    source::{Source, narrow},
+    source::{Frame, Source, narrow},
 };
 
 pub(super) type Keys = foldhash::HashSet<Key>;
@@ -24,11 +25,6 @@ pub(crate) struct Hits {
 }
 
 impl Hits {
-    /// With no rows chosen yet.
-    pub fn new(source: impl Source + 'static) -> Self {
-        Self { source: Arc::new(source), rows: Vec::new() }
-    }
-
     pub fn narrow(&mut self, filter: &Filter) -> Result<()> {
         narrow(&*self.source, filter, &mut self.rows)
     }
@@ -39,7 +35,7 @@ impl Hits {
 
     pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
         let held = out.catalog.memory_bytes();
-        self.source.expand(rows, out)?;
+        self.source.whole().ok_or_else(not_asked_for)?.copy(rows, out);
         charge.add(out.catalog.memory_bytes() - held + out.buffers.last().map_or(0, Bytes::len))
     }
 }
@@ -78,20 +74,23 @@ impl Newest {
         Self { count, starts: Vec::new(), cut: earliest }
     }
 
-    pub fn see(&mut self, hits: &Hits) {
-        let (Self { count, starts, cut }, all) = (self, &hits.source.frame().starts);
-        for start in hits.rows.iter().map(|&row| all[row as usize]) {
+    /// A count of `usize::MAX` stands for every span.
+    pub fn may_cut(&self) -> bool {
+        self.count < usize::MAX
+    }
+
+    pub fn see(&mut self, frame: &Frame, rows: &[u32]) {
+        let (rows, Self { count, starts, cut }) = (if self.may_cut() { rows } else { &[] }, self);
+        for start in rows.iter().rev().map(|&row| frame.starts[row as usize]) {
             starts.extend((start > cut.0).then_some(start));
-            if starts.len() > 2 * *count {
+            if starts.len() > count.saturating_mul(2) {
                 cut.0 = *starts.select_nth_unstable_by_key(*count, |&start| Reverse(start)).1;
                 starts.truncate(*count);
             }
         }
     }
 
-    pub fn keep(&self, all: &mut [Hits]) {
-        for Hits { source, rows } in all {
-            source.frame().narrow_to(TimeRange::new(self.cut, Timestamp::MAX), rows);
-        }
+    pub fn keep(&self, frame: &Frame, rows: &mut Vec<u32>) {
+        frame.narrow_to(TimeRange::new(self.cut, Timestamp::MAX), rows);
     }
 }

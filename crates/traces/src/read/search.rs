@@ -1,44 +1,34 @@
-//! Splits a search into units of one database, one slice of time and one interval of keys.
+//! Plans a search from the lists of files alone, as units that [`Unit::split`] cuts further.
 //!
-//! Every copy of a span has the same key and start, so all its copies meet in one unit.
+//! Every copy of a span has the same key, start and service, so units that differ in one of those
+//! never share a span, and all its copies meet in one unit.
 
 use std::{cmp::Reverse, sync::Arc};
 
-use futures::future::try_join_all;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{
-    Charge, Key, KeyRange, KeySet, Result, Snapshot, TimeRange, Timestamp, Weigh, wire,
-};
+use treering_core::{Charge, Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
 
 use super::{
-    Hits, Newest, Reader, Spans,
-    hits::{Keys, keep_traces, require},
-    projected::Projected,
+    Reader, Unit,
+    extract::Extract,
+    hits::Keys,
+    prune::Pruner,
     snapshots,
-    spans::Order,
-    stored::load_blocks,
+    unit::{Piece, Share},
 };
 use crate::{
-    Field, Filter,
-    segment::directory::BlockEntry,
-    source::Source,
-    summary::{SEGMENT, Summary, key_hull},
-    wanted::{HeadMatches, Wanted},
+    Field, Filter, Spans,
+    head::Wanted,
+    summary::{INDEX, Summary},
 };
 
-/// A unit reads about this many spans of each file, so that few of its blocks are shared.
-const UNIT_SPANS_PER_FILE: u64 = 128 << 10;
-const MAX_UNIT_SPANS: u64 = 512 << 10;
-/// A larger span counts as several.
-const USUAL_SPAN_BYTES: u64 = 64;
 /// Files that a cut between slices passes through are read twice. A slice is this many times
 /// larger than they are, unless it has reached `MAX_SLICE_FILES`.
 const SLICE_TO_OVERLAP: u64 = 8;
 const MAX_SLICE_FILES: usize = 32;
 /// A shard of at most this many keys is searched through the trace index.
 const FEW_KEYS: u64 = 256;
-const CLAIM_BYTES: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Search {
@@ -52,55 +42,49 @@ pub struct Search {
     pub whole_traces: bool,
     /// With `whole_traces`, leaves out a trace unless some span of it, at any time, passes each.
     pub required: Vec<Filter>,
+    /// Without this or `whole_traces`, a parent's id may be any number but 0. Finding the right
+    /// one can take reading the whole trace.
+    pub parent_ids: bool,
 }
 
 impl Default for Search {
     /// Every span's ids and times.
     fn default() -> Self {
         let (filter, fields, required) = Default::default();
-        Self { time: TimeRange::ALL, filter, fields, whole_traces: false, required }
+        Self {
+            time: TimeRange::ALL,
+            filter,
+            fields,
+            whole_traces: false,
+            required,
+            parent_ids: false,
+        }
     }
 }
 
 /// What the units of a search share.
-struct Plan {
-    reader: Reader,
-    search: Search,
-    /// The whole traces that a unit has taken, where several units could find them.
-    claimed: Option<Mutex<(Keys, Charge)>>,
+pub(super) struct Plan {
+    pub reader: Reader,
+    pub search: Search,
+    pub pruner: Pruner,
+    /// Whether a span may come in several units, which lets each be as narrow in time as its blocks.
+    pub allows_repeats: bool,
+    /// The whole traces that a unit has taken.
+    pub claimed: Mutex<(Keys, Charge)>,
 }
 
-struct Database {
-    snapshot: Snapshot,
-    /// The matching unflushed spans.
-    head: Arc<Projected>,
-    _charge: Charge,
-}
-
-/// A share of a search, which can be read in a task of its own.
-#[derive(Clone)]
-pub struct Unit {
-    plan: Arc<Plan>,
-    time: TimeRange,
-    share: Share,
-}
-
-#[derive(Clone)]
-enum Share {
-    Keys(Vec<Key>),
-    /// `files` are positions in the snapshot's list.
-    Interval {
-        database: Arc<Database>,
-        files: Arc<[usize]>,
-        keys: KeySet,
-    },
+impl Plan {
+    /// What is read of the spans that match. Whole traces are gathered afterwards, by their keys.
+    pub fn scanned_fields(&self) -> &[Field] {
+        if self.search.whole_traces { &[] } else { &self.search.fields }
+    }
 }
 
 /// A file, or the head, as the planner sees it.
 struct Input {
     file: Option<usize>,
     time: TimeRange,
-    /// Leaves out late sections, which are small.
+    /// Leaves out late blocks, which are few.
     main_start: Timestamp,
     records: u64,
 }
@@ -108,133 +92,115 @@ struct Input {
 impl Reader {
     /// Splits a search into units, in falling order of `Unit::time().end`.
     pub async fn search(&self, search: Search) -> Result<Vec<Unit>> {
-        Ok(self.plan(search, false).await?.1)
+        Ok(self.plan(search, None).await?.1)
     }
 
-    /// Like [`Self::search`], but covers only the times from the one that it returns, so that a
-    /// search for the newest spans need not fetch every unflushed one.
-    pub async fn search_newest(&self, search: Search) -> Result<(Timestamp, Vec<Unit>)> {
-        self.plan(search, true).await
-    }
-
-    async fn plan(&self, mut search: Search, newest_only: bool) -> Result<(Timestamp, Vec<Unit>)> {
-        if let Some(keys) = few_keys(&self.shard.keys) {
-            let (time, plan) = (search.time, Plan { reader: self.clone(), search, claimed: None });
-            let unit = Unit { plan: Arc::new(plan), time, share: Share::Keys(keys) };
-            return Ok((time.start, vec![unit]));
-        }
-        // Whole traces are gathered afterwards, for which their keys are enough.
-        let fields = if search.whole_traces { Vec::new() } else { search.fields.clone() };
-        let wanted = Wanted::Matches { filter: search.filter.clone(), fields, newest_only };
-        let mut databases = Vec::new();
-        for mut snapshot in snapshots(&self.shard, search.time, &wanted).await? {
-            let (reply, mut head) = (std::mem::take(&mut snapshot.unflushed), Spans::default());
-            if !reply.is_empty() {
-                let HeadMatches { complete_from, spans } = wire::decode(&reply)?;
-                (search.time.start, head) = (search.time.start.max(complete_from), spans);
-            }
-            databases.push((snapshot, head));
-        }
-        Ok((search.time.start, self.units(databases, search)?))
-    }
-
-    /// Each snapshot comes with its matching unflushed spans.
-    pub(super) fn units(
+    /// Like [`Self::search`] for about `count` of the newest spans, of which each may come more than
+    /// once. The units cover only the times from the one that it returns.
+    pub async fn search_newest(
         &self,
-        databases: Vec<(Snapshot, Spans)>,
         search: Search,
-    ) -> Result<Vec<Unit>> {
-        let mut shares = Vec::new();
-        for (snapshot, head) in databases {
-            let mut charge = Charge::new(self.query());
-            charge.add(head.columns.iter().map(Weigh::weight_bytes).sum())?;
-            let head = Arc::new(Projected::new(head, &search.fields, self.query().tenant().seed()));
-            charge.add(head.frame().memory_bytes())?;
-            self.split(
-                Arc::new(Database { snapshot, head, _charge: charge }),
-                search.time,
-                &mut shares,
-            )?;
-        }
-        shares.sort_by_key(|(time, _)| Reverse(time.end));
-        let is_sliced =
-            shares.iter().fold(TimeRange::ALL, |all, (time, _)| all.intersect(*time)).is_empty();
-        let claimed =
-            is_sliced.then(|| Mutex::new((Default::default(), Charge::new(self.query()))));
-        let plan = Arc::new(Plan { reader: self.clone(), search, claimed });
-        Ok(shares
-            .into_iter()
-            .map(|(time, share)| Unit { plan: plan.clone(), time, share })
-            .collect())
+        count: usize,
+    ) -> Result<(Timestamp, Vec<Unit>)> {
+        self.plan(search, Some(count)).await
     }
 
-    fn split(
-        &self,
-        database: Arc<Database>,
-        time: TimeRange,
-        out: &mut Vec<(TimeRange, Share)>,
-    ) -> Result<()> {
-        let (snapshot, head) = (&database.snapshot, database.head.frame());
-        let (time, keys) =
-            (time.intersect(snapshot.bounds.time), self.shard.keys.clip(snapshot.bounds.keys));
-        let Some(hull) = keys.ranges().iter().copied().reduce(key_hull) else { return Ok(()) };
-        let (head_time, records) = (head.time, head.len() as u64);
-        let mut inputs =
-            vec![Input { file: None, time: head_time, main_start: head_time.start, records }];
-        let mut pruned = 0;
-        for (position, file) in snapshot.list.iter().enumerate() {
-            let main_start = Summary::of(&snapshot.files, file)?.main_start;
-            match (file.kind, file.keys.intersect(hull)) {
-                (SEGMENT, Some(shared)) if file.time.overlaps(time) => {
-                    let records = file.records.max(file.size / USUAL_SPAN_BYTES);
-                    let records = (records as f64 * width(shared) / width(file.keys)) as u64;
-                    inputs.push(Input {
-                        file: Some(position),
-                        time: file.time,
-                        main_start,
-                        records,
-                    });
-                }
-                (kind, _) => pruned += u64::from(kind == SEGMENT),
+    pub(super) fn new_plan(&self, search: Search, allows_repeats: bool) -> Arc<Plan> {
+        let (pruner, claimed) =
+            (Pruner::new(&search.filter), Mutex::new((Keys::default(), Charge::new(self.query()))));
+        Arc::new(Plan { reader: self.clone(), search, pruner, allows_repeats, claimed })
+    }
+
+    async fn plan(&self, search: Search, newest: Option<usize>) -> Result<(Timestamp, Vec<Unit>)> {
+        let (mut time, plan) = (search.time, self.new_plan(search, newest.is_some()));
+        if let Some(keys) = few_keys(&self.shard.keys) {
+            return Ok((time.start, vec![Unit { plan, time, share: Share::Keys(keys) }]));
+        }
+        let mut fields = plan.scanned_fields().to_vec();
+        fields
+            .extend((newest.is_none() && !fields.contains(&Field::service())).then(Field::service));
+        let wanted =
+            Wanted::Matches { filter: plan.search.filter.clone(), fields: fields.clone(), newest };
+        let databases = snapshots(&self.shard, time, &wanted).await?;
+        time.start =
+            databases.iter().filter_map(|(_, head)| head.complete_from).fold(time.start, Ord::max);
+        let databases = databases.into_iter().map(|(snapshot, head)| (snapshot, head.matches));
+        Ok((time.start, units(&plan, databases, &fields, time)?))
+    }
+}
+
+/// Each snapshot comes with its matching unflushed spans, which have `fields`.
+pub(super) fn units(
+    plan: &Arc<Plan>,
+    databases: impl Iterator<Item = (Snapshot, Spans)>,
+    fields: &[Field],
+    time: TimeRange,
+) -> Result<Vec<Unit>> {
+    let (query, mut units) = (plan.reader.query(), Vec::new());
+    for (snapshot, head) in databases {
+        let (time, keys) = (
+            time.intersect(snapshot.bounds.time),
+            plan.reader.shard.keys.clip(snapshot.bounds.keys),
+        );
+        let (head, mut inputs, mut pruned) =
+            (Arc::new(Extract::of_spans(query, head, fields)?), Vec::new(), 0);
+        for (position, file) in
+            snapshot.list.iter().enumerate().filter(|(_, file)| file.kind != INDEX)
+        {
+            if file.time.overlaps(time) && keys.overlaps(file.keys) {
+                let main_start = match plan.allows_repeats {
+                    true => file.time.start,
+                    false => Summary::of(&snapshot.files, file)?.main_start,
+                };
+                inputs.push(Input {
+                    file: Some(position),
+                    time: file.time,
+                    main_start,
+                    records: file.records,
+                });
+            } else {
+                pruned += 1;
             }
         }
-        self.query().record(|stats| {
+        query.record(|stats| {
             stats.files_pruned += pruned;
-            stats.files_read += inputs.len() as u64 - 1;
+            stats.files_read += inputs.len() as u64;
         });
-        inputs.retain(|input| input.time.overlaps(time));
+        let (own, records) = (head.frame.time, head.frame.len() as u64);
+        inputs.extend(own.overlaps(time).then_some(Input {
+            file: None,
+            time: own,
+            main_start: own.start,
+            records,
+        }));
 
-        for slice in slices(&mut inputs, time) {
-            let within = || inputs.iter().filter(|input| input.time.overlaps(slice));
-            let sizes = || within().filter(|i| i.main_start < slice.end).map(|input| input.records);
-            let by_largest = sizes().max().unwrap_or(0) / UNIT_SPANS_PER_FILE;
-            let count = by_largest.max(sizes().sum::<u64>().div_ceil(MAX_UNIT_SPANS)).max(1);
-            let files: Arc<[_]> = within().filter_map(|input| input.file).collect();
-            for interval in intervals(hull, count) {
-                let (database, files, keys) =
-                    (database.clone(), files.clone(), keys.clip(interval));
-                out.push((slice, Share::Interval { database, files, keys }));
+        let snapshot = Arc::new(snapshot);
+        let mut add = |time: TimeRange, inputs: Vec<&Input>| {
+            let head = inputs.iter().any(|input| input.file.is_none()).then(|| head.clone());
+            let files = inputs.iter().filter_map(|input| input.file).collect();
+            let share = Share::Files {
+                snapshot: snapshot.clone(),
+                files,
+                piece: Piece::new(keys.clone(), head),
+            };
+            units.push(Unit { plan: plan.clone(), time, share });
+        };
+        if plan.allows_repeats {
+            inputs.iter().for_each(|input| add(input.time.intersect(time), vec![input]));
+        } else {
+            for slice in slices(&mut inputs, time) {
+                add(slice, inputs.iter().filter(|input| input.time.overlaps(slice)).collect());
             }
         }
-        Ok(())
     }
+    units.sort_by_key(|unit| Reverse(unit.time.end));
+    Ok(units)
 }
 
 fn few_keys(keys: &KeySet) -> Option<Vec<Key>> {
     let all = keys.ranges().iter().flat_map(|range| range.first.0..=range.last.0).map(Key);
     Some(all.take(FEW_KEYS as usize + 1).collect::<Vec<_>>())
         .filter(|few| few.len() as u64 <= FEW_KEYS)
-}
-
-fn width(keys: KeyRange) -> f64 {
-    keys.last.0.saturating_sub(keys.first.0) as f64 + 1.0
-}
-
-fn intervals(keys: KeyRange, count: u64) -> impl Iterator<Item = KeyRange> {
-    let (first, width) = (u128::from(keys.first.0), u128::from(keys.last.0 - keys.first.0) + 1);
-    let count = width.min(count.into());
-    let edge = move |n: u128| first + width * n / count;
-    (0..count).map(move |n| KeyRange::new(Key(edge(n) as u64), Key((edge(n + 1) - 1) as u64)))
 }
 
 /// Cuts the part of `time` that has any input into slices, newest first.
@@ -257,108 +223,4 @@ fn slices(inputs: &mut [Input], time: TimeRange) -> Vec<TimeRange> {
     slices.push(TimeRange::new(time.start, end));
     slices.retain(|slice| !slice.is_empty());
     slices
-}
-
-impl Unit {
-    /// Covers the start of each matching span, or of at least one in each whole trace.
-    pub fn time(&self) -> TimeRange {
-        self.time
-    }
-
-    /// The part of the unit that lies in `time`, if there is any.
-    pub fn within(self, time: TimeRange) -> Option<Self> {
-        Some(Self { time: self.time.intersect(time), ..self }).filter(|unit| !unit.time.is_empty())
-    }
-
-    pub async fn read(self) -> Result<Spans> {
-        self.collect(self.matches().await?).await
-    }
-
-    /// Reads about the newest `count` matching spans, and returns the rest of the unit.
-    pub async fn read_newest(mut self, count: usize) -> Result<(Spans, Option<Self>)> {
-        let (mut matches, mut newest) =
-            (self.matches().await?, Newest::new(count, self.time.start));
-        matches.iter().for_each(|hits| newest.see(hits));
-        newest.keep(&mut matches);
-        let rest = self.clone().within(TimeRange::new(Timestamp::MIN, newest.cut));
-        self.time.start = newest.cut;
-        Ok((self.collect(matches).await?, rest))
-    }
-
-    /// The rows that pass the filter, with repeats.
-    pub(super) async fn matches(&self) -> Result<Vec<Hits>> {
-        self.narrow(self.candidates().await?).await
-    }
-
-    async fn narrow(&self, candidates: Vec<Hits>) -> Result<Vec<Hits>> {
-        let (Plan { reader, search, .. }, mut matches) = (&*self.plan, Vec::new());
-        for mut hits in candidates {
-            reader.query().record(|stats| stats.records_scanned += hits.rows.len() as u64);
-            // A head has applied the filter already.
-            if hits.source.is_whole() {
-                hits.narrow(&search.filter)?;
-            }
-            hits.source.frame().narrow_to(self.time, &mut hits.rows);
-            matches.extend(Some(hits).filter(|hits| !hits.rows.is_empty()));
-            tokio::task::yield_now().await;
-        }
-        Ok(matches)
-    }
-
-    async fn collect(&self, mut matches: Vec<Hits>) -> Result<Spans> {
-        let Plan { reader, search, claimed } = &*self.plan;
-        if search.whole_traces {
-            let mut keys: Vec<_> = matches.iter().flat_map(Hits::keys).collect();
-            if let Some(claimed) = claimed {
-                let (claimed, charge) = &mut *claimed.lock();
-                keys.retain(|&key| claimed.insert(key));
-                charge.add(CLAIM_BYTES * keys.len())?;
-            }
-            matches.clear();
-            matches = reader.gather(keys, TimeRange::ALL, &|_| true).await?;
-            for filter in &search.required {
-                require(&mut matches, filter)?;
-                tokio::task::yield_now().await;
-            }
-        }
-        let mut order = Order::of(reader.query(), &matches)?;
-        if !order.unsettled.is_empty() {
-            // An unflushed span may be a repeat. Its trace is read again, with all content.
-            let keys = std::mem::take(&mut order.unsettled);
-            drop(order);
-            keep_traces(&mut matches, |key| !keys.contains(&key));
-            let again = reader.gather(keys.into_iter().collect(), self.time, &|_| true).await?;
-            matches.extend(self.narrow(again).await?);
-            order = Order::of(reader.query(), &matches)?;
-        }
-        Spans::arrange(reader.query(), &matches, order, &search.fields)
-    }
-
-    /// The rows within the unit's keys, of the blocks that may match.
-    async fn candidates(&self) -> Result<Vec<Hits>> {
-        let (Plan { reader, search, .. }, time) = (&*self.plan, self.time);
-        let (Database { snapshot, head, .. }, files, keys) = match &self.share {
-            Share::Keys(keys) => return reader.gather(keys.clone(), time, &|_| true).await,
-            Share::Interval { database, files, keys } => (&**database, files, keys),
-        };
-        let wants = |entry: &BlockEntry| entry.time.overlaps(time) && keys.overlaps(entry.keys);
-        let files = files.iter().map(|&file| &snapshot.list[file]);
-        let each =
-            files.map(|file| load_blocks(reader.query(), snapshot, file, &search.filter, &wants));
-        let mut all: Vec<_> = try_join_all(each).await?.into_iter().flatten().collect();
-
-        all.push(Hits { source: head.clone(), rows: Vec::new() });
-        for hits in &mut all {
-            let frame = hits.source.frame();
-            for range in keys.ranges() {
-                let first = frame.traces.partition_point(|trace| trace.key < range.first);
-                let end = frame.traces.partition_point(|trace| trace.key <= range.last);
-                let row = |trace: usize| {
-                    frame.traces.get(trace).map_or(frame.len() as u32, |t| t.rows.start)
-                };
-                hits.rows.extend(row(first)..row(end));
-            }
-        }
-        Ok(all)
-    }
 }

@@ -70,7 +70,7 @@ impl Spans {
         let mut spans = Self {
             traces,
             span_ids: picks.iter().map(|pick| pick.span_id).collect(),
-            parent_ids: each().map(|(frame, row)| frame.id(frame.parents[row])).collect(),
+            parent_ids: each().map(|(frame, row)| frame.parent_id(row)).collect(),
             starts: picks.iter().map(|pick| Timestamp(pick.start)).collect(),
             durations_nanos: each()
                 .map(|(f, row)| duration_nanos(f.starts[row], f.ends[row]))
@@ -110,16 +110,20 @@ impl Order {
         // Each trace's stretch of each source's rows.
         let mut pieces: Vec<(Key, &TraceId, u32, &[u32])> = Vec::new();
         for (source, hits) in (0..).zip(all) {
-            let (mut traces, mut rest) = (hits.source.frame().traces.iter(), &hits.rows[..]);
-            while let Some(trace) = rest.first().and_then(|&row| traces.find(|t| row < t.rows.end))
-            {
+            let (mut traces, mut rest) = (&hits.source.frame().traces[..], &hits.rows[..]);
+            while let Some(&row) = rest.first() {
+                traces = &traces[usize::from(traces[0].rows.end <= row)..];
+                if traces[0].rows.end <= row {
+                    traces = &traces[traces.partition_point(|trace| trace.rows.end <= row)..];
+                }
+                let trace = &traces[0];
                 let rows;
                 (rows, rest) =
                     rest.split_at(rest.iter().take_while(|&&row| row < trace.rows.end).count());
                 pieces.push((trace.key, &trace.id, source, rows));
             }
         }
-        pieces.sort_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
+        pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
         let (mut traces, mut has_ties, mut unsettled) = (Vec::new(), false, Keys::default());
         let frames: Vec<_> = all.iter().map(|hits| hits.source.frame()).collect();
@@ -137,7 +141,7 @@ impl Order {
             picks[first..].sort_unstable_by_key(|pick| (pick.start, pick.span_id));
             for pair in picks[first..].windows(2).filter(|pair| pair[0].ties_with(&pair[1])) {
                 has_ties = true;
-                if pair.iter().any(|pick| !all[pick.source as usize].source.is_whole()) {
+                if pair.iter().any(|pick| all[pick.source as usize].source.whole().is_none()) {
                     unsettled.insert(pieces[0].0);
                 }
             }

@@ -6,22 +6,23 @@
 
 use std::collections::BTreeSet;
 
-use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
-use treering_core::{Charge, FileMeta, Result, Snapshot, TimeRange, wire};
+use treering_core::{Charge, FileMeta, Matcher, Result, Snapshot, TimeRange, Timestamp};
 
-use super::{Reader, Search, Spans, snapshots};
+use super::{Detail, Hits, Newest, Reader, Search, Spans, search::units, snapshots};
 use crate::{
     Field, Filter, Place, Test, Values,
+    head::{Subject, Wanted},
     names::Names,
-    summary::{INDEX, SEGMENT},
+    summary::INDEX,
     value::Type,
     values::Interner,
-    wanted::{HeadListing, Subject, Wanted},
 };
 
 const PARALLEL_READS: usize = 32;
 const PARALLEL_UNITS: usize = 4;
+/// Up to this many names or values are searched for one by one, through the indexes.
+const FEW_MISSING: usize = 128;
 
 struct Listing<'a> {
     reader: &'a Reader,
@@ -45,11 +46,7 @@ impl Reader {
         let (subject, filter) = (Subject::Attributes, Filter::All);
         let found =
             Listing { reader: self, subject, filter, time, limit: usize::MAX }.run().await?;
-        let each = (0..found.len() as u32).filter_map(|code| {
-            let (&place, key) = found.bytes(code).split_first()?;
-            Some(Field::new(Place::from_stored(place)?, String::from_utf8_lossy(key)))
-        });
-        Ok(each.collect())
+        Ok((0..found.len() as u32).filter_map(|code| attribute(found.bytes(code))).collect())
     }
 
     /// Up to `limit` distinct values of a field, among the spans that pass `filter`, perhaps with
@@ -70,6 +67,12 @@ impl Reader {
         }
         Ok(kept)
     }
+}
+
+/// The reverse of [`Subject::attribute`].
+fn attribute(bytes: &[u8]) -> Option<Field> {
+    let (&place, key) = bytes.split_first()?;
+    Some(Field::new(Place::from_stored(place)?, String::from_utf8_lossy(key)))
 }
 
 impl Listing<'_> {
@@ -104,55 +107,98 @@ impl Listing<'_> {
         }
         let most = if is_bounded { found.values.len() + unseen.values.len() } else { usize::MAX };
 
-        let mut filters = vec![self.filter.clone()];
-        if let Subject::Values(field) = &self.subject {
-            filters.push(Filter::Field(field.clone(), Test::Present));
+        if !is_bounded {
+            unseen = Interner::default();
         }
-        let search = Search { time: self.time, filter: Filter::And(filters), ..Search::default() };
-        let units = self.reader.units(
-            snapshots.into_iter().map(|snapshot| (snapshot, Spans::default())).collect(),
-            search,
-        )?;
-        let reads: Vec<_> = units.iter().map(|unit| unit.matches().boxed()).collect();
-        let mut reads = stream::iter(reads).buffered(PARALLEL_UNITS);
-        while let Some(matches) = reads.try_next().await? {
-            for hits in matches {
-                self.subject.list(&*hits.source, &hits.rows, &mut found)?;
-                if count(&found)? >= most.min(self.limit) {
-                    return Ok(found.values);
+        // Each scan is for what is still missing, and starts again when that is less.
+        'scans: while found.values.len() < most.min(self.limit) {
+            let search = self.search_for(&unseen.values, &found);
+            let (plan, before) = (self.reader.new_plan(search, true), found.values.len());
+            let databases = snapshots.iter().map(|snapshot| (snapshot.clone(), Spans::default()));
+            let fields = &plan.search.fields[..];
+            let detail = if fields.is_empty() { Detail::Whole } else { Detail::Fields(fields) };
+            for unit in units(&plan, databases, &[], self.time)? {
+                let each = unit.split().await?.into_iter().map(|mut unit| {
+                    async move {
+                        unit.matches(detail, &mut Newest::new(usize::MAX, Timestamp::MIN)).await
+                    }
+                    .boxed()
+                });
+                let mut reads = stream::iter(each.collect::<Vec<_>>()).buffered(PARALLEL_UNITS);
+                while let Some(matches) = reads.try_next().await? {
+                    matches.iter().try_for_each(|hits| self.list(hits, fields, &mut found))?;
+                    let count = count(&found)?;
+                    let are_few_missing =
+                        count > before && most.saturating_sub(count) <= FEW_MISSING;
+                    if count >= self.limit || are_few_missing {
+                        continue 'scans;
+                    }
                 }
             }
+            break;
         }
         Ok(found.values)
+    }
+
+    /// The search that finds what `found` lacks of `possible`, or anything if that is empty.
+    fn search_for(&self, possible: &Values, found: &Interner) -> Search {
+        let missing = (0..possible.len() as u32)
+            .filter(|&code| !found.contains(possible.kind(code), possible.bytes(code)));
+        let tests = missing.take(FEW_MISSING + 1).map(|code| match &self.subject {
+            Subject::Attributes => Some((attribute(possible.bytes(code))?, Test::Present)),
+            Subject::Values(field) => {
+                Some((field.clone(), Test::Text(Matcher::equal("", possible.get(code).as_str()?))))
+            }
+        });
+        let tests = tests
+            .collect::<Option<Vec<_>>>()
+            .filter(|tests| (1..=FEW_MISSING).contains(&tests.len()));
+        let wanted = match (tests, &self.subject) {
+            (Some(tests), _) => Filter::Or(
+                tests.into_iter().map(|(field, test)| Filter::Field(field, test)).collect(),
+            ),
+            (None, Subject::Values(field)) => Filter::Field(field.clone(), Test::Present),
+            (None, Subject::Attributes) => Filter::All,
+        };
+        let (fields, filter) =
+            (wanted.fields_with(&[]), Filter::And(vec![self.filter.clone(), wanted]));
+        Search { time: self.time, filter, fields, ..Search::default() }
+    }
+
+    fn list(&self, hits: &Hits, fields: &[Field], found: &mut Interner) -> Result<()> {
+        for field in fields.iter().filter(|_| matches!(self.subject, Subject::Attributes)) {
+            let column = hits.source.column(field)?;
+            if hits.rows.iter().any(|&row| !column.codes(row as usize).is_empty()) {
+                found.intern(Type::Bytes, &Subject::attribute(field.place, field.key.as_bytes()));
+            }
+        }
+        self.subject.list(&*hits.source, &hits.rows, found)
     }
 
     /// Snapshots without their unflushed spans, and what those spans have.
     async fn ask_heads(&self) -> Result<(Vec<Snapshot>, Vec<Values>)> {
         let (subject, filter) = (self.subject.clone(), self.filter.clone());
         let wanted = Wanted::Listing { subject, filter, limit: self.limit };
-        let mut snapshots = snapshots(&self.reader.shard, self.time, &wanted).await?;
-        let replies = snapshots.iter_mut().map(|snapshot| std::mem::take(&mut snapshot.unflushed));
-        let values = |reply: Bytes| Ok(wire::decode::<HeadListing>(&reply)?.values);
-        let all = replies.filter(|reply| !reply.is_empty()).map(values).collect::<Result<_>>()?;
-        Ok((snapshots, all))
+        let all = snapshots(&self.reader.shard, self.time, &wanted).await?.into_iter();
+        Ok(all.map(|(snapshot, head)| (snapshot, head.listing)).unzip())
     }
 
     async fn ask_lists(&self, snapshot: &Snapshot) -> Result<Listed> {
         let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
-        let of_kind = |kind| {
-            let all = snapshot.list.iter().filter(move |file| file.kind == kind);
+        let of_kind = |is_index| {
+            let all = snapshot.list.iter().filter(move |file| (file.kind == INDEX) == is_index);
             all.filter(|file| file.time.overlaps(visible))
         };
         // Between them, the index files list the names of every compacted segment.
         let (inside, mut unlisted): (Vec<_>, Vec<_>) =
-            of_kind(INDEX).partition(|file| visible.covers(file.time));
+            of_kind(true).partition(|file| visible.covers(file.time));
         for (answer, file) in self.ask_files(snapshot, &inside).await?.into_iter().zip(inside) {
             match answer {
                 Some(answer) => listed.sure.push(answer),
                 None => unlisted.push(file),
             }
         }
-        let segments = of_kind(SEGMENT).filter(|file| {
+        let segments = of_kind(false).filter(|file| {
             let is_open =
                 file.level == 0 || unlisted.iter().any(|index| index.time.overlaps(file.time));
             is_open && self.reader.shard.keys.overlaps(file.keys)

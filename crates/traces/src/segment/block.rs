@@ -12,10 +12,9 @@ use super::{
     tree::Trees,
 };
 use crate::{
-    Place,
     column::{Column, NO_VALUE},
     rows::{Catalog, Rows, Shared},
-    source::{Frame, distinct},
+    source::Frame,
     values::{Stream, Values, position},
 };
 
@@ -34,17 +33,16 @@ impl Block {
     pub fn decode(
         mut input: &[u8],
         dictionary: &Dictionary,
-        tenant_seed: u64,
+        format_1_seed: Option<u64>,
         first_span: u32,
     ) -> Result<Self> {
         let trees =
-            Trees::decode(&mut take_bytes(&mut input)?, dictionary, tenant_seed, first_span)?;
+            Trees::decode(&mut take_bytes(&mut input)?, dictionary, format_1_seed, first_span)?;
         Ok(Self { trees, first_span, columns: Bytes::copy_from_slice(input) })
     }
 
-    /// The values of a column that a stored block spells out. Nothing else is decoded.
-    pub fn literals(mut input: &[u8], column: usize) -> Result<Values> {
-        take_bytes(&mut input)?;
+    /// The values of a column that a block's values spell out. Nothing else is decoded.
+    pub fn literals(input: &[u8], column: usize) -> Result<Values> {
         Ok(std::mem::take(Cursor::find(input, column)?.literals()?))
     }
 }
@@ -130,14 +128,14 @@ impl<'a> Cursor<'a> {
 }
 
 /// The catalog ids of a dictionary's layouts and origins, filled in as they are needed.
-pub(crate) struct Translation {
+struct Translation {
     layouts: Vec<u32>,
     origins: Vec<u32>,
     bytes: Vec<u8>,
 }
 
 impl Translation {
-    pub fn new(dictionary: &Dictionary) -> Self {
+    fn new(dictionary: &Dictionary) -> Self {
         Self {
             layouts: vec![UNKNOWN; dictionary.layouts.len()],
             origins: vec![UNKNOWN; dictionary.origins.len()],
@@ -172,6 +170,8 @@ impl Translation {
 pub(crate) struct BlockSource {
     pub block: Arc<Block>,
     pub dictionary: Arc<Dictionary>,
+    /// The columns that are not in the front. Empty unless they were fetched.
+    pub values: Bytes,
 }
 
 impl BlockSource {
@@ -179,15 +179,17 @@ impl BlockSource {
         &self.block.trees.frame
     }
 
-    /// Adds the spans at `rows`, which rise. `known` must always come with the same catalog.
-    pub fn expand(&self, rows: &[u32], known: &mut Translation, out: &mut Rows) -> Result<()> {
+    /// Adds the spans at `rows`, which rise.
+    pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
         let mut cursors: Vec<_> = dictionary.columns.iter().map(|_| Cursor::default()).collect();
-        let mut columns = &columns[..];
-        while !columns.is_empty() {
-            let (column, cursor) = Cursor::take(&mut columns)?;
-            *cursors.get_mut(column).ok_or_else(|| damaged("a column"))? = cursor;
+        for mut columns in [&columns[..], &self.values[..]] {
+            while !columns.is_empty() {
+                let (column, cursor) = Cursor::take(&mut columns)?;
+                *cursors.get_mut(column).ok_or_else(|| damaged("a column"))? = cursor;
+            }
         }
+        let known = &mut Translation::new(dictionary);
         let (mut buffer, mut unread) = (Vec::with_capacity(rows.len() * 192), 0);
         for (trace, wanted) in trees.frame.with_traces(rows) {
             let offset = buffer.len();
@@ -236,22 +238,6 @@ impl BlockSource {
         Ok(())
     }
 
-    /// Shows `visit` the place and key of each field that any of `rows` has.
-    pub fn fields(&self, rows: &[u32], visit: &mut dyn FnMut(Place, &[u8])) {
-        let (trees, dictionary) = (&self.block.trees, &*self.dictionary);
-        let layouts = rows.iter().flat_map(|&row| {
-            let shape = &dictionary.shapes[trees.shapes[row as usize] as usize];
-            let of_origin = |origin: u32| dictionary.origins[origin as usize].layout;
-            [shape.layout, of_origin(shape.scope), of_origin(trees.resources[row as usize])]
-        });
-        let slots = distinct(dictionary.layouts.len(), layouts)
-            .flat_map(|layout| &dictionary.layouts[layout as usize]);
-        for column in distinct(dictionary.columns.len(), slots.map(|&(column, _)| column)) {
-            let field = &dictionary.fields[column as usize];
-            visit(field.place, field.key.as_bytes());
-        }
-    }
-
     /// The column that has this number in the dictionary.
     pub fn column(&self, id: usize) -> Result<Column> {
         let (Block { trees, first_span, columns }, dictionary) = (&*self.block, &*self.dictionary);
@@ -261,7 +247,10 @@ impl BlockSource {
         for uses in column.uses.chunk_by(|a, b| a.layout == b.layout) {
             by_layout[uses[0].layout as usize] = uses;
         }
-        let mut cursor = Cursor::find(columns, id)?;
+        let mut cursor = match Cursor::find(columns, id)? {
+            Cursor { stored_codes: None, .. } => Cursor::find(&self.values, id)?,
+            in_front => in_front,
+        };
 
         let count = trees.shapes.len();
         let (mut ends, mut codes) = (Vec::with_capacity(count), Vec::with_capacity(count));

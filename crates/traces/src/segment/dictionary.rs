@@ -1,4 +1,4 @@
-//! A section's dictionary, as readers hold it. Decoding checks every position in it.
+//! A dictionary, as readers hold it. Decoding checks every position in it.
 
 use std::{
     ops::Range,
@@ -80,7 +80,7 @@ pub(crate) struct Shape {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Context {
-    /// The first span of the section that stores a code for it.
+    /// The first span that stores a code for it.
     pub varies_from: u32,
     /// The only entry of a list of one, which saves a look-up; or where a longer list begins.
     entry: u32,

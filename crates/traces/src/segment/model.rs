@@ -1,4 +1,4 @@
-//! The dictionary of a section that is being written. It learns in one pass: a context lists the
+//! A dictionary that is being written. It learns in one pass: a context lists the
 //! first few things that it sees, and a block stores only a position in that list.
 
 use std::hash::BuildHasher;
@@ -36,7 +36,7 @@ const SPANS_PER_SHAPE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Column {
-    listed: Interner,
+    pub listed: Interner,
     contexts: u32,
     varying_contexts: u32,
     listings: u32,

@@ -13,11 +13,12 @@ use super::{
     CHILD_CONTEXT, FIRST_RANK, LITERAL, MAX_BLOCK_SPANS, SIBLING_CONTEXT,
     dictionary::Dictionary,
     model::{Model, Placed},
+    trace_table::take_trace_ids,
 };
 use crate::{
     rows::{Catalog, Span},
-    source::{Frame, NO_PARENT, Trace},
-    values::{Stream, position, put_integers},
+    source::{Frame, NO_PARENT, RANKED, Trace},
+    values::{Stream, position, put_integers, take_integers},
 };
 
 const NONE: u32 = u32::MAX;
@@ -28,6 +29,8 @@ const SMALL_TRACE_SPANS: usize = 48;
 const ROOT: i64 = 0;
 const NEW_PARENT: i64 = 1;
 const LAST_PARENT: i64 = 2;
+/// This plus the rank of its parent, which is in another block.
+const RANKED_PARENT: i64 = 3;
 
 /// The offsets that a shape has.
 #[derive(Clone, Copy)]
@@ -102,8 +105,7 @@ struct Node {
 
 #[derive(Default)]
 pub(super) struct TreeWriter {
-    /// The high and low halves, because some tracers leave one zero or put the time in it.
-    trace_ids: [Vec<u8>; 2],
+    trace_numbers: Vec<i64>,
     span_ids: Vec<u8>,
     parent_ids: Vec<u8>,
     columns: Columns<Vec<i64>>,
@@ -113,20 +115,27 @@ pub(super) struct TreeWriter {
 }
 
 impl TreeWriter {
-    /// Adds spans of one trace, given in order of start. `ordinal` counts the section's spans.
-    pub fn push(&mut self, model: &mut Model, catalog: &Catalog, spans: &[Span], mut ordinal: u32) {
+    /// Adds spans of one trace, given in order of start, with its number and all its span ids.
+    /// `ordinal` counts the dictionary's spans.
+    pub fn push(
+        &mut self,
+        model: &mut Model,
+        catalog: &Catalog,
+        (trace, all_ids): (u32, &[u64]),
+        spans: &[Span],
+        mut ordinal: u32,
+    ) {
         self.link(model, catalog, spans, ordinal);
-        let Self { trace_ids, span_ids, parent_ids, columns, nodes, stack } = self;
+        let Self { trace_numbers, span_ids, parent_ids, columns, nodes, stack } = self;
         columns.times.resize_with(TIME_CLASSES, Vec::new);
-        for (half, bytes) in trace_ids.iter_mut().zip(spans[0].header.trace_id.chunks(8)) {
-            half.extend_from_slice(bytes);
-        }
+        trace_numbers.push(trace.into());
         let (mut top_count, mut previous_top) = (0, NONE);
         for top in (0..spans.len() as u32).filter(|&span| nodes[span as usize].parent == NONE) {
             let header = &spans[top as usize].header;
             let parent_id = header.parent_id.to_be_bytes();
             columns.top_kinds.push(match header.parent_id {
                 0 => ROOT,
+                id if let Ok(rank) = all_ids.binary_search(&id) => RANKED_PARENT + rank as i64,
                 _ if parent_ids.ends_with(&parent_id) => LAST_PARENT,
                 _ => (parent_ids.extend_from_slice(&parent_id), NEW_PARENT).1,
             });
@@ -247,10 +256,9 @@ impl TreeWriter {
     /// Appends what was pushed, and starts over.
     pub fn encode(&mut self, encoder: &mut Encoder, out: &mut Vec<u8>) {
         self.span_ids.append(&mut self.parent_ids);
-        for ids in self.trace_ids.iter_mut().chain([&mut self.span_ids]) {
-            encoder.bytes(ids, out);
-            ids.clear();
-        }
+        put_integers(encoder, &std::mem::take(&mut self.trace_numbers), out);
+        encoder.bytes(&self.span_ids, out);
+        self.span_ids.clear();
         for column in self.columns.fixed() {
             put_integers(encoder, column, out);
             column.clear();
@@ -291,13 +299,19 @@ struct TreeReader<'a> {
 }
 
 impl Trees {
+    /// Format 1 spells out trace ids, whose keys need the tenant's seed. Otherwise each trace has
+    /// its number in place of a key.
     pub fn decode(
         input: &mut &[u8],
         dictionary: &Dictionary,
-        tenant_seed: u64,
+        format_1_seed: Option<u64>,
         first_span: u32,
     ) -> Result<Self> {
-        let (high, low, ids) = (decode_bytes(input)?, decode_bytes(input)?, decode_bytes(input)?);
+        let traces = match format_1_seed {
+            Some(seed) => take_trace_ids(input, seed)?,
+            None => take_integers(input)?.into_iter().map(|n| ([0; 16], Key(n as u64))).collect(),
+        };
+        let ids = decode_bytes(input)?;
         let mut columns = Columns::<Stream>::default();
         for column in columns.fixed() {
             *column = Stream::take(input)?;
@@ -322,11 +336,14 @@ impl Trees {
         let (pending, open) = Default::default();
         let mut reader = TreeReader { dictionary, columns, first_span, trees, pending, open };
         let mut next_parent = span_count as u32;
-        for (high, low) in high.as_chunks::<8>().0.iter().zip(low.as_chunks::<8>().0) {
+        for (id, key) in traces {
             let (first_row, mut previous_top) = (reader.trees.frame.len() as u32, NONE);
             for _ in 0..reader.columns.top_counts.next()? {
                 let parent = match reader.columns.top_kinds.next()? {
                     ROOT => NO_PARENT,
+                    kind @ RANKED_PARENT.. => {
+                        RANKED + position(kind - RANKED_PARENT, (NO_PARENT - RANKED) as usize)?
+                    }
                     kind => {
                         next_parent += u32::from(kind == NEW_PARENT);
                         next_parent.wrapping_sub(1)
@@ -334,12 +351,11 @@ impl Trees {
                 };
                 previous_top = reader.tree(parent, previous_top)?;
             }
-            let id = [*high, *low].as_flattened().try_into().expect("sixteen bytes");
             let rows = first_row..reader.trees.frame.len() as u32;
-            reader.trees.frame.traces.push(Trace { id, key: Key::trace(tenant_seed, &id), rows });
+            reader.trees.frame.traces.push(Trace { id, key, rows });
         }
         let mut trees = reader.trees;
-        if trees.frame.len() != span_count || !trees.frame.traces.is_sorted_by_key(|t| t.key) {
+        if trees.frame.len() != span_count || trees.frame.traces.iter().any(|t| t.rows.is_empty()) {
             return Err(damaged("a block's traces"));
         }
         trees.frame.ids = ids.into();

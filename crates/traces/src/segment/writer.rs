@@ -1,203 +1,201 @@
-//! Writes a segment from rows in key order. Flush and compaction both come through here.
+//! Writes one tenant's section of a segment, from spans that come service by service.
+
+use std::collections::BTreeSet;
 
 use treering_columns::{
-    Effort, Encoder,
+    Encoder,
     cursor::{put_bytes, put_varint},
 };
-use treering_core::{FileBuilder, FileMeta, Key, KeyRange, Tenant, TimeRange, wire};
+use treering_core::{FileBuilder, Tenant, wire};
 
 use super::{
     MAX_BLOCK_SPANS,
-    directory::{BlockEntry, Directory, Section},
+    directory::{Outline, Section},
     model::Model,
+    trace_table::SpanIds,
     tree::TreeWriter,
+    value_index::ValueIndexWriter,
 };
 use crate::{
-    identity::sort_and_drop_repeats,
+    Field,
     names::Names,
-    rows::{Catalog, Row, Rows, Span},
-    summary::{SEGMENT, Summary},
-    values::put_integers,
+    rows::{Catalog, Span},
+    values::{Values, put_integers},
 };
 
-/// A block ends at the first end of a trace past any of these sizes. A look-up decodes a whole block.
-const FLUSHED_BLOCK_SPANS: usize = 16 << 10;
-const COMPACTED_BLOCK_SPANS: usize = 32 << 10;
+/// A search for a small service reads a whole block, which should be a small share of the section.
+const BLOCKS_PER_SECTION: usize = 128;
+/// Small blocks compress badly, and a look-up decodes a block for each service of its trace.
+const LEAST_BLOCK_SPANS: usize = 4 << 10;
+const USUAL_BLOCK_SPANS: usize = 32 << 10;
 const BLOCK_ROW_BYTES: usize = 8 << 20;
 /// A trace that reaches this, or [`MAX_BLOCK_SPANS`], goes on in the next block.
 const MAX_BLOCK_ROW_BYTES: usize = 32 << 20;
-/// A dictionary with this many slots ends its section, which keeps every column readable.
-const MAX_SECTION_SLOTS: usize = 8 << 20;
-const PREFETCH_ROWS: usize = 128;
+/// A large service's blocks share a dictionary, up to either size.
+const MAX_DICTIONARY_BLOCKS: usize = 16;
+const MAX_DICTIONARY_SLOTS: usize = 8 << 20;
+/// A search for an absent value reads a block in every other segment.
+const SPARSITY: usize = 2;
 
+/// What the sections of a segment share.
 pub(crate) struct SegmentWriter {
     pub file: FileBuilder,
-    encoder: Encoder,
-    effort: Effort,
-    directory: Directory,
-    names: Names,
-    records: u64,
-    dictionary_bytes: u64,
+    pub encoder: Encoder,
+    pub names: Names,
+    pub dictionary_bytes: u64,
 }
 
-impl SegmentWriter {
-    pub fn new(effort: Effort) -> Self {
-        let (encoder, (file, directory, names)) = (Encoder::new(effort), Default::default());
-        Self { file, encoder, effort, directory, names, records: 0, dictionary_bytes: 0 }
-    }
+/// Every call must bring spans of the same catalog.
+pub(crate) struct SectionWriter<'a> {
+    segment: &'a mut SegmentWriter,
+    ids: &'a SpanIds,
+    section: Section,
+    fields: BTreeSet<Field>,
+    index: ValueIndexWriter,
+    /// Each trace's number beside each of its blocks.
+    places: Vec<(u32, u32)>,
+    block_spans: usize,
+    /// Whether the last spans were late, and their service.
+    last: (bool, u32),
 
-    pub fn section(&mut self, tenant: &Tenant, late: bool) -> SectionWriter<'_> {
-        SectionWriter {
-            segment: self,
-            tenant: tenant.clone(),
-            late,
+    model: Model,
+    /// The first block of the open dictionary, and the spans of its blocks that have ended.
+    first_block: usize,
+    first_span: usize,
+
+    tree: TreeWriter,
+    outline: Outline,
+    open_bytes: usize,
+}
+
+impl<'a> SectionWriter<'a> {
+    pub fn new(segment: &'a mut SegmentWriter, tenant: Tenant, ids: &'a SpanIds) -> Self {
+        Self {
+            segment,
+            ids,
+            section: Section { tenant, ..Section::default() },
+            fields: BTreeSet::new(),
+            index: ValueIndexWriter::default(),
+            places: Vec::new(),
+            block_spans: (ids.span_count() / BLOCKS_PER_SECTION)
+                .clamp(LEAST_BLOCK_SPANS, USUAL_BLOCK_SPANS),
+            last: (false, 0),
             model: Model::default(),
+            first_block: 0,
+            first_span: 0,
             tree: TreeWriter::default(),
-            blocks: Vec::new(),
-            span_count: 0,
-            open: None,
+            outline: Outline::default(),
             open_bytes: 0,
         }
     }
 
-    /// The caller adds level and sequences, and encodes the summary.
-    pub fn finish(mut self) -> (FileBuilder, FileMeta, Summary) {
-        let sections = &self.directory.sections;
-        let hull = |with_late: bool| {
-            let chosen = sections.iter().filter(|section| with_late || !section.late);
-            chosen.fold(TimeRange::EMPTY, |hull, section| hull.hull(section.time))
-        };
-        let blocks = sections.iter().flat_map(|section| &section.blocks);
-        let keys = blocks.map(|block| block.keys).reduce(crate::summary::key_hull);
-        let meta = FileMeta {
-            kind: SEGMENT,
-            keys: keys.unwrap_or(KeyRange::ALL),
-            time: hull(true),
-            records: self.records,
-            ..FileMeta::default()
-        };
-        let summary = Summary {
-            main_start: hull(false).start,
-            dictionary_bytes: self.dictionary_bytes,
-            directory: self.file.push(&wire::encode(&self.directory)),
-            names: Some(self.names.write(self.effort, &mut self.file)),
-            ..Summary::default()
-        };
-        (self.file, meta, summary)
-    }
-}
-
-/// Every call must bring rows of the same catalog.
-pub(crate) struct SectionWriter<'a> {
-    segment: &'a mut SegmentWriter,
-    tenant: Tenant,
-    late: bool,
-    model: Model,
-    tree: TreeWriter,
-    blocks: Vec<BlockEntry>,
-    span_count: u32,
-    open: Option<BlockEntry>,
-    open_bytes: usize,
-}
-
-impl SectionWriter<'_> {
-    /// Writes rows, given in key order, and drops repeats among them.
-    pub fn write(&mut self, from: &Rows, rows: &[Row]) {
-        let (mut spans, mut done, mut prefetched) = (Vec::new(), 0, 0);
-        for of_key in rows.chunk_by(|a, b| a.key == b.key) {
-            done += of_key.len();
-            if done > prefetched {
-                let end = rows.len().min(done + PREFETCH_ROWS);
-                from.prefetch(&rows[std::mem::replace(&mut prefetched, end)..end]);
-            }
-            spans.clear();
-            spans.extend(of_key.iter().map(|row| from.span(row)));
-            sort_and_drop_repeats(&from.catalog, &mut spans, |span| *span);
-            for trace in spans.chunk_by(|a, b| a.header.trace_id == b.header.trace_id) {
-                self.write_trace(&from.catalog, of_key[0].key, trace);
-            }
+    /// Adds spans of one trace and service, in order of start.
+    pub fn write(
+        &mut self,
+        catalog: &Catalog,
+        (late, service): (bool, u32),
+        trace: u32,
+        mut spans: &[Span],
+    ) {
+        // A dictionary is mostly of services, so between two it costs little to start another.
+        let is_enough = self.first_span + self.outline.spans >= self.block_spans * 3 / 4;
+        if late != self.last.0 || service != self.last.1 && is_enough {
+            self.end_dictionary();
         }
-    }
-
-    fn write_trace(&mut self, catalog: &Catalog, key: Key, mut spans: &[Span]) {
+        self.last = (late, service);
         while !spans.is_empty() {
-            let open = self.open.get_or_insert(BlockEntry {
-                extent: Default::default(),
-                keys: KeyRange::new(key, key),
-                time: TimeRange::EMPTY,
-                first_span: self.span_count,
-            });
-            let held = (self.span_count - open.first_span) as usize;
-            let fitting = spans.iter().take(MAX_BLOCK_SPANS - held).take_while(|span| {
-                let has_room = self.open_bytes < MAX_BLOCK_ROW_BYTES;
-                self.open_bytes += span.values.len();
-                has_room
-            });
-            let piece;
-            (piece, spans) = spans.split_at(fitting.count());
-            let (first, last) = (piece[0].header.start, piece[piece.len() - 1].header.start);
-            open.time = open.time.hull(TimeRange::inclusive(first, last));
-            open.keys.last = key;
-            self.tree.push(&mut self.model, catalog, piece, self.span_count);
-            self.span_count += piece.len() as u32;
-            let enough = match self.segment.effort {
-                Effort::Fast => FLUSHED_BLOCK_SPANS,
-                Effort::Tight => COMPACTED_BLOCK_SPANS,
-            };
-            if held + piece.len() >= enough || self.open_bytes >= BLOCK_ROW_BYTES {
+            if self.outline.spans >= self.block_spans * 5 / 4 || self.open_bytes >= BLOCK_ROW_BYTES
+            {
                 self.end_block();
             }
-            if self.model.slot_count > MAX_SECTION_SLOTS {
-                self.end_section();
+            let is_full = self.section.blocks.len() - self.first_block >= MAX_DICTIONARY_BLOCKS;
+            if is_full || self.model.slot_count > MAX_DICTIONARY_SLOTS {
+                self.end_dictionary();
             }
+            let fitting =
+                spans.iter().take(MAX_BLOCK_SPANS - self.outline.spans).take_while(|span| {
+                    let has_room = self.open_bytes < MAX_BLOCK_ROW_BYTES;
+                    self.open_bytes += span.values.len();
+                    has_room
+                });
+            let piece;
+            (piece, spans) = spans.split_at(fitting.count());
+            let ordinal = (self.first_span + self.outline.spans) as u32;
+            self.tree.push(&mut self.model, catalog, (trace, self.ids.of(trace)), piece, ordinal);
+            piece.iter().for_each(|span| self.outline.add(service, &span.header, span.is_error()));
+            self.places.push((trace, self.section.blocks.len() as u32));
         }
     }
 
     fn end_block(&mut self) {
-        let Some(open) = self.open.take() else { return };
-        let (encoder, mut block, mut stored) = (&mut self.segment.encoder, Vec::new(), Vec::new());
+        if self.outline.spans == 0 {
+            return;
+        }
+        let (encoder, mut stored) = (&mut self.segment.encoder, Vec::new());
+        let mut pieces = [Vec::new(), Vec::new()];
         self.tree.encode(encoder, &mut stored);
-        put_bytes(&mut block, &stored);
+        put_bytes(&mut pieces[0], &stored);
         stored.clear();
         self.model.open_columns.sort_unstable();
         for id in self.model.open_columns.drain(..) {
-            let column = &mut self.model.columns[id as usize];
-            put_varint(&mut block, id.into());
+            let (column, field) =
+                (&mut self.model.columns[id as usize], &self.model.fields[id as usize]);
+            index(&mut self.index, field, &column.literals);
+            let piece = &mut pieces[usize::from(!field.is_in_front())];
+            put_varint(piece, id.into());
             put_integers(encoder, &column.codes, &mut stored);
-            put_bytes(&mut block, &stored);
+            put_bytes(piece, &stored);
             stored.clear();
             column.literals.encode(encoder, &mut stored);
-            put_bytes(&mut block, &stored);
+            put_bytes(piece, &stored);
             column.codes.clear();
             column.literals.clear();
             stored.clear();
         }
-        self.blocks.push(BlockEntry { extent: self.segment.file.push(&block), ..open });
+        let (block, first_span) = (self.section.blocks.len(), self.first_span as u32);
+        self.index.end_zone(block as u32..block as u32 + 1);
+        self.first_span += self.outline.spans;
+        let extents = pieces.map(|piece| self.segment.file.push(&piece));
+        self.outline.end(extents, self.last.0, &mut self.section);
+        self.section.blocks[block].first_span = first_span;
         self.open_bytes = 0;
     }
 
-    pub fn finish(mut self) {
-        self.end_section();
-    }
-
-    fn end_section(&mut self) {
+    fn end_dictionary(&mut self) {
         self.end_block();
-        let (model, blocks) = (std::mem::take(&mut self.model), std::mem::take(&mut self.blocks));
-        if blocks.is_empty() {
+        let (model, end) = (std::mem::take(&mut self.model), self.section.blocks.len());
+        let first = std::mem::replace(&mut self.first_block, end);
+        if first == end {
             return;
         }
+        for (field, column) in model.fields.iter().zip(&model.columns) {
+            index(&mut self.index, field, &column.listed.values);
+        }
+        self.index.end_zone(first as u32..end as u32);
         let (segment, mut dictionary) = (&mut *self.segment, Vec::new());
+        segment.encoder.bytes(&wire::encode(&model.fields), &mut dictionary);
         model.encode(&mut segment.encoder, &mut dictionary);
-        segment.names.add(&self.tenant, Some(&model.names()));
-        segment.records += u64::from(std::mem::take(&mut self.span_count));
+        let extent = segment.file.push(&dictionary);
+        self.section.blocks[first..].iter_mut().for_each(|block| block.dictionary = extent);
+        segment.names.add(&self.section.tenant, Some(&model.names()));
         segment.dictionary_bytes += model.memory_bytes() as u64;
-        segment.directory.sections.push(Section {
-            tenant: self.tenant.clone(),
-            late: self.late,
-            time: blocks.iter().fold(TimeRange::EMPTY, |hull, block| hull.hull(block.time)),
-            fields: model.fields.into(),
-            dictionary: segment.file.push(&dictionary),
-            blocks,
-        });
+        self.fields.extend(model.fields);
+        self.first_span = 0;
+    }
+
+    pub async fn finish(mut self) -> Section {
+        self.end_dictionary();
+        let (SegmentWriter { file, encoder, .. }, seed) =
+            (self.segment, self.section.tenant.seed());
+        let traces = self.ids.write(self.places, seed, encoder, file).await;
+        let values = self.index.finish(SPARSITY, file).await;
+        Section { fields: self.fields.into_iter().collect(), traces, values, ..self.section }
+    }
+}
+
+fn index(index: &mut ValueIndexWriter, field: &Field, values: &Values) {
+    if let Some(field) = index.field(field.place, field.key.as_bytes()) {
+        (0..values.len() as u32)
+            .for_each(|code| index.add(field, values.kind(code), values.bytes(code)));
     }
 }

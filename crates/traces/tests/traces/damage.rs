@@ -31,7 +31,7 @@ async fn read_everything(local: &Local) -> Result<Vec<Vec<u8>>> {
     }
     reader(local).tag_names(TimeRange::ALL).await?;
     reader(local).tag_values(TimeRange::ALL, &Field::service(), &Filter::All, 99).await?;
-    let traces = reader(local).traces(&Vec::from_iter((0..TRACES).map(trace_id))).await?;
+    let traces = reader(local).decoded_traces(&Vec::from_iter((0..TRACES).map(trace_id))).await?;
     Ok(traces.into_iter().flat_map(split).map(|single| single.bytes()).collect())
 }
 

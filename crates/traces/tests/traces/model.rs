@@ -180,7 +180,7 @@ async fn check_search(reader: &Reader, spans: &[&Single], search: Search) {
     let units = reader.search(search.clone()).await.unwrap();
     assert!(units.is_sorted_by(|a, b| a.time().end >= b.time().end));
     let (mut found, mut listed) = (Vec::new(), 0);
-    for unit in units {
+    for unit in split_units(reader, search.clone()).await {
         let (time, spans) = (unit.time(), unit.read().await.unwrap());
         for (_, rows) in &spans.traces {
             assert!(rows.clone().is_sorted_by_key(|row| (spans.starts[row], spans.span_ids[row])));
@@ -234,7 +234,7 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
     let reader = Reader::new(Shard { keys, ..local.shard(&query(tenant)) });
 
     let ids: Vec<_> = (0..TRACES + 5).filter(|_| random.below(3) == 0).map(trace_id).collect();
-    for (id, trace) in ids.iter().zip(reader.traces(&ids).await.unwrap()) {
+    for (id, trace) in ids.iter().zip(reader.decoded_traces(&ids).await.unwrap()) {
         let mut found = split(trace);
         found.sort_by_cached_key(Single::bytes);
         let expected = spans.iter().copied().filter(|single| single.trace_id() == *id);
@@ -248,8 +248,12 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
         let (time, filter, fields) =
             (time(random), filter(random, 2), vec![field(random), field(random)]);
         let required = (0..random.below(2)).map(|_| self::filter(random, 1)).collect();
-        check_search(&reader, &spans, Search { time, filter, fields, whole_traces, required })
-            .await;
+        check_search(
+            &reader,
+            &spans,
+            Search { time, filter, fields, whole_traces, required, parent_ids: true },
+        )
+        .await;
     }
     let (reader, spans) =
         (Reader::new(local.shard(&query(tenant))), Vec::from_iter(model.values()));

@@ -57,7 +57,10 @@ async fn bad_spans_are_refused_one_by_one_with_their_cause() {
         let refusal = refusals.iter().next().unwrap();
         assert_eq!((refusal.reason, refusals.count()), (reason, 2), "{cause}");
         assert!(refusal.example.contains(cause), "{}", refusal.example);
-        assert_eq!(split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0)), kept);
+        assert_eq!(
+            split(reader(&local).decoded_traces(&[trace_id(1)]).await.unwrap().remove(0)),
+            kept
+        );
     }
 }
 
@@ -93,7 +96,7 @@ async fn a_span_is_the_same_whatever_its_field_order_and_spelled_out_defaults() 
     send(&local, &Tenant::default(), request_of(&plain.encode_to_vec())).await;
     local.flush().await.unwrap();
     assert!(send(&local, &Tenant::default(), request_of(&reordered.concat())).await.is_empty());
-    let found = split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0));
+    let found = split(reader(&local).decoded_traces(&[trace_id(1)]).await.unwrap().remove(0));
     assert_eq!(found.iter().map(Single::span).collect::<Vec<_>>(), [&plain]);
 }
 
@@ -150,7 +153,10 @@ async fn a_span_resent_with_any_attributes_in_another_order_counts_once() {
             8 => local.compact(Phase::Closed).await.unwrap(),
             _ => {}
         }
-        assert_eq!(split(reader(&local).traces(&[trace_id(1)]).await.unwrap().remove(0)).len(), 2);
+        assert_eq!(
+            split(reader(&local).decoded_traces(&[trace_id(1)]).await.unwrap().remove(0)).len(),
+            2
+        );
         let mut count = 0;
         for unit in reader(&local).search(Search::default()).await.unwrap() {
             count += unit.read().await.unwrap().starts.len();

@@ -13,7 +13,7 @@ use crate::support::*;
 async fn count(reader: &Reader, time: TimeRange, whole_traces: bool) -> usize {
     let search = Search { time, whole_traces, ..Search::default() };
     let mut total = 0;
-    for unit in reader.search(search).await.unwrap() {
+    for unit in split_units(reader, search).await {
         total += unit.read().await.unwrap().starts.len();
     }
     total
@@ -27,7 +27,7 @@ fn traces(numbers: std::ops::Range<u64>, start: u64) -> Vec<Single> {
 async fn look_up(local: &Local, trace: u64) -> (usize, u64) {
     let query = Query::default();
     let mut found =
-        Reader::new(local.cold().shard(&query)).traces(&[trace_id(trace)]).await.unwrap();
+        Reader::new(local.cold().shard(&query)).decoded_traces(&[trace_id(trace)]).await.unwrap();
     (split(found.remove(0)).len(), query.stats().requests)
 }
 
@@ -65,13 +65,13 @@ async fn a_trace_of_200_000_spans_over_two_hours_and_two_epochs_survives() {
     }
     local.compact(Phase::Closed).await.unwrap();
     assert_eq!(local.verify().await.unwrap(), SPANS);
-    assert!(split(reader(&local).traces(&[trace_id(7)]).await.unwrap().remove(0)) == chain);
+    assert!(split(reader(&local).decoded_traces(&[trace_id(7)]).await.unwrap().remove(0)) == chain);
     let first_second = TimeRange::new(Timestamp::MIN, Timestamp((START + SECOND) as i64));
     assert_eq!(count(&reader(&local), first_second, true).await, SPANS as usize);
 
     let limits = QueryLimits { memory_bytes: 1 << 20, ..QueryLimits::default() };
     let small = Reader::new(local.shard(&Query::new(Tenant::default(), limits)));
-    assert!(matches!(small.traces(&[trace_id(7)]).await, Err(Error::Limit(_))));
+    assert!(matches!(small.decoded_traces(&[trace_id(7)]).await, Err(Error::Limit(_))));
 }
 
 #[tokio::test]
@@ -127,7 +127,11 @@ async fn a_search_of_the_past_reads_only_the_late_spans_of_newer_files() {
     let query = Query::default();
     let past = TimeRange::new(Timestamp::MIN, Timestamp((START + SECOND) as i64));
     assert_eq!(count(&Reader::new(local.cold().shard(&query)), past, false).await, 3);
-    assert!(query.stats().bytes_fetched < 2000, "{:?}", query.stats());
+    let (stats, stored) = (query.stats(), local.list().iter().map(|file| file.size).sum::<u64>());
+    assert!(
+        stats.records_scanned == 3 && stats.bytes_fetched < stored / 20,
+        "{stats:?} of {stored}"
+    );
     assert_eq!(count(&reader(&local), past, true).await, 6);
 }
 
@@ -146,7 +150,7 @@ async fn spans_with_ids_in_their_names_and_keys_are_all_kept() {
     local.flush().await.unwrap();
     local.compact(Phase::Closed).await.unwrap();
     let ids: Vec<_> = spans.iter().map(Single::trace_id).collect();
-    let found = reader(&local).traces(&ids).await.unwrap();
+    let found = reader(&local).decoded_traces(&ids).await.unwrap();
     assert!(found.into_iter().flat_map(split).eq(spans));
     let names = reader(&local)
         .tag_values(TimeRange::ALL, &Place::Name.into(), &Filter::All, usize::MAX)
@@ -163,7 +167,7 @@ async fn spans_with_more_slots_than_one_dictionary_holds_are_all_kept() {
     }
     local.flush().await.unwrap();
     assert_eq!(local.verify().await.unwrap(), 100);
-    let found = split(reader(&local).traces(&[trace_id(99)]).await.unwrap().remove(0));
+    let found = split(reader(&local).decoded_traces(&[trace_id(99)]).await.unwrap().remove(0));
     assert_eq!(found[0].span().attributes.len(), 90_099);
 }
 
@@ -193,7 +197,7 @@ async fn spans_below_the_retention_floor_are_hidden_in_the_head_and_in_files() {
     for _ in 0..2 {
         assert_eq!(count(&reader, TimeRange::ALL, false).await, 5);
         assert_eq!(count(&reader, TimeRange::ALL, true).await, 5);
-        let found = reader.traces(&[trace_id(1), trace_id(7)]).await.unwrap();
+        let found = reader.decoded_traces(&[trace_id(1), trace_id(7)]).await.unwrap();
         assert!(found.into_iter().map(|trace| split(trace).len()).eq([1, 0]));
         local.flush().await.unwrap();
     }

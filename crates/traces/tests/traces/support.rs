@@ -6,11 +6,11 @@ use opentelemetry_proto::tonic::{
     collector::trace::v1::ExportTraceServiceRequest,
     common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value},
     resource::v1::Resource,
-    trace::v1::{ResourceSpans, ScopeSpans, Span, Status},
+    trace::v1::{ResourceSpans, ScopeSpans, Span, Status, TracesData},
 };
 use prost::Message;
-use treering_core::{Query, QueryLimits, Refusals, Sink, Tenant, local::Local};
-use treering_traces::{Reader, SpanBatch, SpanEngine, TraceId};
+use treering_core::{Query, QueryLimits, Refusals, Result, Sink, Tenant, local::Local};
+use treering_traces::{Reader, Search, SpanBatch, SpanEngine, TraceId, Unit};
 
 pub const SECOND: u64 = 1_000_000_000;
 pub const START: u64 = 1_800_000_000 * SECOND;
@@ -113,6 +113,26 @@ pub fn query(tenant: &Tenant) -> Query {
 
 pub fn reader(local: &Local) -> Reader {
     Reader::new(local.shard(&Query::default()))
+}
+
+pub trait DecodedTraces {
+    async fn decoded_traces(&self, ids: &[TraceId]) -> Result<Vec<Vec<ResourceSpans>>>;
+}
+
+impl DecodedTraces for Reader {
+    async fn decoded_traces(&self, ids: &[TraceId]) -> Result<Vec<Vec<ResourceSpans>>> {
+        let decode = |trace| TracesData::decode(trace).unwrap().resource_spans;
+        Ok(self.traces(ids).await?.into_iter().map(decode).collect())
+    }
+}
+
+/// The units of a search, cut as far as they go.
+pub async fn split_units(reader: &Reader, search: Search) -> Vec<Unit> {
+    let mut all = Vec::new();
+    for unit in reader.search(search).await.unwrap() {
+        all.extend(unit.split().await.unwrap());
+    }
+    all
 }
 
 /// How many seeds a test runs, unless `TREERING_SEEDS` says otherwise.

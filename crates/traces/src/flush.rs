@@ -1,0 +1,217 @@
+//! Writes a head's records as one file: rows sorted by service, and indexes of traces and values.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use treering_columns::{Effort, Encoder};
+use treering_core::{FileBuilder, FileMeta, FileWriter, Key, KeyRange, Result, Tenant, Timestamp};
+
+use crate::{
+    Field,
+    index::{Entry, Pages},
+    names::{Names, TenantNames},
+    part::Part,
+    record::slots,
+    rows::{Row, Rows},
+    segment::{
+        directory::{Directory, Outline, Section},
+        row_block,
+        value_index::ValueIndexWriter,
+    },
+    service::Services,
+    summary::{FLUSHED, Summary},
+    value::{Type, take_sized},
+};
+
+/// A span is late if it starts this long before nearly all others of its flush.
+pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
+const LATE_SHARE: usize = 20;
+const TIME_SAMPLES: usize = 1000;
+const BYTES_PER_YIELD: usize = 2 << 20;
+/// A block ends with the first service past the least size, or else at the greatest.
+const LEAST_BLOCK_SPANS: usize = 512;
+const MAX_BLOCK_SPANS: usize = 1024;
+const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Smaller zones would index common values more often. A match is looked for in a whole zone.
+const ZONE_SPANS: usize = 8 << 10;
+/// The file is not kept for long, so its index may be large.
+const SPARSITY: usize = 64;
+
+pub(crate) async fn flush(
+    records: &[&Bytes],
+    sequence: u64,
+    out: &FileWriter,
+) -> Result<Vec<FileMeta>> {
+    let (mut tenants, mut unyielded) = (BTreeMap::<&str, (Rows, Vec<Timestamp>)>::new(), 0);
+    for record in records {
+        let part = Part::open(record)?;
+        let (rows, starts) = tenants.entry(part.tenant).or_default();
+        part.read_into(rows, |_, start| (starts.push(start), true).1)?;
+        unyielded += record.len();
+        if unyielded > BYTES_PER_YIELD {
+            unyielded = 0;
+            tokio::task::yield_now().await;
+        }
+    }
+    let keys = tenants.values().flat_map(|(all, _)| &all.rows).map(|row| row.key);
+    let Some((first, last)) = itertools::Itertools::minmax(keys).into_option() else {
+        return Ok(Vec::new());
+    };
+
+    let mut writer = FlushWriter {
+        file: FileBuilder::default(),
+        encoder: Encoder::new(Effort::Fast),
+        entries: Vec::new(),
+        block_count: 0,
+    };
+    let (mut directory, mut names, mut dictionary_bytes) =
+        (Directory::default(), Names::default(), 0);
+    for (tenant, (all, starts)) in tenants {
+        let (section, own) = writer.section(Tenant::from_stored(tenant), &all, &starts).await;
+        names.add(&section.tenant, Some(&own));
+        directory.sections.push(section);
+        dictionary_bytes += all.catalog.memory_bytes() as u64;
+    }
+    let FlushWriter { mut file, mut entries, .. } = writer;
+    entries.sort_unstable();
+    entries.dedup();
+    let pages = Some(Pages::write(&entries, Effort::Fast, &mut file));
+    let (meta, summary) = directory.write(&names, Effort::Fast, &mut file);
+    let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, ..summary };
+    let meta = FileMeta { kind: FLUSHED, sequence, keys: KeyRange::new(first, last), ..meta };
+    Ok(vec![out.put(file, summary.attach_to(meta)).await?])
+}
+
+struct FlushWriter {
+    file: FileBuilder,
+    encoder: Encoder,
+    /// Each trace beside each of its blocks, which are counted through all sections.
+    entries: Vec<Entry>,
+    block_count: u64,
+}
+
+impl FlushWriter {
+    async fn section(
+        &mut self,
+        tenant: Tenant,
+        all: &Rows,
+        starts: &[Timestamp],
+    ) -> (Section, TenantNames) {
+        let mut services = Services::default();
+        services.catch_up(&all.catalog);
+        // Lateness, service, and the order of arrival, which keeps a trace's spans together.
+        let cutoff = late_cutoff(starts);
+        let order = (0..).zip(all.rows.iter().zip(starts)).map(|(position, (row, &start))| {
+            u64::from(start < cutoff) << 63
+                | u64::from(services.of(row.shared.resource)) << 31
+                | position
+        });
+        let mut order: Vec<_> = order.collect();
+        order.sort_unstable();
+        tokio::task::yield_now().await;
+
+        let (mut section, mut outline) =
+            (Section { tenant, ..Section::default() }, Outline::default());
+        let (mut indexer, mut zone_start, mut zone_spans) = (Indexer::new(all), 0, 0);
+        let (mut rest, mut rows, mut named) = (&order[..], Vec::new(), BTreeSet::new());
+        while let Some(&first) = rest.first() {
+            let mut bytes = 0;
+            rows.clear();
+            for (at, &next) in rest.iter().enumerate().take(MAX_BLOCK_SPANS) {
+                let has_ended = at >= LEAST_BLOCK_SPANS && next >> 31 != rest[at - 1] >> 31;
+                if has_ended || bytes >= MAX_BLOCK_BYTES || next >> 63 != first >> 63 {
+                    break;
+                }
+                bytes += rows.push_mut(all.rows[next as usize & i32::MAX as usize]).length as usize;
+            }
+            rest = &rest[rows.len()..];
+            all.prefetch(&rows);
+            let (mut last_key, mut last_name) = (None::<Key>, None);
+            for row in &rows {
+                let (span, resource) = (all.span(row), row.shared.resource);
+                outline.add(services.of(resource), &span.header, span.is_error());
+                indexer.add(row, span.values);
+                if last_key.replace(row.key) != Some(row.key) {
+                    self.entries.push(Entry::new(row.key, self.block_count));
+                }
+                if last_name.replace(services.name_of(resource)) != last_name {
+                    named.extend(last_name);
+                }
+            }
+            let pieces = row_block::encode((all, &services), &rows, &mut self.encoder);
+            outline.end(pieces.map(|piece| self.file.push(&piece)), first >> 63 == 1, &mut section);
+            self.block_count += 1;
+            zone_spans += rows.len();
+            if zone_spans >= ZONE_SPANS || rest.is_empty() {
+                let end = section.blocks.len() as u32;
+                indexer.index.end_zone(zone_start..end);
+                (zone_start, zone_spans) = (end, 0);
+            }
+            tokio::task::yield_now().await;
+        }
+        section.values = indexer.index.finish(SPARSITY, &mut self.file).await;
+
+        let layouts = (0..all.catalog.layouts.values.len() as u32).map(|id| all.catalog.layout(id));
+        let fields: BTreeSet<_> =
+            layouts.flat_map(slots).map(|slot| (slot.place, slot.key)).collect();
+        let fields =
+            fields.into_iter().map(|(place, key)| Field::new(place, String::from_utf8_lossy(key)));
+        section.fields = fields.collect();
+        // A service's operations are found by reading its few blocks.
+        let services =
+            named.into_iter().map(|name| (services.names.values.bytes(name).into(), None));
+        let fields = section.fields.iter().cloned().collect();
+        (section, TenantNames { fields, services: services.collect() })
+    }
+}
+
+fn late_cutoff(starts: &[Timestamp]) -> Timestamp {
+    let mut sample: Vec<_> = starts.iter().step_by(1 + starts.len() / TIME_SAMPLES).collect();
+    sample.sort_unstable();
+    sample
+        .get(sample.len() / LATE_SHARE)
+        .map_or(Timestamp::MIN, |time| time.plus_nanos(-LATE_NANOS))
+}
+
+/// Feeds rows to the index of values.
+struct Indexer<'a> {
+    all: &'a Rows,
+    index: ValueIndexWriter,
+    /// For each layout, each slot's field and type.
+    layouts: Vec<Vec<(Option<u32>, Type)>>,
+    /// For each origin, the last zone that has it.
+    zones: Vec<u32>,
+}
+
+impl<'a> Indexer<'a> {
+    fn new(all: &'a Rows) -> Self {
+        let (mut index, catalog) = (ValueIndexWriter::default(), &all.catalog);
+        let layouts = (0..catalog.layouts.values.len() as u32).map(|id| {
+            slots(catalog.layout(id))
+                .map(|slot| (index.field(slot.place, slot.key), slot.kind))
+                .collect()
+        });
+        let (layouts, zones) = (layouts.collect(), vec![u32::MAX; catalog.origins.values.len()]);
+        Self { all, index, layouts, zones }
+    }
+
+    #[inline]
+    fn add(&mut self, row: &Row, values: &[u8]) {
+        for origin in [row.shared.resource, row.shared.scope] {
+            let zone = self.index.zone();
+            if std::mem::replace(&mut self.zones[origin as usize], zone) != zone {
+                let (layout, values) = self.all.catalog.origin_values(origin);
+                self.add_values(layout, values);
+            }
+        }
+        self.add_values(row.shared.layout, values);
+    }
+
+    fn add_values(&mut self, layout: u32, mut values: &[u8]) {
+        for &(field, kind) in &self.layouts[layout as usize] {
+            if let (Some(field), Some(bytes)) = (field, take_sized(&mut values)) {
+                self.index.add(field, kind, bytes);
+            }
+        }
+    }
+}

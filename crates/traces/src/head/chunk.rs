@@ -1,0 +1,120 @@
+//! A stretch of a head's records. The first reader to need an index of it builds that and leaves it
+//! for the others, so a database that nobody reads pays for none.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use treering_core::{Key, Result, TimeRange};
+
+use super::parsed::Parsed;
+use crate::{
+    part::Part,
+    rows::{Row, Rows},
+};
+
+/// What a flush needs for each span, beside its record.
+const FLUSH_BYTES_PER_SPAN: usize = size_of::<Row>() + 16;
+const RECORD_BYTES: usize = 64;
+
+pub(super) struct Chunk {
+    pub records: Vec<Bytes>,
+    pub spans: usize,
+    /// Covers the starts.
+    pub time: TimeRange,
+    bytes: usize,
+    /// Each key's low half above each record that has it, in order.
+    keys: OnceLock<Vec<u64>>,
+    /// By tenant.
+    parsed: Mutex<BTreeMap<String, Arc<Parsed>>>,
+    index_bytes: Arc<AtomicUsize>,
+}
+
+impl Default for Chunk {
+    fn default() -> Self {
+        let (records, keys, parsed, index_bytes) = Default::default();
+        Self { records, spans: 0, time: TimeRange::EMPTY, bytes: 0, keys, parsed, index_bytes }
+    }
+}
+
+impl Chunk {
+    pub fn is_unread(&mut self) -> bool {
+        self.keys.get().is_none() && self.parsed.get_mut().is_empty()
+    }
+
+    pub fn push(&mut self, record: Bytes, spans: usize, time: TimeRange) {
+        self.bytes += record.len() + spans * FLUSH_BYTES_PER_SPAN + RECORD_BYTES;
+        (self.spans, self.time) = (self.spans + spans, self.time.hull(time));
+        self.records.push(record);
+    }
+
+    pub fn join(chunks: &[Arc<Self>]) -> Self {
+        let mut all = Self::default();
+        for chunk in chunks {
+            all.records.extend_from_slice(&chunk.records);
+            (all.spans, all.bytes) = (all.spans + chunk.spans, all.bytes + chunk.bytes);
+            all.time = all.time.hull(chunk.time);
+        }
+        all
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        self.bytes + self.index_bytes.load(Relaxed)
+    }
+
+    /// The records that may have any of `keys`.
+    pub fn records_with(&self, keys: impl Iterator<Item = Key>) -> impl Iterator<Item = &Bytes> {
+        let index = self.keys.get_or_init(|| {
+            let mut index = Vec::new();
+            // Each record was opened when it was applied.
+            for (position, part) in (0..).zip(self.records.iter().map(Part::open)) {
+                index.extend(
+                    part.iter().flat_map(Part::places).map(|(key, _)| key.0 << 32 | position),
+                );
+            }
+            index.dedup();
+            index.sort_unstable();
+            index.dedup();
+            index.shrink_to_fit();
+            self.index_bytes.fetch_add(size_of_val(&index[..]), Relaxed);
+            index
+        });
+        let mut found: Vec<_> = keys.flat_map(|key| posted(index, key.0)).collect();
+        found.sort_unstable();
+        found.dedup();
+        found.into_iter().map(|position| &self.records[position as usize])
+    }
+
+    pub fn parsed(&self, tenant: &str) -> Result<Arc<Parsed>> {
+        let mut all = self.parsed.lock();
+        if let Some(parsed) = all.get(tenant) {
+            return Ok(parsed.clone());
+        }
+        let mut rows = Rows::default();
+        for part in self.records.iter().map(Part::open) {
+            if let part = part?
+                && part.tenant == tenant
+            {
+                part.read_into(&mut rows, |_, _| true)?;
+            }
+        }
+        self.index_bytes.fetch_add(tenant.len(), Relaxed);
+        let parsed = Arc::new(Parsed::new(rows, self.index_bytes.clone()));
+        all.insert(tenant.into(), parsed.clone());
+        Ok(parsed)
+    }
+}
+
+/// The low halves of the sorted `postings` whose high half is the low half of `hash`.
+pub(super) fn posted(postings: &[u64], hash: u64) -> impl Iterator<Item = u32> {
+    let rest = &postings[postings.partition_point(|&posting| posting < hash << 32)..];
+    rest.iter()
+        .take_while(move |&&posting| (posting >> 32) as u32 == hash as u32)
+        .map(|&posting| posting as u32)
+}

@@ -1,0 +1,260 @@
+//! A share of a search, and how it is read.
+
+use std::{cmp::Reverse, ops::RangeInclusive, sync::Arc};
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use treering_core::{Key, KeySet, Result, Snapshot, TimeRange, Timestamp};
+
+use super::{
+    Hits, Newest, Spans,
+    extract::{Detail, Extract, Wish, extract, name_traces},
+    hits::{Keys, keep_traces},
+    search::Plan,
+    spans::Order,
+    split,
+};
+use crate::{
+    Field,
+    segment::stored::Stored,
+    service::{ALL_SERVICES, narrow_to_services},
+    source::Source,
+};
+
+const CLAIM_BYTES: usize = 16;
+
+/// A share of a search, which can be read in a task of its own.
+#[derive(Clone)]
+pub struct Unit {
+    pub(super) plan: Arc<Plan>,
+    pub(super) time: TimeRange,
+    pub(super) share: Share,
+}
+
+#[derive(Clone)]
+pub(super) enum Share {
+    Keys(Vec<Key>),
+    /// `files` are positions in the snapshot's list. The piece lacks their blocks.
+    Files {
+        snapshot: Arc<Snapshot>,
+        files: Vec<usize>,
+        piece: Piece,
+    },
+    Blocks(Piece),
+}
+
+/// The spans of some keys and services, in one database's blocks and among its unflushed matches.
+#[derive(Clone)]
+pub(super) struct Piece {
+    pub keys: KeySet,
+    pub services: RangeInclusive<u32>,
+    pub blocks: Vec<Candidate>,
+    pub head: Option<Arc<Extract>>,
+}
+
+impl Piece {
+    pub fn new(keys: KeySet, head: Option<Arc<Extract>>) -> Self {
+        Self { keys, services: ALL_SERVICES, blocks: Vec::new(), head }
+    }
+}
+
+/// A block that may have matches, which start within `time`.
+#[derive(Clone)]
+pub(super) struct Candidate {
+    pub stored: Stored,
+    pub block: u32,
+    pub time: TimeRange,
+}
+
+impl Unit {
+    /// Covers the start of each matching span, or of at least one in each whole trace.
+    pub fn time(&self) -> TimeRange {
+        self.time
+    }
+
+    /// The part of the unit that lies in `time`, if there is any.
+    pub fn within(self, time: TimeRange) -> Option<Self> {
+        Some(Self { time: self.time.intersect(time), ..self }).filter(|unit| !unit.time.is_empty())
+    }
+
+    /// Asks the files' indexes what may match, and cuts that into units of a bounded size, in
+    /// falling order of their ends. A unit that came from here is returned as it is.
+    pub async fn split(mut self) -> Result<Vec<Self>> {
+        let Share::Files { .. } = self.share else { return Ok(vec![self]) };
+        self.find_blocks().await?;
+        let (Self { plan, time, .. }, Share::Blocks(piece)) = (self.clone(), self.share) else {
+            unreachable!()
+        };
+        let cuts = match plan.allows_repeats {
+            true => split::by_recency(time, piece),
+            false => split::disjointly(time, piece, plan.search.whole_traces),
+        };
+        let cuts =
+            cuts.into_iter().filter(|(_, piece)| piece.head.is_some() || !piece.blocks.is_empty());
+        let units = cuts.map(|(time, piece)| Self {
+            plan: plan.clone(),
+            time,
+            share: Share::Blocks(piece),
+        });
+        Ok(units.sorted_by_key(|unit| Reverse(unit.time.end)).collect())
+    }
+
+    async fn find_blocks(&mut self) -> Result<()> {
+        let Share::Files { snapshot, files, piece } = &self.share else { return Ok(()) };
+        let (Plan { reader, pruner, .. }, time) = (&*self.plan, self.time);
+        let files =
+            files.iter().map(|&file| &snapshot.list[file]).filter(|file| file.time.overlaps(time));
+        let each = files.map(|file| async move {
+            let mut found = Vec::new();
+            for stored in Stored::open(&snapshot.files, file).await? {
+                if stored.section().tenant == *reader.query().tenant() {
+                    let blocks = pruner.blocks(&stored, &piece.keys, time).await?;
+                    let pruned = stored.section().blocks.len() - blocks.len();
+                    reader.query().record(|stats| stats.blocks_pruned += pruned as u64);
+                    found.extend(blocks.into_iter().map(|(block, time)| Candidate {
+                        stored: stored.clone(),
+                        block,
+                        time,
+                    }));
+                }
+            }
+            Result::<_>::Ok(found)
+        });
+        let blocks = try_join_all(each).await?.into_iter().flatten().collect();
+        self.share = Share::Blocks(Piece { blocks, ..piece.clone() });
+        Ok(())
+    }
+
+    pub async fn read(self) -> Result<Spans> {
+        Ok(self.read_newest(usize::MAX).await?.0)
+    }
+
+    /// Reads about the newest `count` matching spans, and returns the rest of the unit.
+    pub async fn read_newest(mut self, count: usize) -> Result<(Spans, Option<Self>)> {
+        let (plan, mut newest) = (self.plan.clone(), Newest::new(count, self.time.start));
+        let matches = self.matches(Detail::Fields(plan.scanned_fields()), &mut newest).await?;
+        let rest = self.clone().within(TimeRange::new(Timestamp::MIN, newest.cut));
+        self.time.start = newest.cut;
+        Ok((self.collect(matches).await?, rest))
+    }
+
+    /// The rows that pass the filter, with repeats, from the cut that `newest` finds.
+    pub(super) async fn matches(
+        &mut self,
+        detail: Detail<'_>,
+        newest: &mut Newest,
+    ) -> Result<Vec<Hits>> {
+        self.find_blocks().await?;
+        let (Plan { reader, search, .. }, time) = (&*self.plan, self.time);
+        let piece = match &self.share {
+            Share::Keys(keys) => {
+                let fields = search.filter.fields_with(&search.fields);
+                let detail =
+                    if let Detail::Whole = detail { detail } else { Detail::Fields(&fields) };
+                return self.gather_matches(keys.clone(), detail).await;
+            }
+            Share::Files { piece, .. } | Share::Blocks(piece) => piece,
+        };
+        let (query, services) = (reader.query(), piece.services.clone());
+        let wish = &Wish { filter: &search.filter, time, services, traces: None, detail };
+        let wanted = piece.blocks.iter().filter(|candidate| candidate.time.overlaps(time));
+        let wanted: Vec<_> =
+            wanted.sorted_by_key(|one| (one.stored.identity(), one.block)).collect();
+        let each = wanted.chunk_by(|a, b| a.stored.identity() == b.stored.identity()).map(|own| {
+            let (stored, blocks) =
+                (&own[0].stored, Vec::from_iter(own.iter().map(|one| one.block)));
+            async move { Result::<_>::Ok((stored, extract(query, stored, &blocks, wish).await?)) }
+        });
+        let mut found = try_join_all(Vec::from_iter(each)).await?;
+
+        let mut all = Vec::new();
+        if let Some(head) = &piece.head {
+            let mut rows = (0..head.frame.len() as u32).collect();
+            head.frame.narrow_to(time, &mut rows);
+            if piece.services != ALL_SERVICES {
+                narrow_to_services(&*head.column(&Field::service())?, &piece.services, &mut rows);
+            }
+            newest.see(&head.frame, &rows);
+            all.push(Hits { source: head.clone(), rows });
+        }
+        let rows_of = |extract: &Extract| Vec::from_iter(0..extract.frame.len() as u32);
+        if newest.may_cut() {
+            // Only the traces that are kept need their ids fetched.
+            found
+                .iter()
+                .flat_map(|(_, own)| own)
+                .for_each(|own| newest.see(&own.frame, &rows_of(own)));
+            all.iter_mut().for_each(|hits| newest.keep(hits.source.frame(), &mut hits.rows));
+            for extract in found.iter_mut().flat_map(|(_, own)| own) {
+                let mut rows = rows_of(extract);
+                newest.keep(&extract.frame, &mut rows);
+                *extract = Extract::of(query, extract, &rows, detail)?;
+            }
+        }
+        try_join_all(Vec::from_iter(
+            found.iter_mut().map(|(stored, own)| name_traces(stored, own)),
+        ))
+        .await?;
+        let is_covered =
+            |stored: &Stored| piece.keys.clip(stored.file().keys).ranges() == [stored.file().keys];
+        let is_narrower =
+            !found.iter().all(|(stored, _)| is_covered(stored)) || piece.head.is_some();
+        all.extend(found.into_iter().flat_map(|(_, own)| own).map(Extract::into_hits));
+        if is_narrower {
+            keep_traces(&mut all, |key| piece.keys.contains(key));
+        }
+        all.retain(|hits| !hits.rows.is_empty());
+        Ok(all)
+    }
+
+    /// The unit's matches among some traces, found through the trace index.
+    async fn gather_matches(&self, keys: Vec<Key>, detail: Detail<'_>) -> Result<Vec<Hits>> {
+        let Plan { reader, search, .. } = &*self.plan;
+        let mut all = reader.gather(keys, self.time, detail).await?;
+        for hits in &mut all {
+            reader.query().record(|stats| stats.records_scanned += hits.rows.len() as u64);
+            hits.narrow(&search.filter)?;
+            if let Share::Blocks(Piece { services, .. }) = &self.share {
+                narrow_to_services(
+                    &*hits.source.column(&Field::service())?,
+                    services,
+                    &mut hits.rows,
+                );
+            }
+        }
+        Ok(all)
+    }
+
+    async fn collect(&self, mut matches: Vec<Hits>) -> Result<Spans> {
+        let Plan { reader, search, claimed, .. } = &*self.plan;
+        if search.whole_traces {
+            let mut keys: Vec<_> =
+                matches.drain(..).flat_map(|hits| hits.keys().collect_vec()).collect();
+            {
+                let (claimed, charge) = &mut *claimed.lock();
+                keys.retain(|&key| claimed.insert(key));
+                charge.add(CLAIM_BYTES * keys.len())?;
+            }
+            return reader.whole_traces(keys, &search.required, &search.fields).await;
+        }
+        let mut order = Order::of(reader.query(), &matches)?;
+        let mut keys: Keys = std::mem::take(&mut order.unsettled);
+        if search.parent_ids {
+            keys.extend(
+                matches
+                    .iter()
+                    .filter(|hits| hits.source.frame().has_ranked_parents())
+                    .flat_map(Hits::keys),
+            );
+        }
+        if !keys.is_empty() {
+            // A span may be a repeat, or lacks its parent's id. Its trace is read again, whole.
+            drop(order);
+            keep_traces(&mut matches, |key| !keys.contains(&key));
+            matches.extend(self.gather_matches(keys.into_iter().collect(), Detail::Whole).await?);
+            order = Order::of(reader.query(), &matches)?;
+        }
+        tokio::task::yield_now().await;
+        Spans::arrange(reader.query(), &matches, order, &search.fields)
+    }
+}

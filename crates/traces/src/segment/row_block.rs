@@ -1,0 +1,174 @@
+//! A block of a flushed file. A compaction will soon encode its spans well, so this is made to be
+//! quick to write and to read: a front of ids, times, services and statuses, and compressed rows.
+
+use std::sync::Arc;
+
+use treering_columns::{
+    Encoder,
+    cursor::{
+        damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count, take_signed,
+    },
+    decode_bytes,
+};
+use treering_core::{Error, Key, Result};
+
+use crate::{
+    Column, Field, Place,
+    column::NO_VALUE,
+    part::{Lists, Numbering},
+    rows::{HEADER_BYTES, Row, Rows},
+    service::Services,
+    source::{Frame, NO_PARENT, Source, Trace},
+    value::{Type, put_number_bytes},
+    values::Interner,
+};
+
+/// What stands for a parent, other than its position among the rows nearby, plus two.
+const ROOT: u64 = 0;
+const SPELLED_OUT: u64 = 1;
+/// A parent is looked for this far to either side.
+const NEAR_ROWS: usize = 12;
+
+/// Writes a block's front and values. The rows come service by service.
+pub(crate) fn encode(
+    (from, services): (&Rows, &Services),
+    rows: &[Row],
+    encoder: &mut Encoder,
+) -> [Vec<u8>; 2] {
+    let spans: Vec<_> = rows.iter().map(|row| from.span(row)).collect();
+    let mut front = Vec::with_capacity(32 * rows.len());
+    put_varint(&mut front, rows.len() as u64);
+    spans.iter().for_each(|span| front.extend_from_slice(&span.header.span_id.to_be_bytes()));
+    let name = |row: &Row| services.name_of(row.shared.resource);
+    for run in rows.chunk_by(|a, b| name(a) == name(b)) {
+        put_varint(&mut front, run.len() as u64);
+        put_bytes(&mut front, services.text_of(run[0].shared.resource));
+    }
+    let mut previous = 0i64;
+    for trace in spans.chunk_by(|a, b| a.header.trace_id == b.header.trace_id) {
+        put_varint(&mut front, trace.len() as u64);
+        front.extend_from_slice(&trace[0].header.trace_id);
+        for (at, span) in trace.iter().enumerate() {
+            let (header, mut near) =
+                (&span.header, at.saturating_sub(NEAR_ROWS)..trace.len().min(at + NEAR_ROWS));
+            let first = near.start;
+            match near.find(|&other| trace[other].header.span_id == header.parent_id) {
+                _ if header.parent_id == 0 => put_varint(&mut front, ROOT),
+                Some(other) => put_varint(&mut front, SPELLED_OUT + 1 + (other - first) as u64),
+                None => {
+                    put_varint(&mut front, SPELLED_OUT);
+                    front.extend_from_slice(&header.parent_id.to_be_bytes());
+                }
+            }
+            put_signed(&mut front, header.start.0.wrapping_sub(previous));
+            put_signed(&mut front, header.end.wrapping_sub(header.start.0));
+            put_signed(&mut front, span.status());
+            previous = header.start.0;
+        }
+    }
+
+    let mut numbering = Numbering::of(&from.catalog, rows.iter());
+    let mut plain = Vec::with_capacity(numbering.bytes());
+    numbering.put_lists(&mut plain);
+    rows.iter()
+        .for_each(|row| numbering.put_row(row, &from.bytes(row)[HEADER_BYTES..], &mut plain));
+    let mut values = Vec::new();
+    encoder.bytes(&plain, &mut values);
+    [front, values]
+}
+
+/// A block's front, as a source of the two fields that it has.
+pub(crate) struct Front {
+    pub frame: Frame,
+    /// Wrong for a span of an odd service.
+    services: Arc<Column>,
+    statuses: Arc<Column>,
+}
+
+impl Front {
+    pub fn decode(mut input: &[u8], tenant_seed: u64) -> Result<Self> {
+        let (input, most) = (&mut input, usize::MAX / 8);
+        let count = take_count(input, most)?;
+        let (mut ids, mut frame) = (take(input, 8 * count)?.to_vec(), Frame::default());
+        let run = |input: &mut &[u8], done: usize| match take_count(input, count - done)? {
+            0 => Err(damaged("a run of spans")),
+            length => Ok(done..done + length),
+        };
+        let mut services = Column::default();
+        while services.codes.len() < count {
+            let end = run(input, services.codes.len())?.end;
+            services.codes.resize(end, services.values.push(Type::Str, take_bytes(input)?));
+        }
+        let (mut codes, mut known) = (Vec::with_capacity(count), Interner::default());
+        let (mut start, mut usual) = (0i64, [NO_VALUE; 3]);
+        let mut intern = |status: i64| {
+            let mut bytes = Vec::new();
+            put_number_bytes(&mut bytes, status as u64);
+            known.intern(Type::Int, &bytes)
+        };
+        frame.reserve(count);
+        while frame.len() < count {
+            let rows = run(input, frame.len())?;
+            let id = take(input, 16)?.try_into().expect("sixteen bytes");
+            for row in rows.clone() {
+                frame.parents.push(match take_count(input, 2 * NEAR_ROWS + 2)? as u64 {
+                    ROOT => NO_PARENT,
+                    SPELLED_OUT => (ids.len() as u32 / 8, ids.extend_from_slice(take(input, 8)?)).0,
+                    near => {
+                        (row.saturating_sub(NEAR_ROWS).max(rows.start) as u64 + near - 2) as u32
+                    }
+                });
+                start = start.wrapping_add(take_signed(input)?);
+                frame.starts.push(start);
+                frame.ends.push(start.wrapping_add(take_signed(input)?));
+                let status = take_signed(input)?;
+                codes.push(match usual.get_mut(status as usize) {
+                    Some(code @ &mut NO_VALUE) => (*code = intern(status), *code).1,
+                    Some(code) => *code,
+                    None => intern(status),
+                });
+            }
+            let (key, rows) = (Key::trace(tenant_seed, &id), rows.start as u32..rows.end as u32);
+            frame.traces.push(Trace { id, key, rows });
+        }
+        frame.ids = ids.into();
+        frame.find_time();
+        let statuses = Column { codes, values: known.values, ..Column::default() };
+        Ok(Self { frame, services: services.into(), statuses: statuses.into() })
+    }
+
+    /// Adds the spans at `rows`, which rise, given the block's values.
+    pub fn expand_with(&self, mut values: &[u8], rows: &[u32], out: &mut Rows) -> Result<()> {
+        let plain = decode_bytes(&mut values)?;
+        let mut input = &plain[..];
+        let share = plain.len() / self.frame.len().max(1);
+        let mut buffer = Vec::with_capacity(rows.len() * (HEADER_BYTES + share));
+        let (mut lists, mut unread) = (Lists::take(&mut input)?, 0);
+        for (trace, row) in self.frame.with_traces(rows) {
+            for _ in std::mem::replace(&mut unread, row + 1)..row {
+                lists.take_row(&mut input)?;
+            }
+            let ((numbers, values), offset) = (lists.take_row(&mut input)?, buffer.len());
+            self.frame.header(trace, row).put(&mut buffer);
+            buffer.extend_from_slice(values);
+            let shared = lists.shared(numbers, &mut out.catalog);
+            out.push(trace.key, shared, &buffer, offset);
+        }
+        out.buffers.push(buffer.into());
+        Ok(())
+    }
+}
+
+impl Source for Front {
+    fn frame(&self) -> &Frame {
+        &self.frame
+    }
+
+    fn column(&self, field: &Field) -> Result<Arc<Column>> {
+        match field.place {
+            _ if field.is_service() => Ok(self.services.clone()),
+            Place::StatusCode => Ok(self.statuses.clone()),
+            _ => Err(Error::Corrupt("a search read more of a block than it had fetched".into())),
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Tells which blocks of a section may hold a field's value.
+//!
+//! A field with many values has postings of its own, so that searches for one of its values after
+//! another share the few pages that they read. Postings name *zones*, which are runs of blocks.
+
+use std::ops::Range;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
+
+use super::postings::{Postings, entry};
+use crate::{Field, Place, Test, token::Tokens, value::Type};
+
+/// A field with fewer entries shares its postings.
+const OWN_ENTRIES: usize = 1024;
+/// A zone indexes this many of a field's measurements, and then says that it may have any.
+const MAX_MEASUREMENTS: u32 = 128;
+/// Remembering this many entries drops most repeats before they are sorted.
+const RECENT_ENTRIES: usize = 1 << 14;
+
+fn is_indexed(place: Place) -> bool {
+    use Place::*;
+    place.is_attribute() || matches!(place, Name | StatusMessage | EventName | ScopeName)
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ValueIndex {
+    zones: Vec<Range<u32>>,
+    /// In the order of their fields' hashes.
+    own: Vec<(u64, Postings)>,
+    shared: Postings,
+}
+
+/// The hashes of which a zone must have one for any of its spans to pass, if the index can tell.
+pub(crate) fn hashes_of(field: &Field, test: &Test) -> Option<Vec<u64>> {
+    let tokens = Tokens::of(field.place, field.key.as_bytes());
+    match tokens.of_test(test) {
+        _ if !is_indexed(field.place) || test.passes_without(field) => None,
+        Some(each) => {
+            let any =
+                each.iter().any(|token| token.is_measurement).then(|| tokens.any_measurement());
+            Some(each.iter().map(|token| token.hash).chain(any).collect())
+        }
+        None => (field.place != Place::Name).then(|| vec![tokens.present()]),
+    }
+}
+
+impl ValueIndex {
+    /// For each of the section's `count` blocks, whether it may have one of the field's `hashes`.
+    pub async fn blocks(
+        &self,
+        (files, file): (&Files, &FileMeta),
+        field: &Field,
+        hashes: &[u64],
+        count: usize,
+    ) -> Result<Vec<bool>> {
+        let Tokens(seed) = Tokens::of(field.place, field.key.as_bytes());
+        let own = self.own.binary_search_by_key(&seed, |&(seed, _)| seed);
+        let postings = own.map_or(&self.shared, |position| &self.own[position].1);
+        let mut blocks = vec![false; count];
+        for zone in postings.look_up(files, file, hashes).await? {
+            let Range { start, end } = self.zones.get(zone as usize).cloned().unwrap_or_default();
+            blocks.get_mut(start as usize..end as usize).unwrap_or_default().fill(true);
+        }
+        Ok(blocks)
+    }
+
+    pub fn extents(&self) -> impl Iterator<Item = Extent> {
+        self.own.iter().map(|(_, own)| own).chain([&self.shared]).flat_map(Postings::extents)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let own = self.own.iter().map(|(_, postings)| postings.memory_bytes());
+        size_of_val(&self.zones[..]) + self.shared.memory_bytes() + own.sum::<usize>()
+    }
+}
+
+struct FieldEntries {
+    tokens: Tokens,
+    /// The last zone that had the field, and how many measurements it has given.
+    zone: u32,
+    measurements: u32,
+    entries: Vec<u64>,
+}
+
+#[derive(Default)]
+pub(crate) struct ValueIndexWriter {
+    zones: Vec<Range<u32>>,
+    fields: Vec<FieldEntries>,
+    numbers: HashMap<Tokens, u32>,
+    recent: Vec<u64>,
+}
+
+impl ValueIndexWriter {
+    /// The field's number for [`Self::add`], if it is indexed.
+    pub fn field(&mut self, place: Place, key: &[u8]) -> Option<u32> {
+        let tokens = Tokens::of(place, key);
+        self.recent.resize(RECENT_ENTRIES, 0);
+        is_indexed(place).then(|| {
+            *self.numbers.entry(tokens).or_insert_with(|| {
+                let entries = Vec::new();
+                self.fields.push(FieldEntries { tokens, zone: u32::MAX, measurements: 0, entries });
+                self.fields.len() as u32 - 1
+            })
+        })
+    }
+
+    /// The zone that values are being added to.
+    pub fn zone(&self) -> u32 {
+        self.zones.len() as u32
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, field: u32, kind: Type, bytes: &[u8]) {
+        let (zone, field) = (self.zone(), &mut self.fields[field as usize]);
+        if field.zone != zone {
+            (field.zone, field.measurements) = (zone, 0);
+            field.entries.push(entry(field.tokens.present(), zone));
+        }
+        field.tokens.of_value(kind, bytes, |token| {
+            let mut new = entry(token.hash, zone);
+            if token.is_measurement && field.measurements > MAX_MEASUREMENTS
+                || std::mem::replace(&mut self.recent[token.hash as usize % RECENT_ENTRIES], new)
+                    == new
+            {
+                return;
+            }
+            field.measurements += u32::from(token.is_measurement);
+            if token.is_measurement && field.measurements > MAX_MEASUREMENTS {
+                new = entry(field.tokens.any_measurement(), zone);
+            }
+            field.entries.push(new);
+        });
+    }
+
+    /// Says which blocks have the values that were added since the last call.
+    pub fn end_zone(&mut self, blocks: Range<u32>) {
+        self.zones.push(blocks);
+    }
+
+    pub async fn finish(self, sparsity: usize, file: &mut FileBuilder) -> ValueIndex {
+        let (count, mut shared, mut own) = (self.zones.len(), Vec::new(), Vec::new());
+        for FieldEntries { tokens, entries, .. } in self.fields {
+            if entries.len() < OWN_ENTRIES {
+                shared.extend(entries);
+            } else {
+                own.push((tokens.0, Postings::write(entries, count, sparsity, file)));
+                tokio::task::yield_now().await;
+            }
+        }
+        own.sort_unstable_by_key(|&(seed, _)| seed);
+        // These entries are few, and most searches of them are for what is absent.
+        let shared = Postings::write(shared, count, 16 * sparsity, file);
+        ValueIndex { zones: self.zones, own, shared }
+    }
+}

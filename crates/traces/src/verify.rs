@@ -1,0 +1,82 @@
+//! Checks a file of spans against its manifest entry, its directory and the trace index.
+
+use foldhash::HashSet;
+use treering_core::{
+    Bounds, Error, FileMeta, Files, Query, QueryLimits, Result, TimeRange, Timestamp,
+};
+
+use crate::{
+    read::{Detail, Wish, extract, locate_blocks, locate_files, name_traces},
+    segment::{directory::Section, stored::Stored},
+    summary::INDEX,
+};
+
+/// Blocks are expanded until they have this many spans, and then checked.
+const BATCH_SPANS: u32 = 256 << 10;
+
+pub(crate) async fn verify_file(
+    files: &Files,
+    list: &[FileMeta],
+    file: &FileMeta,
+    bounds: Bounds,
+) -> Result<()> {
+    let fault = |cause: &str| Err(files.blame(file, Error::Corrupt(cause.into())));
+    // A segment that was compacted twice can outlive the index of its oldest spans, but not of
+    // those as new as the last span of the file that will expire next.
+    let next_expiry = list.iter().map(|other| other.time.end).min().filter(|_| file.level > 1);
+    let indexed_from = next_expiry.map_or(Timestamp::MIN, |end| end.plus_nanos(-1));
+    let indexes: Vec<_> =
+        list.iter().filter(|other| other.name == file.name || other.kind == INDEX).collect();
+    let mut records = 0;
+    for stored in Stored::open(files, file).await? {
+        let Section { values, traces, .. } = stored.section();
+        files
+            .blocks(file, &Vec::from_iter(values.extents().chain(traces.locator.extents())))
+            .await?;
+        let limits = QueryLimits { memory_bytes: u64::MAX, ..QueryLimits::default() };
+        let (query, mut spans) = (Query::new(stored.section().tenant.clone(), limits), 0u32);
+        let blocks = Vec::from_iter(0..stored.section().blocks.len() as u32);
+        let batches = blocks.split_inclusive(|&block| {
+            spans = spans.saturating_add(stored.entry(block).spans);
+            spans >= BATCH_SPANS && std::mem::take(&mut spans) > 0
+        });
+        for batch in batches.collect::<Vec<_>>() {
+            let mut extracts =
+                extract(&query, &stored, batch, &Wish::every_span(Detail::Whole)).await?;
+            name_traces(&stored, &mut extracts).await?;
+            let (mut due, mut due_blocks) = (Vec::new(), Vec::new());
+            for (&block, extract) in batch.iter().zip(&extracts) {
+                let (entry, frame, before) = (stored.entry(block), &extract.frame, due.len());
+                let own = Bounds { keys: entry.keys.unwrap_or(file.keys), time: entry.time };
+                for trace in &frame.traces {
+                    for start in trace.rows.clone().map(|row| Timestamp(frame.starts[row as usize]))
+                    {
+                        let within = [bounds, Bounds { keys: file.keys, time: file.time }, own];
+                        if !within.iter().all(|bounds| bounds.contains(trace.key, start)) {
+                            return fault(
+                                "a span lies outside the keys and times of its block, file or database",
+                            );
+                        }
+                        due.extend((start >= indexed_from).then_some(trace.key));
+                    }
+                }
+                due_blocks.extend((due.len() > before).then_some(block));
+                records += frame.len() as u64;
+            }
+            due.sort_unstable();
+            due.dedup();
+            let located = locate_files(files, &indexes, &due)
+                .await?
+                .pop()
+                .map(|(_, own)| own)
+                .unwrap_or_default();
+            let (_, found) = locate_blocks(&stored, &located, TimeRange::ALL).await?;
+            if located.iter().map(|&(_, key)| key).collect::<HashSet<_>>().len() < due.len()
+                || due_blocks.iter().any(|block| found.binary_search(block).is_err())
+            {
+                return fault("one of its traces is missing from the trace index");
+            }
+        }
+    }
+    if records == file.records { Ok(()) } else { fault("its span count is not the manifest's") }
+}
