@@ -21,7 +21,7 @@ use object_store::{ObjectStore, ObjectStoreExt, path::Path};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
-    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh,
+    Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, budget,
     cache::WholeFile,
     file::{CHECKSUM_BYTES, open_block, strip_checksum},
 };
@@ -102,25 +102,16 @@ impl Files {
         self.read(file, extents, self.fills_cache, blocks_within).await
     }
 
-    /// Reads a block and decodes it once, however many callers ask at the same time.
+    /// Reads a block and decodes it, through the cache.
     pub async fn decoded<T: Weigh>(
         &self,
         file: &FileMeta,
         extent: Extent,
         decode: impl FnOnce(Bytes) -> Result<T> + Send,
     ) -> Result<Arc<T>> {
-        let identity = self.identity(file);
-        let load = async {
-            let block = self.read(file, &[extent], false, &|_| Vec::new()).await?.remove(0);
-            decode(block).map_err(|error| self.blame(file, error))
-        };
-        if self.fills_cache {
-            self.cache.get_or_load(identity, extent, load).await
-        } else if let Some(value) = self.cache.get(identity, extent) {
-            Ok(value)
-        } else {
-            load.await.map(Arc::new)
-        }
+        let mut decode = Some(decode);
+        let once = |_, block| decode.take().expect("there is one block")(block);
+        Ok(self.decoded_many(file, &[extent], once).await?.remove(0))
     }
 
     /// Like [`Self::decoded`] for many blocks, with coalesced requests. `decode` is given the
@@ -134,6 +125,9 @@ impl Files {
         let identity = self.identity(file);
         let mut values: Vec<_> = extents.iter().map(|&e| self.cache.get(identity, e)).collect();
         let missing: Vec<_> = (0..extents.len()).filter(|&i| values[i].is_none()).collect();
+        if missing.is_empty() {
+            return Ok(values.into_iter().flatten().collect());
+        }
         let wanted: Vec<_> = missing.iter().map(|&index| extents[index]).collect();
         let blocks = self.read(file, &wanted, false, &|_| Vec::new()).await?;
         for (index, block) in missing.into_iter().zip(blocks) {
@@ -236,6 +230,9 @@ impl Files {
                 None => missing.push(index),
             }
         }
+        if missing.is_empty() {
+            return Ok(blocks);
+        }
         let mut found = |index: usize, mut block: Bytes| {
             if keeps {
                 // A slice would keep the whole reply alive.
@@ -298,7 +295,9 @@ impl Files {
             let shared = fetcher.find(identity, &wanted).map(|joined| {
                 let (files, path, size) = (self.clone(), self.path(file), file.size);
                 let range = joined.start..wanted.end;
-                joined.or(async move { files.get(&path, size, range).await })
+                let bytes = range.end - range.start;
+                joined
+                    .or(budget::download(bytes, async move { files.get(&path, size, range).await }))
             });
             shared.map(|flight| flights.push((flight, vec![index]))).is_none()
         });
@@ -406,7 +405,8 @@ impl FileWriter {
             ..meta
         };
         let files = &self.files;
-        files.store.put(&files.path(&meta), bytes.clone().into()).await?;
+        let (store, path, body) = (files.store.clone(), files.path(&meta), bytes.clone());
+        budget::upload(meta.size, async move { store.put(&path, body.into()).await }).await?;
         files.cache.keep_written(files.identity(&meta), bytes);
         Ok(meta)
     }

@@ -104,6 +104,13 @@ impl Local {
         Self { results: Some(Arc::new(Results::new(CACHE_BYTES >> 6))), ..self.clone() }
     }
 
+    /// The same databases, as their owner reads them through an empty cache and a wrapper of their
+    /// store.
+    #[must_use]
+    pub fn through(&self, store: Arc<dyn ObjectStore>) -> Self {
+        Self { store, is_remote: false, ..self.cold() }
+    }
+
     pub fn store(&self) -> &Arc<dyn ObjectStore> {
         &self.store
     }

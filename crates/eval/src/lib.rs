@@ -28,6 +28,6 @@ pub use grouping::{Grouping, Groups};
 pub use join::{Cardinality, Matching, SetOp};
 pub use over_time::OverTime;
 pub use pacer::Pacer;
-pub use rank::{Order, sort_by_value, top_k};
+pub use rank::{Order, sort_by_value, top_k, top_k_paced};
 pub use relabel::LabelReplace;
 pub use series::{ABSENT, Column, Series, is_absent, merge_duplicates};

@@ -1,9 +1,9 @@
 //! Makes a long computation yield, which is what lets a time-out or a closed connection stop it.
 
 /// Around a millisecond of work.
-const POINTS_PER_TURN: usize = 16 << 10;
+const POINTS_PER_TURN: usize = 64 << 10;
 /// Handling a series' labels costs about as much as this many of its points.
-const POINTS_PER_SERIES: usize = 16;
+const POINTS_PER_SERIES: usize = 64;
 
 #[derive(Default)]
 pub struct Pacer {
@@ -13,11 +13,25 @@ pub struct Pacer {
 impl Pacer {
     /// Counts the work on one series, and yields if a turn's worth has been done.
     pub async fn series(&mut self, points: usize) {
-        self.points += POINTS_PER_SERIES + points;
-        if self.points >= POINTS_PER_TURN {
-            self.points = 0;
+        self.points(POINTS_PER_SERIES + points).await;
+    }
+
+    /// The same for work within a series.
+    pub async fn points(&mut self, points: usize) {
+        if self.count(points) {
             tokio::task::yield_now().await;
         }
+    }
+
+    /// Counts work, and says whether the caller must now yield.
+    #[inline]
+    pub fn count(&mut self, points: usize) -> bool {
+        self.points += points;
+        let is_due = self.points >= POINTS_PER_TURN;
+        if is_due {
+            self.points = 0;
+        }
+        is_due
     }
 }
 

@@ -2,9 +2,10 @@
 
 use std::cmp::Ordering;
 
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Grouping, Groups, Series, math::nan_first};
+use crate::{Column, Grouping, Groups, Pacer, Series, math::nan_first};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Order {
@@ -32,11 +33,31 @@ pub fn sort_by_value<C: Column>(series: &mut [Series<C>], order: Order) {
 
 /// Keeps the first `k(step)` floats of each group at each step. Applying it to each shard and
 /// then to their union gives the same as applying it once.
+pub async fn top_k_paced<C: Column>(
+    series: Vec<Series<C>>,
+    grouping: &Grouping,
+    order: Order,
+    k: impl Fn(usize) -> usize,
+) -> Vec<Series<C>> {
+    rank(series, grouping, order, k, Some(Pacer::default())).await
+}
+
+/// The same without yielding, for input that is known to be small.
 pub fn top_k<C: Column>(
+    series: Vec<Series<C>>,
+    grouping: &Grouping,
+    order: Order,
+    k: impl Fn(usize) -> usize,
+) -> Vec<Series<C>> {
+    rank(series, grouping, order, k, None).now_or_never().expect("only a pacer yields")
+}
+
+async fn rank<C: Column>(
     mut series: Vec<Series<C>>,
     grouping: &Grouping,
     order: Order,
     k: impl Fn(usize) -> usize,
+    mut pacer: Option<Pacer>,
 ) -> Vec<Series<C>> {
     let steps = series.first().map_or(0, |series| series.values.steps());
     series.sort_unstable_by(|a, b| a.labels.cmp(&b.labels));
@@ -59,6 +80,9 @@ pub fn top_k<C: Column>(
             }
             for &(value, position) in ranked.iter().take(k) {
                 members[position].values.set(step, Some(C::from_float(value)));
+            }
+            if let Some(pacer) = &mut pacer {
+                pacer.points(members.len()).await;
             }
         }
         members.retain(|series| series.values.has_any());

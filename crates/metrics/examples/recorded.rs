@@ -34,10 +34,13 @@ async fn main() -> Result<(), Box<dyn Error>> {
     local.flush().await?;
     local.compact(Phase::Closed).await?;
 
-    let (mut parts, mut series) =
-        (select(&local.shard(&Query::default()), &[], TimeRange::ALL).await?, 0);
+    let (mut parts, mut series) = (
+        select(&local.shard(&Query::default()), &[], TimeRange::ALL, Default::default()).await?,
+        0,
+    );
     while let Some(part) = parts.try_next().await? {
-        for read in part.read().await?.iter() {
+        let mut reader = part.read();
+        while let Some(read) = reader.next().await? {
             let samples = read.times.iter().zip(read.values);
             checksum = samples.fold(checksum, |sum, (&t, &v)| sum.wrapping_sub(digest(t, v)));
             series += 1;

@@ -76,11 +76,12 @@ async fn report_read(local: &Local, title: &str, matchers: &[Matcher]) -> Result
     for warm in [false, true] {
         let (start, shard) = (ProcessTime::now(), local.shard(&Query::default()));
         let (mut parts, mut series, mut samples) =
-            (select(&shard, matchers, TimeRange::ALL).await?, 0, 0);
+            (select(&shard, matchers, TimeRange::ALL, Default::default()).await?, 0, 0);
         while let Some(part) = parts.try_next().await? {
-            let batch = part.read().await?;
-            series += batch.len();
-            samples += batch.iter().map(|series| series.times.len()).sum::<usize>();
+            let mut reader = part.read();
+            while let Some(own) = reader.next().await? {
+                (series, samples) = (series + 1, samples + own.times.len());
+            }
         }
         if warm {
             println!("  {title}: {series} series, {samples} samples, {:.1?}", start.elapsed());

@@ -1,11 +1,16 @@
 //! The number under which a database stores a series, which decides its neighbours in files.
 
+use treering_core::{Key, KeyRange, LabelsRef};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::replica::{REPLICA_LIST_LABEL, ReplicaLabels};
+
 /// Files keep series in this order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id {
     /// The high half of its key, which a metric name fixes but for two bits.
     pub family: u32,
-    /// What [`group_of`] said when the series was made. Series of format 1 have 0.
+    /// [`group_of`] its labels, or 0 for a series that was made in format 1.
     pub group: u32,
     /// No other series of the family has ever had it in this database.
     pub ordinal: u32,
@@ -22,9 +27,124 @@ impl Id {
     pub fn to_format1(self) -> u64 {
         u64::from(self.family) << 32 | u64::from(self.ordinal)
     }
+
+    /// Family and group, which a series has alike in every database. Sets of prefixes are kept as
+    /// sets of keys, since whole families are the same ranges in both.
+    #[inline]
+    pub fn prefix(self) -> u64 {
+        u64::from(self.family) << 32 | u64::from(self.group)
+    }
+
+    #[inline]
+    pub(crate) fn with_prefix(prefix: u64, ordinal: u32) -> Self {
+        Self { family: (prefix >> 32) as u32, group: prefix as u32, ordinal }
+    }
+
+    /// The prefixes from this id's to that of `last`.
+    pub(crate) fn up_to(self, last: Self) -> KeyRange {
+        KeyRange::new(Key(self.prefix()), Key(last.prefix()))
+    }
+
+    /// Equal for one service's series of one family.
+    #[inline]
+    pub(crate) fn service(self) -> u64 {
+        self.prefix() >> (BITS[CLUSTER] + BITS[TARGET])
+    }
 }
 
-/// Places a series among those that are selected with it.
-pub fn group_of(_packed: &str) -> u32 {
-    0
+const NAMESPACE: usize = 0;
+const SERVICE: usize = 1;
+const CLUSTER: usize = 2;
+const TARGET: usize = 3;
+/// Each level's share of a group, from the top.
+const BITS: [u32; 4] = [7, 13, 7, 5];
+
+/// What a label's name says of it, by its last word: `k8s_namespace_name`, `exported_job` and
+/// `app.kubernetes.io/name` all count.
+fn level_of(name: &str) -> Option<usize> {
+    const SEPARATORS: [char; 4] = ['_', '.', '/', '-'];
+    let stem = ["name", "id"].iter().find_map(|word| name.strip_suffix(word)).unwrap_or(name);
+    let stem = stem.trim_end_matches(SEPARATORS);
+    let last_word = stem.rsplit(SEPARATORS).next()?;
+    Some(match last_word {
+        // These name a request's other end, and would scatter a service's own series.
+        _ if ["peer", "destination", "upstream", "grpc", "rpc", "db", "server"]
+            .iter()
+            .any(|other| stem.starts_with(other)) =>
+        {
+            return None;
+        }
+        "namespace" | "ns" => NAMESPACE,
+        "job" | "service" | "svc" | "app" | "application" | "workload" | "deployment"
+        | "statefulset" | "daemonset" => SERVICE,
+        "io" if stem.starts_with("app") => SERVICE,
+        "cluster" | "datacenter" | "dc" => CLUSTER,
+        "pod" | "instance" | "host" | "container" => TARGET,
+        _ => return None,
+    })
+}
+
+/// Places a series among those that are selected with it: by hashes of its namespace, service,
+/// cluster and target, as far as the usual label names tell them. It is never 0.
+///
+/// Readers expect a series to have the same group in every database and replica, so this is part
+/// of the storage format.
+pub fn group_of(packed: &str) -> u32 {
+    let (labels, mut hashes) = (LabelsRef::from_packed(packed), [0u64; 4]);
+    let underscored = labels.clone().take_while(|(name, _)| *name <= REPLICA_LIST_LABEL);
+    let list = underscored.last().filter(|(name, _)| *name == REPLICA_LIST_LABEL);
+    let replicas = ReplicaLabels::of(list.unwrap_or_default().1);
+    for (name, value) in labels {
+        if let Some(level) = level_of(name).filter(|_| !replicas.contains(name)) {
+            hashes[level] = xxh3_64_with_seed(value.as_bytes(), hashes[level]);
+        }
+    }
+    // A level that is missing leaves its bits to the target, which keeps groups small.
+    let mut spare = hashes[TARGET];
+    let levels = hashes.into_iter().zip(BITS).enumerate();
+    let group = levels.fold(0, |group, (level, (hash, bits))| {
+        let is_spare = level == TARGET || (hash == 0 && level != NAMESPACE);
+        let own = if is_spare { spare } else { hash };
+        spare >>= if is_spare { bits } else { 0 };
+        group << bits | own as u32 & ((1 << bits) - 1)
+    });
+    group.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_core::Labels;
+
+    use super::*;
+
+    fn group(text: &str) -> u32 {
+        group_of(Labels::from_pairs(text.split(' ').filter_map(|l| l.split_once('='))).packed())
+    }
+
+    #[test]
+    fn a_service_stays_together_under_each_convention() {
+        for name in ["job", "service", "service_name", "service.name", "k8s_deployment_name"]
+            .into_iter()
+            .chain(["app", "app_kubernetes_io_name", "app.kubernetes.io/name"])
+        {
+            let of = |service, pod| group(&format!("{name}={service} cluster=c{pod} pod=p{pod}"));
+            assert!((0..50).all(|pod| of("cart", pod) >> 12 == of("cart", 0) >> 12), "{name}");
+            assert_ne!(of("cart", 0) >> 12, of("shop", 0) >> 12, "{name}");
+        }
+    }
+
+    #[test]
+    fn replicas_and_a_requests_labels_change_nothing() {
+        let plain = group("job=cart pod=a");
+        assert_eq!(group("job=cart pod=a grpc_service=x peer_service=y le=1 __replica__=b"), plain);
+        assert_eq!(group("job=cart pod=a __replica_labels__=prom_pod prom_pod=b"), plain);
+    }
+
+    #[test]
+    fn groups_never_change() {
+        assert_eq!(
+            [group("a=b"), group("namespace=n job=j cluster=c instance=i")],
+            [1, 350_688_110]
+        );
+    }
 }

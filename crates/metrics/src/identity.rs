@@ -1,8 +1,6 @@
 //! The numbers that stand for a series: its hash between nodes, and its key in the map.
 
-use treering_core::{
-    Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, MatchOp, Matcher, Tenant,
-};
+use treering_core::{Key, KeyRange, KeySet, Labels, LabelsRef, METRIC_NAME, Tenant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use crate::replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels};
@@ -133,6 +131,11 @@ pub fn unpack_stored(stored: &str) -> (&str, &str) {
 /// The hash of a series in stored form.
 pub fn stored_hash(stored: &str) -> u128 {
     let (tenant, packed) = unpack_stored(stored);
+    series_hash(tenant, packed)
+}
+
+#[inline]
+pub fn series_hash(tenant: &str, packed: &str) -> u128 {
     xxh3_128(packed.as_bytes()) ^ xxh3_128(tenant.as_bytes())
 }
 
@@ -140,37 +143,4 @@ pub fn stored_hash(stored: &str) -> u128 {
 #[inline]
 pub fn label_hash(name: &str, value: &str) -> u64 {
     xxh3_64_with_seed(value.as_bytes(), xxh3_64(name.as_bytes()))
-}
-
-/// The hashes of the labels that a matcher needs one of, if it names them.
-fn alternatives(matcher: &Matcher, most: usize) -> Option<Vec<u64>> {
-    let values = matcher.literals()?;
-    let is_list = matches!(matcher.op(), MatchOp::Equal | MatchOp::Regex)
-        && values.len() <= most
-        && !values.contains(&"");
-    is_list.then(|| values.iter().map(|value| label_hash(matcher.name(), value)).collect())
-}
-
-/// The labels that a selector names, beside the metric name: a match has one from each list.
-#[derive(Default, serde::Serialize, serde::Deserialize)]
-pub struct Named(Vec<Vec<u64>>);
-
-impl Named {
-    /// Longer lists pass most filters anyway, and are slow to test.
-    const MAX_ALTERNATIVES: usize = 128;
-
-    pub fn new(matchers: &[Matcher]) -> Self {
-        let others = matchers.iter().filter(|matcher| matcher.name() != METRIC_NAME);
-        Self(others.filter_map(|matcher| alternatives(matcher, Self::MAX_ALTERNATIVES)).collect())
-    }
-
-    pub fn label_count(&self) -> usize {
-        self.0.iter().map(Vec::len).sum()
-    }
-
-    /// Whether some series can hold a match, given a test for a label's hash among theirs.
-    #[inline]
-    pub fn may_match(&self, may_hold: impl Fn(u64) -> bool) -> bool {
-        self.0.iter().all(|list| list.iter().any(|&hash| may_hold(hash)))
-    }
 }

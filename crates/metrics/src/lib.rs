@@ -10,6 +10,7 @@ mod batch;
 mod codec;
 mod compact;
 mod engine;
+mod format1;
 mod histogram;
 mod id;
 mod identity;
@@ -23,13 +24,16 @@ mod samples;
 mod segment;
 mod stored;
 mod table;
+mod verify;
 
 pub use batch::SampleBatch;
+pub use codec::summary::{Fidelity, Skipped};
 pub use engine::MetricsEngine;
 pub use histogram::{CUSTOM_BUCKETS_SCHEMA, CounterResetHint, Histogram, Span};
 pub use id::{Id, group_of};
 pub use read::{
-    Part, Series, SeriesBatch, label_names, label_values, select, selector_keys, series,
+    Needs, Part, Series, SeriesReader, Windows, label_names, label_values, select, selector_keys,
+    series,
 };
 pub use replica::{REPLICA_LABEL, list_replica_labels};
 pub use table::SeriesLimit;

@@ -5,18 +5,19 @@
 //! series has an earlier sample or has ended, is written as a [`Mark`], until a compaction folds
 //! it into the labels.
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Labels, Result, TimeRange};
 
 use crate::{
     codec::{
-        Effort, Value,
+        Effort, Encoded, Format, Value,
         cursor::{Cursor, Put},
-        deflate, inflate,
+        deflate, ids, inflate,
     },
     id::Id,
-    samples::{Gather, Millis, Run, Wanted},
-    segment::{Scan, Segment},
+    samples::{Millis, Run, Samples},
+    segment::Merge,
 };
 
 const TICK_BITS: u32 = 18;
@@ -53,7 +54,9 @@ pub enum Mark {
 }
 
 impl Value for Mark {
-    const KIND: u8 = 4;
+    const KIND: u8 = 8;
+
+    type Opened = (Samples<Self>, Millis);
 
     fn block_weight(_: Effort) -> usize {
         64 << 10
@@ -67,44 +70,51 @@ impl Value for Mark {
         self == other
     }
 
-    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
-        let (mut plain, mut last_id, mut last_ms) = (Vec::new(), 0, 0i64);
+    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded) {
+        let (mut plain, mut last_id, mut last_ms) = (Vec::new(), Id::MIN, 0i64);
         for run in runs {
             for (&time_ms, &mark) in run.times.iter().zip(run.values) {
-                plain.put_varint(run.id - last_id);
+                ids::put(&mut plain, &mut last_id, run.id);
                 plain.put_signed(time_ms.wrapping_sub(last_ms));
                 plain.push(mark as u8);
-                (last_id, last_ms) = (run.id, time_ms);
+                last_ms = time_ms;
             }
         }
-        deflate(&plain, effort, out);
+        deflate(&plain, effort, &mut out.block);
     }
 
-    fn decode(block: &[u8], mut wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
-        let plain = inflate(block)?;
-        let (mut cursor, mut id, mut time_ms) = (Cursor(&plain), 0u64, 0i64);
+    fn open(block: Bytes, format: Format, window: Millis) -> Result<Self::Opened> {
+        let (plain, mut rows, mut samples) = (inflate(&block)?, Vec::new(), Samples::default());
+        let (mut cursor, mut id, mut time_ms) = (Cursor(&plain), Id::MIN, 0i64);
         while !cursor.0.is_empty() {
-            id = id.wrapping_add(cursor.varint()?);
+            ids::take(&mut cursor, &mut id, format)?;
             time_ms = time_ms.wrapping_add(cursor.signed()?);
             let mark = if cursor.byte()? == Self::Began as u8 { Self::Began } else { Self::Ended };
-            if let Some(slot) = wanted.slot(id) {
-                out.times.push(time_ms);
-                out.values.push(mark);
-                out.close(slot);
-            }
+            rows.push((id, time_ms, mark));
         }
-        Ok(())
+        for (id, times, marks) in by_series(&rows) {
+            samples.push(id, &times, &marks);
+        }
+        Ok((samples, window))
     }
+}
+
+/// Gathers marks that are in order of id and time.
+pub fn by_series(rows: &[(Id, i64, Mark)]) -> impl Iterator<Item = (Id, Vec<i64>, Vec<Mark>)> {
+    rows.chunk_by(|a, b| a.0 == b.0).map(|own| {
+        let (times, marks) = own.iter().map(|row| (row.1, row.2)).unzip();
+        (own[0].0, times, marks)
+    })
 }
 
 /// Whether a file has the labels of series that have ended. Only those have an end in time.
 pub fn holds_ended(file: &FileMeta) -> bool {
-    file.kind == Labels::KIND && file.time != TimeRange::ALL
+    Labels::holds(file) && file.time != TimeRange::ALL
 }
 
 /// Whether a file has the labels of series that had not ended when it was written.
 pub fn holds_living(file: &FileMeta) -> bool {
-    file.kind == Labels::KIND && file.time == TimeRange::ALL
+    Labels::holds(file) && file.time == TimeRange::ALL
 }
 
 /// What a database's files of marks say.
@@ -116,23 +126,14 @@ pub struct Marks {
 
 impl Marks {
     pub async fn read(files: &Files, list: &[FileMeta]) -> Result<Self> {
-        let segments = Segment::open_all::<Mark>(files, list).await?;
-        let (mut scan, mut marks) = (Scan::default(), Self::default());
-        scan.add(&segments, Wanted::ALL, Millis::ALL);
-        scan.run(&mut Gather::<Mark>::new(Millis::ALL), |gather| {
-            for Run { id, times, values } in gather.runs() {
-                let id = Id::from_format1(id);
-                if values[0] == Mark::Ended {
-                    marks.ended_ms.insert(id, times[0]);
-                } else {
-                    let began_ms = marks.began_ms.entry(id).or_insert(i64::MAX);
-                    *began_ms = times[0].min(*began_ms);
-                }
+        let (mut merge, mut marks) = (Merge::<Mark>::open(files, list).await?, Self::default());
+        while let Some(Run { id, times, values }) = merge.next().await? {
+            for (&time_ms, &mark) in times.iter().zip(values) {
+                let known =
+                    if mark == Mark::Ended { &mut marks.ended_ms } else { &mut marks.began_ms };
+                known.entry(id).or_insert(time_ms);
             }
-            gather.clear();
-            Ok(())
-        })
-        .await?;
+        }
         Ok(marks)
     }
 
@@ -143,9 +144,9 @@ impl Marks {
 
     /// The ends with the highest ordinal and with the latest time. These two are kept for good,
     /// so that no owner reuses an id or overlooks an ended series.
-    pub fn extremes(&self) -> Option<[(u64, i64); 2]> {
-        let ends = || self.ended_ms.iter().map(|(&id, &time_ms)| (id.to_format1(), time_ms));
-        let highest = ends().max_by_key(|&(id, _)| (id as u32, id))?;
+    pub fn extremes(&self) -> Option<[(Id, i64); 2]> {
+        let ends = || self.ended_ms.iter().map(|(&id, &time_ms)| (id, time_ms));
+        let highest = ends().max_by_key(|&(id, _)| (id.ordinal, id))?;
         Some([highest, ends().max_by_key(|&(id, time_ms)| (time_ms, id))?])
     }
 }

@@ -5,24 +5,27 @@ use treering_core::{FileMeta, FileWriter, Files, Labels, Phase, Result, tiers};
 
 use crate::{
     codec::{Effort, Value},
-    compact::Merge,
-    id::Id,
-    life::{Mark, Marks, Tick, holds_living},
-    samples::Samples,
-    segment::{series_in, write::SegmentWriter},
+    life::{Mark, Marks, Tick, by_series, holds_living},
+    samples::Run,
+    segment::{Merge, notes, write::SegmentWriter},
 };
 
 /// Living labels are rewritten once one in so many has a mark.
 const LIVING_PER_MARK: u64 = 8;
-/// See [`Marks::extremes`].
-const KEPT_MARKS: u64 = 2;
+/// The level of a file of the marks that a job found no labels for, or kept for good.
+const KEPT_LEVEL: u8 = 100;
+
+pub fn holds_pending_marks(file: &FileMeta) -> bool {
+    Mark::holds(file) && file.level != KEPT_LEVEL
+}
 
 /// Every file of living labels and of marks, if the job is due.
 pub fn plan(list: &[FileMeta], phase: Phase) -> Option<Vec<FileMeta>> {
     let living = list.iter().filter(|file| holds_living(file));
-    let marks = list.iter().filter(|file| file.kind == Mark::KIND);
-    let series: u64 = living.clone().map(series_in).sum();
-    let marked = marks.clone().map(series_in).sum::<u64>().saturating_sub(KEPT_MARKS);
+    let marks = list.iter().filter(|file| Mark::holds(file));
+    let series: u64 = living.clone().map(|file| notes(file).series).sum();
+    let pending = marks.clone().filter(|file| holds_pending_marks(file));
+    let marked: u64 = pending.map(|file| notes(file).series).sum();
     let is_due = phase == Phase::Closed || marked >= series / LIVING_PER_MARK;
     (is_due && marked > 0 && series > 0).then(|| living.chain(marks).cloned().collect())
 }
@@ -33,45 +36,39 @@ pub async fn run(
     out: &FileWriter,
     inline_index_bytes: usize,
 ) -> Result<Vec<FileMeta>> {
-    let marks = Marks::read(files, inputs).await?;
-    let writer = |template| SegmentWriter::new(out, template, Effort::Packed, inline_index_bytes);
+    let mut marks = Marks::read(files, inputs).await?;
+    let extremes = marks.extremes().into_iter().flatten();
     let oldest = FileMeta { level: 1, ..tiers::successor(inputs) };
     let sequence = inputs.iter().map(|file| file.sequence).max().unwrap_or(0);
+    let writer = |template| SegmentWriter::new(out, &template, Effort::Packed, inline_index_bytes);
     // A high level keeps the living run out of the merges of small flushes.
-    let mut living = writer(FileMeta { kind: Labels::KIND, level: 3, ..oldest.clone() });
-    let mut ended = writer(FileMeta { kind: Labels::KIND, sequence, ..oldest.clone() });
-    let mut kept = writer(FileMeta { kind: Mark::KIND, ..oldest });
+    let mut living = writer(FileMeta { level: 3, ..oldest.clone() });
+    let mut ended = writer(FileMeta { sequence, ..oldest.clone() });
 
     let mut merge = Merge::<Labels>::open(files, inputs).await?;
-    while let Some(samples) = merge.next().await? {
-        let (mut still, mut gone) = (Samples::default(), Samples::default());
-        for run in samples.runs() {
+    while let Some(Run { id, times, values }) = merge.next().await? {
+        let (first_ms, labels) = (marks.first_ms(id, times[0]), &values[0]);
+        marks.began_ms.remove(&id);
+        if let Some(last_ms) = marks.ended_ms.remove(&id) {
             // The mark of a series that never had a sample may be earlier than its labels.
-            let last_ms = marks.ended_ms.get(&Id::from_format1(run.id));
-            let last_ms = last_ms.map(|&ms| Tick::of(ms.max(run.times[0])).last_ms());
-            let side = if last_ms.is_some() { &mut gone } else { &mut still };
-            for time_ms in
-                [marks.first_ms(Id::from_format1(run.id), run.times[0])].into_iter().chain(last_ms)
-            {
-                side.times.push(time_ms);
-                side.values.push(run.values[0].clone());
-            }
-            side.close(run.id);
+            let last_ms = Tick::of(last_ms.max(times[0])).last_ms();
+            ended.push(id, &[first_ms, last_ms], &[labels.clone(), labels.clone()]);
+            ended.pause().await?;
+        } else {
+            living.push(id, &[first_ms], &values[..1]);
+            living.pause().await?;
         }
-        living.push(&still).await?;
-        ended.push(&gone).await?;
     }
 
-    let (mut extremes, mut samples) =
-        (Vec::from_iter(marks.extremes()).concat(), Samples::default());
-    extremes.sort_unstable();
-    extremes.dedup();
-    for (id, time_ms) in extremes {
-        samples.times.push(time_ms);
-        samples.values.push(Mark::Ended);
-        samples.close(id);
-    }
-    kept.push(&samples).await?;
+    // The labels of the marks that are left may be in a file that is missing for now.
+    let ends = marks.ended_ms.into_iter().chain(extremes).map(|(id, ms)| (id, ms, Mark::Ended));
+    let starts = marks.began_ms.into_iter().map(|(id, ms)| (id, ms, Mark::Began));
+    let mut left: Vec<_> = starts.chain(ends).collect();
+    left.sort_unstable_by_key(|&(id, time_ms, _)| (id, time_ms));
+    left.dedup();
+    let template = FileMeta { level: KEPT_LEVEL, ..oldest };
+    let mut kept = SegmentWriter::new(out, &template, Effort::Packed, inline_index_bytes);
+    by_series(&left).for_each(|(id, times, marks)| kept.push(id, &times, &marks));
     let (living, ended, kept) = futures::try_join!(living.finish(), ended.finish(), kept.finish())?;
     Ok([living, ended, kept].concat())
 }

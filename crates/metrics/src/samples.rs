@@ -1,8 +1,10 @@
-//! Sorted series in flat columns, and the merge that builds them from blocks in any order.
+//! Series in flat columns.
 
 use std::ops::Range;
 
 use treering_core::{TimeRange, Timestamp};
+
+use crate::{codec::summary::Skipped, id::Id};
 
 /// The milliseconds from `first` to `last`, both included.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,6 +41,10 @@ impl Millis {
         times[..end].partition_point(|&time| time < self.first)..end
     }
 
+    pub fn covers(self, other: Self) -> bool {
+        self.first <= other.first && other.last <= self.last
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.first.max(other.first) <= self.last.min(other.last)
     }
@@ -51,14 +57,14 @@ impl Millis {
 
 /// One series' samples, in rising time. Never empty.
 pub struct Run<'a, V> {
-    pub id: u64,
+    pub id: Id,
     pub times: &'a [i64],
     pub values: &'a [V],
 }
 
 /// Series in rising order of id.
 pub struct Samples<V> {
-    pub ids: Vec<u64>,
+    pub ids: Vec<Id>,
     ends: Vec<usize>,
     pub times: Vec<i64>,
     pub values: Vec<V>,
@@ -72,42 +78,28 @@ impl<V> Default for Samples<V> {
 
 impl<V: Clone> Samples<V> {
     #[inline]
-    pub fn span(&self, index: usize) -> Range<usize> {
-        index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index]
+    pub fn run(&self, index: usize) -> Run<'_, V> {
+        let span = index.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[index];
+        Run { id: self.ids[index], times: &self.times[span.clone()], values: &self.values[span] }
     }
 
     pub fn runs(&self) -> impl Iterator<Item = Run<'_, V>> {
-        self.ids.iter().enumerate().map(|(index, &id)| {
-            let span = self.span(index);
-            Run { id, times: &self.times[span.clone()], values: &self.values[span] }
-        })
+        (0..self.ids.len()).map(|index| self.run(index))
     }
 
-    pub fn find(&self, id: u64, time_ms: i64) -> Option<&V> {
-        let span = self.span(self.ids.binary_search(&id).ok()?);
-        Some(&self.values[span.start + self.times[span].binary_search(&time_ms).ok()?])
+    pub fn find(&self, id: Id, time_ms: i64) -> Option<&V> {
+        let run = self.run(self.ids.binary_search(&id).ok()?);
+        Some(&run.values[run.times.binary_search(&time_ms).ok()?])
     }
 
-    /// Makes a series of all that was appended to `times` and `values` since the last one,
-    /// sorting it and dropping repeated times.
+    /// Adds a series whose times rise, unless it is empty.
     #[inline]
-    pub fn close(&mut self, id: u64) {
-        let start = self.ends.last().copied().unwrap_or(0);
-        if !self.times[start..].is_sorted_by(|a, b| a < b) {
-            self.sort_from(start);
-        }
-        self.ids.push(id);
-        self.ends.push(self.times.len());
-    }
-
-    #[cold]
-    fn sort_from(&mut self, start: usize) {
-        let mut rows: Vec<_> = self.times.drain(start..).zip(self.values.drain(start..)).collect();
-        rows.sort_by_key(|row| row.0);
-        rows.dedup_by_key(|row| row.0);
-        for (time, value) in rows {
-            self.times.push(time);
-            self.values.push(value);
+    pub fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
+        if !times.is_empty() {
+            self.times.extend_from_slice(times);
+            self.values.extend_from_slice(values);
+            self.ids.push(id);
+            self.ends.push(self.times.len());
         }
     }
 
@@ -119,134 +111,74 @@ impl<V: Clone> Samples<V> {
     }
 }
 
-/// Which series to take from a block.
-#[derive(Clone, Copy)]
-pub enum Wanted<'a> {
-    /// The ids from the first to the second, both included.
-    Between(u64, u64),
-    /// Rising ids, each with the number that its samples are to be filed under.
-    Listed(&'a [(u64, u64)]),
-}
-
-impl Wanted<'_> {
-    pub const ALL: Self = Self::Between(0, u64::MAX);
-
-    pub fn first_id(self) -> Option<u64> {
-        match self {
-            Self::Between(first, _) => Some(first),
-            Self::Listed(list) => list.first().map(|entry| entry.0),
-        }
-    }
-
-    /// The part that lies between two ids, if there is any.
-    pub fn clip(self, first: u64, last: u64) -> Option<Self> {
-        match self {
-            Self::Between(from, to) => (from.max(first) <= to.min(last))
-                .then_some(Self::Between(from.max(first), to.min(last))),
-            Self::Listed(list) => {
-                let list = &list[list.partition_point(|entry| entry.0 < first)..];
-                let list = &list[..list.partition_point(|entry| entry.0 <= last)];
-                (!list.is_empty()).then_some(Self::Listed(list))
-            }
-        }
-    }
-
-    /// What to file a series under, if it is wanted. Ids must be asked about in rising order.
-    #[inline]
-    pub fn slot(&mut self, id: u64) -> Option<u64> {
-        match self {
-            Self::Between(first, last) => (*first <= id && id <= *last).then_some(id),
-            Self::Listed(list) => {
-                while list.first()?.0 < id {
-                    *list = &list[1..];
-                }
-                (list[0].0 == id).then_some(list[0].1)
-            }
-        }
-    }
-
-    /// Whether nothing after `id` is wanted.
-    #[inline]
-    pub fn ends_before(&self, id: u64) -> bool {
-        match self {
-            Self::Between(_, last) => *last < id,
-            Self::Listed(list) => list.last().is_none_or(|entry| entry.0 < id),
-        }
-    }
-}
-
-/// Collects pieces of series as blocks are decoded.
-pub struct Gather<V> {
+/// One series, as it is pieced together from blocks. It is used again for the next, and so stays
+/// in the processor's cache.
+pub struct Pieces<V> {
     pub times: Vec<i64>,
     pub values: Vec<V>,
-    /// Samples outside it are dropped.
-    pub window: Millis,
-    pieces: Vec<Piece>,
+    /// What the summaries among the pieces leave out.
+    pub skipped: Vec<Skipped>,
+    /// Some piece began no later than the one before it ended.
+    pub overlap: bool,
 }
 
-#[derive(Clone, Copy)]
-struct Piece {
-    slot: u64,
-    start: u32,
-    end: u32,
-}
-
-impl<V: Clone> Gather<V> {
-    pub fn new(window: Millis) -> Self {
-        Self { times: Vec::new(), values: Vec::new(), window, pieces: Vec::new() }
+impl<V> Default for Pieces<V> {
+    fn default() -> Self {
+        Self { times: Vec::new(), values: Vec::new(), skipped: Vec::new(), overlap: false }
     }
+}
 
-    /// Files all that was appended to `times` and `values` since the last piece under `slot`.
+impl<V> Pieces<V> {
     #[inline]
-    pub fn close(&mut self, slot: u64) {
-        let start = self.pieces.last().map_or(0, |piece| piece.end as usize);
-        let Range { start: from, end: to } = self.window.among(&self.times[start..]);
-        if to - from < self.times.len() - start {
-            self.times.truncate(start + to);
-            self.values.truncate(start + to);
-            self.times.drain(start..start + from);
-            self.values.drain(start..start + from);
-        }
-        if self.times.len() > start {
-            self.pieces.push(Piece { slot, start: start as u32, end: self.times.len() as u32 });
-        }
-    }
-
-    /// The pieces, each with its slot as its id.
-    pub fn runs(&self) -> impl Iterator<Item = Run<'_, V>> {
-        self.pieces.iter().map(|piece| {
-            let span = piece.start as usize..piece.end as usize;
-            Run { id: piece.slot, times: &self.times[span.clone()], values: &self.values[span] }
-        })
-    }
-
     pub fn clear(&mut self) {
         self.times.clear();
         self.values.clear();
-        self.pieces.clear();
+        self.skipped.clear();
+        self.overlap = false;
     }
 
-    /// Moves the pieces to `out`, joined into whole series. It is fastest if older pieces came
-    /// first.
-    pub fn drain_into(&mut self, out: &mut Samples<V>) {
-        out.clear();
-        out.times.reserve(self.times.len());
-        out.values.reserve(self.times.len());
-        self.pieces.sort_by_key(|piece| piece.slot);
-        for pieces in self.pieces.chunk_by(|a, b| a.slot == b.slot) {
-            for piece in pieces {
-                let span = piece.start as usize..piece.end as usize;
-                out.times.extend_from_slice(&self.times[span.clone()]);
-                out.values.extend_from_slice(&self.values[span]);
-            }
-            out.close(pieces[0].slot);
+    /// Looks whether the piece from `start` on follows the one before.
+    #[inline]
+    pub fn note_piece(&mut self, start: usize) {
+        if let Some([before, first]) = self.times.get(start.wrapping_sub(1)..=start) {
+            self.overlap |= first <= before;
         }
-        self.clear();
     }
 
-    pub fn finish(mut self) -> Samples<V> {
-        let mut samples = Samples::default();
-        self.drain_into(&mut samples);
-        samples
+    /// Has `append` add a piece whose times may be in any order.
+    #[inline]
+    pub fn add_any(&mut self, append: impl FnOnce(&mut Vec<i64>, &mut Vec<V>)) {
+        let start = self.times.len().saturating_sub(1);
+        append(&mut self.times, &mut self.values);
+        self.overlap |= !self.times[start..].is_sorted_by(|a, b| a < b);
+    }
+
+    /// Drops the samples outside a window. They must be in order.
+    pub fn keep(&mut self, window: Millis) {
+        let kept = window.among(&self.times);
+        self.times.truncate(kept.end);
+        self.values.truncate(kept.end);
+        self.times.drain(..kept.start);
+        self.values.drain(..kept.start);
+    }
+
+    /// Puts the samples in order, and drops repeated times.
+    #[inline]
+    pub fn sort(&mut self) {
+        if self.overlap {
+            self.sort_overlapping();
+        }
+    }
+
+    #[cold]
+    fn sort_overlapping(&mut self) {
+        let mut rows: Vec<_> = self.times.drain(..).zip(self.values.drain(..)).collect();
+        rows.sort_by_key(|row| row.0);
+        rows.dedup_by_key(|row| row.0);
+        for (time, value) in rows {
+            self.times.push(time);
+            self.values.push(value);
+        }
+        self.overlap = false;
     }
 }

@@ -18,7 +18,7 @@ use futures::{
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use crate::{Error, Result};
+use crate::{Error, Result, budget};
 
 /// The slowest transfer that is not taken for a delay.
 const BYTES_PER_MS: u64 = 30_000;
@@ -81,9 +81,11 @@ impl Fetcher {
         get: impl Fn() -> F + Send + 'static,
     ) -> Flight {
         let listing = Listing { fetcher: self.clone(), file, range: range.clone() };
+        let (fetcher, length) = (self.clone(), range.end - range.start);
         let bytes = async move {
-            let Listing { fetcher, range, .. } = &listing;
-            fetcher.hedged(range.end - range.start, get).await
+            // The offer stands until a reader has the bytes, and so has put them in the cache.
+            let _listing = listing;
+            budget::download(length, async move { fetcher.hedged(length, get).await }).await
         };
         let flight = Flight { start: range.start, bytes: bytes.boxed().shared() };
         let offer = flight.bytes.downgrade().expect("it has not been polled");

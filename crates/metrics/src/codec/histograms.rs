@@ -1,15 +1,19 @@
 //! Blocks of histograms: each number against the same one in the sample before, then zstd.
 
+use std::ops::Range;
+
+use bytes::Bytes;
 use treering_core::Result;
 
 use super::{
-    Effort, Value,
+    Effort, Encoded, Format, Opened, Value,
     cursor::{Cursor, PADDING, Put},
-    deflate, inflate, quick,
+    deflate, ids, inflate, quick,
 };
 use crate::{
     histogram::Flat,
-    samples::{Gather, Run, Wanted},
+    id::Id,
+    samples::{Millis, Pieces, Run},
 };
 
 /// Lengths come before payloads, because a series' lengths repeat and its payloads do not.
@@ -35,10 +39,12 @@ pub fn take(cursor: &mut Cursor<'_>, last: &[f64]) -> Result<Flat> {
 }
 
 impl Value for Flat {
-    const KIND: u8 = 3;
+    const KIND: u8 = 7;
+
+    type Opened = Inflated;
 
     fn block_weight(_: Effort) -> usize {
-        128 << 10
+        64 << 10
     }
 
     fn weight(values: &[Self]) -> usize {
@@ -49,8 +55,8 @@ impl Value for Flat {
         self.iter().map(|n| n.to_bits()).eq(other.iter().map(|n| n.to_bits()))
     }
 
-    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
-        let (mut plain, mut series, mut last_id) = (Vec::new(), Vec::new(), 0);
+    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded) {
+        let (mut plain, mut series, mut last_id) = (Vec::new(), Vec::new(), Id::MIN);
         for run in runs {
             series.clear();
             series.put_varint(run.times.len() as u64);
@@ -61,29 +67,55 @@ impl Value for Flat {
                 (last_ms, last) = (time_ms, flat);
             }
             series.extend(PADDING);
-            plain.put_varint(run.id - last_id);
+            ids::put(&mut plain, &mut last_id, run.id);
             plain.put_bytes(&series);
-            last_id = run.id;
         }
-        deflate(&plain, effort, out);
+        deflate(&plain, effort, &mut out.block);
     }
 
-    fn decode(block: &[u8], mut wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
-        let plain = inflate(block)?;
-        let (mut cursor, mut id) = (Cursor(&plain), 0u64);
+    fn open(block: Bytes, format: Format, window: Millis) -> Result<Inflated> {
+        let (plain, mut ids, mut spans) = (inflate(&block)?, Vec::new(), Vec::new());
+        let (mut cursor, mut id) = (Cursor(&plain), Id::MIN);
         while !cursor.0.is_empty() {
-            id = id.wrapping_add(cursor.varint()?);
-            let mut series = Cursor(cursor.bytes()?);
-            let Some(slot) = wanted.slot(id) else { continue };
-            let (mut time_ms, mut flat) = (0i64, Self::default());
-            for _ in 0..series.count()? {
-                time_ms = time_ms.wrapping_add(series.signed()?);
-                flat = take(&mut series, &flat)?;
+            ids.push(ids::take(&mut cursor, &mut id, format)?);
+            let length = cursor.bytes()?.len();
+            let end = plain.len() - cursor.0.len();
+            spans.push(end - length..end);
+        }
+        Ok(Inflated { plain, ids, spans, window })
+    }
+}
+
+pub struct Inflated {
+    plain: Vec<u8>,
+    ids: Vec<Id>,
+    spans: Vec<Range<usize>>,
+    window: Millis,
+}
+
+impl Opened<Flat> for Inflated {
+    fn ids(&self) -> &[Id] {
+        &self.ids
+    }
+
+    fn append(&mut self, row: usize, out: &mut Pieces<Flat>) -> Result<()> {
+        let mut series = Cursor(&self.plain[self.spans[row].clone()]);
+        let (mut time_ms, mut flat) = (0i64, Flat::default());
+        for _ in 0..series.count()? {
+            time_ms = time_ms.wrapping_add(series.signed()?);
+            if time_ms > self.window.last {
+                break;
+            }
+            flat = take(&mut series, &flat)?;
+            if time_ms >= self.window.first {
                 out.times.push(time_ms);
                 out.values.push(flat.clone());
             }
-            out.close(slot);
         }
         Ok(())
+    }
+
+    fn weight_bytes(&self) -> usize {
+        self.plain.len() + size_of_val(&self.ids[..]) + size_of_val(&self.spans[..])
     }
 }

@@ -1,23 +1,32 @@
 //! Block encodings, one for each kind of value that a segment can hold.
 
 pub mod cursor;
+mod decimal;
 pub mod dictionary;
+mod floats;
 pub mod histograms;
+pub mod ids;
 pub mod packed;
-pub mod plain;
+mod plain;
 pub mod quick;
 mod sequence;
 mod streams;
+pub mod summary;
 
 use std::io::Read;
 
-use treering_core::{Error, Result};
+use bytes::Bytes;
+use treering_core::{Error, FileMeta, Result};
 
-use crate::samples::{Gather, Millis, Run, Wanted};
-use cursor::Cursor;
+use crate::{
+    id::Id,
+    samples::{Millis, Pieces, Run, Samples},
+};
 
 /// No block inflates to more. Blocks are cut near 1 MiB, but cannot split a value.
 const MAX_INFLATED_BYTES: u64 = 1 << 30;
+/// A larger stated size is not trusted enough to reserve it.
+const MAX_STATED_BYTES: u64 = 4 << 20;
 
 /// How hard to compress.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,10 +36,42 @@ pub enum Effort {
     Packed,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Format {
+    One,
+    Two,
+}
+
+impl Format {
+    /// Each format has so many kinds of file, in the same order.
+    const KINDS: u8 = 4;
+
+    pub fn of(file: &FileMeta) -> Self {
+        if file.kind <= Self::KINDS { Self::One } else { Self::Two }
+    }
+}
+
+/// A block, and what its file keeps about it elsewhere.
+#[derive(Default)]
+pub struct Encoded {
+    pub block: Vec<u8>,
+    /// Empty unless it is worth its bytes.
+    pub summary: Vec<u8>,
+    /// The hash of each distinct label.
+    pub terms: Vec<u64>,
+}
+
 /// A kind of segment, named by what it holds for each series and time.
 pub trait Value: Clone + Send + Sync + 'static {
-    /// Its [`treering_core::FileMeta::kind`].
+    /// Its [`FileMeta::kind`] in format 2.
     const KIND: u8;
+
+    type Opened: Opened<Self>;
+
+    /// Whether a file of either format is of this kind.
+    fn holds(file: &FileMeta) -> bool {
+        file.kind == Self::KIND || file.kind == Self::KIND - Format::KINDS
+    }
 
     /// The weight at which a block is cut.
     fn block_weight(effort: Effort) -> usize;
@@ -51,45 +92,39 @@ pub trait Value: Clone + Send + Sync + 'static {
     /// Equality bit for bit.
     fn same(&self, other: &Self) -> bool;
 
-    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>);
+    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded);
 
-    fn decode(block: &[u8], wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()>;
+    /// Opens a block, or its summary, to read the samples in `window`.
+    fn open(block: Bytes, format: Format, window: Millis) -> Result<Self::Opened>;
 }
 
-impl Value for f64 {
-    const KIND: u8 = 2;
+/// A block whose series can be read in any order, though rising is fastest.
+pub trait Opened<V>: Send + Sync {
+    /// Rising.
+    fn ids(&self) -> &[Id];
 
-    fn block_weight(effort: Effort) -> usize {
-        match effort {
-            Effort::Quick => 4 << 10,
-            Effort::Packed => 64 << 10,
-        }
+    fn append(&mut self, row: usize, out: &mut Pieces<V>) -> Result<()>;
+
+    /// The memory that it holds beside the block's bytes.
+    fn weight_bytes(&self) -> usize;
+}
+
+/// A block that was decoded whole, and the window to read.
+impl<V: Value> Opened<V> for (Samples<V>, Millis) {
+    fn ids(&self) -> &[Id] {
+        &self.0.ids
     }
 
-    #[inline]
-    fn weight(values: &[Self]) -> usize {
-        values.len()
+    fn append(&mut self, row: usize, out: &mut Pieces<V>) -> Result<()> {
+        let Run { times, values, .. } = self.0.run(row);
+        let kept = self.1.among(times);
+        out.times.extend_from_slice(&times[kept.clone()]);
+        out.values.extend_from_slice(&values[kept]);
+        Ok(())
     }
 
-    fn same(&self, other: &Self) -> bool {
-        self.to_bits() == other.to_bits()
-    }
-
-    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
-        out.push(effort as u8);
-        match effort {
-            Effort::Quick => plain::encode(runs, out),
-            Effort::Packed => packed::encode(runs, out),
-        }
-    }
-
-    fn decode(block: &[u8], wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
-        let mut cursor = Cursor(block);
-        match cursor.byte()? {
-            0 => plain::decode(cursor, wanted, out),
-            1 => packed::Opened::new(block)?.read(wanted, out),
-            _ => Err(damaged("an unknown encoding")),
-        }
+    fn weight_bytes(&self) -> usize {
+        16 * V::weight(&self.0.values)
     }
 }
 
@@ -104,6 +139,11 @@ pub fn deflate(plain: &[u8], effort: Effort, out: &mut Vec<u8>) {
 }
 
 pub fn inflate(block: &[u8]) -> Result<Vec<u8>> {
+    // A frame that states its size needs no window, which takes longer to set up than to use.
+    if let Ok(Some(size @ ..=MAX_STATED_BYTES)) = zstd::zstd_safe::get_frame_content_size(block) {
+        return zstd::bulk::decompress(block, size as usize)
+            .map_err(|_| damaged("a bad zstd frame"));
+    }
     let mut plain = Vec::new();
     zstd::Decoder::with_buffer(block)
         .and_then(|decoder| decoder.take(MAX_INFLATED_BYTES).read_to_end(&mut plain))

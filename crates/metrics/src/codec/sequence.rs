@@ -301,6 +301,10 @@ impl SequenceReader {
         self.heads.get(sequence).map(|head| head.count)
     }
 
+    pub fn is_zero(&self, sequence: usize) -> bool {
+        matches!(self.heads[sequence], Head { first: 0, unit: 0, .. })
+    }
+
     pub fn weight_bytes(&self) -> usize {
         self.streams.weight_bytes() + size_of_val(&self.heads[..])
     }

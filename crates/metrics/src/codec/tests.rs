@@ -3,29 +3,31 @@
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::Labels;
 
-use super::*;
-use crate::{
-    histogram::Flat,
-    samples::{Millis, Samples},
-    segment::index::Index,
-};
+use super::{cursor::Cursor, *};
+use crate::{histogram::Flat, segment::index::Index};
 
 fn samples<V: Value>(
     random: &mut StdRng,
     max_length: usize,
     mut value: impl FnMut(&mut StdRng, u32) -> V,
 ) -> Samples<V> {
-    let (mut samples, mut id) = (Samples::default(), 0);
+    let (mut samples, mut id) = (Samples::default(), Id::MIN);
     for _ in 0..random.random_range(1..40) {
         let (style, max_step) = (random.random_range(0..64), 1i64 << random.random_range(0..56));
         let mut time = *[i64::MIN, -7, 0, 1 << 41].choose(random).unwrap();
+        let (mut times, mut values) = (Vec::new(), Vec::new());
         for _ in 0..random.random_range(1..=max_length) {
-            samples.times.push(time);
-            samples.values.push(value(random, style));
+            times.push(time);
+            values.push(value(random, style));
             time += max_step + random.random_range(0..=max_step >> style);
         }
-        id += 1 << random.random_range(0..58);
-        samples.close(id);
+        let step = 1 << random.random_range(0..26);
+        id = match random.random_range(0..3) {
+            0 => Id { family: id.family + step, group: step, ordinal: 7 },
+            1 => Id { group: id.group + step, ordinal: step - 1, ..id },
+            _ => Id { ordinal: id.ordinal + step, ..id },
+        };
+        samples.push(id, &times, &values);
     }
     samples
 }
@@ -43,16 +45,30 @@ fn number(random: &mut StdRng, style: u32) -> f64 {
     }
 }
 
-fn decode<V: Value>(block: &[u8]) -> Result<Samples<V>> {
-    let mut gather = Gather::new(Millis::ALL);
-    V::decode(block, Wanted::ALL, &mut gather).map(|()| gather.finish())
+fn open<V: Value>(block: &[u8], format: Format, window: Millis) -> Result<V::Opened> {
+    V::open(Bytes::copy_from_slice(block), format, window)
+}
+
+fn decode<V: Value>(block: &[u8], format: Format) -> Result<Samples<V>> {
+    let (mut opened, mut samples) = (open::<V>(block, format, Millis::ALL)?, Samples::default());
+    for row in 0..opened.ids().len() {
+        let mut pieces = Pieces::default();
+        opened.append(row, &mut pieces)?;
+        samples.push(opened.ids()[row], &pieces.times, &pieces.values);
+    }
+    Ok(samples)
+}
+
+fn encode<V: Value>(samples: &Samples<V>, effort: Effort) -> Encoded {
+    let mut encoded = Encoded::default();
+    V::encode(&samples.runs().collect::<Vec<_>>(), effort, &mut encoded);
+    encoded
 }
 
 /// Checks a round trip, then damages the block, inside its zstd frame if it has one.
 fn check<V: Value>(random: &mut StdRng, samples: &Samples<V>, effort: Effort) {
-    let mut block = Vec::new();
-    V::encode(&samples.runs().collect::<Vec<_>>(), effort, &mut block);
-    let decoded = decode::<V>(&block).unwrap();
+    let block = encode(samples, effort).block;
+    let decoded = decode::<V>(&block, Format::Two).unwrap();
     assert_eq!(decoded.ids, samples.ids);
     assert!(decoded.times == samples.times || V::KIND == Labels::KIND);
     assert!(decoded.values.iter().zip(&samples.values).all(|(a, b)| a.same(b)));
@@ -63,11 +79,12 @@ fn check<V: Value>(random: &mut StdRng, samples: &Samples<V>, effort: Effort) {
         let at = random.random_range(0..bytes.len());
         bytes[at] = if random.random() { random.random() } else { 0xff };
         bytes.truncate(if random.random_ratio(1, 8) { at } else { usize::MAX });
-        let _ = Index::decode(&mut Cursor(&bytes));
+        let format = *[Format::One, Format::Two, Format::Two].choose(random).unwrap();
+        let _ = Index::decode(&mut Cursor(&bytes), format);
         if plain.is_some() {
             bytes = zstd::bulk::compress(&bytes, 1).unwrap();
         }
-        let _ = decode::<V>(&bytes);
+        let _ = decode::<V>(&bytes, format);
     }
 }
 
@@ -82,35 +99,32 @@ fn floats_round_trip_and_survive_damage() {
 }
 
 #[test]
-fn landmarks_lead_to_the_series_that_a_whole_pass_finds() {
+fn any_series_of_a_block_is_read_alone_in_any_order_and_any_window() {
     let mut random = StdRng::seed_from_u64(4);
-    for _ in 0..200 {
-        let (mut samples, mut id) = (Samples::default(), random.random_range(0..2));
-        for _ in 0..random.random_range(1..400) {
-            let (scrape, style) = (id / 7, random.random_range(0..64));
-            for tick in 0..=scrape % 4 {
-                samples.times.push((scrape + tick * scrape) as i64);
-                samples.values.push(number(&mut random, style));
-            }
-            samples.close(id);
-            id += random.random_range(1..3);
+    for round in 0..400 {
+        let (mut samples, mut before) = (Samples::default(), Vec::new());
+        for ordinal in 0..random.random_range(1..100) {
+            let (scrape, style) = (i64::from(ordinal / 7), random.random_range(0..64));
+            let times: Vec<_> = (0..=scrape % 4 * 9).map(|tick| scrape + tick * 10).collect();
+            // Some follow the series before, as a histogram's buckets do.
+            let follows = random.random() && before.len() == times.len();
+            let next =
+                |at: usize| if follows { before[at] + 1.0 } else { number(&mut random, style) };
+            before = (0..times.len()).map(next).collect();
+            samples.push(Id { ordinal, ..Id::MIN }, &times, &before);
         }
-        let mut block = Vec::new();
-        f64::encode(&samples.runs().collect::<Vec<_>>(), Effort::Quick, &mut block);
-        let one_in = random.random_range(1..100);
-        let list: Vec<_> =
-            (0..id + 9).filter(|_| random.random_ratio(1, one_in)).zip(0..).collect();
-        let [mut whole, mut sparse] = [(); 2].map(|()| Gather::new(Millis::ALL));
-        f64::decode(&block, Wanted::Listed(&list), &mut whole).unwrap();
-        plain::Landmarks::new(&block).unwrap().read(&block, &list, &mut sparse).unwrap();
-        let (whole, sparse) = (whole.finish(), sparse.finish());
-        assert_eq!((&whole.ids, &whole.times), (&sparse.ids, &sparse.times));
-        assert!(whole.values.iter().zip(&sparse.values).all(|(a, b)| a.same(b)));
-
-        let at = random.random_range(0..block.len());
-        block[at] = random.random();
-        let mut out = Gather::new(Millis::ALL);
-        let _ = plain::Landmarks::new(&block).and_then(|own| own.read(&block, &list, &mut out));
+        let block = encode(&samples, [Effort::Quick, Effort::Packed][round % 2]).block;
+        let window =
+            Millis { first: random.random_range(-50..150), last: random.random_range(0..400) };
+        let mut opened = open::<f64>(&block, Format::Two, window).unwrap();
+        for row in (0..200).map(|_| random.random_range(0..samples.ids.len())) {
+            let (run, mut pieces) = (samples.run(row), Pieces::default());
+            opened.append(row, &mut pieces).unwrap();
+            let kept = window.among(run.times);
+            assert_eq!(pieces.times, run.times[kept.clone()]);
+            let bits = |values: &[f64]| Vec::from_iter(values.iter().map(|own| own.to_bits()));
+            assert_eq!(bits(&pieces.values), bits(&run.values[kept]));
+        }
     }
 }
 

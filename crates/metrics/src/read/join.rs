@@ -1,40 +1,44 @@
 //! Joins the ids that are one series: in several epochs, as replicas, or after it ended and came back.
 //!
-//! Ids say nothing of that, so all the labels of a family must be looked at before any series is
-//! whole. To bound the memory, labels pass through in waves and only a hash of each is kept. Where
-//! even the hashes are too many, the family is read in several passes, each for a range of them.
+//! Such ids share a group, so all the labels of a group must be looked at before any of its series
+//! is whole. Where a group's series are too many to hold, it is read in several passes, each for a
+//! range of their hashes.
 
 use std::{mem, ops::RangeInclusive};
 
 use foldhash::HashMap;
-use hashbrown::HashTable;
-use treering_core::{Charge, KeySet, Result, Weigh};
+use hashbrown::{HashTable, hash_table::Entry};
+use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result};
 
-use super::plan::{Page, Place, Plan, waves};
-use crate::identity::stored_hash;
+use super::plan::{Page, Place, Plan, is_worth_hashing, waves};
+use crate::{
+    codec::dictionary::Dictionary,
+    id::Id,
+    identity::{series_hash, unpack_stored},
+};
 
-/// The hit, and its place in the tables that sort it, join it and cut it into a part.
-const BYTES_PER_HIT: usize = 96;
+/// The hit, its series' hash, and their places in the tables that join and sort them.
+pub const BYTES_PER_HIT: usize = 80;
 /// What a table spends on a replica's name beside its text.
 const BYTES_PER_REPLICA: usize = 64;
-/// A wave of labels takes one of this many shares of the query's memory. The pages that are kept
-/// take another, and the hits two.
-const SHARES: u64 = 16;
+/// The hits of a pass and their labels take one of this many shares of the query's memory.
+pub const SHARES: u64 = 24;
+/// The same for the labels that are decoded at once.
+const WAVE_SHARES: u64 = 16;
+/// About a millisecond of matching.
+const TURN_ROWS: usize = 16 << 10;
 
 /// One matching series of one database.
 #[derive(Clone, Copy)]
 pub struct Hit {
-    /// Of its labels as the result shows them.
-    hash: u128,
-    pub id: u64,
+    pub id: Id,
     pub source: u32,
-    /// A position in [`Joined::blocks`].
-    pub block: u32,
-    pub row: u32,
     /// Hits with the same number are one series in the result.
     pub series: u32,
     /// Rises with the name of the replica, and is 0 for none.
     pub replica: u32,
+    /// That of its series' first hit.
+    prefix: u64,
 }
 
 /// The series that one pass takes, by the top of their hashes.
@@ -49,11 +53,10 @@ impl Pass {
         self.0.contains(&((hash >> 96) as u32))
     }
 
-    /// Leaves its top quarter to later passes, unless it has one hash.
-    fn narrow(&mut self) -> bool {
-        let (first, last) = (*self.0.start(), *self.0.end());
-        self.0 = first..=last - (last - first).div_ceil(4);
-        first < last
+    /// The start of a pass that filled its room with a `share` of the labels, unless it has one hash.
+    fn narrowed(&self, share: f64) -> Option<Self> {
+        let (first, width) = (*self.0.start(), self.0.end() - self.0.start());
+        (width > 0).then(|| Self(first..=first + (f64::from(width) * share * 0.75) as u32))
     }
 
     /// Hashes are even, so the next pass is as wide as this one had to be.
@@ -65,133 +68,206 @@ impl Pass {
 
 /// What one pass over a slice found.
 pub struct Joined {
-    /// The blocks in which something matched, with the pages of those that there was room to keep.
-    pub blocks: Vec<(Place, Option<Page>)>,
-    /// In order of series and replica.
+    /// By series, in the order of their ids, and then by replica and source.
     pub hits: Vec<Hit>,
+    labels: String,
+    /// Where each series' labels end.
+    label_ends: Vec<u32>,
     pub pass: Pass,
-    /// Whether any pass over the slice has replicas to merge.
     pub has_replicas: bool,
-    kept_bytes: usize,
-    replica_bytes: usize,
     charge: Charge,
 }
 
+/// A pass under way.
+struct Joiner<'a> {
+    plan: &'a Plan,
+    joined: Joined,
+    /// Each series' hash, of its labels as the result shows them, and the prefix of its first hit.
+    hashes: Vec<(u128, u64)>,
+    numbers: HashTable<u32>,
+    replicas: HashMap<String, u32>,
+    replica_bytes: usize,
+    /// For a series in stored form, the labels that are shown of it, and its replica's name.
+    scratch: [String; 3],
+}
+
 impl Joined {
-    /// What a slice may hold while it is joined, or any number of smaller ones together.
-    pub fn budget_bytes(plan: &Plan) -> usize {
-        4 * plan.share_bytes(SHARES)
-    }
-
-    /// How much of that a slice with these blocks can need.
-    pub fn most_bytes(plan: &Plan, places: &[Place]) -> usize {
-        let pages: usize = places.iter().map(Place::decoded_bytes).sum();
-        let rows: usize = places.iter().map(|place| place.block.series as usize).sum();
-        let half = Self::budget_bytes(plan) / 2;
-        pages.min(half) + (rows * BYTES_PER_HIT).min(half)
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.kept_bytes + self.replica_bytes + self.hits.len() * BYTES_PER_HIT
-    }
-
     /// Finds the series of `pass`, or of as much of its start as there is room for.
-    pub async fn find(plan: &Plan, ids: &KeySet, places: &[Place], pass: Pass) -> Result<Self> {
-        let (blocks, hits, has_replicas, kept_bytes, replica_bytes) = Default::default();
+    pub async fn find(
+        plan: &Plan,
+        prefixes: &KeySet,
+        places: &[Place],
+        mut pass: Pass,
+    ) -> Result<Self> {
+        let all_rows: usize = places.iter().map(|place| place.series).sum();
+        'pass: loop {
+            let (mut joiner, mut rows, mut paused_rows) = (Joiner::new(plan, pass), 0, 0);
+            for wave in waves(places, plan.share_bytes(WAVE_SHARES)) {
+                let (pages, mut held) = (plan.pages(wave).await?, Charge::new(&plan.query));
+                held.add(pages.iter().map(Page::weight_bytes).sum())?;
+                for (place, page) in wave.iter().zip(pages) {
+                    match page {
+                        Page::Stored(block) => joiner.add_block(place.source, &block, prefixes),
+                        Page::New(page) => joiner.add_new(place.source, page, prefixes)?,
+                    }
+                    rows += place.series;
+                    let bytes = joiner.held_bytes();
+                    if bytes > plan.share_bytes(SHARES)
+                        && let Some(narrow) =
+                            joiner.joined.pass.narrowed(rows as f64 / all_rows as f64)
+                    {
+                        pass = narrow;
+                        continue 'pass;
+                    }
+                    joiner.joined.charge.raise_to(bytes)?;
+                    if rows - paused_rows >= TURN_ROWS {
+                        paused_rows = rows;
+                        tokio::task::yield_now().await;
+                    }
+                }
+            }
+            return Ok(joiner.finish());
+        }
+    }
+
+    #[inline]
+    pub fn labels(&self, series: u32) -> LabelsRef<'_> {
+        let start = series.checked_sub(1).map_or(0, |before| self.label_ends[before as usize]);
+        LabelsRef::from_packed(
+            &self.labels[start as usize..self.label_ends[series as usize] as usize],
+        )
+    }
+
+    /// The first position from `at` on at which a series starts, or the end.
+    #[inline]
+    pub fn series_start(&self, at: usize) -> usize {
+        let Some(before) = self.hits.get(at.wrapping_sub(1)) else {
+            return at.min(self.hits.len());
+        };
+        at + self.hits[at..].iter().take_while(|hit| hit.series == before.series).count()
+    }
+}
+
+impl<'a> Joiner<'a> {
+    fn new(plan: &'a Plan, pass: Pass) -> Self {
+        let (hits, labels, label_ends, has_replicas) = Default::default();
         let charge = Charge::new(&plan.query);
-        let mut this = Self { blocks, hits, pass, has_replicas, kept_bytes, replica_bytes, charge };
-        let (share_bytes, mut replicas) = (plan.share_bytes(SHARES), HashMap::default());
-        for wave in waves(places, share_bytes) {
-            let pages = plan.pages(wave).await?;
-            let mut wave_bytes: usize = pages.iter().map(|p| p.dictionary.weight_bytes()).sum();
-            for page in pages {
-                let rows = plan.matching(&page, ids);
-                if rows.is_empty() {
-                    wave_bytes -= page.dictionary.weight_bytes();
-                    continue;
-                }
-                this.add_hits(&page, rows, &mut replicas);
-                while this.hits.len() * BYTES_PER_HIT > 2 * share_bytes && this.pass.narrow() {
-                    this.hits.retain(|hit| this.pass.takes(hit.hash));
-                }
-                this.charge.raise_to(this.held_bytes() + wave_bytes)?;
-                let page_bytes = page.dictionary.weight_bytes();
-                let has_room = this.kept_bytes + page_bytes <= share_bytes;
-                this.kept_bytes += if has_room { page_bytes } else { 0 };
-                wave_bytes -= page_bytes;
-                this.blocks.push((page.place, has_room.then_some(page)));
-                tokio::task::consume_budget().await;
-            }
-        }
-        this.rank_replicas(replicas);
-        this.number_series();
-        this.charge = Charge::new(&plan.query);
-        this.charge.add(this.held_bytes())?;
-        Ok(this)
+        let joined = Joined { hits, labels, label_ends, pass, has_replicas, charge };
+        let (hashes, numbers, replicas, replica_bytes, scratch) = Default::default();
+        Self { plan, joined, hashes, numbers, replicas, replica_bytes, scratch }
     }
 
-    fn add_hits(&mut self, page: &Page, rows: Vec<u32>, replicas: &mut HashMap<String, u32>) {
-        let (dictionary, source, block) =
-            (&page.dictionary, page.place.source, self.blocks.len() as u32);
-        self.has_replicas |= page.has_replicas();
-        // Hashing a whole block pays only where much of it is wanted.
-        let is_dense = !page.has_replicas() && rows.len() > dictionary.ids.len() / 8;
-        let mut labels = String::new();
+    fn held_bytes(&self) -> usize {
+        self.joined.hits.len() * BYTES_PER_HIT + self.joined.labels.len() + self.replica_bytes
+    }
+
+    fn add_block(&mut self, source: u32, block: &Dictionary, prefixes: &KeySet) {
+        let rows = self.plan.matching(source, block, prefixes);
+        if rows.is_empty() || !is_worth_hashing(block, rows.len()) {
+            let mut stored = mem::take(&mut self.scratch[0]);
+            for row in rows {
+                block.stored(row as usize, &mut stored);
+                self.add_stored(source, block.ids[row as usize], &stored);
+            }
+            return self.scratch[0] = stored;
+        }
+        let (hashes, names) = (block.hashes(), self.plan.needs.labels.as_ref());
+        let columns: Option<Vec<_>> =
+            names.map(|names| names.iter().map(|n| block.column(n)).collect());
         for row in rows {
-            let hash = if is_dense {
-                dictionary.hashes()[row as usize]
-            } else {
-                labels.clear();
-                labels.push_str(dictionary.packed(dictionary.row(row as usize)[0]));
-                page.append_labels(row, &mut labels);
-                stored_hash(&labels)
-            };
-            if !self.pass.takes(hash) {
-                continue;
-            }
-            let replica = page.replica(row).map_or(0, |name| {
-                replicas.get(&name).copied().unwrap_or_else(|| {
-                    self.replica_bytes += name.len() + BYTES_PER_REPLICA;
-                    replicas.insert(name, replicas.len() as u32 + 1);
-                    replicas.len() as u32
-                })
+            self.add(source, block.ids[row as usize], hashes[row as usize], 0, |out| {
+                for &pair in block.labels(row) {
+                    if columns.as_ref().is_none_or(|own| own.iter().any(|own| own.contains(&pair)))
+                    {
+                        out.push_str(block.packed(pair));
+                    }
+                }
             });
-            self.hits.push(Hit { hash, id: page.id(row), source, block, row, series: 0, replica });
         }
     }
 
-    /// Replicas were numbered as they were met.
-    fn rank_replicas(&mut self, replicas: HashMap<String, u32>) {
-        let (mut ranks, mut names) = (vec![0; replicas.len() + 1], Vec::from_iter(replicas));
-        names.sort_unstable();
-        (1..).zip(names).for_each(|(rank, (_, number))| ranks[number as usize] = rank);
-        if mem::take(&mut self.replica_bytes) > 0 {
-            self.hits.iter_mut().for_each(|hit| hit.replica = ranks[hit.replica as usize]);
-        }
+    fn add_new(&mut self, number: u32, page: usize, prefixes: &KeySet) -> Result<()> {
+        let (plan, source) = (self.plan, &self.plan.sources[number as usize]);
+        source.unflushed.visit(&source.new_series[page], |id, stored| {
+            if prefixes.contains(Key(id.prefix())) && plan.is_own(source, id, || stored) {
+                self.add_stored(number, id, stored);
+            }
+        })
     }
 
-    /// A series' number is the position of its first hit, so neighbours share blocks.
-    fn number_series(&mut self) {
-        let hits = &mut self.hits;
-        // A flush can put a series in both a file and the unflushed data.
-        hits.sort_by_key(|hit| (hit.source, hit.id));
-        hits.dedup_by_key(|hit| (hit.source, hit.id));
+    fn add_stored(&mut self, source: u32, id: Id, stored: &str) {
+        let (plan, (tenant, mut packed)) = (self.plan, unpack_stored(stored));
+        let ([_, shown, name], mut replica) = (&mut self.scratch, 0);
+        let is_replica = plan.split_replica(packed, shown, name);
+        if is_replica {
+            self.joined.has_replicas = true;
+            replica = self.replicas.get(name).copied().unwrap_or_else(|| {
+                self.replica_bytes += name.len() + BYTES_PER_REPLICA;
+                self.replicas.insert(name.clone(), self.replicas.len() as u32 + 1);
+                self.replicas.len() as u32
+            });
+        }
+        let shown = mem::take(shown);
+        packed = if is_replica { &shown } else { packed };
+        self.add(source, id, series_hash(tenant, packed), replica, |out| {
+            match &plan.needs.labels {
+                None => out.push_str(packed),
+                Some(names) => LabelsRef::from_packed(packed)
+                    .filter(|(name, _)| names.iter().any(|own| own == name))
+                    .for_each(|(name, value)| Labels::pack(out, name, value)),
+            }
+        });
+        self.scratch[1] = shown;
+    }
+
+    /// Adds a hit, and has `label` append its labels if it is its series' first.
+    #[inline]
+    fn add(
+        &mut self,
+        source: u32,
+        id: Id,
+        hash: u128,
+        replica: u32,
+        label: impl FnOnce(&mut String),
+    ) {
+        let Self { joined, hashes, numbers, .. } = self;
+        if !joined.pass.takes(hash) {
+            return;
+        }
         // The bits that choose keys and passes are much alike here.
-        let spread = |hash: u128| (hash >> 32) as u64;
-        let mut firsts = HashTable::<u32>::with_capacity(hits.len());
-        for index in 0..hits.len() {
-            let (hash, hash_at) = (hits[index].hash, |&at: &u32| hits[at as usize].hash);
-            let first =
-                firsts.entry(spread(hash), |at| hash_at(at) == hash, |at| spread(hash_at(at)));
-            hits[index].series = *first.or_insert(index as u32).get();
-        }
-        if firsts.len() < hits.len() {
-            hits.sort_by_key(|hit| (hit.series, hit.replica));
-        }
+        let spread = |hash: u128| (hash >> 28) as u64;
+        let hash_of = |&series: &u32| hashes[series as usize].0;
+        let series = match numbers.entry(
+            spread(hash),
+            |own| hash_of(own) == hash,
+            |own| spread(hash_of(own)),
+        ) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(place) => {
+                label(&mut joined.labels);
+                joined.label_ends.push(joined.labels.len() as u32);
+                hashes.push((hash, id.prefix()));
+                *place.insert(hashes.len() as u32 - 1).get()
+            }
+        };
+        joined.hits.push(Hit { id, source, series, replica, prefix: hashes[series as usize].1 });
     }
 
-    /// Each series' hits.
-    pub fn series(hits: &[Hit]) -> impl Iterator<Item = &[Hit]> {
-        hits.chunk_by(|a, b| a.series == b.series)
+    fn finish(self) -> Joined {
+        let (mut joined, mut names) = (self.joined, Vec::from_iter(self.replicas));
+        if joined.has_replicas {
+            // Replicas were numbered as they were met.
+            let mut ranks = vec![0; names.len() + 1];
+            names.sort_unstable();
+            (1..).zip(names).for_each(|(rank, (_, number))| ranks[number as usize] = rank);
+            joined.hits.iter_mut().for_each(|hit| hit.replica = ranks[hit.replica as usize]);
+        }
+        // Each file's hits are a sorted run.
+        joined.hits.sort_by_key(|hit| (hit.prefix, hit.series, hit.replica));
+        if joined.hits.len() > self.hashes.len() {
+            // A flush can put a series in both a file and the unflushed data.
+            joined.hits.dedup_by_key(|hit| (hit.source, hit.id));
+        }
+        joined
     }
 }

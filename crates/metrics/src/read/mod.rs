@@ -1,32 +1,48 @@
 //! Reads series from a shard: whole, across epochs, files and unflushed data, each sample once.
+//!
+//! A [`Plan`] finds the blocks of labels that a selector needs, and cuts them into slices. A slice's
+//! labels are matched and [`Joined`] into series. Their samples are fetched in [`Load`]s, ahead of
+//! need, and each load is shared by the [`Part`]s that decode it, one series at a time.
 
 mod join;
 mod labels;
+mod load;
 mod part;
 mod plan;
+mod presence;
 mod replicas;
 mod source;
+mod windows;
 
 use std::sync::Arc;
 
 use futures::{
     StreamExt, TryStreamExt,
+    future::try_join_all,
     stream::{self, BoxStream},
 };
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
-    task::JoinSet,
-};
-use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange};
+use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
 
 use join::{Joined, Pass};
 pub use labels::{label_names, label_values, series};
-pub use part::{Part, Series, SeriesBatch};
-use plan::{Place, Plan};
+use load::Load;
+pub use part::{Part, Series, SeriesReader};
+use plan::Plan;
+pub use windows::Windows;
 
 use crate::table::Detail;
 
-const PARALLEL_SLICES: usize = 8;
+/// With each one's share of the query's memory, these bound what a read holds.
+const SLICES_AHEAD: usize = 4;
+const LOADS_AHEAD: usize = 4;
+
+/// What a reader will look at, if that is less than everything.
+#[derive(Clone, Default)]
+pub struct Needs {
+    /// The labels to give each series. Series stay apart that differ only in others.
+    pub labels: Option<Vec<String>>,
+    pub windows: Option<Windows>,
+}
 
 /// The keys that a selector can match.
 pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
@@ -34,87 +50,63 @@ pub fn selector_keys(tenant: &Tenant, matchers: &[Matcher]) -> KeySet {
 }
 
 /// The matching series, in parts that can be read in parallel. Each series is whole in one part.
-/// Later parts wait for the memory of earlier ones, so those must be read or dropped meanwhile.
+/// A part holds memory until it is dropped.
 ///
-/// The replicas of an HA pair come as one series without `__replica__`, unless a matcher names
-/// that label.
+/// The replicas of an HA pair come as one series without their replica labels, unless a matcher
+/// names one of those.
 pub async fn select(
     shard: &Shard,
     matchers: &[Matcher],
     time: TimeRange,
+    needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
-    let plan = Arc::new(Plan::new(shard, matchers, time, Detail::All).await?);
-    let kib = |bytes: usize| u32::try_from(bytes >> 10).unwrap_or(u32::MAX);
-    let room = Arc::new(Semaphore::new(kib(Joined::budget_bytes(&plan)) as usize));
-    // In order, or a slice could wait for room that a later one holds until its own turn.
-    let admitted = stream::iter(plan.slices(usize::MAX)).then(move |ids| {
-        let (plan, places) = (plan.clone(), plan.places(&ids));
-        let room = room.clone().acquire_many_owned(kib(Joined::most_bytes(&plan, &places)));
-        async move {
-            let room = Arc::new(room.await.expect("it is never closed"));
-            Slice { plan, ids, places, room, pass: Pass::ALL, freed: None }
-        }
-    });
-    let first_passes = admitted.map(Slice::read).buffered(PARALLEL_SLICES);
-    let passes = first_passes.map_ok(|(parts, rest)| {
+    let plan = Arc::new(Plan::new(shard, matchers, time, Detail::All, needs).await?);
+    let slices = plan.slices().into_iter();
+    let first_passes =
+        slices.map(move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL });
+    let first_passes = stream::iter(first_passes).map(|slice| budget::spawn(slice.join()));
+    let passes = first_passes.buffered(SLICES_AHEAD).map_ok(|(loads, rest)| {
         let later = stream::try_unfold(rest, async |rest: Option<Slice>| match rest {
-            Some(rest) => rest.read().await.map(Some),
+            Some(rest) => rest.join().await.map(Some),
             None => Ok(None),
         });
-        stream::iter([Ok(parts)]).chain(later)
+        stream::iter([Ok(loads)]).chain(later)
     });
-    let parts = passes.try_flatten().map_ok(|parts| stream::iter(parts).map(Ok));
-    Ok(parts.try_flatten().boxed())
+    let loads = passes.try_flatten().map_ok(|loads| stream::iter(loads).map(Ok)).try_flatten();
+    let parts =
+        loads.map_ok(|load: Load| budget::spawn(load.into_parts())).try_buffered(LOADS_AHEAD);
+    Ok(parts.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten().boxed())
 }
 
-/// What is left to read of some whole families.
+/// What is left to read of the series that have some prefixes.
 struct Slice {
     plan: Arc<Plan>,
-    ids: KeySet,
-    places: Vec<Place>,
-    /// Its share of the task's memory, in KiB.
-    room: Arc<OwnedSemaphorePermit>,
+    prefixes: KeySet,
     pass: Pass,
-    /// Ends when the parts of the pass before have been read.
-    freed: Option<oneshot::Receiver<()>>,
-}
-
-/// What the parts of one pass hold, and later passes and slices wait for.
-struct Room {
-    _share: Arc<OwnedSemaphorePermit>,
-    _in_use: oneshot::Sender<()>,
 }
 
 impl Slice {
-    /// Makes one pass, in a task of its own. Returns its parts, and what it left.
-    async fn read(mut self) -> Result<(Vec<Part>, Option<Self>)> {
-        // A set aborts its task when the query is dropped.
-        let mut task = JoinSet::new();
-        task.spawn(async move {
-            if let Some(freed) = self.freed.take() {
-                _ = freed.await;
+    /// Makes one pass. Returns its loads, not yet fetched, and what it left.
+    async fn join(mut self) -> Result<(Vec<Load>, Option<Self>)> {
+        loop {
+            let (plan, places) = (&self.plan, self.plan.places(&self.prefixes));
+            // The indexes of the samples are fetched beside the labels, to save a round trip.
+            let opens = (0..).zip(&plan.sources).map(|(number, source)| {
+                let own = places.iter().filter(|place| place.source == number);
+                let prefixes: KeySet = own.map(|place| place.prefixes).collect();
+                source.open_samples(prefixes.intersect(&self.prefixes), ..)
+            });
+            let (segments, joined) = futures::try_join!(
+                try_join_all(opens.collect::<Vec<_>>()),
+                Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
+            )?;
+            if joined.has_replicas && !plan.has_margin {
+                self.plan = plan.with_margin().await?;
+                continue;
             }
-            let joined = self.join().await?;
-            let next = joined.pass.next();
-            if let Some(room) = Arc::get_mut(&mut self.room).filter(|_| next.is_none()) {
-                drop(room.split(room.num_permits().saturating_sub(joined.held_bytes() >> 10)));
-            }
-            let (_in_use, freed) = oneshot::channel();
-            let room = Arc::new(Room { _share: self.room.clone(), _in_use });
-            let parts = part::parts(self.plan.clone(), joined, room).await?;
-            Ok((parts, next.map(|pass| Self { pass, freed: Some(freed), ..self })))
-        });
-        task.join_next().await.expect("a task was spawned")?
-    }
-
-    async fn join(&mut self) -> Result<Joined> {
-        let joined = Joined::find(&self.plan, &self.ids, &self.places, self.pass.clone()).await?;
-        if !joined.has_replicas || self.plan.has_margin {
-            return Ok(joined);
+            let (next, loads) =
+                (joined.pass.next(), Load::plan_all(plan.clone(), segments, joined));
+            return Ok((loads, next.map(|pass| Self { pass, ..self })));
         }
-        drop(joined);
-        self.plan = self.plan.with_margin().await?;
-        self.places = self.plan.places(&self.ids);
-        Joined::find(&self.plan, &self.ids, &self.places, self.pass.clone()).await
     }
 }

@@ -1,275 +1,35 @@
-//! Splits matched series into parts of bounded size, and reads each into a batch.
+//! Decodes some series of a load, one at a time, each straight into the place where it is read.
 
-use std::{ops::Range, sync::Arc};
+use std::{mem, ops::Range, sync::Arc};
 
-use treering_core::{Charge, LabelsRef, Result, Weigh};
+use treering_core::{Charge, LabelsRef, Result};
 
 use super::{
-    Room,
-    join::{Hit, Joined},
-    plan::{Page, Plan, waves},
+    join::Hit,
+    load::{Load, Selected},
     replicas::{self, Point},
-    source::Source,
 };
 use crate::{
     Histogram,
-    codec::{Value, damaged},
+    codec::{Value, damaged, summary::Skipped},
     histogram::Flat,
-    id::Id,
     is_stale,
-    samples::{Gather, Millis, Samples, Wanted},
-    segment::{Scan, Segment},
+    samples::Pieces,
+    segment::{Fetched, Reader},
+    table,
 };
 
-/// Small enough to stay near the processor's cache and to give every core a part.
-const MIN_PART_WEIGHT: f64 = (64 << 10) as f64;
-/// A part opens at least one block of every segment. It takes this many times their weight, so
-/// that most of what it opens is its own.
-const BLOCKS_PER_PART: f64 = 3.0;
-/// This many of the largest parts fit in a query's memory, so the 16 that a task reads at once take
-/// a quarter of it.
-const PARTS_IN_MEMORY: u64 = 64;
-/// A time and a value.
-const BYTES_PER_WEIGHT: usize = 16;
-/// What a part spends on a hit beside its labels and samples.
-const BYTES_PER_HIT: usize = 160;
-/// Up to this much is fetched once for all the parts of a slice, which would else repeat requests.
-const PREFETCH_BYTES: u64 = 32 << 20;
+/// About a millisecond of reading and evaluating samples.
+const TURN_WEIGHT: usize = 128 << 10;
+const SERIES_WEIGHT: usize = 32;
+const WARM_AT_ONCE: usize = 64;
+/// A time and a value, in lists that double as they grow.
+const BYTES_PER_WEIGHT: usize = 24;
 
-/// Some series, not yet fetched or decoded.
+/// Some series, fetched but not decoded.
 pub struct Part {
-    plan: Arc<Plan>,
-    joined: Arc<Joined>,
+    load: Arc<Load>,
     hits: Range<usize>,
-    _room: Arc<Room>,
-}
-
-/// Cuts the series of a pass into parts, which hold `room` until the last is read.
-pub(super) async fn parts(plan: Arc<Plan>, joined: Joined, room: Arc<Room>) -> Result<Vec<Part>> {
-    let ids = plan.ids_by_source(sources_and_ids(&joined.hits), |index| index as u64);
-    let (weights, opened) = estimate_weights(&plan, &ids);
-    let most_bytes = plan.share_bytes(PARTS_IN_MEMORY);
-    // Epochs and replicas number their series differently, so the parts of a slice in which those
-    // are common open many of the same blocks. Larger parts do that less often.
-    let is_mixed = Joined::series(&joined.hits).count() < joined.hits.len() * 7 / 8;
-    let wished = if is_mixed { f64::MAX } else { MIN_PART_WEIGHT.max(BLOCKS_PER_PART * opened) };
-    // The largest part sets the latency, so they are made equal.
-    let total: f64 = weights.iter().sum();
-    let budget = total / (total / wished).round().max(1.0);
-
-    let joined = Arc::new(joined);
-    let (mut parts, mut start, mut end, mut weight, mut bytes) = (Vec::new(), 0, 0, 0.0, 0);
-    for series in Joined::series(&joined.hits) {
-        let place = &joined.blocks[series[0].block as usize].0;
-        bytes += place.decoded_bytes() / place.block.series.max(1) as usize;
-        let own: f64 = weights[end..end + series.len()].iter().sum();
-        // Samples are held twice while they are gathered.
-        bytes += series.len() * BYTES_PER_HIT + 2 * BYTES_PER_WEIGHT * own as usize;
-        weight += own;
-        end += series.len();
-        if weight >= budget || bytes >= most_bytes || end == joined.hits.len() {
-            if weight > 0.0 {
-                let (plan, joined, _room) = (plan.clone(), joined.clone(), room.clone());
-                parts.push(Part { plan, joined, hits: start..end, _room });
-            }
-            (start, weight, bytes) = (end, 0.0, 0);
-        }
-    }
-    if parts.len() > 1 {
-        let floats = scan(&plan, &ids, |source| &source.floats).prefetch(PREFETCH_BYTES);
-        let histograms = scan(&plan, &ids, |source| &source.histograms).prefetch(PREFETCH_BYTES);
-        futures::try_join!(floats, histograms)?;
-    }
-    Ok(parts)
-}
-
-fn scan<'a>(
-    plan: &'a Plan,
-    ids: &'a [Vec<(u64, u64)>],
-    segments: fn(&Source) -> &Vec<Segment>,
-) -> Scan<'a> {
-    let mut scan = Scan::default();
-    for (source, ids) in plan.sources.iter().zip(ids) {
-        scan.add(segments(source), Wanted::Listed(ids), source.window);
-    }
-    scan
-}
-
-fn sources_and_ids(hits: &[Hit]) -> impl Iterator<Item = (u32, u64)> {
-    hits.iter().map(|hit| (hit.source, hit.id))
-}
-
-/// Guesses each hit's weight from the blocks that may hold it, which is 0 only if there are none.
-/// Also sums the weight of the largest such block of each segment.
-fn estimate_weights(plan: &Plan, ids: &[Vec<(u64, u64)>]) -> (Vec<f64>, f64) {
-    let (mut weights, mut opened) = (vec![0.0; ids.iter().map(Vec::len).sum()], 0.0);
-    let length = |first: i64, last: i64| last as f64 - first as f64 + 1.0;
-    for (Source { window, floats, histograms, unflushed, .. }, ids) in plan.sources.iter().zip(ids)
-    {
-        if !unflushed.is_empty() {
-            ids.iter().for_each(|&(_, index)| weights[index as usize] += 10.0);
-        }
-        for segment in floats.iter().chain(histograms) {
-            let mut largest = 0;
-            for (block, wanted) in segment.blocks(Wanted::Listed(ids), *window) {
-                let (Wanted::Listed(wanted), time) = (wanted, block.time) else { continue };
-                let share = length(time.first.max(window.first), time.last.min(window.last))
-                    / length(time.first, time.last);
-                let each = 1.0 + share * f64::from(block.weight) / f64::from(block.series.max(1));
-                wanted.iter().for_each(|&(_, index)| weights[index as usize] += each);
-                largest = largest.max(block.weight);
-            }
-            opened += f64::from(largest);
-        }
-    }
-    (weights, opened)
-}
-
-impl Part {
-    pub async fn read(self) -> Result<SeriesBatch> {
-        let (plan, hits) = (&*self.plan, &self.joined.hits[self.hits.clone()]);
-        // A slot is one replica of one series.
-        let replica = |hit: &Hit| (hit.series, hit.replica);
-        let mut slots = Vec::with_capacity(hits.len());
-        for (slot, members) in (0u64..).zip(hits.chunk_by(|a, b| replica(a) == replica(b))) {
-            slots.extend(members.iter().map(|_| slot));
-        }
-        let ids = plan.ids_by_source(sources_and_ids(hits), |index| slots[index]);
-
-        let mut charge = Charge::new(&plan.query);
-        charge.add(hits.len() * BYTES_PER_HIT)?;
-        let (mut floats, mut flat) = (Gather::new(Millis::ALL), Gather::new(Millis::ALL));
-        unflushed(plan, &ids, &mut floats, &mut flat);
-        let floats = gather(scan(plan, &ids, |s| &s.floats), floats, plan, &mut charge).await?;
-        let flat = gather(scan(plan, &ids, |s| &s.histograms), flat, plan, &mut charge).await?;
-        let scanned = floats.times.len() + flat.times.len();
-        plan.query.record(|stats| stats.records_scanned += scanned as u64);
-
-        let mut spans = vec![Spans::default(); slots.last().map_or(0, |last| *last as usize + 1)];
-        (floats.ids.iter().enumerate())
-            .for_each(|(i, &s)| spans[s as usize].floats = floats.span(i));
-        (flat.ids.iter().enumerate())
-            .for_each(|(i, &s)| spans[s as usize].histograms = flat.span(i));
-        let histograms = flat.values.iter().map(|flat| Histogram::from_flat(flat));
-        let mut batch = SeriesBatch {
-            labels: String::new(),
-            series: Vec::with_capacity(spans.len()),
-            times: floats.times,
-            values: floats.values,
-            histograms: histograms
-                .collect::<Option<_>>()
-                .ok_or_else(|| damaged("a bad histogram"))?,
-            histogram_times: flat.times,
-            charge,
-        };
-        let (mut slots, mut unlabelled) = (slots.as_slice(), Vec::with_capacity(spans.len()));
-        for series in Joined::series(hits) {
-            let replicas = slots[0] as usize..=slots[series.len() - 1] as usize;
-            slots = &slots[series.len()..];
-            if batch.push(&spans[replicas], plan.shown)? {
-                // Parts follow the order of first hits, so theirs lie in the fewest blocks.
-                let first = series.iter().min_by_key(|hit| hit.block).unwrap_or(&series[0]);
-                let position = unlabelled.len() as u32;
-                unlabelled.push(Unlabelled { block: first.block, row: first.row, position });
-            }
-        }
-        self.label(&mut batch, unlabelled).await?;
-        Ok(batch)
-    }
-
-    /// Copies the series' labels, from pages that were kept or are decoded again.
-    async fn label(&self, batch: &mut SeriesBatch, mut all: Vec<Unlabelled>) -> Result<()> {
-        all.sort_by_key(|series| series.block);
-        let (mut places, mut waiting) = (Vec::new(), Vec::new());
-        for series in all.chunk_by(|a, b| a.block == b.block) {
-            match &self.joined.blocks[series[0].block as usize] {
-                (_, Some(page)) => batch.label(page, series)?,
-                (place, None) => {
-                    places.push(*place);
-                    waiting.push(series);
-                }
-            }
-        }
-        let mut waiting = waiting.into_iter();
-        for wave in waves(&places, self.plan.share_bytes(PARTS_IN_MEMORY)) {
-            let (pages, mut charge) = (self.plan.pages(wave).await?, Charge::new(&self.plan.query));
-            charge.add(pages.iter().map(|page| page.dictionary.weight_bytes()).sum())?;
-            pages.iter().zip(&mut waiting).try_for_each(|(page, own)| batch.label(page, own))?;
-        }
-        Ok(())
-    }
-}
-
-/// Where the labels of the series at some position in a batch lie.
-struct Unlabelled {
-    block: u32,
-    row: u32,
-    position: u32,
-}
-
-/// Gathers the unflushed samples of each source's ids.
-pub(super) fn unflushed(
-    plan: &Plan,
-    ids: &[Vec<(u64, u64)>],
-    floats: &mut Gather<f64>,
-    flat: &mut Gather<Flat>,
-) {
-    for (Source { unflushed, window, .. }, ids) in plan.sources.iter().zip(ids) {
-        let mut reader = unflushed.reader();
-        for (at, &(id, slot)) in ids.iter().enumerate() {
-            if at % 64 == 0 {
-                reader.warm(ids[at..].iter().take(64).map(|own| Id::from_format1(own.0)));
-            }
-            reader.floats(Id::from_format1(id), *window, &mut floats.times, &mut floats.values);
-            floats.close(slot);
-            if unflushed.has_histograms() {
-                reader.histograms(Id::from_format1(id), *window, &mut flat.times, &mut flat.values);
-                flat.close(slot);
-            }
-        }
-    }
-}
-
-async fn gather<V: Value>(
-    scan: Scan<'_>,
-    mut gather: Gather<V>,
-    plan: &Plan,
-    charge: &mut Charge,
-) -> Result<Samples<V>> {
-    let mut charged = gather.values.len();
-    charge.add(V::weight(&gather.values) * BYTES_PER_WEIGHT)?;
-    scan.run(&mut gather, |gather| {
-        let added = &gather.values[std::mem::replace(&mut charged, gather.values.len())..];
-        charge.add(V::weight(added) * BYTES_PER_WEIGHT)
-    })
-    .await?;
-    // Joining the pieces makes a second copy for a moment.
-    let mut copy = Charge::new(&plan.query);
-    copy.add(V::weight(&gather.values) * BYTES_PER_WEIGHT)?;
-    Ok(gather.finish())
-}
-
-#[derive(Clone, Default)]
-struct Spans {
-    floats: Range<usize>,
-    histograms: Range<usize>,
-}
-
-impl Spans {
-    fn is_empty(&self) -> bool {
-        self.floats.is_empty() && self.histograms.is_empty()
-    }
-}
-
-/// Whole series, in no order. Each has a sample in the range.
-pub struct SeriesBatch {
-    labels: String,
-    series: Vec<(Range<usize>, Spans)>,
-    times: Vec<i64>,
-    values: Vec<f64>,
-    histogram_times: Vec<i64>,
-    histograms: Vec<Histogram>,
-    charge: Charge,
 }
 
 /// Times are rising milliseconds, and none is in both lists. Stale markers are included.
@@ -278,94 +38,282 @@ pub struct Series<'a> {
     pub labels: LabelsRef<'a>,
     pub times: &'a [i64],
     pub values: &'a [f64],
+    /// The floats that summaries stand for, in rising time. Empty unless those were allowed.
+    pub skipped: &'a [Skipped],
     pub histogram_times: &'a [i64],
     pub histograms: &'a [Histogram],
 }
 
-impl SeriesBatch {
-    pub fn len(&self) -> usize {
-        self.series.len()
+/// Gives whole series, in no order. Each has a sample in the range.
+pub struct SeriesReader<'a> {
+    selected: &'a Selected,
+    load: Arc<Load>,
+    hits: &'a [Hit],
+    /// How many at the end of `hits` have not been warmed.
+    unwarmed: usize,
+    /// The series that summaries did not do for, which are read again in full.
+    deferred: Vec<&'a [Hit]>,
+    is_second_round: bool,
+    /// For each source.
+    readers: Vec<Readers<'a>>,
+    series: Buffers,
+    histograms: Vec<Histogram>,
+    turn_weight: usize,
+    scanned: usize,
+    /// The weight of the longest series so far, and of the open blocks, as far as they are charged.
+    longest: usize,
+    charge: Charge,
+}
+
+struct Readers<'a> {
+    floats: Vec<Reader<f64>>,
+    histograms: Vec<Reader<Flat>>,
+    unflushed: Option<table::Reader<'a>>,
+}
+
+#[derive(Default)]
+struct Buffers {
+    floats: Pieces<f64>,
+    histograms: Pieces<Flat>,
+}
+
+impl Part {
+    pub(super) fn new(load: Arc<Load>, hits: Range<usize>) -> Self {
+        Self { load, hits }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.series.is_empty()
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Series<'_>> {
-        self.series.iter().map(|(labels, spans)| Series {
-            labels: LabelsRef::from_packed(&self.labels[labels.clone()]),
-            times: &self.times[spans.floats.clone()],
-            values: &self.values[spans.floats.clone()],
-            histogram_times: &self.histogram_times[spans.histograms.clone()],
-            histograms: &self.histograms[spans.histograms.clone()],
-        })
-    }
-
-    /// Adds a series, as yet without labels, if it has a sample to show.
-    fn push(&mut self, replicas: &[Spans], shown: Millis) -> Result<bool> {
-        let mut filled = replicas.iter().filter(|spans| !spans.is_empty());
-        let Spans { floats, histograms } = match (filled.next(), filled.next()) {
-            (None, _) => return Ok(false),
-            (Some(only), None) => only.clone(),
-            _ => self.merge(replicas)?,
-        };
-        let clip = |times: &[i64], span: Range<usize>| {
-            let kept = shown.among(&times[span.clone()]);
-            span.start + kept.start..span.start + kept.end
-        };
-        let spans = Spans {
-            floats: clip(&self.times, floats),
-            histograms: clip(&self.histogram_times, histograms),
-        };
-        let is_shown = !spans.is_empty();
-        self.series.extend(is_shown.then_some((0..0, spans)));
-        Ok(is_shown)
-    }
-
-    fn label(&mut self, page: &Page, series: &[Unlabelled]) -> Result<()> {
-        let capacity = self.labels.capacity();
-        for &Unlabelled { row, position, .. } in series {
-            let start = self.labels.len();
-            page.append_labels(row, &mut self.labels);
-            self.series[position as usize].0 = start..self.labels.len();
+    pub fn read(&self) -> SeriesReader<'_> {
+        let selected = &*self.load.selected;
+        SeriesReader {
+            selected,
+            load: self.load.clone(),
+            hits: &selected.joined.hits[self.hits.clone()],
+            unwarmed: usize::MAX,
+            deferred: Vec::new(),
+            is_second_round: false,
+            readers: Readers::of(selected, &self.load),
+            series: Buffers::default(),
+            histograms: Vec::new(),
+            turn_weight: 0,
+            scanned: 0,
+            longest: 0,
+            charge: Charge::new(&selected.plan.query),
         }
-        self.charge.add(self.labels.capacity() - capacity)
+    }
+}
+
+impl<'a> Readers<'a> {
+    fn of(selected: &'a Selected, load: &Load) -> Vec<Self> {
+        let sources = selected.plan.sources.iter().zip(&load.sources);
+        let readers = sources.map(|(source, blocks)| Self {
+            floats: blocks.floats.iter().map(|_| Reader::default()).collect(),
+            histograms: blocks.histograms.iter().map(|_| Reader::default()).collect(),
+            unflushed: (!source.unflushed.is_empty()).then(|| source.unflushed.reader()),
+        });
+        readers.collect()
     }
 
-    /// Appends the one series that several replicas make.
-    fn merge(&mut self, replicas: &[Spans]) -> Result<Spans> {
-        let points = |spans: &Spans| {
-            let floats = spans.floats.clone().map(|index| {
-                let (time_ms, value) = (self.times[index], self.values[index]);
-                Point { time_ms, value, is_stale: is_stale(value), is_histogram: false, index }
-            });
-            let histograms = spans.histograms.clone().map(|index| {
-                let (time_ms, histogram) = (self.histogram_times[index], &self.histograms[index]);
-                let (value, is_stale) = (histogram.count, histogram.is_stale());
-                Point { time_ms, value, is_stale, is_histogram: true, index }
-            });
-            let mut points: Vec<_> = floats.chain(histograms).collect();
-            points.sort_by_key(|point| point.time_ms);
-            points
-        };
-        let replicas: Vec<_> = replicas.iter().map(points).collect();
-        let starts = (self.times.len(), self.histograms.len());
-        for Point { time_ms, is_histogram, index, .. } in replicas::merge(&replicas) {
-            if is_histogram {
-                self.histogram_times.push(time_ms);
-                self.histograms.extend_from_within(index..=index);
-            } else {
-                self.times.push(time_ms);
-                self.values.push(self.values[index]);
+    fn opened_bytes(&self) -> usize {
+        let floats = self.floats.iter().map(|reader| reader.opened_bytes);
+        floats.chain(self.histograms.iter().map(|reader| reader.opened_bytes)).sum()
+    }
+}
+
+impl<'a> SeriesReader<'a> {
+    /// It yields now and then, so that its caller need not.
+    pub async fn next(&mut self) -> Result<Option<Series<'_>>> {
+        loop {
+            if self.turn_weight >= TURN_WEIGHT {
+                self.turn_weight = 0;
+                self.charge_memory()?;
+                tokio::task::yield_now().await;
+            }
+            let Some(first) = self.hits.first() else {
+                if self.deferred.is_empty() {
+                    let scanned = mem::take(&mut self.scanned) as u64;
+                    self.selected.plan.query.record(|stats| stats.records_scanned += scanned);
+                    return Ok(None);
+                }
+                Box::pin(self.take_deferred()).await?;
+                continue;
+            };
+            if self.hits.len() <= self.unwarmed {
+                self.warm();
+            }
+            let count = self.hits.iter().take_while(|hit| hit.series == first.series).count();
+            let hits;
+            (hits, self.hits) = self.hits.split_at(count);
+            if self.read(hits)? {
+                return self.show(first.series).map(Some);
             }
         }
-        let buckets = |h: &Histogram| h.positive_buckets.len() + h.negative_buckets.len();
-        let added = self.histograms[starts.1..].iter();
-        let bytes: usize = added.map(|h| size_of::<Histogram>() + 8 * buckets(h)).sum();
-        self.charge.add(bytes + (self.times.len() - starts.0) * BYTES_PER_WEIGHT)?;
-        Ok(Spans {
-            floats: starts.0..self.times.len(),
-            histograms: starts.1..self.histograms.len(),
+    }
+
+    /// Lets the cache misses of the next series' unflushed samples overlap.
+    fn warm(&mut self) {
+        let next = &self.hits[..self.hits.len().min(WARM_AT_ONCE)];
+        self.unwarmed = self.hits.len() - next.len();
+        for (source, readers) in (0..).zip(&self.readers) {
+            let ids = next.iter().filter(|hit| hit.source == source).map(|hit| hit.id);
+            readers.unflushed.iter().for_each(|reader| reader.warm(ids.clone()));
+        }
+    }
+
+    async fn take_deferred(&mut self) -> Result<()> {
+        if !mem::replace(&mut self.is_second_round, true) {
+            let windows = self.selected.plan.needs.windows;
+            let windows = windows.map(|own| super::Windows { fidelity: None, ..own });
+            self.load =
+                Load::plan(&self.load.selected, &self.deferred.concat(), windows).fetch().await?;
+            self.readers = Readers::of(self.selected, &self.load);
+            self.deferred.reverse();
+        }
+        self.hits = self.deferred.pop().unwrap_or_default();
+        Ok(())
+    }
+
+    /// Reads one series' hits, and says whether there is anything to show.
+    #[inline]
+    fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
+        let plan = &self.selected.plan;
+        if hits[0].replica == hits[hits.len() - 1].replica {
+            self.read_replica(hits)?;
+        } else {
+            self.merge_replicas(hits)?;
+        }
+        let Buffers { floats, histograms } = &mut self.series;
+        if !floats.skipped.is_empty() {
+            // A sample from elsewhere may lie among those that a summary skips.
+            let needed = plan.needs.windows.and_then(|windows| windows.fidelity);
+            let falls_short = floats.skipped.iter().any(|own| Some(own.fidelity) < needed);
+            if falls_short || floats.overlap || !histograms.times.is_empty() {
+                self.deferred.push(hits);
+                return Ok(false);
+            }
+        }
+        floats.sort();
+        histograms.sort();
+        if plan.has_margin {
+            floats.keep(plan.shown);
+            histograms.keep(plan.shown);
+        }
+        Ok(!(floats.times.is_empty() && histograms.times.is_empty()))
+    }
+
+    #[inline]
+    fn read_replica(&mut self, hits: &[Hit]) -> Result<()> {
+        #[inline(always)]
+        fn stored<V: Value>(
+            readers: &mut [Reader<V>],
+            all: &[Fetched],
+            hit: &Hit,
+            out: &mut Pieces<V>,
+        ) -> Result<()> {
+            readers
+                .iter_mut()
+                .zip(all)
+                .try_for_each(|(own, blocks)| own.append(blocks, hit.id, out))
+        }
+        self.series.floats.clear();
+        self.series.histograms.clear();
+        for hit in hits {
+            let (number, Buffers { floats, histograms }) = (hit.source as usize, &mut self.series);
+            let (readers, blocks) = (&mut self.readers[number], &self.load.sources[number]);
+            stored(&mut readers.floats, &blocks.floats, hit, floats)?;
+            stored(&mut readers.histograms, &blocks.histograms, hit, histograms)?;
+            if let Some(unflushed) = &mut readers.unflushed {
+                let source = &self.selected.plan.sources[number];
+                floats.add_any(|times, out| unflushed.floats(hit.id, source.window, times, out));
+                if source.unflushed.has_histograms() {
+                    histograms.add_any(|times, out| {
+                        unflushed.histograms(hit.id, source.window, times, out)
+                    });
+                }
+            }
+            let weight = floats.times.len() + Flat::weight(&histograms.values);
+            if weight > self.longest {
+                self.longest = weight + weight / 4;
+                self.charge_memory()?;
+            }
+        }
+        let samples = self.series.floats.times.len() + self.series.histograms.times.len();
+        self.scanned += samples;
+        self.turn_weight += SERIES_WEIGHT + samples + Flat::weight(&self.series.histograms.values);
+        Ok(())
+    }
+
+    fn charge_memory(&mut self) -> Result<()> {
+        let opened: usize = self.readers.iter().map(Readers::opened_bytes).sum();
+        self.charge.raise_to(opened + self.longest * BYTES_PER_WEIGHT)
+    }
+
+    /// Makes one series of several replicas.
+    fn merge_replicas(&mut self, hits: &[Hit]) -> Result<()> {
+        let (mut all, mut replicas) = (Buffers::default(), Vec::new());
+        for replica in hits.chunk_by(|a, b| a.replica == b.replica) {
+            self.read_replica(replica)?;
+            let Buffers { floats, histograms } = &mut self.series;
+            floats.sort();
+            histograms.sort();
+            let mut points = Vec::with_capacity(floats.times.len());
+            for (index, (&time_ms, &value)) in
+                (all.floats.values.len()..).zip(floats.times.iter().zip(&floats.values))
+            {
+                points.push(Point {
+                    time_ms,
+                    value,
+                    is_stale: is_stale(value),
+                    is_histogram: false,
+                    index,
+                });
+            }
+            for (index, (&time_ms, flat)) in
+                (all.histograms.values.len()..).zip(histograms.times.iter().zip(&histograms.values))
+            {
+                let histogram = unflatten(flat)?;
+                let (value, is_stale) = (histogram.count, histogram.is_stale());
+                points.push(Point { time_ms, value, is_stale, is_histogram: true, index });
+            }
+            points.sort_by_key(|point| point.time_ms);
+            replicas.extend((!points.is_empty()).then_some(points));
+            all.floats.values.append(&mut floats.values);
+            all.histograms.values.append(&mut histograms.values);
+        }
+        let Buffers { floats, histograms } = &mut self.series;
+        floats.clear();
+        histograms.clear();
+        let merged =
+            if replicas.len() > 1 { replicas::merge(&replicas) } else { replicas.concat() };
+        for Point { time_ms, is_histogram, index, .. } in merged {
+            if is_histogram {
+                histograms.times.push(time_ms);
+                histograms.values.push(all.histograms.values[index].clone());
+            } else {
+                floats.times.push(time_ms);
+                floats.values.push(all.floats.values[index]);
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn show(&mut self, series: u32) -> Result<Series<'_>> {
+        let Buffers { floats, histograms } = &self.series;
+        self.histograms.clear();
+        for flat in &histograms.values {
+            self.histograms.push(unflatten(flat)?);
+        }
+        Ok(Series {
+            labels: self.selected.joined.labels(series),
+            times: &floats.times,
+            values: &floats.values,
+            skipped: &floats.skipped,
+            histogram_times: &histograms.times,
+            histograms: &self.histograms,
         })
     }
+}
+
+fn unflatten(flat: &[f64]) -> Result<Histogram> {
+    Histogram::from_flat(flat).ok_or_else(|| damaged("a bad histogram"))
 }

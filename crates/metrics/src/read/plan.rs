@@ -1,56 +1,74 @@
-//! Finds the series that a selector matches, a slice of the key space at a time.
+//! Finds the series that a selector matches, a slice of their prefixes at a time.
 
-use std::{ops::Range, sync::Arc};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tokio::sync::OnceCell;
-use treering_core::{Key, KeyRange, KeySet, Matcher, Query, Result, Shard, TimeRange};
+use treering_core::{
+    Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
+    Weigh,
+};
 
-use super::{replicas::MARGIN_MS, selector_keys, source::Source};
+use super::{Needs, join, replicas::MARGIN_MS, selector_keys, source::Source};
 use crate::{
     codec::dictionary::Dictionary,
-    identity::{Hasher, ids_of, whole_families},
+    id::Id,
+    identity::{Hasher, ids_of, unpack_stored, whole_families},
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
-    segment::index::Block,
     table::Detail,
 };
 
-/// A slice is cut between families after about this many series for each database.
-const SLICE_SERIES: usize = 16 << 10;
+/// Large, since each slice makes requests of its own to every file.
 const MAX_SLICE_SERIES: usize = 256 << 10;
+const TYPICAL_LABELS_BYTES: usize = 256;
+const TYPICAL_LABEL_BYTES: usize = 24;
 
 pub struct Plan {
     pub query: Query,
     pub sources: Vec<Source>,
+    pub needs: Needs,
     pub merges_replicas: bool,
     /// The time that was asked for. The sources may cover more.
     pub shown: Millis,
     pub has_margin: bool,
     shard: Shard,
-    /// The families that other shards have a part of.
-    shared_families: KeySet,
-    matchers: Arc<[Matcher]>,
+    matchers: Vec<Matcher>,
     with_margin: OnceCell<Arc<Self>>,
 }
 
-/// Where a block of labels lies.
-#[derive(Clone, Copy)]
+/// Where some series' labels lie.
+#[derive(Clone)]
 pub struct Place {
     pub source: u32,
-    segment: u32,
-    pub block: Block,
+    pub prefixes: KeyRange,
+    pub series: usize,
+    /// About what its labels take, spelt out.
+    pub decoded_bytes: usize,
+    at: At,
 }
 
-/// A decoded block of labels.
 #[derive(Clone)]
-pub struct Page {
-    pub place: Place,
-    pub dictionary: Arc<Dictionary>,
-    /// The pairs of `__replica_labels__`.
-    lists: Range<u32>,
-    /// The selector, if some rows are replicas.
-    selector: Option<Arc<[Matcher]>>,
+enum At {
+    /// A block of one of the source's files of labels.
+    File(usize, Extent),
+    /// Some of the source's new series.
+    New(usize),
+}
+
+/// The labels at a place.
+pub enum Page {
+    Stored(Arc<Dictionary>),
+    New(usize),
+}
+
+impl Page {
+    pub fn weight_bytes(&self) -> usize {
+        match self {
+            Self::Stored(block) => block.weight_bytes(),
+            Self::New(_) => 0,
+        }
+    }
 }
 
 impl Plan {
@@ -59,34 +77,31 @@ impl Plan {
         matchers: &[Matcher],
         time: TimeRange,
         detail: Detail,
+        needs: Needs,
     ) -> Result<Self> {
         let shard = shard.within(&selector_keys(shard.query.tenant(), matchers));
-        let edges = shard.keys.ranges().iter().flat_map(|range| {
-            let whole = whole_families(range.first.0, range.last.0);
-            [(range.first, whole.first), (range.last, whole.last)]
-        });
-        let cut = edges.filter(|(own, whole)| own != whole);
-        let shared_families = cut.map(|(own, _)| whole_families(own.0, own.0)).collect();
         Ok(Self {
             sources: Source::open_all(&shard, matchers, time, detail).await?,
             merges_replicas: !ReplicaLabels::default().are_named_in(matchers),
-            matchers: matchers.into(),
+            matchers: matchers.to_vec(),
             query: shard.query.clone(),
             shown: Millis::within(time),
             has_margin: false,
+            needs,
             shard,
-            shared_families,
             with_margin: OnceCell::new(),
         })
     }
 
-    /// The same plan, with sources that reach far enough on each side to choose between replicas.
+    /// The same plan, with sources that reach far enough on each side to choose between replicas,
+    /// which takes every sample.
     pub async fn with_margin(&self) -> Result<Arc<Self>> {
         let widen = || async {
             let (time, margin) = (self.shown.range(), MARGIN_MS * 1_000_000);
             self.query.record(|stats| stats.margin_nanos = margin);
             let time = time.widened(margin);
-            let plan = Self::new(&self.shard, &self.matchers, time, Detail::All).await?;
+            let needs = Needs { windows: None, ..self.needs.clone() };
+            let plan = Self::new(&self.shard, &self.matchers, time, Detail::All, needs).await?;
             Ok(Arc::new(Self { shown: self.shown, has_margin: true, ..plan }))
         };
         self.with_margin.get_or_try_init(widen).await.cloned()
@@ -97,100 +112,151 @@ impl Plan {
         (self.query.limits().memory_bytes / shares) as usize
     }
 
-    /// The ids of each slice. A family is cut only where its labels reach `most_bytes`.
-    pub fn slices(&self, most_bytes: usize) -> Vec<KeySet> {
-        let ids = ids_of(&self.shard.keys);
-        let mut places = self.places(&ids);
-        places.sort_unstable_by_key(|place| place.block.last_id);
-        let limit = (SLICE_SERIES * self.sources.len()).min(MAX_SLICE_SERIES);
+    pub fn prefixes(&self) -> KeySet {
+        ids_of(&self.shard.keys)
+    }
+
+    /// The prefixes of each slice. The ids of one series are in one slice.
+    pub fn slices(&self) -> Vec<KeySet> {
+        let prefixes = self.prefixes();
+        let mut places = self.places(&prefixes);
+        if places.is_empty() {
+            return Vec::new();
+        }
+        places.sort_unstable_by_key(|place| place.prefixes.last);
+        let is_grouped = !self.sources.iter().any(|source| source.has_ungrouped);
         let (mut slices, mut first, mut series, mut bytes) = (Vec::new(), 0, 0, 0);
         for place in places {
-            let Block { last_id, series: rows, .. } = place.block;
-            (series, bytes) = (series + rows as usize, bytes + place.decoded_bytes());
-            // Cutting before the family in which this block ends leaves that one whole.
-            let cut = match bytes < most_bytes {
-                true => whole_families(last_id, last_id).first.0,
-                false => last_id.saturating_add(1),
+            let label_bytes = match &self.needs.labels {
+                Some(names) => place.series * names.len() * TYPICAL_LABEL_BYTES,
+                None => place.decoded_bytes,
             };
-            if (series >= limit || bytes >= most_bytes) && cut > first {
-                slices.push(ids.clip(KeyRange::new(Key(first), Key(cut - 1))));
+            series += place.series;
+            bytes += place.series * join::BYTES_PER_HIT + label_bytes;
+            let Key(last) = place.prefixes.last;
+            // Cutting before the group or family in which this block ends leaves that one whole.
+            let cut = if is_grouped { last } else { whole_families(last, last).first.0 };
+            // What is left of a share is for the blocks that straddle the cut.
+            let is_full = bytes >= self.share_bytes(join::SHARES) * 3 / 4;
+            if (is_full || series >= MAX_SLICE_SERIES) && cut > first {
+                slices.push(prefixes.clip(KeyRange::new(Key(first), Key(cut - 1))));
                 (first, series, bytes) = (cut, 0, 0);
             }
         }
-        slices.push(ids.clip(KeyRange::new(Key(first), Key(u64::MAX))));
+        slices.push(prefixes.clip(KeyRange::new(Key(first), Key(u64::MAX))));
         slices.retain(|slice| !slice.is_empty());
         slices
     }
 
-    /// The blocks of labels that may have these ids, oldest first.
-    pub fn places(&self, ids: &KeySet) -> Vec<Place> {
+    /// The labels that may have these prefixes, oldest first.
+    pub fn places(&self, prefixes: &KeySet) -> Vec<Place> {
         let mut places = Vec::new();
-        for (source, Source { labels, window, .. }) in (0..).zip(&self.sources) {
-            for (segment, labels) in (0..).zip(labels) {
-                let blocks = labels.blocks_among(ids, *window);
-                places.extend(blocks.map(|&block| Place { source, segment, block }));
+        for (source, Source { labels, new_series, .. }) in (0..).zip(&self.sources) {
+            for (segment, (_, blocks)) in labels.iter().enumerate() {
+                places.extend(blocks.iter().map(|block| Place {
+                    source,
+                    prefixes: block.prefixes(),
+                    series: block.series as usize,
+                    decoded_bytes: 8 * block.weight as usize,
+                    at: At::File(segment, block.extent),
+                }));
             }
+            places.extend(new_series.iter().enumerate().map(|(number, own)| Place {
+                source,
+                prefixes: own.prefixes,
+                series: own.count,
+                decoded_bytes: own.count * TYPICAL_LABELS_BYTES,
+                at: At::New(number),
+            }));
         }
+        places.retain(|place| prefixes.overlaps(place.prefixes));
         places
     }
 
     /// Fetches and decodes some of [`Self::places`], in the order given.
     pub async fn pages(&self, places: &[Place]) -> Result<Vec<Page>> {
-        let mut loads = Vec::new();
-        for run in places.chunk_by(|a, b| (a.source, a.segment) == (b.source, b.segment)) {
-            let segment = &self.sources[run[0].source as usize].labels[run[0].segment as usize];
-            let extents: Vec<_> = run.iter().map(|place| place.block.extent).collect();
-            loads.push(async move { segment.dictionaries(&extents).await });
+        let blocks = places.iter().filter_map(|place| match place.at {
+            At::File(segment, extent) => Some((place.source as usize, segment, extent)),
+            At::New(_) => None,
+        });
+        let (blocks, mut loads) = (blocks.collect::<Vec<_>>(), Vec::new());
+        for run in blocks.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
+            let (segment, _) = &self.sources[run[0].0].labels[run[0].1];
+            let extents: Vec<_> = run.iter().map(|block| block.2).collect();
+            loads.push(async move { segment.decoded(&extents, Dictionary::decode).await });
         }
-        let dictionaries = try_join_all(loads).await?.into_iter().flatten();
-        let page = |(&place, dictionary): (&Place, Arc<Dictionary>)| {
-            let lists = dictionary.column(REPLICA_LIST_LABEL);
-            let has_replicas = !(lists.is_empty() && dictionary.column(REPLICA_LABEL).is_empty());
-            let selector = (self.merges_replicas && has_replicas).then(|| self.matchers.clone());
-            Page { place, dictionary, lists, selector }
+        let mut dictionaries = try_join_all(loads).await?.into_iter().flatten();
+        let page = |place: &Place| match &place.at {
+            At::File(..) => dictionaries.next().map(Page::Stored),
+            At::New(number) => Some(Page::New(*number)),
         };
-        Ok(places.iter().zip(dictionaries).map(page).collect())
+        Ok(places.iter().filter_map(page).collect())
     }
 
-    /// The rows of a page that match, among `ids` and this shard's keys.
-    pub fn matching(&self, page: &Page, ids: &KeySet) -> Vec<u32> {
-        let (tenant, window) =
-            (self.query.tenant(), self.sources[page.place.source as usize].window);
-        let mut rows = page.dictionary.matching(tenant, &self.matchers, ids, window);
-        if !rows.is_empty() && !self.shared_families.is_empty() {
-            let (mut hasher, mut labels) = (Hasher::new(tenant.as_str()), String::new());
+    /// The rows of a source's block that match, among `prefixes` and this shard's keys.
+    pub fn matching(&self, source: u32, block: &Dictionary, prefixes: &KeySet) -> Vec<u32> {
+        let source = &self.sources[source as usize];
+        let mut rows = block.matching(self.query.tenant(), &self.matchers, prefixes, source.window);
+        if !rows.is_empty() && !source.shared_families.is_empty() {
+            let (is_hashed, mut stored) = (is_worth_hashing(block, rows.len()), String::new());
             rows.retain(|&row| {
-                !self.shared_families.contains(Key(page.id(row))) || {
-                    labels.clear();
-                    page.append_labels(row, &mut labels);
-                    self.shard.keys.contains(hasher.identify(&labels).key)
+                let id = block.ids[row as usize];
+                if is_hashed && source.shared_families.contains(Key(id.prefix())) {
+                    // A key is the family, and the low end of the hash.
+                    let key = Id { group: block.hashes()[row as usize] as u32, ..id }.prefix();
+                    return self.shard.keys.contains(Key(key));
                 }
+                self.is_own(source, id, || {
+                    block.stored(row as usize, &mut stored);
+                    &stored
+                })
             });
         }
         rows
     }
 
-    /// Sorts hits, each a source and an id, into a list of rising ids for each source. An id comes
-    /// with the number that `slot` gives its hit's position.
-    pub fn ids_by_source(
-        &self,
-        hits: impl Iterator<Item = (u32, u64)>,
-        mut slot: impl FnMut(usize) -> u64,
-    ) -> Vec<Vec<(u64, u64)>> {
-        let mut lists = vec![Vec::new(); self.sources.len()];
-        for (index, (source, id)) in hits.enumerate() {
-            lists[source as usize].push((id, slot(index)));
+    /// Whether a series has one of this shard's keys.
+    #[inline]
+    pub fn is_own<'a>(&self, source: &Source, id: Id, stored: impl FnOnce() -> &'a str) -> bool {
+        !source.shared_families.contains(Key(id.prefix())) || {
+            let (tenant, labels) = unpack_stored(stored());
+            self.shard.keys.contains(Hasher::new(tenant).identify(labels).key)
         }
-        lists.iter_mut().for_each(|list| list.sort_unstable());
-        lists
+    }
+
+    /// If a series is to be merged with its replicas, writes the labels that are shown of it, and
+    /// the values of the others, which name the replica.
+    pub fn split_replica(&self, packed: &str, shown: &mut String, replica: &mut String) -> bool {
+        let mut hidden = None;
+        for (name, value) in LabelsRef::from_packed(packed) {
+            match name {
+                REPLICA_LABEL => hidden = Some(ReplicaLabels::default()),
+                REPLICA_LIST_LABEL => hidden = Some(ReplicaLabels::of(value)),
+                _ if name > REPLICA_LIST_LABEL => break,
+                _ => {}
+            }
+        }
+        let Some(hidden) = hidden.filter(|own| !own.are_named_in(&self.matchers)) else {
+            return false;
+        };
+        shown.clear();
+        replica.clear();
+        for (name, value) in LabelsRef::from_packed(packed) {
+            if hidden.contains(name) {
+                replica.extend([value, "\0"]);
+            } else {
+                Labels::pack(shown, name, value);
+            }
+        }
+        true
     }
 }
 
-impl Place {
-    /// About what its labels take, in a page or spelt out.
-    pub fn decoded_bytes(&self) -> usize {
-        8 * self.block.weight as usize
-    }
+/// Whether to take some rows' hashes from those of the whole block, which are worked out once.
+/// Those of replicas would not do.
+pub fn is_worth_hashing(block: &Dictionary, rows: usize) -> bool {
+    (block.is_hashed() || rows > block.ids.len() / 8)
+        && [REPLICA_LABEL, REPLICA_LIST_LABEL].iter().all(|name| block.column(name).is_empty())
 }
 
 /// Cuts places into runs that decode to at most `most_bytes`, or else have one block.
@@ -198,54 +264,9 @@ pub fn waves(mut places: &[Place], most_bytes: usize) -> impl Iterator<Item = &[
     std::iter::from_fn(move || {
         let mut bytes = 0;
         let fitting = places.iter().take_while(|place| {
-            bytes += place.decoded_bytes();
+            bytes += place.decoded_bytes;
             bytes <= most_bytes
         });
         places.split_off(..fitting.count().max(1))
     })
-}
-
-impl Page {
-    #[inline]
-    pub fn id(&self, row: u32) -> u64 {
-        self.dictionary.ids[row as usize]
-    }
-
-    /// A series' pairs, as the result shows them.
-    pub fn pairs(&self, row: u32) -> impl Iterator<Item = u32> {
-        let hidden = self.hidden(row);
-        let is_shown = move |&pair: &u32| {
-            hidden.is_none_or(|hidden| !hidden.contains(self.dictionary.label(pair).0))
-        };
-        self.dictionary.labels(row).iter().copied().filter(is_shown)
-    }
-
-    #[inline]
-    pub fn append_labels(&self, row: u32, out: &mut String) {
-        self.pairs(row).for_each(|pair| out.push_str(self.dictionary.packed(pair)));
-    }
-
-    /// Whether it has replicas that are to be merged.
-    pub fn has_replicas(&self) -> bool {
-        self.selector.is_some()
-    }
-
-    /// The labels that a series loses, if it is to be merged with its replicas.
-    #[inline]
-    fn hidden(&self, row: u32) -> Option<ReplicaLabels<'_>> {
-        let selector = self.selector.as_ref()?;
-        let list = self.dictionary.labels(row).iter().find(|pair| self.lists.contains(pair));
-        let labels = ReplicaLabels::of(list.map_or("", |&pair| self.dictionary.label(pair).1));
-        (!labels.are_named_in(selector)).then_some(labels)
-    }
-
-    /// The values of the labels that are left out, if any, which name the replica.
-    #[inline]
-    pub fn replica(&self, row: u32) -> Option<String> {
-        let hidden = self.hidden(row)?;
-        let labels = self.dictionary.labels(row).iter().map(|&pair| self.dictionary.label(pair));
-        let values = labels.filter(|(name, _)| hidden.contains(name));
-        let name: String = values.flat_map(|(_, value)| [value, "\0"]).collect();
-        (!name.is_empty()).then_some(name)
-    }
 }

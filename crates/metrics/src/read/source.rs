@@ -1,32 +1,47 @@
-//! One database as a query sees it: the segments that can hold its keys and times.
+//! One database as a query sees it: the files that can hold its keys and times.
 
-use std::sync::Arc;
+use std::ops::RangeBounds;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, FileMeta, KeySet, Labels, Matcher, Query, Result, Shard, Signal, Snapshot, TimeRange,
+    Charge, FileList, FileMeta, Files, Key, KeyRange, KeySet, Labels, Matcher, Result, Shard,
+    Signal, Snapshot, TimeRange,
 };
 
 use crate::{
-    codec::{Value, cursor::Cursor},
+    codec::Value,
     engine::KINDS,
     histogram::Flat,
     identity::ids_of,
     life::Mark,
-    samples::{Millis, Samples},
-    segment::{Segment, sieve::Sieve, write::MessageWriter},
-    table::{Detail, Unflushed},
+    samples::Millis,
+    segment::{self, Segment, index::Block, terms},
+    stored::holds_samples,
+    table::{Detail, NewSeries, Unflushed},
 };
 
 pub struct Source {
     pub window: Millis,
-    /// Each oldest first, with unflushed data last.
-    pub labels: Vec<Segment>,
+    /// Oldest first, each with the blocks that may hold the selector's series.
+    pub labels: Vec<(Segment, Vec<Block>)>,
+    pub unflushed: Unflushed,
+    /// The matching series whose labels may be in no file yet.
+    pub new_series: Vec<NewSeries>,
+    /// The families that other shards read a part of.
+    pub shared_families: KeySet,
+    /// See [`segment::index::Notes::has_ungrouped`].
+    pub has_ungrouped: bool,
+    files: Files,
+    list: FileList,
+    /// The positions in `list` of the files of samples to read, newest first.
+    sample_files: Vec<usize>,
+    _unflushed: Charge,
+}
+
+/// Some of a source's files of samples, oldest first.
+pub struct Segments {
     pub floats: Vec<Segment>,
     pub histograms: Vec<Segment>,
-    pub unflushed: Unflushed,
-    _unflushed: Charge,
 }
 
 impl Source {
@@ -40,63 +55,82 @@ impl Source {
         if shard.keys.is_empty() || time.is_empty() {
             return Ok(Vec::new());
         }
-        let filter = Unflushed::request(matchers, detail);
-        let snapshots = shard.snapshots(Signal::Metrics, time, filter).await?;
-        let sieve = Sieve::new(ids_of(&shard.keys), matchers).map(Arc::new);
-        let open = |snapshot| {
-            Self::open(snapshot, &shard.query, (&shard.keys, matchers), time, sieve.clone())
-        };
-        let opens = snapshots.into_iter().map(open);
-        Ok(try_join_all(opens).await?.into_iter().flatten().collect())
+        let snapshots =
+            shard.snapshots(Signal::Metrics, time, Unflushed::request(matchers, detail)).await?;
+        let wanted = terms::Wanted::new(shard.query.tenant(), matchers);
+        let opens =
+            snapshots.into_iter().map(|own| Self::open(own, shard, matchers, time, &wanted));
+        Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
     async fn open(
         snapshot: Snapshot,
-        query: &Query,
-        (keys, matchers): (&KeySet, &[Matcher]),
+        Shard { query, keys, .. }: &Shard,
+        matchers: &[Matcher],
         time: TimeRange,
-        sieve: Option<Arc<Sieve>>,
+        wanted: &terms::Wanted,
     ) -> Result<Option<Self>> {
-        let unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, keys)?;
+        let keys = keys.clip(snapshot.bounds.keys);
+        let mut unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, &keys)?;
         let Snapshot { bounds, files, list, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
-        let mut charge = Charge::new(query);
-        charge.add(unflushed.memory_bytes())?;
-        let time = time.intersect(bounds.time);
-        let needed = |file: &&FileMeta| {
-            file.kind != Mark::KIND && keys.overlaps(file.keys) && time.overlaps(file.time)
+        let (time, prefixes) = (time.intersect(bounds.time), ids_of(&keys));
+        let is_needed = |file: &FileMeta| {
+            time.overlaps(file.time) && keys.overlaps(file.keys) && !Mark::holds(file)
         };
-        let wanted: Vec<_> = list.iter().filter(needed).collect();
+        let needed = (0..list.len()).filter(|&position| is_needed(&list[position]));
+        let (mut sample_files, label_files): (Vec<_>, Vec<_>) =
+            needed.partition(|&position| holds_samples(&list[position]));
+        let read = (sample_files.len() + label_files.len()) as u64;
         query.record(|stats| {
-            stats.files_read += wanted.len() as u64;
-            stats.files_pruned += (list.len() - wanted.len()) as u64;
+            stats.files_read += read;
+            stats.files_pruned += list.len() as u64 - read;
         });
-        if unflushed.is_empty() && wanted.iter().all(|file| file.records == 0) {
+        if unflushed.is_empty() && sample_files.is_empty() {
             return Ok(None);
         }
-        let (mut labels, floats, histograms) = futures::try_join!(
-            Segment::open_sifted::<Labels>(&files, wanted.iter().copied(), sieve),
-            Segment::open_all::<f64>(&files, wanted.iter().copied()),
-            Segment::open_all::<Flat>(&files, wanted.iter().copied()),
-        )?;
-        let (mut new, mut writer, mut message) =
-            (Samples::default(), MessageWriter::default(), Vec::new());
-        unflushed.new_series(|id, stored| {
-            new.times.push(0);
-            new.values.push(Labels::from_packed(stored));
-            new.close(id.to_format1());
+        sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));
+
+        let (window, new_series) = (Millis::within(time), unflushed.new_series());
+        let mut charge = Charge::new(query);
+        charge.add(unflushed.memory_bytes())?;
+        let label_files = label_files.iter().map(|&position| &list[position]);
+        let label_files: Vec<_> = label_files.filter(|file| Labels::holds(file)).collect();
+        let has_ungrouped = new_series.iter().any(|series| series.has_ungrouped)
+            || label_files.iter().any(|file| segment::notes(file).has_ungrouped);
+        let labels = Segment::open_labels(&files, label_files, (&prefixes, window), wanted).await?;
+        let held = prefixes.clip(bounds.keys);
+        let edges = keys.ranges().iter().flat_map(|range| {
+            let beside = [range.first.0.checked_sub(1), range.last.0.checked_add(1)];
+            beside.into_iter().flatten().map(Key).filter(|&key| held.contains(key))
         });
-        writer.push(&new);
-        writer.finish(&mut message);
-        let message = Bytes::from(message);
-        labels.push(Segment::from_message(&message, &mut Cursor(&message))?);
         Ok(Some(Self {
-            window: Millis::within(time),
+            shared_families: ids_of(&edges.map(|key| KeyRange::new(key, key)).collect()),
+            window,
             labels,
-            floats,
-            histograms,
             unflushed,
+            new_series,
+            has_ungrouped,
+            files,
+            list,
+            sample_files,
             _unflushed: charge,
         }))
+    }
+
+    /// Opens the files of samples that have some prefixes, among those at some `ranks` from the
+    /// newest.
+    pub async fn open_samples(
+        &self,
+        prefixes: KeySet,
+        ranks: impl RangeBounds<usize>,
+    ) -> Result<Segments> {
+        let ranked = self.sample_files.iter().enumerate().filter(|(rank, _)| ranks.contains(rank));
+        let list: Vec<_> = ranked.map(|(_, &position)| &self.list[position]).collect();
+        let (floats, histograms) = futures::try_join!(
+            Segment::open_all::<f64>(&self.files, list.clone(), &prefixes),
+            Segment::open_all::<Flat>(&self.files, list, &prefixes),
+        )?;
+        Ok(Segments { floats, histograms })
     }
 }

@@ -1,41 +1,129 @@
-//! Cuts sorted series into blocks, and blocks into files or a message.
+//! Cuts sorted series into blocks, and blocks into files.
+
+use std::mem;
 
 use treering_core::{Extent, FileBuilder, FileMeta, FileWriter, Labels, Result, TimeRange};
 
 use super::{
-    INLINE_INDEX, STORED_INDEX,
-    index::{Block, Index},
-    sieve::FilterWriter,
+    index::{Block, Notes},
+    terms::{self, Terms},
 };
 use crate::{
-    codec::{Effort, Value, cursor::Put},
+    codec::{Effort, Encoded, Value},
+    id::Id,
     identity::whole_families,
     life::Mark,
     samples::{Millis, Run, Samples},
 };
 
 const FILE_BYTES: usize = 64 << 20;
-/// Long series are cut by time rather than given blocks of their own, so that they share times
-/// and a short query skips most of them.
-const MIN_BLOCK_SERIES: usize = 64;
+/// Long series are gathered in a slab that is cut by time, rather than given blocks of their own,
+/// so that they share times and a short query skips most of them.
+const MIN_SLAB_SERIES: usize = 32;
+/// A slab of this many blocks' weight is cut however few its series, to bound the memory.
+const MAX_SLAB_BLOCKS: usize = 16;
+/// A slab ends with its service once it has one of this many shares of a block's weight.
+const SERVICE_SHARES: usize = 4;
 
-/// Encodes `samples` and hands each block to `store`, which says where it put it.
-fn cut<V: Value>(
-    samples: &Samples<V>,
+/// A file under way.
+#[derive(Default)]
+struct Draft {
+    file: FileBuilder,
+    blocks: Vec<Block>,
+    summaries: Vec<Vec<u8>>,
+    postings: Vec<(u64, u16)>,
+    notes: Notes,
+    records: u64,
+}
+
+/// Writes one kind of value as a run of files with disjoint ids.
+pub struct SegmentWriter<'a, V> {
+    out: &'a FileWriter,
+    /// Gives every file its level and sequence.
+    template: FileMeta,
     effort: Effort,
-    index: &mut Index,
-    store: &mut impl FnMut(&[u8]) -> Extent,
-) {
-    let target = V::block_weight(effort);
-    let (mut runs, mut encoded) = (samples.runs().peekable(), Vec::new());
-    while runs.peek().is_some() {
-        let (mut slab, mut weight) = (Vec::with_capacity(2048), 0);
-        while let Some(run) = runs.next_if(|_| weight < target || slab.len() < MIN_BLOCK_SERIES) {
-            weight += V::weight(run.values);
-            slab.push(run);
+    /// An index up to this size goes in the manifest, which saves each cold reader a request.
+    inline_index_bytes: usize,
+    slab: Samples<V>,
+    slab_weight: usize,
+    encoded: Encoded,
+    /// Whether a block was encoded since the last pause.
+    has_worked: bool,
+    draft: Draft,
+    full: Vec<(FileBuilder, FileMeta)>,
+    written: Vec<FileMeta>,
+}
+
+impl<'a, V: Value> SegmentWriter<'a, V> {
+    pub fn new(
+        out: &'a FileWriter,
+        template: &FileMeta,
+        effort: Effort,
+        inline_index_bytes: usize,
+    ) -> Self {
+        Self {
+            out,
+            template: FileMeta { kind: V::KIND, ..template.clone() },
+            effort,
+            inline_index_bytes,
+            slab: Samples::default(),
+            slab_weight: 0,
+            encoded: Encoded::default(),
+            has_worked: false,
+            draft: Draft::default(),
+            full: Vec::new(),
+            written: Vec::new(),
         }
-        let (first_id, last_id) = (slab[0].id, slab[slab.len() - 1].id);
-        let mut pending = vec![slab];
+    }
+
+    /// Adds a series whose id is above all so far, and whose times rise.
+    #[inline]
+    pub fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
+        let (target, weight) = (V::block_weight(self.effort), self.slab_weight);
+        if weight * SERVICE_SHARES >= target
+            && let Some(last) = self.slab.ids.last()
+        {
+            let is_full = weight >= target && self.slab.ids.len() >= MIN_SLAB_SERIES;
+            // Each block of a flush is small already, and costs an entry in the index.
+            let ends_service = self.effort == Effort::Packed
+                && V::KIND != Labels::KIND
+                && last.service() != id.service();
+            if is_full || ends_service || weight >= MAX_SLAB_BLOCKS * target {
+                self.cut();
+            }
+        }
+        self.slab.push(id, times, values);
+        self.slab_weight += V::weight(values);
+    }
+
+    /// Lets other tasks run if it has been at work, and stores the files that are full.
+    pub async fn pause(&mut self) -> Result<()> {
+        if mem::take(&mut self.has_worked) {
+            for (file, meta) in self.full.drain(..) {
+                self.written.push(self.out.put(file, meta).await?);
+            }
+            tokio::task::yield_now().await;
+        }
+        Ok(())
+    }
+
+    pub async fn finish(mut self) -> Result<Vec<FileMeta>> {
+        self.cut();
+        self.close_file();
+        self.has_worked = !self.full.is_empty();
+        self.pause().await?;
+        Ok(self.written)
+    }
+
+    /// Encodes the slab, in as many blocks as its weight needs.
+    fn cut(&mut self) {
+        let (Some(&first_id), Some(&last_id)) = (self.slab.ids.first(), self.slab.ids.last())
+        else {
+            return;
+        };
+        let (Draft { file, blocks, summaries, postings, notes, records }, encoded) =
+            (&mut self.draft, &mut self.encoded);
+        let mut pending = vec![self.slab.runs().collect::<Vec<_>>()];
         while let Some(runs) = pending.pop() {
             let (mut time, mut weight) = (Millis::EMPTY, 0);
             for run in &runs {
@@ -43,16 +131,58 @@ fn cut<V: Value>(
                 time = time.include(span.first).include(span.last);
                 weight += V::weight(run.values);
             }
-            if weight > target * 3 / 2 && time.first < time.last && V::KIND != Labels::KIND {
+            let is_heavy = weight > V::block_weight(self.effort) * 3 / 2;
+            if is_heavy && time.first < time.last && V::KIND != Labels::KIND {
                 let (early, late) = split(runs, time.first.midpoint(time.last - 1));
                 pending.extend([late, early]);
                 continue;
             }
-            encoded.clear();
-            V::encode(&runs, effort, &mut encoded);
-            let (series, weight, extent) = (runs.len() as u32, weight as u32, store(&encoded));
-            index.0.push(Block { first_id, last_id, time, series, weight, extent });
+            encoded.block.clear();
+            V::encode(&runs, self.effort, encoded);
+            postings.extend(encoded.terms.drain(..).map(|hash| (hash, blocks.len() as u16)));
+            summaries.push(mem::take(&mut encoded.summary));
+            let (series, weight) = (runs.len() as u32, weight as u32);
+            let (extent, summary) = (file.push(&encoded.block), Extent::default());
+            blocks.push(Block { first_id, last_id, time, series, weight, extent, summary });
+            notes.series += u64::from(series);
         }
+        let ids = self.slab.ids.iter();
+        notes.highest_ordinal = ids.clone().map(|id| id.ordinal).max().max(notes.highest_ordinal);
+        notes.has_ungrouped |= ids.clone().any(|id| id.group == 0);
+        *records += self.slab.times.len() as u64;
+        self.slab.clear();
+        (self.slab_weight, self.has_worked) = (0, true);
+        if file.size() >= FILE_BYTES || (!postings.is_empty() && blocks.len() == terms::EVERY_BLOCK)
+        {
+            self.close_file();
+        }
+    }
+
+    fn close_file(&mut self) {
+        let Draft { mut file, mut blocks, summaries, postings, mut notes, records } =
+            mem::take(&mut self.draft);
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
+        let keys = whole_families(first.first_id.prefix(), last.last_id.prefix());
+        for (block, summary) in blocks.iter_mut().zip(summaries) {
+            block.summary = match summary.is_empty() {
+                true => Extent { offset: file.size() as u32, length: 0 },
+                false => file.push(&summary),
+            };
+        }
+        if !postings.is_empty() && blocks.len() >= terms::MIN_BLOCKS {
+            notes.terms = Some(Terms::write(postings, blocks.len(), &mut file));
+        }
+        let summary = notes.encode(&blocks, self.inline_index_bytes, &mut file).into();
+        let times = blocks.iter().map(|block| block.time.range());
+        let time = times.fold(TimeRange::EMPTY, TimeRange::hull);
+        let mut meta = FileMeta { keys, time, records, summary, ..self.template.clone() };
+        match V::KIND {
+            Labels::KIND => meta.records = 0,
+            // Retention must never take these.
+            Mark::KIND => (meta.time, meta.records) = (TimeRange::ALL, 0),
+            _ => {}
+        }
+        self.full.push((file, meta));
     }
 }
 
@@ -68,108 +198,4 @@ fn split<V>(runs: Vec<Run<'_, V>>, last_ms: i64) -> (Vec<Run<'_, V>>, Vec<Run<'_
         }
     }
     (early, late)
-}
-
-/// Builds a segment that travels in a message.
-#[derive(Default)]
-pub struct MessageWriter {
-    index: Index,
-    blocks: Vec<u8>,
-}
-
-impl MessageWriter {
-    pub fn push<V: Value>(&mut self, samples: &Samples<V>) {
-        cut(samples, Effort::Quick, &mut self.index, &mut |block| {
-            let offset = self.blocks.len() as u32;
-            self.blocks.extend_from_slice(block);
-            Extent { offset, length: block.len() as u32 }
-        });
-    }
-
-    pub fn finish(self, out: &mut Vec<u8>) {
-        self.index.encode(out);
-        out.put_bytes(&self.blocks);
-    }
-}
-
-/// Writes one kind of value as a run of files with disjoint ids.
-pub struct SegmentWriter<'a> {
-    out: &'a FileWriter,
-    /// Gives every file its kind, level and sequence.
-    template: FileMeta,
-    effort: Effort,
-    /// An index up to this size goes in the manifest, which saves each cold reader a request.
-    inline_index_bytes: usize,
-    file: FileBuilder,
-    index: Index,
-    filters: FilterWriter,
-    records: u64,
-    written: Vec<FileMeta>,
-}
-
-impl<'a> SegmentWriter<'a> {
-    pub fn new(
-        out: &'a FileWriter,
-        template: FileMeta,
-        effort: Effort,
-        inline_index_bytes: usize,
-    ) -> Self {
-        let (file, index, filters, records, written) = Default::default();
-        Self { out, template, effort, inline_index_bytes, file, index, filters, records, written }
-    }
-
-    /// Adds series whose ids are above all so far.
-    pub async fn push<V: Value>(&mut self, samples: &Samples<V>) -> Result<()> {
-        cut(samples, self.effort, &mut self.index, &mut |block| {
-            if V::KIND == Labels::KIND {
-                self.filters.push(block);
-            }
-            self.file.push(block)
-        });
-        self.records += samples.times.len() as u64;
-        if self.file.size() >= FILE_BYTES {
-            self.store().await?;
-        }
-        tokio::task::yield_now().await;
-        Ok(())
-    }
-
-    pub async fn finish(mut self) -> Result<Vec<FileMeta>> {
-        self.store().await?;
-        Ok(self.written)
-    }
-
-    async fn store(&mut self) -> Result<()> {
-        let (mut file, index) = (std::mem::take(&mut self.file), std::mem::take(&mut self.index));
-        let (Some(first), Some(last)) = (index.0.first(), index.0.last()) else { return Ok(()) };
-        let (mut summary, mut encoded) = (Vec::new(), Vec::new());
-        summary.put_varint(index.0.iter().map(|block| u64::from(block.series)).sum());
-        index.encode(&mut encoded);
-        if encoded.len() < self.inline_index_bytes {
-            summary.push(INLINE_INDEX);
-            summary.extend(encoded);
-        } else {
-            let extent = file.push(&encoded);
-            summary.push(STORED_INDEX);
-            summary.put_varint(extent.offset.into());
-            summary.put_varint(extent.length.into());
-        }
-        std::mem::take(&mut self.filters).finish(&index, &mut file, &mut summary);
-        let times = index.0.iter().map(|block| block.time.range());
-        let mut meta = FileMeta {
-            keys: whole_families(first.first_id, last.last_id),
-            time: times.fold(TimeRange::EMPTY, TimeRange::hull),
-            records: std::mem::take(&mut self.records),
-            summary: summary.into(),
-            ..self.template.clone()
-        };
-        match meta.kind {
-            Labels::KIND => meta.records = 0,
-            // Retention must never take these.
-            Mark::KIND => (meta.time, meta.records) = (TimeRange::ALL, 0),
-            _ => {}
-        }
-        self.written.push(self.out.put(file, meta).await?);
-        Ok(())
-    }
 }

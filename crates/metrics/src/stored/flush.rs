@@ -7,64 +7,31 @@ use crate::{
     engine::LIVE_INLINE_INDEX_BYTES,
     histogram::Flat,
     id::Id,
-    life::Mark,
-    samples::Samples,
+    life::{Mark, by_series},
     segment::write::SegmentWriter,
 };
 
-/// Series are encoded this many samples at a time, to stay in the processor's cache.
-const ENCODE_ROWS: usize = 32 << 10;
-
 /// Takes each kind in rising order of id, and each series' times rising.
 pub struct Flush<'a> {
-    labels: Pending<'a, Labels>,
-    marks: Pending<'a, Mark>,
-    floats: Pending<'a, f64>,
-    histograms: Pending<'a, Flat>,
+    labels: SegmentWriter<'a, Labels>,
+    marks: SegmentWriter<'a, Mark>,
+    floats: SegmentWriter<'a, f64>,
+    histograms: SegmentWriter<'a, Flat>,
     marked: Vec<(Id, i64, Mark)>,
 }
 
-struct Pending<'a, V> {
-    samples: Samples<V>,
-    writer: SegmentWriter<'a>,
-}
-
-impl<'a, V: Value> Pending<'a, V> {
-    fn new(out: &'a FileWriter, sequence: u64) -> Self {
-        let template = FileMeta { kind: V::KIND, sequence, ..FileMeta::default() };
-        let writer = SegmentWriter::new(out, template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
-        Self { samples: Samples::default(), writer }
-    }
-
-    fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
-        if !times.is_empty() {
-            self.samples.times.extend_from_slice(times);
-            self.samples.values.extend_from_slice(values);
-            self.samples.close(id.to_format1());
-        }
-    }
-
-    async fn pause(&mut self) -> Result<()> {
-        if self.samples.times.len() >= ENCODE_ROWS {
-            self.writer.push(&self.samples).await?;
-            self.samples.clear();
-        }
-        Ok(())
-    }
-
-    async fn finish(mut self) -> Result<Vec<FileMeta>> {
-        self.writer.push(&self.samples).await?;
-        self.writer.finish().await
-    }
+fn writer<V: Value>(out: &FileWriter, sequence: u64) -> SegmentWriter<'_, V> {
+    let template = FileMeta { sequence, ..FileMeta::default() };
+    SegmentWriter::new(out, &template, Effort::Quick, LIVE_INLINE_INDEX_BYTES)
 }
 
 impl<'a> Flush<'a> {
     pub fn new(out: &'a FileWriter, sequence: u64) -> Self {
         Self {
-            labels: Pending::new(out, sequence),
-            marks: Pending::new(out, sequence),
-            floats: Pending::new(out, sequence),
-            histograms: Pending::new(out, sequence),
+            labels: writer(out, sequence),
+            marks: writer(out, sequence),
+            floats: writer(out, sequence),
+            histograms: writer(out, sequence),
             marked: Vec::new(),
         }
     }
@@ -96,10 +63,8 @@ impl<'a> Flush<'a> {
 
     pub async fn finish(mut self) -> Result<Vec<FileMeta>> {
         self.marked.sort_by_key(|&(id, time_ms, _)| (id, time_ms));
-        for marks in self.marked.chunk_by(|a, b| a.0 == b.0) {
-            let (times, marks_of): (Vec<_>, Vec<_>) = marks.iter().map(|m| (m.1, m.2)).unzip();
-            self.marks.push(marks[0].0, &times, &marks_of);
-        }
+        self.marked.dedup_by_key(|&mut (id, time_ms, mark)| (id, time_ms, mark));
+        by_series(&self.marked).for_each(|(id, times, marks)| self.marks.push(id, &times, &marks));
         let (labels, marks, floats, histograms) = futures::try_join!(
             self.labels.finish(),
             self.marks.finish(),

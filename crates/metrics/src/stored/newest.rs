@@ -2,15 +2,16 @@
 
 use std::cmp::Reverse;
 
-use treering_core::{FileMeta, Files, Result};
+use futures::future::try_join_all;
+use treering_core::{FileMeta, Files, KeySet, Result, budget};
 
 use super::holds_samples;
 use crate::{
     codec::Value,
     histogram::Flat,
     id::Id,
-    samples::{Gather, Millis, Wanted},
-    segment::{Scan, Segment, index::Block},
+    samples::{Millis, Run},
+    segment::{Merge, Segment, index::Block},
 };
 
 /// How much of the newest data is read to learn each series' newest time. One sender whose clock
@@ -28,12 +29,13 @@ pub async fn newest(files: &Files, list: &[FileMeta]) -> Result<(i64, Vec<(Id, i
     newest.sort_by_key(|file| Reverse(file.time.end));
     let unopened = newest.get(MOST_RECENT_FILES).map(|file| Millis::within(file.time).last);
     newest.truncate(MOST_RECENT_FILES);
+    let all = KeySet::all();
     let (floats, histograms) = futures::try_join!(
-        Segment::open_all::<f64>(files, newest.iter().copied()),
-        Segment::open_all::<Flat>(files, newest.iter().copied()),
+        Segment::open_all::<f64>(files, newest.clone(), &all),
+        Segment::open_all::<Flat>(files, newest.clone(), &all),
     )?;
 
-    let mut blocks: Vec<_> = floats.iter().chain(&histograms).flat_map(|s| &s.index.0).collect();
+    let mut blocks: Vec<_> = floats.iter().chain(&histograms).flat_map(Segment::blocks).collect();
     blocks.sort_unstable_by_key(|block| Reverse(block.time.last));
     let passed_ms = floats.last().map_or(i64::MIN, passed_ms);
     let unread_ms = unread_ms(&blocks, passed_ms).max(unopened).unwrap_or(i64::MIN);
@@ -52,7 +54,7 @@ fn after(time_ms: i64) -> Millis {
 /// A time that the slower senders had left behind by the end of a flush: soon after the start of
 /// its typical block.
 fn passed_ms(flush: &Segment) -> i64 {
-    let mut times: Vec<_> = flush.index.0.iter().map(|block| block.time).collect();
+    let mut times: Vec<_> = flush.blocks().map(|block| block.time).collect();
     times.sort_unstable_by_key(|time| time.first);
     times.get(times.len() / 2).map_or(i64::MIN, |time| {
         time.first.saturating_add(SENDERS_SPREAD_MS.min(time.last.saturating_sub(time.first) / 3))
@@ -70,15 +72,14 @@ fn unread_ms(blocks: &[&Block], passed_ms: i64) -> Option<i64> {
 }
 
 async fn last_times<V: Value>(segments: &[Segment], window: Millis) -> Result<Vec<(Id, i64)>> {
-    let (mut scan, mut found) = (Scan::default(), Vec::new());
-    scan.add(segments, Wanted::ALL, window);
-    scan.run(&mut Gather::<V>::new(window), |gather| {
-        found.extend(
-            gather.runs().map(|run| (Id::from_format1(run.id), run.times[run.times.len() - 1])),
-        );
-        gather.clear();
-        Ok(())
-    })
-    .await?;
-    Ok(found)
+    let read = |segment: &Segment| {
+        let (mut merge, mut found) = (Merge::<V>::of(vec![segment.clone()], 1, window), Vec::new());
+        budget::spawn(async move {
+            while let Some(Run { id, times, .. }) = merge.next().await? {
+                found.push((id, times[times.len() - 1]));
+            }
+            Result::<_>::Ok(found)
+        })
+    };
+    Ok(try_join_all(segments.iter().map(read).collect::<Vec<_>>()).await?.concat())
 }

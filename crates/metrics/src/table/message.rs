@@ -3,8 +3,8 @@
 //! Chains travel as they are held, and are read where they lie in the message.
 //!
 //! ```text
-//! varint frames, and for each: bytes of zstd: new series in rising order, each an id and bytes
-//!     of its stored form
+//! varint frames, and for each: the first and the last id, varint series, byte 1 if any has
+//!     group 0, and bytes of zstd: new series in rising order, each an id and bytes of its stored form
 //! for each generation:
 //!     signed base, first and last time; byte 1 if it has histograms; varint chains
 //!     for each chain, in rising order: id, bytes of codes
@@ -17,7 +17,7 @@ use treering_core::{Charge, Files, Key, Query, Result, Selection, wire};
 use super::{
     generation::{Generation, Generations, new_series},
     record::{put_id, take_id},
-    unflushed::{Detail, Request},
+    unflushed::{Detail, NewLabels, NewSeries, Request},
 };
 use crate::{
     codec::{
@@ -36,7 +36,7 @@ const FEW_SERIES: usize = 256;
 /// A reader notes where every so manyth chain lies.
 const CHAINS_PER_LANDMARK: usize = 16;
 /// About a millisecond of work.
-const TURN_SERIES: usize = 4096;
+pub const TURN_SERIES: usize = 4096;
 
 pub async fn encode(
     generations: &Generations,
@@ -60,6 +60,9 @@ pub async fn encode(
             plain.put_bytes(stored.as_bytes());
         }
         deflate(&plain, Effort::Quick, &mut frame);
+        [some[0].0, some[some.len() - 1].0].into_iter().for_each(|id| put_id(&mut out, id));
+        out.put_varint(some.len() as u64);
+        out.push(some.iter().any(|own| own.0.group == 0).into());
         out.put_bytes(&frame);
         plain.clear();
         frame.clear();
@@ -124,7 +127,7 @@ async fn put_chains(
 /// What [`encode`] made.
 #[derive(Default)]
 pub struct Message {
-    frames: Vec<Bytes>,
+    pub new_series: Vec<NewSeries>,
     pub generations: Vec<Chains>,
 }
 
@@ -154,7 +157,10 @@ impl Message {
             return Ok(this);
         }
         for _ in 0..cursor.count()? {
-            this.frames.push(message.slice_ref(cursor.bytes()?));
+            let prefixes = take_id(&mut cursor)?.up_to(take_id(&mut cursor)?);
+            let (count, has_ungrouped) = (cursor.varint()? as usize, cursor.byte()? != 0);
+            let labels = NewLabels::Frame(message.slice_ref(cursor.bytes()?));
+            this.new_series.push(NewSeries { prefixes, count, has_ungrouped, labels });
         }
         while cursor.0 != PADDING {
             let (base_ms, first, last) = (cursor.signed()?, cursor.signed()?, cursor.signed()?);
@@ -179,19 +185,17 @@ impl Message {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.frames.is_empty() && self.generations.iter().all(|chains| chains.length == 0)
+        self.generations.iter().all(|chains| chains.length == 0)
     }
+}
 
-    pub fn new_series(&self, mut visit: impl FnMut(Id, &str)) -> Result<()> {
-        for frame in &self.frames {
-            let plain = inflate(frame)?;
-            let mut cursor = Cursor(&plain);
-            while !cursor.0.is_empty() {
-                visit(take_id(&mut cursor)?, cursor.text()?);
-            }
-        }
-        Ok(())
+pub fn visit_frame(frame: &[u8], mut visit: impl FnMut(Id, &str)) -> Result<()> {
+    let plain = inflate(frame)?;
+    let mut cursor = Cursor(&plain);
+    while !cursor.0.is_empty() {
+        visit(take_id(&mut cursor)?, cursor.text()?);
     }
+    Ok(())
 }
 
 impl Chains {

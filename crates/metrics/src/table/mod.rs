@@ -48,7 +48,7 @@ use past::Pasts;
 use recover::Names;
 use series::{Hot, SeriesSet};
 use survey::{Findings, Survey};
-pub use unflushed::{Detail, Unflushed};
+pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
 
 /// A sample that is appended, and hidden until its record is durable.
 struct Staged {

@@ -46,6 +46,8 @@ impl Pair {
 
 pub struct NewSeries {
     pub id: Id,
+    /// Its place among the new series.
+    pub number: u32,
     /// The time of its first sample.
     pub first_ms: i64,
     /// Each of its pairs, with the series before it that has that pair.
@@ -91,6 +93,10 @@ impl Postings {
     pub fn stored(&self, series: &NewSeries, out: &mut String) {
         out.clear();
         series.labels.iter().for_each(|&(pair, _)| out.push_str(&self.pair(pair).packed));
+    }
+
+    pub fn get(&self, number: u32) -> &NewSeries {
+        &self.series[number as usize]
     }
 
     #[inline]
@@ -211,7 +217,8 @@ impl PostingsWriter {
         }
         let (postings, pairs) = (&*self.postings, &self.recent[..count]);
         let link = |&pair: &u32| (pair, postings.pair(pair).last.load(Ordering::Relaxed));
-        let series = NewSeries { id, first_ms, labels: pairs.iter().map(link).collect() };
+        let number = postings.series.count() as u32;
+        let series = NewSeries { id, number, first_ms, labels: pairs.iter().map(link).collect() };
         let bytes = size_of::<NewSeries>() + size_of_val(&*series.labels) + OVERHEAD_BYTES;
         let number = postings.series.push(series) as u32;
         pairs.iter().for_each(|&pair| postings.pair(pair).link(number));

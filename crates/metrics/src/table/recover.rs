@@ -127,8 +127,8 @@ impl State {
         }
         let mut known = Vec::with_capacity(count);
         while let Some(block) = blocks.try_next().await? {
-            known.extend(block.rows().map(|(id, stored, hash, first_ms)| {
-                let tenant = self.tenants.add_series(unpack_stored(stored).0);
+            known.extend(block.rows().map(|(id, tenant, hash, first_ms)| {
+                let tenant = self.tenants.add_series(tenant);
                 Known { id, tenant, hash: ShortHash::of(hash), first_ms }
             }));
         }

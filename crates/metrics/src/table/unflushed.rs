@@ -3,12 +3,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{KeySet, Matcher, Result, Snapshot, Tenant, wire};
+use treering_core::{KeyRange, KeySet, Matcher, Result, Snapshot, Tenant, wire};
 
 use super::{
     chunks::{ChunkReader, decode},
     generation::{Generation, Generations, new_series},
-    message::{Chains, Message, Place},
+    message::{Chains, Message, Place, TURN_SERIES, visit_frame},
 };
 use crate::{
     codec::cursor::Cursor, histogram::Flat, id::Id, identity::ids_of, row::take_histogram,
@@ -28,6 +28,22 @@ pub enum Detail {
 pub struct Request {
     pub matchers: Vec<Matcher>,
     pub detail: Detail,
+}
+
+/// Some thousands of series, in rising order of id, whose labels may be in no file yet.
+pub struct NewSeries {
+    pub prefixes: KeyRange,
+    pub count: usize,
+    /// Some have the group 0.
+    pub has_ungrouped: bool,
+    pub(super) labels: NewLabels,
+}
+
+pub(super) enum NewLabels {
+    /// Each one's generation, and its number there.
+    Own(Vec<(u32, u32)>),
+    /// From a message.
+    Frame(Bytes),
 }
 
 #[derive(Default)]
@@ -76,17 +92,42 @@ impl Unflushed {
             || self.message.generations.iter().any(|copy| copy.has_histograms)
     }
 
-    /// Visits the matching series whose labels may be in no file yet, in rising order of id and in
-    /// stored form.
-    pub fn new_series(&self, mut visit: impl FnMut(Id, &str)) {
-        let (own, mut stored) = (self.generations.iter(), String::new());
-        for (id, series, postings) in
-            new_series(own, self.tenant.as_str(), &self.matchers, &self.ids)
-        {
-            postings.stored(series, &mut stored);
-            visit(id, &stored);
+    /// The matching series whose labels may be in no file yet.
+    pub fn new_series(&mut self) -> Vec<NewSeries> {
+        let found =
+            new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids);
+        let generation_of = |postings| {
+            self.generations
+                .iter()
+                .position(|own| std::ptr::eq(&*own.postings, postings))
+                .unwrap_or(0)
+        };
+        let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
+            prefixes: some[0].0.up_to(some[some.len() - 1].0),
+            count: some.len(),
+            has_ungrouped: some.iter().any(|own| own.0.group == 0),
+            labels: NewLabels::Own(
+                some.iter().map(|own| (generation_of(own.2) as u32, own.1.number)).collect(),
+            ),
+        });
+        own.chain(self.message.new_series.drain(..)).collect()
+    }
+
+    /// Visits some of [`Self::new_series`] in stored form.
+    pub fn visit(&self, series: &NewSeries, mut visit: impl FnMut(Id, &str)) -> Result<()> {
+        match &series.labels {
+            NewLabels::Own(numbers) => {
+                let mut stored = String::new();
+                for &(generation, number) in numbers {
+                    let postings = &self.generations[generation as usize].postings;
+                    let series = postings.get(number);
+                    postings.stored(series, &mut stored);
+                    visit(series.id, &stored);
+                }
+                Ok(())
+            }
+            NewLabels::Frame(frame) => visit_frame(frame, visit),
         }
-        self.message.new_series(visit).expect("a table wrote the message");
     }
 
     pub fn reader(&self) -> Reader<'_> {

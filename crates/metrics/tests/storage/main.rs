@@ -81,9 +81,11 @@ fn shard(local: &Local, tenant: &Tenant) -> Shard {
 
 /// Reads a selection, and checks that each series comes once, in order and not empty.
 async fn read(shard: &Shard, matchers: &[Matcher], time: TimeRange) -> Result<Answer> {
-    let (mut parts, mut answer) = (select(shard, matchers, time).await?, Answer::new());
+    let (mut parts, mut answer) =
+        (select(shard, matchers, time, Default::default()).await?, Answer::new());
     while let Some(part) = parts.try_next().await? {
-        for series in part.read().await?.iter() {
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await? {
             assert!(series.times.is_sorted() && series.histogram_times.is_sorted());
             let floats = series.times.iter().zip(series.values).map(|(&t, &v)| (t, float(v)));
             let histograms = series.histogram_times.iter().zip(series.histograms);

@@ -8,9 +8,9 @@ use treering_core::{
     MatchOp, Matcher, Phase, Query, QueryLimits, Reason, Result, Sink, Tenant, TimeRange,
     Timestamp, local::Local,
 };
-use treering_metrics::{MetricsEngine, Part, STALE_NAN, label_names, label_values, select};
+use treering_metrics::{MetricsEngine, STALE_NAN, label_names, label_values, select};
 
-use crate::{Row, batch, float, labels, local, millis, read, read_all, shard, write};
+use crate::{Row, Value, batch, float, labels, local, millis, read, read_all, shard, write};
 
 /// A counter that equals the time, scraped every 10 s.
 fn scrapes(replica: &str, offset_ms: i64, ticks: impl IntoIterator<Item = i64>) -> Vec<Row> {
@@ -96,12 +96,12 @@ async fn lagging_pair(lags: [i64; 2], reset_secs: i64) -> Vec<(i64, f64)> {
     }
     let local = local().await;
     write(&local, &rows).await;
-    let (shard, mut shown) = (shard(&local, &Tenant::default()), Vec::new());
-    let parts = select(&shard, &[], TimeRange::ALL).await.unwrap();
-    for batch in parts.and_then(Part::read).try_collect::<Vec<_>>().await.unwrap() {
-        batch.iter().for_each(|s| shown.extend(s.times.iter().copied().zip(s.values.to_vec())));
-    }
-    shown
+    let samples = read_all(&local).await.into_values().flatten();
+    let floats = samples.filter_map(|(time_ms, value)| match value {
+        Value::Float(bits) => Some((time_ms, f64::from_bits(bits))),
+        Value::Histogram(_) => None,
+    });
+    floats.collect()
 }
 
 #[tokio::test]
@@ -204,8 +204,8 @@ async fn matched_labels_count_against_the_memory_limit() {
     write(&local, &series.map(|series| (series, 1, float(1.0))).collect::<Vec<_>>()).await;
     let limits = QueryLimits { memory_bytes: 2 << 20, ..QueryLimits::default() };
     let shard = || local.shard(&Query::new(Tenant::default(), limits));
-    let parts = select(&shard(), &[], TimeRange::ALL).await.unwrap();
-    let all_at_once: Result<Vec<_>> = parts.and_then(Part::read).try_collect().await;
+    let parts = select(&shard(), &[], TimeRange::ALL, Default::default()).await.unwrap();
+    let all_at_once: Result<Vec<_>> = parts.try_collect().await;
     assert!(all_at_once.is_err_and(|error| error.to_string().contains("--query-memory")));
     assert_eq!(read(&shard(), &[], TimeRange::ALL).await.unwrap().len(), 20_000);
 }

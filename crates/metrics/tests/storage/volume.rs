@@ -37,9 +37,11 @@ async fn very_long_series_survive_compaction_and_keep_their_identity_after_a_tak
     assert_eq!(local.verify().await.unwrap(), (SERIES * TICKS + 10) as u64);
 
     let shard = shard(&local.cold(), &Tenant::default());
-    let (mut parts, mut samples) = (select(&shard, &[], TimeRange::ALL).await.unwrap(), 0);
+    let (mut parts, mut samples) =
+        (select(&shard, &[], TimeRange::ALL, Default::default()).await.unwrap(), 0);
     while let Some(part) = parts.try_next().await.unwrap() {
-        for series in part.read().await.unwrap().iter() {
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await.unwrap() {
             let number: i64 = series.labels.get("number").unwrap().parse().unwrap();
             let expected = (0..).map(|tick| (tick * 1000, (tick * number) as f64));
             let found = series.times.iter().copied().zip(series.values.iter().copied());

@@ -2,12 +2,12 @@
 
 use itertools::Itertools;
 use treering_core::{Error, METRIC_NAME, Result};
-use treering_eval::{ABSENT, Column, Grouping, Groups, math::quantile, text};
+use treering_eval::{ABSENT, Column, Grouping, Groups, Pacer, math::quantile, text};
 use xxhash_rust::xxh64::xxh64;
 
 use super::{Engine, Flow, Frame, label_name};
 use crate::{
-    notes::Note,
+    notes::{Note, Notes},
     scan::{Fold, Reduce, Top},
     syntax::{Expr, Reduction},
     values::{Series, Value, Values, metric_name, settle},
@@ -62,20 +62,21 @@ impl Engine<'_> {
             }
             Reduction::Quantile => {
                 let all = whole(flow).await?;
-                let mut notes = self.notes.lock();
+                let mut notes = Notes::default();
                 extremes(&parameter).for_each(|q| notes.at(first.position).check_quantile(q));
                 if all.iter().any(|series| series.values.has_histograms()) {
                     notes.at(input.position).add(Note::IgnoredInAggregation("quantile"));
                 }
-                quantiles(all, &grouping, &parameter)
+                self.notes.lock().merge(notes);
+                quantiles(all, &grouping, &parameter).await
             }
             Reduction::CountValues => {
                 let label = label_name(first, "label name")?;
-                self.count_values(whole(flow).await?, grouping, label)?
+                self.count_values(whole(flow).await?, grouping, label).await?
             }
             Reduction::LimitK => {
                 check_counts(&parameter)?;
-                limit_count(whole(flow).await?, &grouping, &parameter)
+                limit_count(whole(flow).await?, &grouping, &parameter).await
             }
             Reduction::LimitRatio => {
                 if parameter.iter().any(|ratio| ratio.is_nan()) {
@@ -84,12 +85,12 @@ impl Engine<'_> {
                 for ratio in extremes(&parameter).filter(|ratio| ratio.abs() > 1.0) {
                     self.notes.lock().at(first.position).add(Note::BadRatio(ratio));
                 }
-                limit_ratio(whole(flow).await?, &parameter)
+                limit_ratio(whole(flow).await?, &parameter).await
             }
         })
     }
 
-    fn count_values(
+    async fn count_values(
         &self,
         all: Vec<Series>,
         mut grouping: Grouping,
@@ -98,10 +99,11 @@ impl Engine<'_> {
         if let Grouping::By(names) = &mut grouping {
             names.push(label.into());
         }
-        let mut groups = Groups::<Vec<f64>>::default();
+        let (mut groups, mut pacer) = (Groups::<Vec<f64>>::default(), Pacer::default());
         for Series { labels, values } in all {
             let (mut text, mut group) = (String::new(), labels.clone());
             for step in 0..values.steps() {
+                pacer.series(0).await;
                 let next = match values.get(step) {
                     None => continue,
                     Some(Value::Float(value)) => text::decimal(value),
@@ -149,29 +151,34 @@ fn check_counts(counts: &[f64]) -> Result<()> {
     }
 }
 
-fn quantiles(all: Vec<Series>, grouping: &Grouping, ranks: &[f64]) -> Vec<Series> {
-    let mut groups = Groups::<Vec<Values>>::default();
+async fn quantiles(all: Vec<Series>, grouping: &Grouping, ranks: &[f64]) -> Vec<Series> {
+    let (mut groups, mut pacer) = (Groups::<Vec<Values>>::default(), Pacer::default());
     for Series { labels, values } in all {
         groups.group(grouping, labels.iter(), Vec::new).push(values);
+        pacer.series(0).await;
     }
-    let mut present = Vec::new();
-    let series = groups.into_iter().map(|(labels, members)| {
-        let floats = ranks.iter().enumerate().map(|(step, &rank)| {
+    let (mut results, mut present) = (Vec::new(), Vec::new());
+    for (labels, members) in groups {
+        let mut floats = Vec::with_capacity(ranks.len());
+        for (step, &rank) in ranks.iter().enumerate() {
             present.clear();
             present.extend(members.iter().filter_map(|member| member.float(step)));
-            if present.is_empty() { ABSENT } else { quantile(rank, &mut present) }
-        });
+            floats.push(if present.is_empty() { ABSENT } else { quantile(rank, &mut present) });
+            pacer.points(members.len()).await;
+        }
         let drops_name = members.iter().any(|member| member.drops_name);
-        Series { labels, values: Values { drops_name, ..floats.collect::<Vec<_>>().into() } }
-    });
-    series.collect()
+        results.push(Series { labels, values: Values { drops_name, ..floats.into() } });
+    }
+    results
 }
 
 /// Keeps the first series of each group in label order, which does not depend on the shards.
-fn limit_count(mut all: Vec<Series>, grouping: &Grouping, counts: &[f64]) -> Vec<Series> {
+async fn limit_count(mut all: Vec<Series>, grouping: &Grouping, counts: &[f64]) -> Vec<Series> {
     all.sort_unstable_by(|a, b| a.labels.cmp(&b.labels));
     let mut room = Groups::<Vec<f64>>::default();
+    let mut pacer = Pacer::default();
     for Series { labels, values } in &mut all {
+        pacer.series(values.steps()).await;
         let room = room.group(grouping, labels.iter(), || counts.to_vec());
         for (step, room) in room.iter_mut().enumerate() {
             if *room < 1.0 {
@@ -184,8 +191,10 @@ fn limit_count(mut all: Vec<Series>, grouping: &Grouping, counts: &[f64]) -> Vec
 }
 
 /// Keeps a share of the series by the hash of their labels. A negative ratio keeps the others.
-fn limit_ratio(mut all: Vec<Series>, ratios: &[f64]) -> Vec<Series> {
+async fn limit_ratio(mut all: Vec<Series>, ratios: &[f64]) -> Vec<Series> {
+    let mut pacer = Pacer::default();
     for Series { labels, values } in &mut all {
+        pacer.series(values.steps()).await;
         let place = xxh64(labels.packed().as_bytes(), 0) as f64 / u64::MAX as f64;
         for (step, &ratio) in ratios.iter().enumerate() {
             if if ratio < 0.0 { place < 1.0 + ratio } else { place >= ratio } {

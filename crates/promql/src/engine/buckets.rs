@@ -1,7 +1,7 @@
 //! `histogram_quantile` and its kin, which take native histograms and classic `le` series alike.
 
 use treering_core::Result;
-use treering_eval::{Column, Groups, text::general};
+use treering_eval::{Column, Groups, Pacer, text::general};
 
 use super::{Engine, label_name};
 use crate::{
@@ -22,7 +22,7 @@ struct Family<'a> {
 }
 
 impl Engine<'_> {
-    pub(super) fn of_buckets(
+    pub(super) async fn of_buckets(
         &self,
         function: Function,
         arguments: &[Expr],
@@ -30,15 +30,29 @@ impl Engine<'_> {
         all: Vec<Series>,
         position: Position,
     ) -> Result<Vec<Series>> {
-        let notes = &mut *self.notes.lock();
+        let mut notes = Notes::default();
+        let results =
+            self.estimate_each(function, arguments, scalars, &all, (&mut notes, position)).await;
+        self.notes.lock().merge(notes);
+        results
+    }
+
+    async fn estimate_each(
+        &self,
+        function: Function,
+        arguments: &[Expr],
+        scalars: &[Vec<f64>],
+        all: &[Series],
+        (notes, position): (&mut Notes, Position),
+    ) -> Result<Vec<Series>> {
         if let Evaluation::HistogramFraction = function.evaluation {
-            return Ok(estimate(&all, scalars, notes.at(position)));
+            return Ok(estimate(all, scalars, notes.at(position)).await);
         }
-        let written = arguments.iter().filter(|argument| argument.returns == Type::Scalar);
+        let written: Vec<_> = arguments.iter().filter(|own| own.returns == Type::Scalar).collect();
         let mut results = Vec::new();
         for (quantiles, argument) in scalars.chunks(1).zip(written) {
             quantiles[0].iter().for_each(|&q| notes.at(argument.position).check_quantile(q));
-            let estimates = estimate(&all, quantiles, notes.at(position));
+            let estimates = estimate(all, quantiles, notes.at(position)).await;
             if let Evaluation::HistogramQuantile = function.evaluation {
                 return Ok(estimates);
             }
@@ -76,44 +90,41 @@ impl Engine<'_> {
 }
 
 /// The quantile of each histogram if there is one scalar, or the fraction between two.
-fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Vec<Series> {
+async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Vec<Series> {
     let (steps, is_fraction) = (scalars[0].len(), scalars.len() == 2);
-    let mut classic = Classic::default();
-    let estimates =
-        families(all, notes).into_iter().map(|(labels, Family { mut buckets, native })| {
-            let metric = metric_name(&labels.iter());
-            buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
-            let mut values = Values { drops_name: true, ..Values::absent(steps) };
-            for (step, out) in values.floats.iter_mut().enumerate() {
-                classic.fill(
-                    buckets
-                        .iter()
-                        .filter_map(|(bound, values)| Some((*bound, values.float(step)?))),
-                );
-                let arguments = arguments_at(scalars, step);
-                *out = match (native.and_then(|native| native.histogram(step)), classic.is_empty())
-                {
-                    (None, true) => continue,
-                    (None, false) if is_fraction => classic.fraction(arguments),
-                    (None, false) => classic.quantile(arguments[0], metric, notes),
-                    (Some(native), true) if is_fraction => {
-                        native.fraction(arguments, metric, notes)
-                    }
-                    (Some(native), true) => native.quantile(arguments[0], metric, notes),
-                    (Some(_), false) => {
-                        notes.add(Note::MixedClassicAndNative(metric));
-                        continue;
-                    }
-                };
-            }
-            Series { labels, values }
-        });
-    estimates.collect()
+    let (mut classic, mut estimates, mut pacer) =
+        (Classic::default(), Vec::new(), Pacer::default());
+    for (labels, Family { mut buckets, native }) in families(all, notes).await {
+        let metric = metric_name(&labels.iter());
+        buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let mut values = Values { drops_name: true, ..Values::absent(steps) };
+        for (step, out) in values.floats.iter_mut().enumerate() {
+            pacer.series(buckets.len()).await;
+            classic.fill(
+                buckets.iter().filter_map(|(bound, values)| Some((*bound, values.float(step)?))),
+            );
+            let arguments = arguments_at(scalars, step);
+            *out = match (native.and_then(|native| native.histogram(step)), classic.is_empty()) {
+                (None, true) => continue,
+                (None, false) if is_fraction => classic.fraction(arguments),
+                (None, false) => classic.quantile(arguments[0], metric, notes),
+                (Some(native), true) if is_fraction => native.fraction(arguments, metric, notes),
+                (Some(native), true) => native.quantile(arguments[0], metric, notes),
+                (Some(_), false) => {
+                    notes.add(Note::MixedClassicAndNative(metric));
+                    continue;
+                }
+            };
+        }
+        estimates.push(Series { labels, values });
+    }
+    estimates
 }
 
-fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>> {
-    let mut families = Groups::<Family>::default();
+async fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>> {
+    let (mut families, mut pacer) = (Groups::<Family>::default(), Pacer::default());
     for Series { labels, values } in all {
+        pacer.series(values.steps()).await;
         if values.has_histograms() {
             families.entry(labels, Family::default).native = Some(values);
         }

@@ -2,7 +2,7 @@
 
 use futures::FutureExt;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
-use treering_eval::{ABSENT, Aggregation, Column, Grouping, sort_by_value};
+use treering_eval::{ABSENT, Aggregation, Column, Grouping, Pacer, sort_by_value};
 
 use super::{Engine, Flow, Frame, pending, relabel, unlabelled};
 use crate::{
@@ -50,7 +50,7 @@ impl Engine<'_> {
             }
             Evaluation::Float(_) | Evaluation::Date(_) | Evaluation::OfHistogram(_) => {
                 let input = self.flow(&arguments[0], frame).await?;
-                return self.then(input, position, Step::Map(function, scalars));
+                return self.then(input, position, Step::Map(function, scalars)).await;
             }
             Evaluation::Range(_) | Evaluation::Rate(_) => {
                 return self.over_range(function, arguments, scalars, frame).boxed().await;
@@ -89,7 +89,9 @@ impl Engine<'_> {
         Ok(Flow::Vector(match function.evaluation {
             Evaluation::ToScalar => {
                 let mut column = self.constant(f64::NAN, frame)?;
+                let mut pacer = Pacer::default();
                 for (step, scalar) in column.iter_mut().enumerate() {
+                    pacer.points(all.len()).await;
                     let mut floats = all.iter().filter_map(|series| series.values.float(step));
                     if let (Some(only), None) = (floats.next(), floats.next()) {
                         *scalar = only;
@@ -105,10 +107,10 @@ impl Engine<'_> {
                 all
             }
             Evaluation::SortByLabel(order) => relabel::sort(all, &arguments[1..], order)?,
-            Evaluation::LabelJoin => relabel::join(self.query, all, &arguments[1..])?,
-            Evaluation::LabelReplace => relabel::replace(self.query, all, &arguments[1..])?,
+            Evaluation::LabelJoin => relabel::join(self.query, all, &arguments[1..]).await?,
+            Evaluation::LabelReplace => relabel::replace(self.query, all, &arguments[1..]).await?,
             Evaluation::Info => self.info(all, arguments, frame).await?,
-            _ => self.of_buckets(function, arguments, &scalars, all, input.position)?,
+            _ => self.of_buckets(function, arguments, &scalars, all, input.position).await?,
         }))
     }
 
@@ -146,7 +148,7 @@ impl Engine<'_> {
                 let (ends, width) =
                     (self.timing.shifted(steps, &subquery.shift), subquery.range.millis);
                 let windows = windows(Extent { ends, width, edges: Edges::Plain, lookback: 0 });
-                self.then(join_alternating(inner), position, Step::Subquery(grid, windows))
+                self.then(join_alternating(inner), position, Step::Subquery(grid, windows)).await
             }
             _ => unreachable!("the parser checked the type"),
         }
@@ -155,11 +157,9 @@ impl Engine<'_> {
     /// Only a selector still knows when its samples were taken.
     async fn sample_time(&self, input: &Expr, frame: Frame) -> Result<Flow> {
         let Some(selector) = input.bare().selector() else {
-            return self.then(
-                self.flow(input, frame).await?,
-                input.position,
-                Step::Time(frame.grid),
-            );
+            return self
+                .then(self.flow(input, frame).await?, input.position, Step::Time(frame.grid))
+                .await;
         };
         let extent = Extent { edges: Edges::Plain, ..self.extent(selector, frame.grid) };
         Ok(pending(selector, Read::LatestTime(extent), frame))

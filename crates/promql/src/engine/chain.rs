@@ -71,7 +71,7 @@ impl Engine<'_> {
                 };
                 merge_duplicates(joined).map(Flow::Vector)
             }
-            (left, right) => self.with_scalar(left, operation, right, position),
+            (left, right) => self.with_scalar(left, operation, right, position).await,
         }
     }
 
@@ -101,7 +101,7 @@ impl Engine<'_> {
     }
 
     /// An operator with a scalar on at least one side.
-    pub(super) fn with_scalar(
+    pub(super) async fn with_scalar(
         &self,
         left: Flow,
         operation: Operation,
@@ -118,6 +118,6 @@ impl Engine<'_> {
             (vector, _, Flow::Scalar(scalar)) => (vector, scalar, false),
             _ => unreachable!("vectors are read before they are joined"),
         };
-        self.then(vector, position, Step::Scalar { operation, scalar, scalar_first })
+        self.then(vector, position, Step::Scalar { operation, scalar, scalar_first }).await
     }
 }

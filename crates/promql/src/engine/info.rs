@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
 use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
-use treering_eval::{Column, Grid, Grouping, Groups, merge_duplicates};
+use treering_eval::{Column, Grid, Grouping, Groups, Pacer, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
 use crate::{
@@ -47,10 +47,12 @@ impl Engine<'_> {
             by_identity.group(&identity, info.labels.iter(), Vec::new).push(info);
         }
         let optional = wanted.iter().all(|matcher| matcher.matches(""));
+        let mut pacer = Pacer::default();
         for base in bases {
             let candidates = by_identity.group(&identity, base.labels.iter(), Vec::new);
             let mut last_sources = None;
             for step in (0..frame.grid.len).filter(|&step| base.values.has(step)) {
+                pacer.series(candidates.len()).await;
                 let sources = newest_of_each_metric(candidates, step)?;
                 if sources.is_empty() && !optional {
                     continue;

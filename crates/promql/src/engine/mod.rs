@@ -21,7 +21,7 @@ use crate::{
     functions::Evaluation,
     notes::{Notes, WARNING},
     operator::Operation,
-    scan::{Budget, Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
+    scan::{Context, Extent, Read, Reduce, Scan, Source, Stage, Step, Task, Windows},
     syntax::{self, Edges, Expr, Kind, Operator, Position, Reduction, Selector, Subquery, Type},
     values::{Series, Value, label_bytes, settle},
 };
@@ -30,6 +30,8 @@ use crate::{
 const DEFAULT_SUBQUERY_STEP_MILLIS: i64 = 60_000;
 /// Thirty days at three seconds.
 const MAX_SUBQUERY_STEPS: i64 = 1_000_000;
+/// What a node of the syntax tree is taken to cost beside its steps, in points.
+const NODE_POINTS: usize = 4096;
 
 #[derive(Debug)]
 pub struct Answer {
@@ -80,7 +82,7 @@ pub async fn evaluate(
     }
 
     let engine =
-        Engine { backend, query, timing, budget: Budget::new(query), notes: Mutex::default() };
+        Engine { backend, query, timing, notes: Mutex::default(), pacer: Mutex::default() };
     let data =
         engine.answer(expr.bare(), Frame { grid, totals_only: false, reads_names: false }).await?;
     let notes = engine.notes.into_inner();
@@ -92,8 +94,8 @@ struct Engine<'a> {
     backend: &'a dyn Backend,
     query: &'a Query,
     timing: Timing,
-    budget: Budget,
     notes: Mutex<Notes>,
+    pacer: Mutex<Pacer>,
 }
 
 /// What the expression around a node asks of it.
@@ -169,6 +171,15 @@ impl Engine<'_> {
 
     /// Evaluates a scalar or an instant vector.
     fn flow<'a>(&'a self, expr: &'a Expr, frame: Frame) -> BoxFuture<'a, Result<Flow>> {
+        let flow = self.evaluate_node(expr, frame);
+        // Each node may do a turn's work without yielding, and there can be thousands.
+        if !self.pacer.lock().count(NODE_POINTS + frame.grid.len) {
+            return flow;
+        }
+        tokio::task::yield_now().then(|()| flow).boxed()
+    }
+
+    fn evaluate_node<'a>(&'a self, expr: &'a Expr, frame: Frame) -> BoxFuture<'a, Result<Flow>> {
         let position = expr.position;
         match &expr.kind {
             Kind::Parenthesised(inner) => self.flow(inner, frame),
@@ -184,6 +195,7 @@ impl Engine<'_> {
                     Operation { operator: Operator::Value(BinaryOp::Mul), return_bool: false };
                 let minus_one = Flow::Scalar(self.constant(-1.0, frame)?);
                 self.with_scalar(self.flow(inner, frame).await?, operation, minus_one, position)
+                    .await
             }),
             Kind::Number(value) | Kind::Seconds(value) => {
                 std::future::ready(self.constant(*value, frame).map(Flow::Scalar)).boxed()
@@ -233,40 +245,46 @@ impl Engine<'_> {
 
     /// Runs a flow to its end: on the shards if it is still pending, and otherwise here.
     async fn reduce(&self, flow: Flow, mut reduce: Reduce) -> Result<Vec<Series>> {
-        let mut notes = Notes::default();
+        let (mut notes, mut pacer) = (Notes::default(), Pacer::default());
         match flow {
             Flow::Scalar(values) => return Ok(vec![unlabelled(values)]),
             Flow::Vector(all) if reduce.keeps_all() => return Ok(all),
             Flow::Vector(all) => {
                 for Series { labels, mut values } in all {
+                    pacer.series(values.steps()).await;
                     reduce.add(self.query, labels.iter(), &mut values, &mut notes)?;
+                    if reduce.is_due_to_shrink() {
+                        reduce.shrink(self.query).await;
+                    }
                 }
             }
             Flow::Pending(scan) => {
                 let task = Task::Columns(scan, Box::new(reduce.clone()));
                 let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
                 for (partial, own_notes) in task.scatter(self.backend, self.query, weigh).await? {
+                    tokio::task::consume_budget().await;
                     reduce.merge(partial);
                     notes.merge(own_notes);
                 }
             }
         }
-        let all = reduce.finish(self.query, &mut notes);
+        let all = reduce.finish(self.query, &mut notes).await;
         self.notes.lock().merge(notes);
         Ok(all)
     }
 
     /// Does something to each series of a vector: later if it is pending, and otherwise now.
-    fn then(&self, mut flow: Flow, position: Position, step: Step) -> Result<Flow> {
-        let (stage, mut context) = (Stage(position, step), Context::new(self.budget.clone()));
+    async fn then(&self, mut flow: Flow, position: Position, step: Step) -> Result<Flow> {
+        let (stage, mut context) = (Stage(position, step), Context::new(self.query));
         match &mut flow {
             Flow::Scalar(_) => unreachable!("the parser checked the type"),
             Flow::Pending(scan) => scan.stages.push(stage),
             Flow::Vector(all) => {
+                let mut pacer = Pacer::default();
                 for Series { labels, values } in all {
                     let before = values.memory_bytes();
-                    stage.apply(&labels.iter(), values, &mut context)?;
-                    self.budget.check(0)?;
+                    stage.apply(&labels.iter(), values, &mut context).await?;
+                    pacer.series(0).await;
                     self.query.charge(values.memory_bytes().saturating_sub(before))?;
                 }
                 self.notes.lock().merge(context.notes);

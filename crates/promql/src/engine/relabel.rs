@@ -4,7 +4,7 @@ use std::cmp::Ordering;
 
 use itertools::Itertools;
 use treering_core::{Labels, METRIC_NAME, Query, Result};
-use treering_eval::{LabelReplace, Order, merge_duplicates};
+use treering_eval::{LabelReplace, Order, Pacer, merge_duplicates};
 
 use super::{label_name, text};
 use crate::{
@@ -23,15 +23,16 @@ pub fn reads_name(function: Function, arguments: &[Expr]) -> bool {
     sources.iter().any(|source| text(source).is_ok_and(|name| name == METRIC_NAME))
 }
 
-pub fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+pub async fn replace(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
     let target = label_name(&arguments[0], "destination label name in label_replace():")?;
     let replacement = text(&arguments[1])?;
     let replace =
         LabelReplace::new(target, replacement, text(&arguments[2])?, text(&arguments[3])?)?;
     relabel(query, all, target, replacement.matches('$').count(), |labels| replace.apply(labels))
+        .await
 }
 
-pub fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
+pub async fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<Series>> {
     let target = label_name(&arguments[0], "destination label name in label_join():")?;
     let separator = text(&arguments[1])?;
     let sources =
@@ -43,20 +44,23 @@ pub fn join(query: &Query, all: Vec<Series>, arguments: &[Expr]) -> Result<Vec<S
             sources.iter().map(|name| labels.get(name).unwrap_or_default()).join(separator);
         Some(labels.with(target, &joined))
     })
+    .await
 }
 
 /// `copies` is how many times the new label may repeat an old one.
-fn relabel(
+async fn relabel(
     query: &Query,
     mut all: Vec<Series>,
     target: &str,
     copies: usize,
     change: impl Fn(&Labels) -> Option<Labels>,
 ) -> Result<Vec<Series>> {
+    let mut pacer = Pacer::default();
     for Series { labels, values } in &mut all {
         // Nested calls can square a label's length, so the worst case is charged before it is built.
         let most = labels.packed().len().saturating_mul(copies);
         query.charge(most)?;
+        pacer.series(labels.packed().len() + most).await;
         let changed = change(labels);
         query.release(most);
         if let Some(changed) = changed {

@@ -10,6 +10,7 @@ use std::{f64::consts::PI, fmt, ops::Deref};
 use jiff::{Timestamp, civil::DateTime, tz::Offset};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use treering_eval::{ABSENT, Order, OverTime};
+use treering_metrics::Fidelity;
 pub use window::{Samples, Window};
 
 use self::{Evaluation::*, rate::Change};
@@ -75,6 +76,17 @@ impl Definition {
         self.repeats.map_or((all, all), |repeats| (all - 1, repeats.saturating_add(all - 1)))
     }
 
+    /// What it needs of a summary, if one can stand for the samples in the middle of a window.
+    pub fn fidelity(&self) -> Option<Fidelity> {
+        match self.name.strip_suffix("_over_time").unwrap_or(self.name) {
+            "rate" | "increase" | "resets" => Some(Fidelity::Resets),
+            "delta" | "avg" | "count" | "first" | "last" | "max" | "min" | "present" | "sum" => {
+                Some(Fidelity::Totals)
+            }
+            _ => None,
+        }
+    }
+
     pub fn returns(&self) -> Type {
         if matches!(self.evaluation, Number(_) | ToScalar) { S } else { V }
     }
@@ -98,7 +110,7 @@ static FUNCTIONS: &[Definition] = &[
     define("clamp_min", &[V, S], Float(|x, [least, _]| clamp(x, least, f64::INFINITY))),
     define("cos", &[V], Float(|x, _| x.cos())),
     define("cosh", &[V], Float(|x, _| x.cosh())),
-    define("count_over_time", &[M], Range(|w| Some((w.samples.len() as f64).into()))),
+    define("count_over_time", &[M], Range(|w| Some(w.count().into()))),
     date("day_of_month", |time| time.day().into()),
     date("day_of_week", |time| time.weekday().to_sunday_zero_offset().into()),
     date("day_of_year", DateTime::day_of_year),

@@ -1,7 +1,10 @@
 //! The `*_over_time` functions, `changes` and `resets`.
 
 use itertools::Itertools;
-use treering_eval::OverTime;
+use treering_eval::{
+    OverTime,
+    math::{Sum, WideSum},
+};
 
 use super::{Window, seconds};
 use crate::{histogram::Total, syntax::Edges, values::Value};
@@ -23,10 +26,24 @@ impl Window<'_> {
     #[inline]
     pub(super) fn total(&mut self, function: OverTime) -> Option<Value> {
         self.unmixed()?;
+        if !self.samples.skipped.is_empty() {
+            let skipped = self.samples.skipped.iter().flat_map(|own| own.sum);
+            let terms = self.samples.floats.iter().copied().chain(skipped);
+            if function == OverTime::Sum {
+                return Some(terms.collect::<Sum>().total().into());
+            }
+            let mut sum = WideSum::default();
+            terms.for_each(|term| sum.add(term));
+            return Some(sum.divided_by(self.count()).into());
+        }
         let [first, rest @ ..] = self.samples.histograms else { return self.of_floats(function) };
         let mut total = Total::of(first);
         rest.iter().for_each(|histogram| total.merge(&Total::of(histogram)));
         total.finish(function == OverTime::Avg, self.metric, self.notes).map(Value::from)
+    }
+
+    pub(super) fn count(&self) -> f64 {
+        (self.samples.len() + self.samples.skipped_count()) as f64
     }
 
     /// The time of the last float that `beats` all before it.

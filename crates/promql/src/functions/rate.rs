@@ -12,6 +12,9 @@ use crate::{
     values::Value,
 };
 
+/// About a millisecond of work.
+const MAX_RESETS_ADDED: usize = 1 << 20;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Of a gauge.
@@ -27,24 +30,27 @@ impl Change {
         self != Self::Delta
     }
 
-    /// The whole column of a series of floats. Its resets are found once, not once a window.
+    /// The column of a series of floats, from step `from` on. Its resets are found once, not once
+    /// a window. If the windows hold very many, it stops early and returns the step to go on from.
+    #[inline]
     pub fn column(
         self,
         samples: Samples<'_>,
-        ends: Grid,
-        width: i64,
+        (ends, width): (Grid, i64),
         frames: &mut Frames,
+        from: usize,
         out: &mut [f64],
-    ) {
-        let Samples { times, floats, .. } = samples;
+    ) -> Option<usize> {
+        let floats = samples.floats;
         let falls = |&[before, now]: &[f64; 2]| now < before;
         let mut resets = Vec::new();
         if self.is_counter() && floats.array_windows().fold(false, |any, pair| any | falls(pair)) {
             resets.extend(floats.array_windows().enumerate().filter(|x| falls(x.1)).map(|x| x.0));
         }
-        let mut resets = resets.as_slice();
-        for (Frame { first, last, reach }, out) in
-            frames.of(self, times, ends, width).iter().zip(out)
+        let (mut resets, mut added) = (resets.as_slice(), 0);
+        let frames = frames.of(self, samples, ends, width);
+        for (step, (Frame { first, last, reach }, out)) in
+            (from..).zip(frames[from..].iter().zip(&mut out[from..]))
         {
             let (first, last) = (*first, *last);
             if first == last {
@@ -53,12 +59,17 @@ impl Change {
             }
             let mut change = floats[last] - floats[first];
             if !resets.is_empty() {
-                resets = &resets[resets.iter().take_while(|&&reset| reset < first).count()..];
-                let lost = resets.iter().take_while(|&&reset| reset < last);
-                change = lost.fold(change, |sum, &reset| sum + floats[reset]);
+                if added > MAX_RESETS_ADDED + floats.len() {
+                    return Some(step);
+                }
+                resets = &resets[resets.partition_point(|&reset| reset < first)..];
+                let lost = &resets[..resets.partition_point(|&reset| reset < last)];
+                change = lost.iter().fold(change, |sum, &reset| sum + floats[reset]);
+                added += lost.len();
             }
             *out = change * reach.factor(self, floats[first], change);
         }
+        None
     }
 }
 
@@ -81,9 +92,10 @@ pub struct Frames {
 impl Frames {
     pub const STEP_BYTES: usize = size_of::<Frame>();
 
-    fn of(&mut self, kind: Change, times: &[i64], ends: Grid, width: i64) -> &[Frame] {
-        let windows = Some((kind, [ends.start, ends.step, width], ends.len));
-        if self.windows != windows || self.times != times {
+    fn of(&mut self, kind: Change, samples: Samples<'_>, ends: Grid, width: i64) -> &[Frame] {
+        let (times, is_whole) = (samples.times, samples.skipped.is_empty());
+        let windows = is_whole.then_some((kind, [ends.start, ends.step, width], ends.len));
+        if !is_whole || self.windows != windows || self.times != times {
             self.windows = windows;
             times.clone_into(&mut self.times);
             self.frames.clear();
@@ -93,7 +105,10 @@ impl Frames {
                     self.frames.push(Frame::default());
                     continue;
                 }
-                let shape = Shape::of(&times[window.clone()], end - width, end);
+                let mut shape = Shape::of(&times[window.clone()], end - width, end);
+                if !is_whole {
+                    shape.gaps += samples.skipped_between(end - width, end).skipped_count();
+                }
                 // With a steady scrape, one window is like the next, and the divisions can be kept.
                 if shape != reach.shape {
                     reach = Reach::new(kind, shape);
@@ -173,7 +188,7 @@ impl Window<'_> {
         if histograms.is_empty() {
             let mut out = [ABSENT];
             let (end, frames) = (Grid::instant(self.end), &mut Frames::default());
-            kind.column(self.samples, end, self.end - self.start, frames, &mut out);
+            kind.column(self.samples, (end, self.end - self.start), frames, 0, &mut out);
             return Some(out[0].into());
         }
         let [first, second, ..] = histograms else { return None };

@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use itertools::Itertools;
+use treering_metrics::Skipped;
 
 use crate::{
     histogram::Histogram,
@@ -16,6 +17,8 @@ use crate::{
 pub struct Samples<'a> {
     pub times: &'a [i64],
     pub floats: &'a [f64],
+    /// Floats that were left out, for a function that needs only their count and sum.
+    pub skipped: &'a [Skipped],
     pub histogram_times: &'a [i64],
     pub histograms: &'a [Arc<Histogram>],
 }
@@ -26,6 +29,7 @@ impl<'a> Samples<'a> {
         Self {
             times: &self.times[floats.clone()],
             floats: &self.floats[floats],
+            skipped: self.skipped,
             histogram_times: &self.histogram_times[histograms.clone()],
             histograms: &self.histograms[histograms],
         }
@@ -37,7 +41,18 @@ impl<'a> Samples<'a> {
             let to = times.partition_point(|&time| time <= end);
             times[..to].partition_point(|&time| time <= start)..to
         };
-        self.slice(within(self.times), within(self.histogram_times))
+        self.slice(within(self.times), within(self.histogram_times)).skipped_between(start, end)
+    }
+
+    /// Narrows `skipped` alone to the times after `start`, up to and including `end`.
+    #[inline]
+    pub fn skipped_between(self, start: i64, end: i64) -> Self {
+        let skipped = &self.skipped[..self.skipped.partition_point(|own| own.time_ms <= end)];
+        Self { skipped: &skipped[skipped.partition_point(|own| own.time_ms <= start)..], ..self }
+    }
+
+    pub fn skipped_count(&self) -> usize {
+        self.skipped.iter().map(|own| own.count as usize).sum()
     }
 
     pub fn len(&self) -> usize {

@@ -1,27 +1,35 @@
-//! The limits that hold within one series, where a task can be neither paused nor cancelled.
+//! Paces the work within one series, which can be a million windows of a million samples each.
 
-use std::time::Instant;
+use treering_core::{Query, Result};
+use treering_eval::Pacer;
 
-use treering_core::{Error, Query, Result};
-
-#[derive(Clone)]
 pub struct Budget {
     query: Query,
-    deadline: Instant,
+    pacer: Pacer,
 }
 
 impl Budget {
     pub fn new(query: &Query) -> Self {
-        Self { query: query.clone(), deadline: Instant::now() + query.limits().timeout }
+        Self { query: query.clone(), pacer: Pacer::default() }
     }
 
-    /// Fails if time is up, or if the query could not hold `bytes` more.
+    /// Fails if the query could not hold `bytes` more.
     pub fn check(&self, bytes: usize) -> Result<()> {
-        self.query.charge(bytes)?;
+        let checked = self.query.charge(bytes);
         self.query.release(bytes);
-        if Instant::now() < self.deadline {
-            return Ok(());
-        }
-        Err(Error::Limit("the query ran past its time limit".into()))
+        checked
+    }
+
+    /// Counts the work on some points, and says whether it is time to [`Self::pause`].
+    #[inline]
+    pub fn spend(&mut self, points: usize) -> bool {
+        self.pacer.count(points)
+    }
+
+    /// Yields, and fails if the query could not hold what has been made so far.
+    pub async fn pause(&self, made_bytes: usize) -> Result<()> {
+        self.check(made_bytes)?;
+        tokio::task::yield_now().await;
+        Ok(())
     }
 }

@@ -7,12 +7,9 @@ mod source;
 mod stage;
 mod windows;
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
-pub use budget::Budget;
+use budget::Budget;
 use bytes::Bytes;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
@@ -22,20 +19,18 @@ pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 pub use source::{Read, Source};
 pub use stage::{Context, Stage, Step};
-use tokio_util::task::AbortOnDropHandle;
 use treering_core::{
-    Backend, KeySet, Labels, Matcher, Query, Result, Scope, Shard, Signal, TimeRange, wire,
+    Backend, KeySet, Labels, METRIC_NAME, Matcher, Query, Result, Scope, Shard, Signal, TimeRange,
+    budget::spawn, wire,
 };
-use treering_metrics::{self as metrics, Part};
+use treering_metrics::{self as metrics, Needs, Part};
 pub use windows::{Extent, Windows};
 
 use crate::{Points, functions::rate::Frames, notes::Notes, values::Values};
 
-/// Enough parts to keep the cores busy while others wait for the store.
+/// Enough parts to keep the cores busy.
 const PARTS_IN_FLIGHT: usize = 16;
 const STRIPES: usize = 32;
-/// How long a task computes before it lets others run, or itself be cancelled.
-const TIME_SLICE: Duration = Duration::from_millis(2);
 
 #[derive(Serialize, Deserialize)]
 pub enum Task {
@@ -147,31 +142,34 @@ struct Job {
     query: Query,
     scan: Scan,
     empty: Reduce,
-    budget: Budget,
-    /// The partial results that no task is using. A task takes one only once its part is read, so
-    /// there are about as many as cores, however many parts there are.
+    /// The partial results that no task is using.
     idle: Mutex<Vec<(Reduce, Context)>>,
     /// Where series go once a task's own partial result is full. Each group has one stripe, so
-    /// many groups are held once, not once a core.
-    shared: [Mutex<Reduce>; STRIPES],
+    /// many groups are held once, not once a task.
+    shared: [Mutex<Option<Box<Reduce>>>; STRIPES],
 }
 
 async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
-    let parts = metrics::select(shard, &scan.source.matchers, scan.source.time()).await?;
-    let (query, budget) = (shard.query.clone(), Budget::new(&shard.query));
-    let shared = std::array::from_fn(|_| Mutex::new(empty.clone()));
-    let job = Arc::new(Job { query, scan, empty, budget, idle: Mutex::default(), shared });
-    let spawn =
-        |part| AbortOnDropHandle::new(tokio::spawn(job.clone().run(part))).map(|done| done?);
-    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, spawn).await?;
+    // Stages look at the name alone, for their notes.
+    let labels = empty.labels().map(|names| [names, &[METRIC_NAME.into()]].concat());
+    let needs = Needs { labels, windows: Some(scan.source.windows()) };
+    let parts = metrics::select(shard, &scan.source.matchers, scan.source.time(), needs).await?;
+    let (query, (idle, shared)) = (shard.query.clone(), Default::default());
+    let job = Arc::new(Job { query, scan, empty, idle, shared });
+    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, |part| spawn(job.clone().run(part))).await?;
 
-    let (mut all, mut notes) = (job.empty.clone(), Notes::default());
-    job.shared.iter().for_each(|stripe| all.merge(std::mem::take(&mut stripe.lock())));
-    for (reduce, context) in job.idle.lock().drain(..) {
+    let (mut all, mut notes, idle) =
+        (job.empty.clone(), Notes::default(), std::mem::take(&mut *job.idle.lock()));
+    let stripes: Vec<_> = job.shared.iter().filter_map(|stripe| stripe.lock().take()).collect();
+    for stripe in stripes {
+        all.merge(*stripe);
+        tokio::task::yield_now().await;
+    }
+    for (reduce, context) in idle {
         all.merge(reduce);
         notes.merge(context.notes);
     }
-    all.shrink(&job.query);
+    all.shrink(&job.query).await;
     let reply = wire::encode(&(&all, notes));
     all.release(&job.query);
     Ok(reply)
@@ -179,29 +177,29 @@ async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
 
 impl Job {
     async fn run(self: Arc<Self>, part: Part) -> Result<()> {
-        let batch = part.read().await?;
-        let Self { query, scan, .. } = &*self;
+        let Self { query, scan, empty, .. } = &*self;
         let scratch_bytes = scan.scratch_bytes();
         query.charge(scratch_bytes)?;
         let idle = self.idle.lock().pop();
         let (mut reduce, mut context) =
-            idle.unwrap_or_else(|| (self.empty.clone(), Context::new(self.budget.clone())));
-        let (mut values, mut slice_start) = (Values::default(), Instant::now());
-        for series in batch.iter() {
-            scan.source.read(&series, &mut values, &mut context)?;
+            idle.unwrap_or_else(|| (empty.clone(), Context::new(query)));
+        let (mut values, mut reader) = (Values::default(), part.read());
+        while let Some(series) = reader.next().await? {
+            scan.source.read(&series, &mut values, &mut context).await?;
             for stage in &scan.stages {
-                stage.apply(&series.labels, &mut values, &mut context)?;
+                stage.apply(&series.labels, &mut values, &mut context).await?;
             }
             let (values, notes) = (&mut values, &mut context.notes);
             match reduce.overflow(&series.labels) {
                 None => reduce.add(query, series.labels, values, notes)?,
                 Some(hash) => {
-                    self.shared[hash % STRIPES].lock().add(query, series.labels, values, notes)?
+                    let mut stripe = self.shared[hash % STRIPES].lock();
+                    let stripe = stripe.get_or_insert_with(|| Box::new(empty.clone()));
+                    stripe.add(query, series.labels, values, notes)?;
                 }
             }
-            if slice_start.elapsed() > TIME_SLICE {
-                tokio::task::yield_now().await;
-                slice_start = Instant::now();
+            if reduce.is_due_to_shrink() {
+                reduce.shrink(query).await;
             }
         }
         query.release(scratch_bytes);
@@ -211,12 +209,11 @@ impl Job {
 }
 
 async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<Points>> {
-    let parts = metrics::select(shard, matchers, extent.time()).await?;
-    let mut batches = parts.map_ok(Part::read).try_buffer_unordered(PARTS_IN_FLIGHT);
-    let mut buffer = source::Buffer::default();
-    let mut all = Vec::new();
-    while let Some(batch) = batches.try_next().await? {
-        for series in batch.iter() {
+    let mut parts = metrics::select(shard, matchers, extent.time(), Needs::default()).await?;
+    let (mut buffer, mut all) = (source::Buffer::default(), Vec::new());
+    while let Some(part) = parts.try_next().await? {
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await? {
             let points = extent.points(buffer.live(&series, false)?)?;
             let series = Points { labels: Labels::from_packed(series.labels.packed()), points };
             shard.query.charge(series.memory_bytes())?;

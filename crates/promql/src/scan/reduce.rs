@@ -3,8 +3,9 @@
 
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
-use treering_eval::{Accumulator, Aggregation, Column, Grouping, Groups, Order, top_k};
-
+use treering_eval::{
+    Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, top_k_paced,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
@@ -64,6 +65,14 @@ impl Reduce {
         Self { position, top: Some(top), ..Self::default() }
     }
 
+    /// The labels that it looks at, unless that is all of them.
+    pub fn labels(&self) -> Option<&[String]> {
+        match &self.fold.as_ref()?.grouping {
+            Grouping::By(names) => Some(names),
+            Grouping::Without(_) => None,
+        }
+    }
+
     pub fn keeps_all(&self) -> bool {
         self.fold.is_none() && self.top.is_none()
     }
@@ -113,10 +122,12 @@ impl Reduce {
             self.charged_bytes += bytes;
             query.charge(bytes)?;
         }
-        if self.series.len() > 2 * self.survivors + TOP_BATCH {
-            self.shrink(query);
-        }
         Ok(())
+    }
+
+    #[inline]
+    pub fn is_due_to_shrink(&self) -> bool {
+        self.top.is_some() && self.series.len() > 2 * self.survivors + TOP_BATCH
     }
 
     /// Takes on the charge for what another node sent, and returns it.
@@ -180,10 +191,10 @@ impl Reduce {
     }
 
     /// Drops the series that can no longer be among the best.
-    pub fn shrink(&mut self, query: &Query) {
+    pub async fn shrink(&mut self, query: &Query) {
         let Some(Top { order, grouping, counts }) = &self.top else { return };
         let all = std::mem::take(&mut self.series);
-        self.series = top_k(all, grouping, *order, |step| counts[step] as usize);
+        self.series = top_k_paced(all, grouping, *order, |step| counts[step] as usize).await;
         self.survivors = self.series.len();
         let kept = self.series.iter().map(series_bytes);
         let freed = self.charged_bytes.saturating_sub(kept.sum());
@@ -195,14 +206,16 @@ impl Reduce {
         query.release(self.charged_bytes);
     }
 
-    pub fn finish(mut self, query: &Query, notes: &mut Notes) -> Vec<Series> {
-        self.shrink(query);
+    pub async fn finish(mut self, query: &Query, notes: &mut Notes) -> Vec<Series> {
+        self.shrink(query).await;
         let Some(Fold { aggregation, .. }) = self.fold else { return self.series };
-        let notes = notes.at(self.position);
-        let groups = self.groups.into_iter();
-        let all = groups
-            .map(|(labels, group)| Series { labels, values: group.finish(aggregation, notes) });
-        all.filter(|series| series.values.has_any()).collect()
+        let (notes, mut all, mut pacer) = (notes.at(self.position), Vec::new(), Pacer::default());
+        for (labels, group) in self.groups {
+            let values = group.finish(aggregation, notes);
+            pacer.series(values.steps()).await;
+            all.extend(values.has_any().then_some(Series { labels, values }));
+        }
+        all
     }
 }
 

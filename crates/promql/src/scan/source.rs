@@ -43,7 +43,24 @@ impl Source {
         }
     }
 
-    pub fn read(&self, series: &Stored<'_>, out: &mut Values, context: &mut Context) -> Result<()> {
+    /// The windows in which it looks at samples.
+    pub fn windows(&self) -> treering_metrics::Windows {
+        match &self.read {
+            Read::Latest(extent) | Read::LatestTime(extent) | Read::InfoTime(extent) => {
+                extent.stored(None)
+            }
+            Read::Windows(windows) => {
+                windows.extent.stored(windows.function.and_then(|function| function.fidelity()))
+            }
+        }
+    }
+
+    pub async fn read(
+        &self,
+        series: &Stored<'_>,
+        out: &mut Values,
+        context: &mut Context,
+    ) -> Result<()> {
         out.drops_name = false;
         let (Extent { ends, width, .. }, wants_time) = match &self.read {
             Read::Latest(extent) => (*extent, false),
@@ -56,13 +73,15 @@ impl Source {
             Read::LatestTime(extent) | Read::InfoTime(extent) => (*extent, true),
             Read::Windows(windows) => {
                 let samples = context.buffer.live(series, self.totals_only)?;
-                return windows.fill(
-                    &series.labels,
-                    samples,
-                    out,
-                    &mut context.notes,
-                    (&context.budget, &mut context.frames),
-                );
+                return windows
+                    .fill(
+                        &series.labels,
+                        samples,
+                        out,
+                        &mut context.notes,
+                        (&mut context.budget, &mut context.frames),
+                    )
+                    .await;
             }
         };
         out.drops_name = wants_time;
@@ -77,6 +96,9 @@ impl Source {
                     value
                 };
             }
+        }
+        if context.budget.spend(ends.len) {
+            context.budget.pause(0).await?;
         }
         if series.histograms.is_empty() {
             return Ok(());
@@ -141,10 +163,15 @@ impl Buffer {
             before = Some(histogram);
         }
         if !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
-            return Ok(Samples { times: series.times, floats: series.values, ..self.samples() });
+            return Ok(Samples {
+                times: series.times,
+                floats: series.values,
+                skipped: series.skipped,
+                ..self.samples()
+            });
         }
         self.keep_floats(series.times.iter().copied(), series.values);
-        Ok(self.samples())
+        Ok(Samples { skipped: series.skipped, ..self.samples() })
     }
 
     /// A subquery's column as samples.
@@ -180,6 +207,6 @@ impl Buffer {
 
     fn samples(&self) -> Samples<'_> {
         let Self { times, floats, histogram_times, histograms } = self;
-        Samples { times, floats, histogram_times, histograms }
+        Samples { times, floats, skipped: &[], histogram_times, histograms }
     }
 }

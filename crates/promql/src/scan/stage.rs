@@ -1,7 +1,7 @@
 //! The operations that need only one series, and so can run wherever it is.
 
 use serde::{Deserialize, Serialize};
-use treering_core::{LabelsRef, Result};
+use treering_core::{LabelsRef, Query, Result};
 use treering_eval::{ABSENT, Column, Grid, is_absent};
 
 use super::{Budget, Windows, source::Buffer};
@@ -22,12 +22,12 @@ pub struct Context {
 }
 
 impl Context {
-    pub fn new(budget: Budget) -> Self {
+    pub fn new(query: &Query) -> Self {
         Self {
             notes: Notes::default(),
             buffer: Buffer::default(),
             frames: Frames::default(),
-            budget,
+            budget: Budget::new(query),
         }
     }
 }
@@ -49,7 +49,7 @@ pub enum Step {
 }
 
 impl Stage {
-    pub fn apply(
+    pub async fn apply(
         &self,
         labels: &LabelsRef<'_>,
         values: &mut Values,
@@ -69,14 +69,19 @@ impl Stage {
             }
             Step::Subquery(grid, windows) => {
                 let samples = context.buffer.of_column(*grid, values);
-                windows.fill(
-                    labels,
-                    samples,
-                    values,
-                    notes,
-                    (&context.budget, &mut context.frames),
-                )?;
+                windows
+                    .fill(
+                        labels,
+                        samples,
+                        values,
+                        notes,
+                        (&mut context.budget, &mut context.frames),
+                    )
+                    .await?;
             }
+        }
+        if context.budget.spend(values.steps()) {
+            context.budget.pause(0).await?;
         }
         Ok(())
     }

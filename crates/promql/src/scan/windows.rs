@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, LabelsRef, Result, TimeRange, Timestamp};
 use treering_eval::{Column, Grid, is_absent};
+use treering_metrics::Fidelity;
 
 use super::Budget;
 use crate::{
@@ -15,8 +16,8 @@ use crate::{
     values::{Value, Values, metric_name},
 };
 
-/// The budget is checked after about this many samples are read, or bytes are made.
-const WORK_PER_CHECK: usize = 1 << 20;
+/// What a window costs beside its samples, in points.
+const WINDOW_POINTS: usize = 4;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
 /// Each step's window.
@@ -44,6 +45,14 @@ impl Extent {
         let (ends, width) = self.with_margins();
         let [start, end] = [ends.start - width, ends.end()].map(|t| Timestamp::from_millis(t + 1));
         TimeRange::new(start, end)
+    }
+
+    /// The same windows, for a reader that may use summaries of some fidelity.
+    pub fn stored(&self, fidelity: Option<Fidelity>) -> treering_metrics::Windows {
+        let (ends, width_ms) = self.with_margins();
+        let fidelity = fidelity.filter(|_| self.edges == Edges::Plain);
+        let Grid { start: first_end_ms, step: step_ms, len: count } = ends;
+        treering_metrics::Windows { first_end_ms, step_ms, count, width_ms, fidelity }
     }
 
     /// What a query for the first window itself returns.
@@ -75,59 +84,33 @@ pub struct Windows {
 }
 
 impl Windows {
-    pub fn fill(
+    pub async fn fill(
         &self,
         labels: &LabelsRef<'_>,
         all: Samples<'_>,
         out: &mut Values,
         notes: &mut Notes,
-        (budget, frames): (&Budget, &mut Frames),
+        (budget, frames): (&mut Budget, &mut Frames),
     ) -> Result<()> {
         let Extent { ends, width, edges, .. } = self.extent;
         let (metric, notes) = (metric_name(labels), notes.at(self.position));
         let name = self.function.map(|function| function.name);
-        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
         out.drops_name |= !matches!(name, None | Some("first_over_time" | "last_over_time"));
         out.reset(ends.len);
-        if let Some(Evaluation::Rate(kind)) = evaluation
+        if let Some(Evaluation::Rate(kind)) = self.function.as_ref().map(|own| &own.evaluation)
             && edges == Edges::Plain
             && all.histograms.is_empty()
         {
-            kind.column(all, ends, width, frames, &mut out.floats);
-        } else {
-            // Under `@`, every step has the same window, and usually the same result.
-            let repeats = ends.step == 0 && self.arguments.is_empty();
-            let (wide_ends, wide) = self.extent.with_margins();
-            let slices = wide_ends
-                .windows(all.times, wide)
-                .zip(wide_ends.windows(all.histogram_times, wide));
-            let (mut unchecked, mut made_bytes) = (0, 0);
-            for (step, (floats, histograms)) in slices.enumerate() {
-                let (samples, end, now) =
-                    (all.slice(floats, histograms), ends.time(step), self.steps.time(step));
-                if samples.is_empty() {
-                    continue;
-                } else if repeats && step > 0 {
-                    out.set(step, out.get(0));
-                    continue;
-                }
-
-                let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
-                let mut window =
-                    Window { samples, start, end, edges, now, arguments, metric, notes };
-                let value = match evaluation {
-                    Some(Evaluation::Range(function)) => function(&mut window),
-                    Some(Evaluation::Rate(kind)) => window.change(*kind),
-                    _ => window.smoothed_value(),
-                };
-                let bytes = value.as_ref().map_or(0, Value::heap_bytes);
-                (unchecked, made_bytes) = (unchecked + samples.len() + bytes, made_bytes + bytes);
-                if unchecked > WORK_PER_CHECK {
-                    unchecked = 0;
-                    budget.check(made_bytes)?;
-                }
-                out.set(step, value);
+            let mut from = 0;
+            while let Some(next) = kind.column(all, (ends, width), frames, from, &mut out.floats) {
+                from = next;
+                budget.pause(0).await?;
             }
+        } else {
+            Box::pin(self.each_window(metric, all, out, notes, budget)).await?;
+        }
+        if budget.spend(ends.len) {
+            budget.pause(0).await?;
         }
         if matches!(name, Some("rate" | "increase"))
             && !(metric.is_empty()
@@ -135,6 +118,49 @@ impl Windows {
             && !out.floats.iter().all(|&value| is_absent(value))
         {
             notes.add(Note::MaybeNotCounter(metric));
+        }
+        Ok(())
+    }
+
+    async fn each_window(
+        &self,
+        metric: &str,
+        all: Samples<'_>,
+        out: &mut Values,
+        notes: &mut Notes,
+        budget: &mut Budget,
+    ) -> Result<()> {
+        let Extent { ends, width, edges, .. } = self.extent;
+        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
+        // Under `@`, every step has the same window, and usually the same result.
+        let repeats = ends.step == 0 && self.arguments.is_empty();
+        let ((wide_ends, wide), mut made_bytes) = (self.extent.with_margins(), 0);
+        let slices =
+            wide_ends.windows(all.times, wide).zip(wide_ends.windows(all.histogram_times, wide));
+        for (step, (floats, histograms)) in slices.enumerate() {
+            let (samples, end, now) =
+                (all.slice(floats, histograms), ends.time(step), self.steps.time(step));
+            if samples.is_empty() {
+                continue;
+            } else if repeats && step > 0 {
+                out.set(step, out.get(0));
+                continue;
+            }
+            let (start, arguments) = (end - width, arguments_at(&self.arguments, step));
+            let samples = samples.skipped_between(start, end);
+            let mut window = Window { samples, start, end, edges, now, arguments, metric, notes };
+            let value = match evaluation {
+                Some(Evaluation::Range(function)) => function(&mut window),
+                Some(Evaluation::Rate(kind)) => window.change(*kind),
+                _ => window.smoothed_value(),
+            };
+            let bytes = value.as_ref().map_or(0, Value::heap_bytes);
+            made_bytes += bytes;
+            out.set(step, value);
+            let histogram_points = samples.histograms.len() * (bytes / size_of::<f64>()).max(1);
+            if budget.spend(WINDOW_POINTS + samples.floats.len() + histogram_points) {
+                budget.pause(made_bytes).await?;
+            }
         }
         Ok(())
     }

@@ -273,9 +273,29 @@ async fn limits_refuse_what_is_past_them_and_nothing_short_of_them() {
     assert!(
         client.refusal("count_over_time((latency * 2)[10m:4ms])").await.contains("--query-memory")
     );
-    client.2 = QueryLimits { timeout: Duration::ZERO, ..QueryLimits::default() };
-    let slow = "max_over_time(stddev_over_time(up[5m:1ms])[10m:10ms])";
-    assert!(client.refusal(slow).await.contains("time limit"));
+}
+
+/// Each of these takes from seconds to hours, on the one thread that must also see its time-out.
+#[tokio::test]
+async fn a_slow_evaluation_yields_and_so_can_be_stopped() {
+    let client = Client::new().await;
+    let many = (0..400).map(|n| format!("label_replace(vector(time()), 'le', '{n}', '', '')"));
+    let many = many.collect::<Vec<_>>().join(" or ");
+    for slow in [
+        "max_over_time(max_over_time(vector(1)[5d:1s])[5d:1s])".to_owned(),
+        "max_over_time(stddev_over_time(up[5m:1ms])[10m:10ms])".to_owned(),
+        "max_over_time(rate(vector(time() % 2)[5d:1s])[5d:1s])".to_owned(),
+        "max_over_time(count_values('v', vector(time() % 100))[11d:1s])".to_owned(),
+        format!("max_over_time(topk(200, {many})[8h:1s])"),
+        format!("max_over_time(histogram_quantile(0.5, {many})[8h:1s])"),
+        format!("max_over_time({}vector(1){}[11d:1s])", "sin(".repeat(100), ")".repeat(100)),
+    ] {
+        let started = std::time::Instant::now();
+        let refusal =
+            client.post("query", &[("query", &*slow), ("time", "600"), ("timeout", "20ms")]).await;
+        assert!(format!("{refusal:?}").contains("timed out"), "{slow}: {refusal:?}");
+        assert!(started.elapsed() < Duration::from_secs(5), "{slow}");
+    }
 }
 
 #[tokio::test]

@@ -6,5 +6,6 @@ mod generated;
 mod mixins;
 mod script;
 mod store;
+mod summaries;
 
 use treering_core::testing::corpus;

@@ -1,26 +1,27 @@
 //! Blocks of series' labels, by column, and matching against them.
 //!
 //! A matcher is tested once for each distinct value in a block, and a series then costs one
-//! addition for each of its labels. So no postings are stored.
+//! addition for each of its labels. So postings need only lead to blocks.
 
-use std::{
-    ops::{Range, RangeInclusive},
-    sync::OnceLock,
-};
+use std::{ops::Range, sync::OnceLock};
 
-use foldhash::{HashMap, HashMapExt};
+use bytes::Bytes;
 use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh};
 
 use super::{
-    Effort, Value,
-    cursor::{Cursor, Put, unzigzag, zigzag},
-    damaged, deflate, inflate,
+    Effort, Encoded, Format, Opened, Value,
+    cursor::{Cursor, unzigzag},
+    damaged, deflate, ids, inflate,
 };
 use crate::{
-    identity::{family_of, stored_hash},
+    id::Id,
+    identity::stored_hash,
     life::Tick,
-    samples::{Gather, Millis, Run, Wanted},
+    samples::{Millis, Pieces, Run},
 };
+use writer::Writer;
+
+mod writer;
 
 /// The column of the nameless first label. No matcher can reach it, whatever it names.
 const TENANT_COLUMN: usize = 0;
@@ -33,10 +34,12 @@ const RUN_ROWS: usize = 32;
 /// A series' stored form (see [`crate::identity::pack_stored`]), at the time of its first sample.
 /// A series that has ended has it a second time, at its last. Both times are rounded outwards.
 impl Value for Labels {
-    const KIND: u8 = 1;
+    const KIND: u8 = 5;
+
+    type Opened = Dictionary;
 
     fn block_weight(_: Effort) -> usize {
-        128 << 10
+        32 << 10
     }
 
     fn weight(values: &[Self]) -> usize {
@@ -59,152 +62,54 @@ impl Value for Labels {
         self == other
     }
 
-    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Vec<u8>) {
+    fn encode(runs: &[Run<'_, Self>], effort: Effort, out: &mut Encoded) {
         let mut writer = Writer::default();
-        for run in runs {
-            writer.push(run.id, run.values[0].iter());
-            writer.push_life(run.times);
-        }
-        deflate(&writer.finish(runs.len()), effort, out);
+        runs.iter().for_each(|run| writer.push(run.id, run.values[0].iter(), run.times));
+        out.terms.extend(writer.terms());
+        deflate(&writer.finish(), effort, &mut out.block);
     }
 
-    fn decode(block: &[u8], mut wanted: Wanted<'_>, out: &mut Gather<Self>) -> Result<()> {
-        let (dictionary, mut stored) = (Dictionary::decode(block)?, String::new());
-        for (row, &id) in dictionary.ids.iter().enumerate() {
-            if let Some(slot) = wanted.slot(id) {
-                dictionary.stored(row, &mut stored);
-                let (labels, life) = (Self::from_packed(&stored), dictionary.life(row));
-                out.times.push(life.first);
-                if life.last < i64::MAX {
-                    out.times.push(life.last);
-                    out.values.push(labels.clone());
-                }
-                out.values.push(labels);
-                out.close(slot);
+    fn open(block: Bytes, format: Format, _: Millis) -> Result<Dictionary> {
+        Dictionary::decode(&block, format)
+    }
+}
+
+impl Opened<Labels> for Dictionary {
+    fn ids(&self) -> &[Id] {
+        &self.ids
+    }
+
+    fn append(&mut self, row: usize, out: &mut Pieces<Labels>) -> Result<()> {
+        // Two flushes can have the same series' labels.
+        if out.times.is_empty() {
+            let mut stored = String::with_capacity(512);
+            self.stored(row, &mut stored);
+            let (labels, life) = (Labels::from_packed(&stored), self.life(row));
+            out.times.push(life.first);
+            if life.last < i64::MAX {
+                out.times.push(life.last);
+                out.values.push(labels.clone());
             }
+            out.values.push(labels);
         }
         Ok(())
     }
-}
 
-#[derive(Default)]
-struct ColumnWriter<'a> {
-    name: &'a str,
-    numbers: HashMap<&'a str, i64>,
-    last: Option<(&'a str, i64)>,
-    values: Vec<u8>,
-    codes: Vec<u8>,
-}
-
-impl<'a> ColumnWriter<'a> {
-    #[inline]
-    fn push(&mut self, value: &'a str) {
-        let known = self.numbers.len() as i64;
-        let number = match self.last {
-            Some((last, number)) if last == value => number,
-            _ => *self.numbers.entry(value).or_insert(known),
-        };
-        if number == known {
-            self.values.put_bytes(value.as_bytes());
-            self.codes.put_varint(NEW_VALUE);
-        } else {
-            self.codes.put_varint(1 + zigzag(number - self.last.map_or(0, |last| last.1)));
-        }
-        self.last = Some((value, number));
-    }
-}
-
-#[derive(Default)]
-struct Writer<'a> {
-    columns: Vec<ColumnWriter<'a>>,
-    column_numbers: HashMap<&'a str, usize>,
-    /// A shape is the list of columns that a series has.
-    shape_numbers: HashMap<Vec<usize>, u64>,
-    shape: Vec<usize>,
-    shape_number: u64,
-    shapes: Vec<u8>,
-    last_id: u64,
-    rows: Vec<u8>,
-    last_first: i32,
-    lives: Vec<u8>,
-}
-
-impl<'a> Writer<'a> {
-    fn push(&mut self, id: u64, labels: LabelsRef<'a>) {
-        let mut width = 0;
-        let mut changed = self.shape_numbers.is_empty();
-        for (name, value) in labels {
-            if self.shape.get(width).is_none_or(|&column| self.columns[column].name != name) {
-                let fresh = self.columns.len();
-                let column = match width {
-                    0 => TENANT_COLUMN,
-                    _ => *self.column_numbers.entry(name).or_insert(fresh),
-                };
-                if column == fresh {
-                    let numbers = HashMap::with_capacity(64);
-                    self.columns.push(ColumnWriter { name, numbers, ..ColumnWriter::default() });
-                }
-                self.shape.truncate(width);
-                self.shape.push(column);
-                changed = true;
-            }
-            self.columns[self.shape[width]].push(value);
-            width += 1;
-        }
-        if changed || width < self.shape.len() {
-            self.shape.truncate(width);
-            self.shape_number = self.number_shape();
-        }
-        self.rows.put_varint(id - self.last_id);
-        self.rows.put_varint(self.shape_number);
-        self.last_id = id;
-    }
-
-    fn push_life(&mut self, times: &[i64]) {
-        let ticks = |from: i32, to: i32| i64::from(to) - i64::from(from);
-        let Tick(first) = Tick::of(times[0]);
-        self.lives.put_signed(ticks(self.last_first, first));
-        self.lives
-            .put_varint(times.get(1).map_or(0, |&ms| 1 + ticks(first, Tick::of(ms).0) as u64));
-        self.last_first = first;
-    }
-
-    fn number_shape(&mut self) -> u64 {
-        self.shape_numbers.get(&self.shape).copied().unwrap_or_else(|| {
-            self.shapes.put_varint(self.shape.len() as u64);
-            self.shape.iter().for_each(|&column| self.shapes.put_varint(column as u64));
-            let number = self.shape_numbers.len() as u64;
-            self.shape_numbers.insert(self.shape.clone(), number);
-            number
-        })
-    }
-
-    fn finish(self, rows: usize) -> Vec<u8> {
-        let mut plain = Vec::new();
-        plain.put_varint(self.columns.len() as u64);
-        for column in &self.columns {
-            plain.put_bytes(column.name.as_bytes());
-            plain.put_bytes(&column.values);
-        }
-        self.columns.iter().for_each(|column| plain.put_bytes(&column.codes));
-        plain.put_bytes(&self.shapes);
-        plain.put_varint(rows as u64);
-        plain.extend(self.rows);
-        plain.extend(self.lives);
-        plain
+    fn weight_bytes(&self) -> usize {
+        Weigh::weight_bytes(self)
     }
 }
 
 /// A decoded block. A pair is a distinct name and value, numbered column by column.
 #[derive(Default)]
 pub struct Dictionary {
-    pub ids: Vec<u64>,
+    pub ids: Vec<Id>,
     /// Each row's pairs, the tenant first.
     pairs: Vec<u32>,
     row_starts: Vec<u32>,
     /// Every pair in packed form.
     text: String,
-    pair_starts: Vec<usize>,
+    pair_starts: Vec<u32>,
     /// The rows from each pair's first use to its last.
     pair_rows: Vec<Range<u32>>,
     columns: Vec<(String, Range<u32>)>,
@@ -215,19 +120,13 @@ pub struct Dictionary {
 
 impl Weigh for Dictionary {
     fn weight_bytes(&self) -> usize {
-        // An id, a life and a hash for each row.
-        let words =
-            4 * self.ids.capacity() + 2 * self.pair_starts.capacity() + 8 * self.columns.len();
-        8 * words + 4 * (self.pairs.capacity() + self.row_starts.capacity()) + self.text.capacity()
+        // An id, a life, a hash and a start for each row, and a start and rows for each pair.
+        let rows = 40 * self.ids.capacity() + 4 * self.pairs.capacity();
+        rows + 12 * self.pair_starts.capacity() + self.text.capacity() + 64 * self.columns.len()
     }
 }
 
 impl Dictionary {
-    /// A block's pairs, with none of its rows.
-    pub fn decode_pairs(block: &[u8]) -> Result<Self> {
-        Self::take_pairs(&mut Cursor(&inflate(block)?))
-    }
-
     fn take_pairs(cursor: &mut Cursor<'_>) -> Result<Self> {
         let mut this = Self { row_starts: vec![0], pair_starts: vec![0], ..Self::default() };
         for _ in 0..cursor.count()? {
@@ -235,17 +134,27 @@ impl Dictionary {
             let first = this.pair_count() as u32;
             while !values.0.is_empty() {
                 Labels::pack(&mut this.text, name, values.text()?);
-                this.pair_starts.push(this.text.len());
+                this.pair_starts.push(this.text.len() as u32);
             }
             this.columns.push((name.to_owned(), first..this.pair_count() as u32));
         }
         Ok(this)
     }
 
-    pub fn decode(block: &[u8]) -> Result<Self> {
+    pub fn decode(block: &[u8], format: Format) -> Result<Self> {
+        Self::parse(&inflate(block)?, format)
+    }
+
+    /// Of living series, in stored form and in rising order of id.
+    pub fn of<'a>(series: impl Iterator<Item = (Id, &'a str)>) -> Result<Self> {
+        let mut writer = Writer::default();
+        series.for_each(|(id, stored)| writer.push(id, LabelsRef::from_packed(stored), &[0]));
+        Self::parse(&writer.finish(), Format::Two)
+    }
+
+    fn parse(plain: &[u8], format: Format) -> Result<Self> {
         let bad = || damaged("a bad dictionary");
-        let plain = inflate(block)?;
-        let mut cursor = Cursor(&plain);
+        let mut cursor = Cursor(plain);
         let mut this = Self::take_pairs(&mut cursor)?;
         this.text.shrink_to_fit();
         this.pair_starts.shrink_to_fit();
@@ -264,13 +173,12 @@ impl Dictionary {
             }
             shapes.push(shape);
         }
-        let (rows, mut id) = (cursor.count()?, 0u64);
+        let (rows, mut id) = (cursor.count()?, Id::MIN);
         this.ids.reserve(rows);
         this.row_starts.reserve(rows);
         this.pair_rows = vec![0..0; this.pair_count()];
         for row in 0..rows as u32 {
-            id = id.checked_add(cursor.varint()?).ok_or_else(bad)?;
-            this.ids.push(id);
+            this.ids.push(ids::take(&mut cursor, &mut id, format)?);
             for &column in shapes.get(cursor.varint()? as usize).ok_or_else(bad)? {
                 let (codes, last, unused) = readers.get_mut(column as usize).ok_or_else(bad)?;
                 *last = match codes.varint()? {
@@ -307,6 +215,11 @@ impl Dictionary {
         }
     }
 
+    /// Whether [`Self::hashes`] costs nothing any more.
+    pub fn is_hashed(&self) -> bool {
+        self.hashes.get().is_some()
+    }
+
     /// Each row's series hash.
     pub fn hashes(&self) -> &[u128] {
         self.hashes.get_or_init(|| {
@@ -319,18 +232,18 @@ impl Dictionary {
         })
     }
 
-    fn stored(&self, row: usize, out: &mut String) {
+    pub fn stored(&self, row: usize, out: &mut String) {
         out.clear();
         self.row(row).iter().for_each(|&pair| out.push_str(self.packed(pair)));
     }
 
-    /// The rows of one tenant's series that have one of `ids`, pass every matcher, and may have a
+    /// The rows of one tenant's series that have one of `prefixes`, pass every matcher, and may have a
     /// sample in `time`.
     pub fn matching(
         &self,
         tenant: &Tenant,
         matchers: &[Matcher],
-        ids: &KeySet,
+        prefixes: &KeySet,
         time: Millis,
     ) -> Vec<u32> {
         // A pair scores 1 if it satisfies a test that an absent label fails, and is fatal if it
@@ -369,9 +282,9 @@ impl Dictionary {
             return Vec::new();
         }
         let (mut rows, rare) = (Vec::new(), rare.map(|pairs| self.stretches_of(pairs)));
-        for range in ids.ranges() {
-            let start = self.ids.partition_point(|&id| id < range.first.0);
-            let end = self.ids.partition_point(|&id| id <= range.last.0);
+        for range in prefixes.ranges() {
+            let start = self.ids.partition_point(|id| id.prefix() < range.first.0);
+            let end = self.ids.partition_point(|id| id.prefix() <= range.last.0);
             let score = |row| self.row(row).iter().map(|&pair| scores[pair as usize]).sum::<i64>();
             let mut test = |candidates: Range<usize>| {
                 rows.extend(candidates.filter(|&row| score(row) == needed).map(|row| row as u32));
@@ -447,7 +360,8 @@ impl Dictionary {
 
     #[inline]
     pub fn packed(&self, pair: u32) -> &str {
-        &self.text[self.pair_starts[pair as usize]..self.pair_starts[pair as usize + 1]]
+        let starts = &self.pair_starts[pair as usize..][..2];
+        &self.text[starts[0] as usize..starts[1] as usize]
     }
 
     #[inline]
@@ -462,33 +376,5 @@ impl Dictionary {
     #[inline]
     pub fn row(&self, row: usize) -> &[u32] {
         &self.pairs[self.row_starts[row] as usize..self.row_starts[row + 1] as usize]
-    }
-}
-
-/// A block's ids by series hash.
-pub struct HashIndex {
-    pub families: RangeInclusive<u32>,
-    sorted: Vec<(u128, u64)>,
-}
-
-impl Weigh for HashIndex {
-    fn weight_bytes(&self) -> usize {
-        size_of_val(&self.sorted[..])
-    }
-}
-
-impl HashIndex {
-    pub fn decode(block: &[u8]) -> Result<Self> {
-        let dictionary = Dictionary::decode(block)?;
-        let ids = &dictionary.ids;
-        let mut sorted: Vec<_> = dictionary.hashes().iter().copied().zip(ids.clone()).collect();
-        sorted.sort_unstable();
-        let family = |id: Option<&u64>| id.map_or(0, |&id| family_of(id));
-        Ok(Self { families: family(ids.first())..=family(ids.last()), sorted })
-    }
-
-    pub fn ids(&self, hash: u128) -> impl Iterator<Item = u64> {
-        let from = &self.sorted[self.sorted.partition_point(|entry| entry.0 >> 32 < hash >> 32)..];
-        from.iter().take_while(move |entry| entry.0 >> 32 == hash >> 32).map(|entry| entry.1)
     }
 }

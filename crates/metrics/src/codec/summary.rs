@@ -1,0 +1,162 @@
+//! What a long window needs of a block of floats that lies wholly inside it.
+//!
+//! A summary is each series thinned to a few samples, with the count and the sum of the rest. It
+//! keeps the first and the last, the least and the greatest, stale markers, and both sides of each
+//! fall. So `rate` does the same arithmetic on the same numbers as it would with every sample.
+
+use bytes::Bytes;
+use treering_core::Result;
+
+use super::{
+    Opened,
+    cursor::{Cursor, Put},
+    plain::{self, Plain},
+};
+use crate::{
+    id::Id,
+    is_stale,
+    samples::{Millis, Pieces, Run, Samples},
+};
+
+/// A series with more falls is no counter, and one with more stale markers is not summarised.
+const FREE_EVENTS: usize = 4;
+const SAMPLES_PER_EVENT: usize = 512;
+/// Sums of smaller numbers cannot overflow.
+const MAX_MAGNITUDE: f64 = 1e250;
+const MAX_EXACT_INTEGER: f64 = (1u64 << 53) as f64;
+
+/// What a thinned series can stand for. Each level includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fidelity {
+    /// That it has samples.
+    Presence,
+    /// Its first and last value, its extremes, its count and its sum.
+    Totals,
+    /// Each fall.
+    Resets,
+}
+
+/// The samples that a summary leaves out of one series. None is a stale marker.
+#[derive(Clone, Copy, Debug)]
+pub struct Skipped {
+    /// A time in the block, which any window holds whole or not at all.
+    pub time_ms: i64,
+    pub count: u32,
+    /// Their sum, and what rounding took from it.
+    pub sum: [f64; 2],
+    pub(crate) fidelity: Fidelity,
+}
+
+/// Lists the positions of the samples to keep.
+fn thin(values: &[f64], kept: &mut Vec<usize>) -> Fidelity {
+    let (mut stale, mut falls, mut is_tame) = (Vec::new(), Vec::new(), true);
+    let most_events = FREE_EVENTS + values.len() / SAMPLES_PER_EVENT;
+    let mut seen: Option<[usize; 4]> = None;
+    for (position, &value) in values.iter().enumerate() {
+        if is_stale(value) {
+            stale.push(position);
+            continue;
+        }
+        is_tame &= value.abs() < MAX_MAGNITUDE;
+        let [_, last, least, most] = seen.get_or_insert([position; 4]);
+        if value < values[*last] && falls.len() <= 2 * most_events {
+            falls.extend([*last, position]);
+        }
+        *last = position;
+        *least = if value < values[*least] { position } else { *least };
+        *most = if value > values[*most] { position } else { *most };
+    }
+    kept.clear();
+    kept.extend([0, values.len() - 1]);
+    let fidelity = match () {
+        () if !is_tame || stale.len() > most_events => Fidelity::Presence,
+        () if falls.len() > 2 * most_events => Fidelity::Totals,
+        () => Fidelity::Resets,
+    };
+    if fidelity >= Fidelity::Totals {
+        kept.extend(stale.into_iter().chain(seen.into_iter().flatten()));
+    }
+    if fidelity == Fidelity::Resets {
+        kept.extend(falls);
+    }
+    kept.sort_unstable();
+    kept.dedup();
+    fidelity
+}
+
+/// The compensated sum of the values between those that are kept.
+fn sum_between(values: &[f64], kept: &[usize]) -> [f64; 2] {
+    let skipped = kept.array_windows().flat_map(|&[from, to]| &values[from + 1..to]);
+    skipped.fold([0.0; 2], |[sum, lost], &term| {
+        let rounded = sum + term;
+        let from_term = rounded - sum;
+        [rounded, lost + ((sum - (rounded - from_term)) + (term - from_term))]
+    })
+}
+
+pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
+    let (mut thinned, mut kept, mut totals) = (Samples::default(), Vec::new(), Vec::new());
+    for run in runs {
+        let fidelity = thin(run.values, &mut kept);
+        let sum =
+            if fidelity > Fidelity::Presence { sum_between(run.values, &kept) } else { [0.0; 2] };
+        let is_whole = sum[1] == 0.0 && sum[0].fract() == 0.0 && sum[0].abs() < MAX_EXACT_INTEGER;
+        let count = (run.values.len() - kept.len()) as u64;
+        totals.put_varint(count << 3 | u64::from(is_whole) << 2 | fidelity as u64);
+        if is_whole {
+            totals.put_signed(sum[0] as i64);
+        } else {
+            totals.extend(sum.iter().flat_map(|part| part.to_le_bytes()));
+        }
+        let (times, values): (Vec<_>, Vec<_>) =
+            kept.iter().map(|&position| (run.times[position], run.values[position])).unzip();
+        thinned.push(run.id, &times, &values);
+    }
+    out.put_bytes(&totals);
+    plain::encode(&thinned.runs().collect::<Vec<_>>(), out);
+}
+
+pub struct Summary {
+    thinned: Plain,
+    skipped: Vec<Skipped>,
+}
+
+impl Summary {
+    /// `cursor` lies in `block`, after the byte that names the encoding.
+    pub fn open(block: &Bytes, mut cursor: Cursor<'_>) -> Result<Self> {
+        let mut totals = Cursor(cursor.bytes()?);
+        let thinned = Plain::open(block, cursor, Millis::ALL)?;
+        let mut skipped = Vec::with_capacity(thinned.ids().len());
+        for _ in thinned.ids() {
+            let head = totals.varint()?;
+            let sum = match head & 4 {
+                0 => [totals.array()?, totals.array()?].map(f64::from_le_bytes),
+                _ => [totals.signed()? as f64, 0.0],
+            };
+            let fidelity = match head & 3 {
+                0 => Fidelity::Presence,
+                1 => Fidelity::Totals,
+                _ => Fidelity::Resets,
+            };
+            skipped.push(Skipped { time_ms: 0, count: (head >> 3) as u32, sum, fidelity });
+        }
+        Ok(Self { thinned, skipped })
+    }
+}
+
+impl Opened<f64> for Summary {
+    fn ids(&self) -> &[Id] {
+        self.thinned.ids()
+    }
+
+    fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {
+        self.thinned.append(row, out)?;
+        let time_ms = out.times.last().copied().unwrap_or_default();
+        out.skipped.push(Skipped { time_ms, ..self.skipped[row] });
+        Ok(())
+    }
+
+    fn weight_bytes(&self) -> usize {
+        self.thinned.weight_bytes() + size_of_val(&self.skipped[..])
+    }
+}

@@ -1,0 +1,136 @@
+//! Finds out which series have a sample in the range, and decodes as few as it can for that.
+//!
+//! A block that lies wholly in the range proves its series present by naming them, and its summary
+//! names them too. So only the blocks at the range's ends are read for their times.
+
+use std::ops::Range;
+
+use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use treering_core::{KeySet, Result};
+
+use super::{plan::Plan, source::Source};
+use crate::{
+    codec::{Opened, Value},
+    histogram::Flat,
+    id::Id,
+    samples::{Millis, Pieces},
+    segment::{Fetched, Segment, index::Block},
+};
+
+/// Their product bounds the bytes that one look-up holds.
+const FETCH_BYTES: usize = 2 << 20;
+const PARALLEL_FETCHES: usize = 32;
+
+/// Where to look. Most series that are present are in the first, which costs no request.
+#[derive(Clone)]
+pub enum Round {
+    Unflushed,
+    /// The files at these ranks from the newest.
+    Files(Range<usize>),
+}
+
+pub const ROUNDS: [Round; 3] = [Round::Unflushed, Round::Files(0..2), Round::Files(2..usize::MAX)];
+
+/// Removes and returns the items that a round finds present. Each has a source and an id.
+pub async fn take_present<T>(
+    plan: &Plan,
+    items: &mut Vec<T>,
+    series: fn(&T) -> (u32, Id),
+    round: Round,
+) -> Result<Vec<T>> {
+    items.sort_by_key(series);
+    let mut looks = Vec::new();
+    for own in items.chunk_by(|a, b| series(a).0 == series(b).0) {
+        let source = &plan.sources[series(&own[0]).0 as usize];
+        looks.push(look(source, own.iter().map(|item| series(item).1).collect(), round.clone()));
+    }
+    let mut present = try_join_all(looks).await?.into_iter().flatten();
+    Ok(items.extract_if(.., |_| present.next() == Some(true)).collect())
+}
+
+async fn look(source: &Source, ids: Vec<Id>, round: Round) -> Result<Vec<bool>> {
+    let Round::Files(ranks) = round else { return Ok(unflushed(source, &ids).await) };
+    let prefixes: KeySet = ids.iter().map(|&id| id.up_to(id)).collect();
+    let (segments, mut present) =
+        (source.open_samples(prefixes, ranks).await?, vec![false; ids.len()]);
+    stored::<f64>(&segments.floats, &ids, source.window, &mut present).await?;
+    stored::<Flat>(&segments.histograms, &ids, source.window, &mut present).await?;
+    Ok(present)
+}
+
+async fn unflushed(Source { unflushed, window, .. }: &Source, ids: &[Id]) -> Vec<bool> {
+    const TURN_SERIES: usize = 4 << 10;
+    const WARM_AT_ONCE: usize = 64;
+    let (mut present, mut reader) = (vec![false; ids.len()], unflushed.reader());
+    let (mut times, mut floats, mut histograms) = (Vec::new(), Vec::new(), Vec::new());
+    for (rank, (&id, present)) in (1..).zip(ids.iter().zip(&mut present)) {
+        if rank % WARM_AT_ONCE == 1 {
+            reader.warm(ids[rank - 1..].iter().copied().take(WARM_AT_ONCE));
+        }
+        reader.floats(id, *window, &mut times, &mut floats);
+        if times.is_empty() && unflushed.has_histograms() {
+            reader.histograms(id, *window, &mut times, &mut histograms);
+        }
+        *present = !times.is_empty();
+        times.clear();
+        floats.clear();
+        histograms.clear();
+        if rank % TURN_SERIES == 0 {
+            tokio::task::yield_now().await;
+        }
+    }
+    present
+}
+
+async fn stored<V: Value>(
+    segments: &[Segment],
+    ids: &[Id],
+    window: Millis,
+    present: &mut [bool],
+) -> Result<()> {
+    let mut fetches = Vec::new();
+    for segment in segments {
+        let (mut chunks, mut bytes) = (Vec::<Vec<Block>>::new(), FETCH_BYTES);
+        segment.visit_blocks(ids, |&block, _| {
+            let is_named = block.summary.length > 0 && window.covers(block.time);
+            let block = if is_named { Block { extent: block.summary, ..block } } else { block };
+            if block.time.overlaps(window) {
+                if bytes >= FETCH_BYTES {
+                    chunks.push(Vec::new());
+                    bytes = 0;
+                }
+                bytes += block.extent.length as usize;
+                chunks.last_mut().expect("one was pushed for the first block").push(block);
+            }
+        });
+        for blocks in chunks {
+            let mut fetched = Fetched::plan(segment, blocks, window);
+            fetches.push(async move { fetched.fetch().await.map(|()| fetched) }.boxed());
+        }
+    }
+    let (mut replies, mut pieces) =
+        (stream::iter(fetches).buffer_unordered(PARALLEL_FETCHES), Pieces::<V>::default());
+    while let Some(fetched) = replies.try_next().await? {
+        for (position, block) in fetched.blocks.iter().enumerate() {
+            let start = ids.partition_point(|&id| id < block.first_id);
+            let end = ids.partition_point(|&id| id <= block.last_id);
+            if present[start..end].iter().all(|&is_present| is_present) {
+                continue;
+            }
+            let mut opened = fetched.open::<V>(position)?;
+            for (id, present) in ids[start..end].iter().zip(&mut present[start..end]) {
+                if !*present && let Ok(row) = opened.ids().binary_search(id) {
+                    *present = window.covers(block.time) || {
+                        pieces.clear();
+                        opened.append(row, &mut pieces).map_err(|error| fetched.blame(error))?;
+                        !pieces.times.is_empty()
+                    };
+                }
+            }
+            if position % 16 == 15 {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+    Ok(())
+}

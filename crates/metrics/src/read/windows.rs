@@ -1,0 +1,57 @@
+//! The windows in which a reader looks at floats, which tell it what it can leave undecoded.
+
+use crate::{codec::summary::Fidelity, samples::Millis};
+
+/// Windows `(end - width, end]` at evenly spaced ends. Floats outside all of them may be left out.
+#[derive(Clone, Copy, Debug)]
+pub struct Windows {
+    pub first_end_ms: i64,
+    /// Zero if all are the same.
+    pub step_ms: i64,
+    pub count: usize,
+    pub width_ms: i64,
+    /// If set, a block that no window's edge cuts may be read from its summary.
+    pub fidelity: Option<Fidelity>,
+}
+
+impl Windows {
+    pub(super) fn touch(&self, time: Millis) -> bool {
+        self.any_ends(time.first.into(), i128::from(time.last) + i128::from(self.width_ms))
+    }
+
+    /// Whether some window has a part of `time`, but not all of it.
+    pub(super) fn cut(&self, time: Millis) -> bool {
+        let (first, last) = (i128::from(time.first), i128::from(time.last));
+        [0, self.width_ms.into()].iter().any(|shift| self.any_ends(first + shift, last + shift))
+    }
+
+    /// Whether a window ends at or after `from`, and before `until`.
+    fn any_ends(&self, from: i128, until: i128) -> bool {
+        let (first, step) = (i128::from(self.first_end_ms), i128::from(self.step_ms.max(1)));
+        let count = if self.step_ms > 0 { self.count } else { self.count.min(1) };
+        let number = ((from - first).max(0) + step - 1) / step;
+        number < count as i128 && first + number * step < until
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_block_is_touched_and_cut_as_each_window_says() {
+        for (step_ms, width_ms) in [(0, 5), (3, 1), (3, 3), (3, 11), (9, 4)] {
+            let windows = Windows { first_end_ms: 7, step_ms, count: 3, width_ms, fidelity: None };
+            for (first, last) in
+                (-8..30).flat_map(|first| (first..30).map(move |last| (first, last)))
+            {
+                let held = [7, 7 + step_ms, 7 + 2 * step_ms].map(|end| {
+                    (first..=last).filter(|&ms| end - width_ms < ms && ms <= end).count()
+                });
+                let (time, all) = (Millis { first, last }, (last - first + 1) as usize);
+                assert_eq!(windows.touch(time), held != [0; 3]);
+                assert_eq!(windows.cut(time), held.iter().any(|&own| 0 < own && own < all));
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Checks a database's files against each other, against their indexes and against its bounds.
+
+use foldhash::{HashMap, HashMapExt};
+use treering_core::{Bounds, FileMeta, Files, KeySet, Labels, Result, Timestamp};
+
+use crate::{
+    Histogram,
+    codec::{Opened, Value, damaged},
+    histogram::Flat,
+    id::{Id, group_of},
+    identity::{Hasher, family_of, unpack_stored},
+    life::Marks,
+    samples::{Millis, Pieces, Run},
+    segment::{Fetched, Segment, index::Block},
+};
+
+const BLOCKS_AT_ONCE: usize = 256;
+
+/// Returns the number of samples.
+pub async fn verify(files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+    let marks = Marks::read(files, list).await?;
+    // A series' labels can be in two flushes.
+    let mut lives = HashMap::<Id, (u128, Millis)>::new();
+    verify_kind(files, list, |&Run::<Labels> { id, times, values }| {
+        let (tenant, labels) = unpack_stored(values[0].packed());
+        let identity = Hasher::new(tenant).identify(labels);
+        let last = times.get(1).or(marks.ended_ms.get(&id)).map_or(i64::MAX, |&ms| ms);
+        let life = Millis { first: marks.first_ms(id, times[0]), last };
+        bounds.keys.contains(identity.key)
+            && family_of(identity.key.0) == id.family
+            && [0, group_of(labels)].contains(&id.group)
+            && lives.insert(id, (identity.hash, life)).is_none_or(|(hash, _)| hash == identity.hash)
+    })
+    .await?;
+    // Retention may take an ended series' labels before its last file of samples.
+    let extremes = marks.extremes();
+    let life_of = |id: Id| match (lives.get(&id), extremes) {
+        (Some(&(_, life)), _) => life,
+        (None, Some([(highest, _), (_, last)])) if id.ordinal <= highest.ordinal => {
+            Millis { first: i64::MIN, last }
+        }
+        _ => Millis::EMPTY,
+    };
+    let placed = |id, times: &[i64]| {
+        let life = life_of(id);
+        (times.iter())
+            .all(|&ms| life.contains(ms) && bounds.time.contains(Timestamp::from_millis(ms)))
+    };
+    let floats = verify_kind(files, list, |run: &Run<'_, f64>| placed(run.id, run.times)).await?;
+    let histograms = verify_kind(files, list, |run: &Run<'_, Flat>| {
+        placed(run.id, run.times) && run.values.iter().all(|v| Histogram::from_flat(v).is_some())
+    });
+    Ok(floats + histograms.await?)
+}
+
+/// Checks each record against its block's index entry and `is_valid`, and counts them.
+async fn verify_kind<V: Value>(
+    files: &Files,
+    list: &[FileMeta],
+    mut is_valid: impl FnMut(&Run<'_, V>) -> bool,
+) -> Result<u64> {
+    let mut records = 0;
+    for segment in Segment::open_all::<V>(files, list, &KeySet::all()).await? {
+        let blocks: Vec<_> = segment.blocks().copied().collect();
+        for blocks in blocks.chunks(BLOCKS_AT_ONCE) {
+            let mut fetched = Fetched::plan(&segment, blocks.to_vec(), Millis::ALL);
+            fetched.fetch().await?;
+            for (position, block) in blocks.iter().enumerate() {
+                let checked = verify_block(block, fetched.open::<V>(position)?, &mut is_valid);
+                records += checked.map_err(|error| segment.blame(error))?;
+                tokio::task::consume_budget().await;
+            }
+        }
+    }
+    Ok(records)
+}
+
+fn verify_block<V: Value>(
+    block: &Block,
+    mut opened: V::Opened,
+    is_valid: &mut impl FnMut(&Run<'_, V>) -> bool,
+) -> Result<u64> {
+    let (time, mut pieces, mut records, mut weight) =
+        (V::rounded(block.time), Pieces::default(), 0, 0);
+    let mut is_sound = opened.ids().is_sorted_by(|a, b| a < b);
+    for row in 0..opened.ids().len() {
+        pieces.clear();
+        opened.append(row, &mut pieces)?;
+        let run = Run { id: opened.ids()[row], times: &pieces.times, values: &pieces.values };
+        is_sound &= (block.first_id..=block.last_id).contains(&run.id)
+            && !run.times.is_empty()
+            && run.times.iter().all(|&ms| time.contains(ms))
+            && is_valid(&run);
+        (records, weight) = (records + run.times.len() as u64, weight + V::weight(run.values));
+    }
+    if !is_sound || weight != block.weight as usize {
+        return Err(damaged("a record that does not belong there"));
+    }
+    Ok(records)
+}
