@@ -16,6 +16,7 @@ pub mod literal;
 #[cfg(feature = "local")]
 pub mod local;
 mod matcher;
+mod overrides;
 pub mod proto;
 mod query;
 pub mod re2;
@@ -39,6 +40,7 @@ pub use files::{FileWriter, Files};
 pub use key::{Key, KeyRange, KeySet};
 pub use labels::{Labels, LabelsRef, METRIC_NAME, SERVICE_NAME};
 pub use matcher::{MatchOp, Matcher};
+pub use overrides::{Overrides, TenantLimits};
 pub use query::{Charge, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
 pub use table::{Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table, View};

@@ -4,7 +4,7 @@
 use std::{future::ready, sync::Arc};
 
 use axum::{
-    Extension, Router,
+    Router,
     body::Body,
     extract::State,
     http::{HeaderMap, HeaderName, HeaderValue, header},
@@ -14,13 +14,14 @@ use axum::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use tonic::{Code, Status};
-use treering_core::{Error, Result, Signal, Tenant};
+use treering_core::{Error, Result, Signal};
 
 use crate::{
     Ingest,
     body::{self, Encoding},
+    ledger::Sender,
     otlp,
-    service::{Format, count_failure},
+    service::Format,
 };
 
 pub(crate) const CONTENT_TYPE: &str = "application/grpc";
@@ -36,7 +37,7 @@ pub(crate) fn routes() -> Router<Arc<Ingest>> {
     ];
     services.into_iter().fold(Router::new(), |router, (signal, service)| {
         let handler =
-            move |ingest, tenant, headers, body| export(signal, ingest, tenant, headers, body);
+            move |ingest, sender, headers, body| export(signal, ingest, sender, headers, body);
         router.route(&format!("/opentelemetry.proto.collector.{service}/Export"), post(handler))
     })
 }
@@ -53,7 +54,7 @@ pub(crate) fn code(error: &Error) -> Code {
 async fn export(
     signal: Signal,
     State(ingest): State<Arc<Ingest>>,
-    Extension(tenant): Extension<Tenant>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -64,13 +65,15 @@ async fn export(
         return ([("grpc-accept-encoding", ENCODINGS)], refusal).into_response();
     };
     let stored = async {
-        let mut permit = ingest.permit(tenant, signal);
+        let mut permit = ingest.permit(sender.tenant.clone(), signal);
         let max_bytes = ingest.config.max_request_bytes + FRAME_HEADER_BYTES;
         let (is_compressed, message) = unframe(body::read(body, max_bytes, &mut permit).await?)?;
         let encodings = Vec::from_iter(is_compressed.then_some(encoding));
         ingest.take(Format::OtlpProtobuf, encodings, message, permit).await
     };
-    match stored.await.inspect_err(|error| count_failure(signal, error)) {
+    let stored = stored.await;
+    ingest.report(&sender, signal, &stored);
+    match stored {
         Ok(stored) => succeed(&otlp::reply_protobuf(signal, &stored)),
         Err(error) => Status::new(code(&error), error.to_string()).into_http(),
     }

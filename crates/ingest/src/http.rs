@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    Extension, Json, Router,
+    Json, Router,
     body::Body,
     extract::{Request, State},
     http::{HeaderMap, HeaderName, StatusCode, header},
@@ -12,13 +12,15 @@ use axum::{
 };
 use prost::Message;
 use tonic::Code;
-use treering_core::{Error, Result, Signal, Tenant};
+use treering_core::{Error, Result, Signal};
 
 use crate::{
     Ingest,
     body::{self, Encoding},
-    grpc, otlp,
-    service::{Format, Stored, count_failure},
+    grpc,
+    ledger::Sender,
+    otlp,
+    service::{Format, Stored},
 };
 
 const PROTOBUF: &str = "application/x-protobuf";
@@ -33,7 +35,7 @@ pub(crate) fn routes() -> Router<Arc<Ingest>> {
         .route("/loki/api/v1/push", post(loki_push));
     for (signal, path) in otlp_paths() {
         let handler =
-            move |ingest, tenant, headers, body| otlp_export(signal, ingest, tenant, headers, body);
+            move |ingest, sender, headers, body| otlp_export(signal, ingest, sender, headers, body);
         router = router.route(&path, post(handler));
     }
     router
@@ -47,7 +49,7 @@ fn otlp_paths() -> impl Iterator<Item = (Signal, String)> {
 
 async fn remote_write(
     State(ingest): Shared,
-    Extension(tenant): Extension<Tenant>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -66,7 +68,7 @@ async fn remote_write(
         name => Encoding::named(name),
     };
     let Some(encoding) = encoding else { return unsupported(&headers, header::CONTENT_ENCODING) };
-    let stored = receive(ingest, tenant, Signal::Metrics, format, vec![encoding], body).await;
+    let stored = receive(ingest, sender, Signal::Metrics, format, vec![encoding], body).await;
     let counts = stored.as_ref().map(|stored| stored.counts).unwrap_or_default();
     let written = AppendHeaders([
         ("x-prometheus-remote-write-samples-written", counts.samples_written),
@@ -78,7 +80,7 @@ async fn remote_write(
 
 async fn loki_push(
     State(ingest): Shared,
-    Extension(tenant): Extension<Tenant>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -97,13 +99,13 @@ async fn loki_push(
         }
         _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
-    plain_reply(receive(ingest, tenant, Signal::Logs, format, encodings, body).await)
+    plain_reply(receive(ingest, sender, Signal::Logs, format, encodings, body).await)
 }
 
 async fn otlp_export(
     signal: Signal,
     State(ingest): Shared,
-    Extension(tenant): Extension<Tenant>,
+    sender: Sender,
     headers: HeaderMap,
     body: Body,
 ) -> Response {
@@ -117,7 +119,7 @@ async fn otlp_export(
         let body = otlp_status(&headers, Code::Unimplemented, cause);
         return (StatusCode::UNSUPPORTED_MEDIA_TYPE, body).into_response();
     };
-    match receive(ingest, tenant, signal, format, vec![encoding], body).await {
+    match receive(ingest, sender, signal, format, vec![encoding], body).await {
         Ok(stored) if format == Format::OtlpJson => {
             Json(otlp::reply_json(signal, &stored)).into_response()
         }
@@ -155,18 +157,20 @@ pub fn refuse(request: &Request, status: StatusCode, message: String) -> Respons
 
 async fn receive(
     ingest: Arc<Ingest>,
-    tenant: Tenant,
+    sender: Sender,
     signal: Signal,
     format: Format,
     encodings: Vec<Encoding>,
     body: Body,
 ) -> Result<Stored> {
     let stored = async {
-        let mut permit = ingest.permit(tenant, signal);
+        let mut permit = ingest.permit(sender.tenant.clone(), signal);
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
         ingest.take(format, encodings, body, permit).await
     };
-    stored.await.inspect_err(|error| count_failure(signal, error))
+    let stored = stored.await;
+    ingest.report(&sender, signal, &stored);
+    stored
 }
 
 fn plain_reply(stored: Result<Stored>) -> Response {

@@ -11,6 +11,7 @@ mod grpc;
 mod gzip;
 mod http;
 mod label_set;
+mod ledger;
 mod level;
 mod lines;
 mod loki;
@@ -21,4 +22,5 @@ mod samples;
 mod service;
 
 pub use http::refuse;
+pub use ledger::{Ledger, TenantUsage};
 pub use service::{Config, Ingest};

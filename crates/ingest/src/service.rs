@@ -10,14 +10,18 @@ use tokio::{
     task::block_in_place,
     time::Instant,
 };
-use treering_core::{Batch, Error, Headroom, Refusals, Result, Signal, Sink, Tenant, Timestamp};
+use treering_core::{
+    Batch, Error, Headroom, Overrides, Refusals, Result, Signal, Sink, Tenant, Timestamp,
+};
 
 use crate::{
     admission::{Admission, Permit},
     body::Encoding,
     counts::Counts,
     decoded::{Context, Decoded, SeenMetadata},
-    grpc, http, loki, otlp, remote_write,
+    grpc, http,
+    ledger::{Ledger, Sender},
+    loki, otlp, remote_write,
 };
 
 /// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
@@ -40,6 +44,8 @@ pub struct Config {
     pub headroom: Headroom,
     /// For each tenant and signal, on this node.
     pub tenant_records_per_sec: u64,
+    pub overrides: Overrides,
+    pub ledger: Ledger,
     /// Whether OTLP metric names gain their unit and `_total`.
     pub otlp_suffixes: bool,
     /// The OTLP resource attributes that become labels of every series.
@@ -86,6 +92,7 @@ impl Ingest {
             config.headroom.clone(),
             config.cores,
             config.tenant_records_per_sec,
+            config.overrides.clone(),
         );
         let seen_metadata = SeenMetadata::new(METADATA_ENTRIES);
         let meters = Signal::ALL.map(Signal::as_str).map(|signal| {
@@ -128,7 +135,7 @@ impl Ingest {
         body: Bytes,
         mut permit: Permit,
     ) -> Result<Stored> {
-        let (started, signal) = (Instant::now(), permit.signal().as_str());
+        let started = Instant::now();
         let unmoved = otlp::Moves::default();
         let mut decoded = self.decode(format, encodings, body.clone(), &unmoved, &mut permit)?;
         let body = (!decoded.claims.is_empty()).then_some(body);
@@ -162,14 +169,44 @@ impl Ingest {
         let counts = origins.count(rows, &of_records, &of_exemplars);
         [of_records, of_exemplars, of_metadata].into_iter().for_each(|more| refusals.merge(more));
         let (stored, duration) = &self.meters[permit.signal() as usize];
-        stored.increment((rows as u64).saturating_sub(refused));
-        for refusal in refusals.iter() {
-            let reason = refusal.reason.as_str();
-            counter!("treering_refused_records_total", "signal" => signal, "reason" => reason)
-                .increment(refusal.count);
-        }
+        let kept = (rows as u64).saturating_sub(refused);
+        stored.increment(kept);
         duration.record(started.elapsed());
+        let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
+        self.config.ledger.note_stored(permit.tenant(), permit.signal(), kept, bytes);
         Ok(Stored { refusals, counts })
+    }
+
+    /// Counts what was refused, or a request that failed as a whole.
+    pub(crate) fn report(&self, sender: &Sender, signal: Signal, outcome: &Result<Stored>) {
+        let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
+        match outcome {
+            Ok(stored) => {
+                for refusal in stored.refusals.iter() {
+                    let (reason, count) = (refusal.reason.as_str(), refusal.count);
+                    counter!("treering_refused_records_total", "signal" => name, "reason" => reason)
+                        .increment(count);
+                    ledger.note_refused(
+                        sender,
+                        signal,
+                        (reason, &refusal.example),
+                        Some(count),
+                        now(),
+                    );
+                }
+            }
+            Err(error) => {
+                let cause = match error {
+                    Error::Invalid(_) => "malformed",
+                    Error::Limit(_) => "too_large",
+                    _ => "unavailable",
+                };
+                counter!("treering_failed_writes_total", "signal" => name, "cause" => cause)
+                    .increment(1);
+                ledger.note_refused(sender, signal, (cause, &error.to_string()), None, now());
+                tracing::debug!(signal = name, %error, "a write failed");
+            }
+        }
     }
 
     fn decode(
@@ -230,16 +267,4 @@ fn replica_labels<'a>(names: &'a [String], format: Format, body: &[u8]) -> Vec<&
         _ => true,
     };
     names.iter().map(String::as_str).filter(may_occur).collect()
-}
-
-/// Counts a request that failed as a whole.
-pub(crate) fn count_failure(signal: Signal, error: &Error) {
-    let cause = match error {
-        Error::Invalid(_) => "malformed",
-        Error::Limit(_) => "too_large",
-        _ => "unavailable",
-    };
-    counter!("treering_failed_writes_total", "signal" => signal.as_str(), "cause" => cause)
-        .increment(1);
-    tracing::debug!(signal = signal.as_str(), %error, "a write failed");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use treering_core::Overrides;
 
 use crate::stream::StreamId;
 
@@ -13,7 +14,8 @@ const PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Debug)]
 pub(crate) struct ActiveStreams {
-    pub limit: usize,
+    limit: usize,
+    overrides: Overrides,
     state: Mutex<State>,
 }
 
@@ -31,8 +33,12 @@ struct Period {
 }
 
 impl ActiveStreams {
-    pub fn new(limit: usize) -> Self {
-        Self { limit, state: Mutex::default() }
+    pub fn new(limit: usize, overrides: Overrides) -> Self {
+        Self { limit, overrides, state: Mutex::default() }
+    }
+
+    pub fn limit(&self, tenant_seed: u64) -> usize {
+        self.overrides.of(tenant_seed).streams.unwrap_or(self.limit)
     }
 
     /// Notes some of a tenant's streams, and returns the positions of those that are refused.
@@ -54,7 +60,7 @@ impl ActiveStreams {
                 let held = |period: &Period| {
                     period.streams.len() + period.by_service.get(&service).unwrap_or(&0)
                 };
-                if held(recent) + held(earlier) >= self.limit {
+                if held(recent) + held(earlier) >= self.limit(tenant_seed) {
                     refused.push(position);
                     continue;
                 }

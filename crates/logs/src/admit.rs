@@ -49,7 +49,7 @@ pub(crate) fn admit(record: Bytes, bounds: Bounds, active: &ActiveStreams) -> Re
                 "tenant {tenant} may have {} active streams on one writer (--tenant-streams), and \
                  one service half as many: keep ids in structured metadata, and not in labels. \
                  This new stream is refused: {}",
-                active.limit,
+                active.limit(tenant.seed()),
                 &labels[..labels.floor_char_boundary(EXAMPLE_BYTES)]
             )
         };

@@ -35,7 +35,14 @@ pub struct LogEngine(Arc<ActiveStreams>);
 impl LogEngine {
     /// A tenant may have this many active streams in all of the engine's tables together.
     pub fn new(max_streams_per_tenant: usize) -> Self {
-        Self(Arc::new(ActiveStreams::new(max_streams_per_tenant)))
+        Self::with_overrides(max_streams_per_tenant, Default::default())
+    }
+
+    pub fn with_overrides(
+        max_streams_per_tenant: usize,
+        overrides: treering_core::Overrides,
+    ) -> Self {
+        Self(Arc::new(ActiveStreams::new(max_streams_per_tenant, overrides)))
     }
 }
 

@@ -45,6 +45,12 @@ impl MetricsEngine {
     pub fn new(limit: SeriesLimit) -> Self {
         Self { limit: Arc::new(limit) }
     }
+
+    /// Each tenant's, in all of this engine's tables.
+    pub fn active_series(&self) -> Vec<(treering_core::Tenant, usize)> {
+        let counts = self.limit.counts().into_iter();
+        counts.map(|(name, series)| (treering_core::Tenant::from_stored(&name), series)).collect()
+    }
 }
 
 impl Default for MetricsEngine {

@@ -53,6 +53,8 @@ enum Command {
     Status(client::status::Args),
     /// Open a new epoch with a number of ranges, or go back to following the writers.
     Scale(client::scale::Args),
+    /// Show what each tenant sends, and which senders are refused and why.
+    Tenants(client::tenants::Args),
     /// Load, list or delete alerting and recording rules.
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, or of Mimir.
@@ -77,6 +79,7 @@ fn main() -> ExitCode {
         Command::Explain(args) => block_on(client::explain::run(args)),
         Command::Status(args) => block_on(client::status::run(args)),
         Command::Scale(args) => block_on(client::scale::run(args)),
+        Command::Tenants(args) => block_on(client::tenants::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
         Command::Import(args) => block_on(client::import::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),

@@ -14,7 +14,7 @@ use tokio::{
     sync::{OwnedSemaphorePermit, Semaphore},
     time::{Instant, sleep, timeout_at},
 };
-use treering_core::{Error, Headroom, Result, Signal, Tenant};
+use treering_core::{Error, Headroom, Overrides, Result, Signal, Tenant};
 
 use self::window::Window;
 
@@ -53,7 +53,8 @@ pub(crate) struct Admission {
     /// How many requests of one flow may have a core or be in line for one, so that flows take turns.
     flow_turns: usize,
     held: Mutex<Held>,
-    records_per_sec: f64,
+    records_per_sec: u64,
+    overrides: Overrides,
     spent: Mutex<HashMap<Flow, Spent>>,
 }
 
@@ -109,6 +110,7 @@ impl Admission {
         headroom: Headroom,
         cores: usize,
         records_per_sec: u64,
+        overrides: Overrides,
     ) -> Arc<Self> {
         Arc::new(Self {
             budget_bytes,
@@ -116,7 +118,8 @@ impl Admission {
             cores: Arc::new(Semaphore::new(cores)),
             flow_turns: cores * 2,
             held: Mutex::default(),
-            records_per_sec: records_per_sec as f64,
+            records_per_sec,
+            overrides,
             spent: Mutex::default(),
         })
     }
@@ -151,10 +154,14 @@ impl Admission {
         self.budget_bytes.saturating_sub(held.total).min(headroom)
     }
 
+    fn rate(&self, (tenant, _): &Flow) -> f64 {
+        self.overrides.of(tenant.seed()).records_per_sec.unwrap_or(self.records_per_sec) as f64
+    }
+
     fn check_rate(&self, flow: &Flow, now: Instant) -> Result<()> {
-        let rate = self.records_per_sec;
+        let rate = self.rate(flow);
         let owed = self.spent.lock().get(flow).map_or(0.0, |spent| spent.left(rate, now));
-        if owed <= rate * BURST_SECS {
+        if owed <= rate * BURST_SECS && rate > 0.0 {
             return Ok(());
         }
         Err(Error::Unavailable(format!(
@@ -313,9 +320,9 @@ impl Permit {
         drop(held);
         self.bytes = bytes;
 
-        let (rate, mut buckets) = (self.admission.records_per_sec, self.admission.spent.lock());
+        let (rate, mut buckets) = (self.admission.rate(&self.flow), self.admission.spent.lock());
         if buckets.len() >= MAX_RATE_BUCKETS {
-            buckets.retain(|_, spent| spent.left(rate, now) > 0.0);
+            buckets.retain(|flow, spent| spent.left(self.admission.rate(flow), now) > 0.0);
         }
         let owed = buckets.get(&self.flow).map_or(0.0, |spent| spent.left(rate, now));
         buckets.insert(self.flow.clone(), Spent { records: owed + records as f64, at: now });

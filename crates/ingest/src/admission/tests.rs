@@ -8,7 +8,7 @@ use futures::{
 use super::*;
 
 fn admission() -> Arc<Admission> {
-    Admission::new(10_000, Headroom::default(), 1, 100)
+    Admission::new(10_000, Headroom::default(), 1, 100, Overrides::default())
 }
 
 fn permit(admission: &Arc<Admission>, tenant: &str, signal: Signal) -> Permit {
@@ -109,7 +109,7 @@ async fn a_request_with_no_room_to_wait_is_refused_late_while_the_queue_stands()
 #[tokio::test(start_paused = true)]
 async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
     const MIB: usize = 1 << 20;
-    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100);
+    let admission = Admission::new(1 << 30, Headroom::default(), 1, 100, Overrides::default());
     let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
     let round = async |millis| {
         let writes = (0..200).map(|_| write(&admission, MIB, Duration::from_millis(millis)));

@@ -124,6 +124,8 @@ impl Gateway {
             memory_bytes: 1 << 30,
             headroom: Default::default(),
             tenant_records_per_sec: u64::MAX,
+            overrides: Default::default(),
+            ledger: Default::default(),
             otlp_suffixes: true,
             otlp_promoted: vec!["a".into()],
             replica_labels: vec!["prometheus_replica".into()],

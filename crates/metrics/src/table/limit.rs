@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
+use treering_core::Overrides;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
@@ -15,6 +16,7 @@ const BYTES_PER_SERIES: u64 = 256;
 #[derive(Debug)]
 pub struct SeriesLimit {
     per_tenant: usize,
+    overrides: Overrides,
     /// What a lone tenant could have in the writer's memory.
     affordable: usize,
     /// By the epoch's start.
@@ -33,18 +35,37 @@ impl SeriesLimit {
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
         let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
         let per_tenant = per_tenant.unwrap_or(affordable);
-        Self { per_tenant, affordable: affordable.max(per_tenant), epochs: Mutex::default() }
+        let (overrides, epochs) = Default::default();
+        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), epochs }
+    }
+
+    #[must_use]
+    pub fn with_overrides(self, overrides: Overrides) -> Self {
+        Self { overrides, ..self }
+    }
+
+    /// Each tenant's series in the epoch where it has the most.
+    pub fn counts(&self) -> HashMap<Arc<str>, usize> {
+        let mut most = HashMap::default();
+        for (tenant, &series) in self.epochs.lock().values().flat_map(|counts| &counts.by_tenant) {
+            most.entry(tenant.clone())
+                .and_modify(|most| *most = series.max(*most))
+                .or_insert(series);
+        }
+        most
     }
 
     /// All tenants together stay under 1.5 times what is affordable, and each under twice what is
     /// left of that. So the largest are refused first, and there is always room for a small one.
     fn room(&self, epoch: i64, tenant: &str) -> (usize, usize) {
+        let seed = treering_core::Tenant::from_stored(tenant).seed();
+        let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant);
         let epochs = self.epochs.lock();
         let counts = epochs.get(&epoch);
         let own = counts.and_then(|counts| counts.by_tenant.get(tenant)).map_or(0, |own| *own);
         let taken = 2 * counts.map_or(0, |counts| counts.total) + own;
         let shared = self.affordable.saturating_sub(taken.div_ceil(3));
-        (shared.min(self.per_tenant.saturating_sub(own)), own)
+        (shared.min(limit.saturating_sub(own)), own)
     }
 
     fn replace(&self, epoch: i64, tenant: &Arc<str>, old: usize, new: usize) {

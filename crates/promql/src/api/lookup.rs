@@ -83,7 +83,7 @@ impl Call {
         Ok(reply)
     }
 
-    fn lookup(&self) -> Result<Lookup> {
+    pub(super) fn lookup(&self) -> Result<Lookup> {
         let refuse = |cause: &str| Err(invalid("match[]", cause));
         let mut selectors = Vec::new();
         for text in self.params.all("match[]") {

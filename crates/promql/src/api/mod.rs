@@ -4,6 +4,7 @@ mod annex;
 mod lookup;
 mod query;
 mod reply;
+mod tsdb;
 
 use std::sync::Arc;
 
@@ -45,6 +46,7 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/api/v1/label/{name}/values", get(lookup::values).post(lookup::values))
         .route("/api/v1/metadata", get(annex::metadata))
         .route("/api/v1/query_exemplars", get(annex::exemplars).post(annex::exemplars))
+        .route("/api/v1/status/tsdb", get(tsdb::status))
         .route("/api/v1/status/buildinfo", fixed(build))
         .with_state(backend)
 }

@@ -1,6 +1,7 @@
 //! The half of a query that runs beside the data, and the messages that reach it.
 
 mod budget;
+mod cardinality;
 mod reduce;
 mod reuse;
 mod source;
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use budget::Budget;
 use bytes::Bytes;
+pub use cardinality::Cardinality;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -42,6 +44,8 @@ pub enum Task {
     Series(Lookup),
     /// Replies with the sorted values of a label, or with label names if none is given.
     Labels(Option<String>, Lookup),
+    /// Replies with a [`Cardinality`].
+    Cardinality(Lookup),
 }
 
 /// A selector, and what is done to each of its series in turn.
@@ -89,7 +93,7 @@ impl Task {
         let (keys, time) = match self {
             Self::Columns(scan, _) => (keys(&scan.source.matchers), scan.source.time()),
             Self::Samples(matchers, extent) => (keys(matchers), extent.time()),
-            Self::Series(lookup) | Self::Labels(_, lookup) => {
+            Self::Series(lookup) | Self::Labels(_, lookup) | Self::Cardinality(lookup) => {
                 let each = lookup.selectors.iter().map(keys);
                 (each.fold(KeySet::default(), |all, keys| all.union(&keys)), lookup.time)
             }
@@ -117,6 +121,7 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Samples(matchers, extent) => {
                 wire::encode(&samples(shard, &matchers, extent).await?)
             }
+            Task::Cardinality(lookup) => wire::encode(&cardinality::count(shard, &lookup).await?),
             Task::Series(Lookup { selectors, time, limit }) => {
                 let found = selectors.iter().map(|matchers| metrics::series(shard, matchers, time));
                 wire::encode(&union::<Labels>(try_join_all(found).await?, limit))

@@ -26,7 +26,7 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
                 }
                 columns.time()
             }
-            Task::Samples(..) => return compute(shard, task).await,
+            Task::Samples(..) | Task::Cardinality(_) => return compute(shard, task).await,
             Task::Series(lookup) | Task::Labels(_, lookup) => lookup.time,
         };
         shard.reusing(Whole { signal: Signal::Metrics, time, task, compute }).await

@@ -9,6 +9,7 @@ mod question;
 pub mod rules;
 pub mod scale;
 pub mod status;
+pub mod tenants;
 
 use std::{
     fmt::Display,

@@ -11,7 +11,7 @@ use axum::{
 };
 use metrics::histogram;
 use treering_core::{
-    Charge, Error, Query, QueryLimits, Result, Tenant,
+    Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank},
 };
 
@@ -25,6 +25,7 @@ const QUERY_BYTES: usize = 64 << 10;
 #[derive(Clone)]
 pub struct Frontend {
     pub limits: QueryLimits,
+    pub overrides: Overrides,
     pub budget: Budget,
 }
 
@@ -32,6 +33,12 @@ impl Frontend {
     /// Gives each of the routes' requests a [`Query`].
     pub fn govern(self, routes: Router) -> Router {
         routes.route_layer(middleware::from_fn_with_state(self, govern))
+    }
+
+    pub fn query(&self, tenant: Tenant, is_rule: bool) -> Query {
+        let account = self.budget.query(Rank { tenant: tenant.seed(), is_rule, ..Rank::default() });
+        let limits = self.overrides.query_limits(&tenant, self.limits);
+        Query::new(tenant, limits).on(Some(account))
     }
 
     async fn run(&self, query: &Query, mut request: Request, next: Next) -> Result<Response> {
@@ -62,8 +69,7 @@ async fn govern(
     };
     let wants_stats = request.headers().contains_key(STATS_HEADER);
     let is_rule = request.headers().get(RULE_HEADER).is_some_and(|value| value == "true");
-    let account = frontend.budget.query(Rank { tenant: tenant.seed(), is_rule, ..Rank::default() });
-    let query = Query::new(tenant, frontend.limits).on(Some(account));
+    let query = frontend.query(tenant, is_rule);
 
     let outcome = frontend.run(&query, request, next).await;
     let mut response = outcome.unwrap_or_else(|error| refusal(api, &error));

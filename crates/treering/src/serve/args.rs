@@ -139,6 +139,9 @@ pub struct Args {
     /// as many [default: 131,072 for each GiB of --memory].
     #[arg(long, env = "TREERING_TENANT_STREAMS", help_heading = "Limits")]
     pub tenant_streams: Option<usize>,
+    /// A TOML file of limits that single tenants have instead. SIGHUP reads it again.
+    #[arg(long, env = "TREERING_TENANT_LIMITS", help_heading = "Limits")]
+    pub tenant_limits: Option<PathBuf>,
     /// The longest that a query may run.
     #[arg(long, env = "TREERING_QUERY_TIMEOUT", value_parser = parse_duration, default_value = "2m", help_heading = "Limits")]
     pub query_timeout: Duration,

@@ -12,6 +12,7 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{
     Router,
+    extract::ConnectInfo,
     http::{HeaderValue, Request, StatusCode, Version, header},
 };
 use futures::TryFutureExt;
@@ -99,7 +100,7 @@ impl Listener {
         let routes = routes.with_state(());
         let accept = async {
             loop {
-                let Ok((stream, _)) = self.socket.accept().await else {
+                let Ok((stream, peer)) = self.socket.accept().await else {
                     sleep(ACCEPT_PAUSE).await;
                     continue;
                 };
@@ -107,11 +108,13 @@ impl Listener {
                 let (routes, end) = (routes.clone(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
                 match self.tls.as_ref().map(|tls| tls.acceptor.lock().clone()) {
-                    None => connections.spawn(converse(Socket::new(stream), routes, until, end)),
+                    None => {
+                        connections.spawn(converse(Socket::new(stream), peer, routes, until, end))
+                    }
                     Some(tls) => connections.spawn(async move {
                         let handshake = timeout(HANDSHAKE_TIME, tls.accept(Socket::new(stream)));
                         if let Ok(Ok(stream)) = handshake.await {
-                            converse(stream, routes, until, end).await;
+                            converse(stream, peer, routes, until, end).await;
                         }
                     }),
                 };
@@ -163,11 +166,13 @@ fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
 /// Serves a connection until its client or `end` closes it, or a reply leaves after `until`.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    peer: SocketAddr,
     routes: Router,
     until: Instant,
     end: CancellationToken,
 ) {
-    let service = service_fn(|request: Request<_>| {
+    let service = service_fn(|mut request: Request<_>| {
+        request.extensions_mut().insert(ConnectInfo(peer));
         let is_old = Instant::now() > until;
         if is_old && request.version() == Version::HTTP_2 {
             end.cancel();

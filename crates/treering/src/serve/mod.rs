@@ -15,15 +15,18 @@ mod rules;
 mod slack;
 mod socket;
 mod telemetry;
+pub mod tenants;
 mod threads;
 
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
 use axum::Router;
-use treering_cluster::{Clock, Env, Node, SystemClock};
-use treering_core::{Backend, Cache, Timestamp};
-use treering_ingest::Ingest;
+use treering_cluster::{Clock, Engines, Env, Node, SystemClock};
+use treering_core::{Backend, Cache, Overrides, Timestamp};
+use treering_ingest::{Ingest, Ledger};
+use treering_logs::LogEngine;
+use treering_metrics::MetricsEngine;
 use treering_rpc::Client;
 
 pub use self::{
@@ -66,14 +69,19 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let access = Access::load(args.credentials.as_deref())?;
     let listener =
         Listener::bind(args.listen, args.tls_cert.as_deref().zip(args.tls_key.as_deref()))?;
-    reload::on_hangup(args, &access, listener.certificate())?;
+    let (overrides, ledger) = (Overrides::default(), Ledger::default());
+    args.tenant_limits.iter().try_for_each(|path| tenants::load_limits(path, &overrides))?;
+    reload::on_hangup(args, &access, listener.certificate(), &overrides)?;
+    let samples = MetricsEngine::new(args.series_limit().with_overrides(overrides.clone()));
+    let lines = LogEngine::with_overrides(args.tenant_streams(), overrides.clone());
+    let engines = signals::engines(samples.clone(), lines);
     let config = args.cluster_config(listener.address()?, shares)?;
     let url = config.address.clone();
 
     let http = crate::client::http_builder(args.tls_ca.as_deref())?;
     let peers = Arc::new(Client::new(http, threads.runtimes())?);
     let caches = Caches::new(shares);
-    let env = environment(args, threads, caches.files.clone(), peers.clone())?;
+    let env = environment(args, threads, caches.files.clone(), peers.clone(), engines)?;
     memory::watch(shares, env.cache.clone(), threads)?;
     let disk = args.disk.open(threads.transfers.handle()).await?;
     let join = args.store.once_usable(|| {
@@ -97,13 +105,21 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
     routes = routes.merge(access.require(Right::Admin, admin.routes().merge(usage)));
     routes = routes.merge(access.require(Right::Admin, caches.routes()));
-    routes = routes.merge(page::files());
+    let tenants = tenants::routes(node.clone(), ledger.clone(), samples, args.tls_ca.as_deref())?;
+    routes = routes.merge(access.require(Right::Admin, tenants)).merge(page::files());
     if args.roles().gateway {
-        routes = routes.merge(access.require(Right::Write, write_routes(args, shares, &node)));
+        routes =
+            routes.merge(access.require(
+                Right::Write,
+                write_routes(args, shares, &node, overrides.clone(), ledger),
+            ));
     }
     if args.roles().querier {
-        let queries =
-            Frontend { limits: args.query_limits(shares), budget: threads.budget.clone() };
+        let queries = Frontend {
+            limits: args.query_limits(shares),
+            overrides,
+            budget: threads.budget.clone(),
+        };
         let ruler = args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone())?;
         tokio::spawn(ruler.clone().run());
         let prometheus = treering_promql::router(scatter.clone()).merge(ruler.status_routes());
@@ -127,7 +143,13 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     Ok(())
 }
 
-fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Client>) -> Result<Env> {
+fn environment(
+    args: &Args,
+    threads: &Threads,
+    cache: Cache,
+    peers: Arc<Client>,
+    engines: Engines,
+) -> Result<Env> {
     let control_store = {
         let _on_control_thread = threads.control.enter();
         args.store.connect(Traffic::Control)?
@@ -140,20 +162,25 @@ fn environment(args: &Args, threads: &Threads, cache: Cache, peers: Arc<Client>)
         spawner: Arc::new(threads.lanes()),
         seed: rand::random(),
         cache,
-        engines: signals::engines(
-            treering_metrics::MetricsEngine::new(args.series_limit()),
-            treering_logs::LogEngine::new(args.tenant_streams()),
-        ),
+        engines,
     })
 }
 
-fn write_routes(args: &Args, shares: &Shares, node: &Node) -> Router {
+fn write_routes(
+    args: &Args,
+    shares: &Shares,
+    node: &Node,
+    overrides: Overrides,
+    ledger: Ledger,
+) -> Router {
     let dating = node.clone();
     let config = treering_ingest::Config {
         max_request_bytes: args.max_request_size.0 as usize,
         memory_bytes: shares.requests as usize,
         headroom: shares.headroom.clone(),
         tenant_records_per_sec: args.tenant_rate,
+        overrides,
+        ledger,
         otlp_suffixes: args.otlp_suffixes,
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),

@@ -1,18 +1,26 @@
-//! SIGHUP: reads the credentials and the certificate again.
+//! SIGHUP: reads the credentials, the certificate and tenants' limits again.
 
 use anyhow::Result;
 use tokio::signal::unix::{SignalKind, signal};
+use treering_core::Overrides;
 
-use super::{Args, access::Access, listener::Certificate};
+use super::{Args, access::Access, listener::Certificate, tenants};
 
 /// A file that cannot be used leaves what it would have replaced in force.
-pub fn on_hangup(args: &Args, access: &Access, certificate: Option<Certificate>) -> Result<()> {
+pub fn on_hangup(
+    args: &Args,
+    access: &Access,
+    certificate: Option<Certificate>,
+    overrides: &Overrides,
+) -> Result<()> {
     let mut hangups = signal(SignalKind::hangup())?;
     let (access, credentials) = (access.clone(), args.credentials.clone());
+    let (overrides, limits) = (overrides.clone(), args.tenant_limits.clone());
     tokio::spawn(async move {
         while hangups.recv().await.is_some() {
             report("credentials", credentials.as_ref().map(|path| access.reload(path)));
             report("certificate", certificate.as_ref().map(Certificate::reload));
+            report("limits", limits.as_ref().map(|path| tenants::load_limits(path, &overrides)));
         }
     });
     Ok(())

@@ -6,7 +6,7 @@ use anyhow::Result;
 use async_trait::async_trait;
 use object_store::ObjectStore;
 use treering_cluster::Node;
-use treering_core::{Backend, Query, Tenant, Timestamp, budget::Rank};
+use treering_core::{Backend, Tenant, Timestamp};
 use treering_rules::{Config, Host, Job, Ruler};
 use url::Url;
 
@@ -64,10 +64,7 @@ impl Host for Querier {
     }
 
     async fn run(&self, tenant: Tenant, job: Job) -> treering_core::Result<()> {
-        let Frontend { limits, budget, .. } = &self.frontend;
-        let account =
-            budget.query(Rank { tenant: tenant.seed(), is_rule: true, ..Rank::default() });
-        let query = Query::new(tenant, *limits).on(Some(account));
+        let query = self.frontend.query(tenant, true);
         query.until_deadline(query.run(job(query.clone()))).await?
     }
 }

@@ -20,5 +20,6 @@ mod remote_write;
 mod rules;
 mod senders;
 mod startup;
+mod tenants;
 mod translation;
 mod writes;

@@ -10,6 +10,7 @@ const MONTH_SECONDS = 30 * 86_400;
 const DOLLARS = { core: 25, memoryGib: 3.3, storedGb: 0.023, put: 5e-6, get: 0.4e-6 };
 
 /**
+ * Returns the total.
  * @param {Status} status
  * @param {Meter} meter
  */
@@ -35,14 +36,16 @@ export function drawBill(status, meter) {
     element("span.note", price),
     dollars(cost),
   ]);
+  const total = sum(items.map((item) => item[3]));
   byId("bill").replaceChildren(
-    element("div.big", dollars(sum(items.map((item) => item[3])))),
+    element("div.big", dollars(total)),
     table(["", "Measured", "Price", "30 days"], rows, 1),
     element(
       "p.note",
       `Measured on ${meter.members.length} of ${status.members.length} nodes over the last minute ` +
         "at most, and extrapolated to 30 days. Stored is today's files and unflushed logs, and " +
-        "grows until retention is reached. PUTs follow the number of busy databases, not their load.",
+        "grows until retention is reached. PUTs follow the number of writers, not their load.",
     ),
   );
+  return total;
 }

@@ -1,6 +1,6 @@
 // Starts the page, and keeps its view of the cluster fresh.
 
-/** @import { Status } from "./types.js" */
+/** @import { Status, Tenants } from "./types.js" */
 import { Denied, get } from "./api.js";
 import { drawBill } from "./bill.js";
 import { byId, field, messageOf } from "./dom.js";
@@ -9,6 +9,7 @@ import { drawHealth } from "./health.js";
 import { drawMap } from "./map.js";
 import { Meter } from "./meter.js";
 import { drawNodes, drawRefusals } from "./nodes.js";
+import { drawTenants } from "./tenants.js";
 import { drawTiles } from "./tiles.js";
 
 const POLL_MILLIS = 2000;
@@ -18,14 +19,15 @@ const IDENTITY = ["tenant", "user", "token"];
 
 const meter = new Meter();
 let denied = false;
+let bill = Number.NaN;
 /** @type {Status | undefined} */
 let status;
-/** @type {{ usage?: string, status?: string }} */
+/** @type {{ usage?: string, status?: string, tenants?: string }} */
 const failures = {};
 
 /**
  * Each is polled apart, because the status needs the store and the members' figures do not.
- * @param {"usage" | "status"} name
+ * @param {"usage" | "status" | "tenants"} name
  * @param {(body: any, seconds: number) => void} take
  */
 async function poll(name, take) {
@@ -49,12 +51,13 @@ function draw() {
   const failure = failures.usage ?? failures.status;
   byId("trouble").textContent = failure ? `${effect}: ${failure}` : "";
   byId("map").classList.toggle("is-stale", "status" in failures);
+  byId("tenants").classList.toggle("is-stale", "tenants" in failures);
   byId("tiles").classList.toggle("is-stale", "usage" in failures);
   if (denied) return byId("health").replaceChildren();
   drawHealth(meter, status, failures);
   drawRefusals(meter);
   if (!status) return;
-  drawBill(status, meter);
+  bill = drawBill(status, meter);
   drawNodes(status, meter);
 }
 
@@ -76,4 +79,5 @@ poll("status", (/** @type {Status} */ fresh) => {
   status = fresh;
   drawMap(status);
 });
+poll("tenants", (/** @type {Tenants} */ report) => drawTenants(report, bill));
 startExplorer();

@@ -46,6 +46,29 @@ export interface Database {
 /** Each answering member's series and their values, by member id. */
 export type Usage = Record<string, Record<string, number>>;
 
+export interface Tenants {
+  tenants: Record<
+    string,
+    {
+      records_per_second: number[];
+      bytes_per_second: number[];
+      active_series: number;
+      refusals: Refused[];
+    }
+  >;
+  unanswered: string[];
+}
+
+export interface Refused {
+  signal: string;
+  reason: string;
+  sender: string;
+  is_of_requests: boolean;
+  count: number;
+  last_time: number;
+  example: string;
+}
+
 export interface Stats {
   databases: { epoch: number; range: number }[];
   files_pruned: number;

@@ -35,6 +35,8 @@ await session(async () => {
   await shows("#bill .big", /^\$\d/);
   await shows("#nodes", "coordinator");
   await shows("#refusals", "logs, too old");
+  await shows("#refused", "red: 1 records of logs, too old");
+  await shows("#tenants td", "red");
   await page.locator(".database.serving").nth(1).waitFor();
 
   await run("promql", "page_probe");

@@ -1,0 +1,38 @@
+//! Limits that single tenants have in place of the node's. They can change while it runs.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::RwLock;
+
+use crate::{QueryLimits, Tenant};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TenantLimits {
+    pub records_per_sec: Option<u64>,
+    pub series: Option<usize>,
+    pub streams: Option<usize>,
+    pub query_timeout: Option<Duration>,
+    pub query_memory_bytes: Option<u64>,
+}
+
+/// By [`Tenant::seed`]. Clones share their contents.
+#[derive(Clone, Debug, Default)]
+pub struct Overrides(Arc<RwLock<HashMap<u64, TenantLimits>>>);
+
+impl Overrides {
+    pub fn replace(&self, all: impl IntoIterator<Item = (Tenant, TenantLimits)>) {
+        *self.0.write() = all.into_iter().map(|(tenant, own)| (tenant.seed(), own)).collect();
+    }
+
+    pub fn of(&self, tenant_seed: u64) -> TenantLimits {
+        self.0.read().get(&tenant_seed).copied().unwrap_or_default()
+    }
+
+    /// These can only be lowered: deleted files outlive the node's time-out and no more.
+    pub fn query_limits(&self, tenant: &Tenant, mut limits: QueryLimits) -> QueryLimits {
+        let own = self.of(tenant.seed());
+        limits.timeout = limits.timeout.min(own.query_timeout.unwrap_or(Duration::MAX));
+        limits.memory_bytes = limits.memory_bytes.min(own.query_memory_bytes.unwrap_or(u64::MAX));
+        limits
+    }
+}

@@ -1,0 +1,222 @@
+//! What each tenant sends through this gateway, and who is refused. SDKs do not log refusals, so
+//! this is where an operator finds them.
+
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc, time::Duration};
+
+use axum::{
+    extract::{ConnectInfo, FromRequestParts},
+    http::{HeaderValue, StatusCode, header, request::Parts},
+};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use treering_core::{Signal, Tenant, Timestamp};
+
+/// Rates are over the last one to two of these.
+const PERIOD: Duration = Duration::from_secs(30);
+/// Past each of these, the one that was heard from longest ago is forgotten.
+const MAX_TENANTS: usize = 2048;
+const MAX_REFUSALS: usize = 32;
+const MAX_TEXT_BYTES: usize = 500;
+
+/// Who sent a request.
+pub(crate) struct Sender {
+    pub tenant: Tenant,
+    peer: Option<SocketAddr>,
+    forwarded_for: Option<HeaderValue>,
+    agent: Option<HeaderValue>,
+}
+
+impl<S: Sync> FromRequestParts<S> for Sender {
+    type Rejection = StatusCode;
+
+    async fn from_request_parts(request: &mut Parts, _: &S) -> Result<Self, StatusCode> {
+        let Parts { extensions, headers, .. } = request;
+        Ok(Self {
+            tenant: extensions.get().cloned().ok_or(StatusCode::INTERNAL_SERVER_ERROR)?,
+            peer: extensions.get().map(|peer: &ConnectInfo<SocketAddr>| peer.0),
+            forwarded_for: headers.get("x-forwarded-for").cloned(),
+            agent: headers.get(header::USER_AGENT).cloned(),
+        })
+    }
+}
+
+impl Sender {
+    /// Such as `10.0.0.7 for 10.1.2.3 (Prometheus/3.14.0)`. Only the first address is not its word.
+    fn describe(&self) -> String {
+        let text = |value: &HeaderValue| shortened(&String::from_utf8_lossy(value.as_bytes()), 100);
+        let peer = self.peer.map(|peer| peer.ip().to_canonical().to_string());
+        let forwarded_for = self.forwarded_for.as_ref().map(|value| format!("for {}", text(value)));
+        let agent = self.agent.as_ref().map(|value| format!("({})", text(value)));
+        Vec::from_iter([peer, forwarded_for, agent].into_iter().flatten()).join(" ")
+    }
+}
+
+fn shortened(text: &str, bytes: usize) -> String {
+    text[..text.floor_char_boundary(bytes)].to_owned()
+}
+
+/// One tenant's figures, from one node or summed over several.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TenantUsage {
+    /// Samples, lines and spans.
+    pub records_per_second: [f64; 3],
+    /// Of their labels and text, before any compression.
+    pub bytes_per_second: [f64; 3],
+    /// Which writers count, and not gateways.
+    pub active_series: usize,
+    /// Newest first.
+    pub refusals: Vec<Refused>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Refused {
+    pub signal: String,
+    pub reason: String,
+    pub sender: String,
+    /// Whether it counts whole requests, and not records.
+    pub is_of_requests: bool,
+    pub count: u64,
+    pub last_time: Timestamp,
+    /// The latest.
+    pub example: String,
+}
+
+impl TenantUsage {
+    pub fn merge(&mut self, other: Self) {
+        for signal in 0..3 {
+            self.records_per_second[signal] += other.records_per_second[signal];
+            self.bytes_per_second[signal] += other.bytes_per_second[signal];
+        }
+        self.active_series += other.active_series;
+        other.refusals.into_iter().for_each(|refused| _ = add(&mut self.refusals, refused));
+    }
+}
+
+/// Returns whether it is the first of its kind.
+fn add(all: &mut Vec<Refused>, mut new: Refused) -> bool {
+    let kind = |one: &Refused| {
+        (one.is_of_requests, [&one.signal, &one.reason, &one.sender].map(String::clone))
+    };
+    let sought = kind(&new);
+    let old = all.iter().position(|old| kind(old) == sought).map(|at| all.remove(at));
+    let is_first = old.is_none();
+    if let Some(old) = old {
+        let count = old.count + new.count;
+        new = Refused { count, ..if old.last_time > new.last_time { old } else { new } };
+    }
+    all.insert(all.partition_point(|other| other.last_time > new.last_time), new);
+    all.truncate(MAX_REFUSALS);
+    is_first
+}
+
+#[derive(Clone, Default)]
+pub struct Ledger(Arc<Mutex<HashMap<Tenant, Account>>>);
+
+struct Account {
+    /// When each of the last two periods began, and each signal's records and bytes in it.
+    periods: [(Instant, [[u64; 2]; 3]); 2],
+    last_heard: Instant,
+    refusals: Vec<Refused>,
+}
+
+impl Account {
+    fn advance(&mut self, now: Instant) {
+        let [earlier, recent] = &mut self.periods;
+        if now - recent.0 >= PERIOD {
+            *earlier =
+                if now - recent.0 < 2 * PERIOD { *recent } else { (now - PERIOD, [[0; 2]; 3]) };
+            *recent = (now, [[0; 2]; 3]);
+        }
+    }
+}
+
+impl Ledger {
+    fn with<T>(&self, tenant: &Tenant, change: impl FnOnce(&mut Account) -> T) -> T {
+        let (mut accounts, now) = (self.0.lock(), Instant::now());
+        if accounts.len() >= MAX_TENANTS && !accounts.contains_key(tenant) {
+            let oldest =
+                accounts.iter().min_by_key(|entry| entry.1.last_heard).map(|e| e.0.clone());
+            oldest.map(|oldest| accounts.remove(&oldest));
+        }
+        let new =
+            || Account { periods: [(now, [[0; 2]; 3]); 2], last_heard: now, refusals: Vec::new() };
+        let account = accounts.entry(tenant.clone()).or_insert_with(new);
+        account.advance(now);
+        account.last_heard = now;
+        change(account)
+    }
+
+    pub(crate) fn note_stored(&self, tenant: &Tenant, signal: Signal, records: u64, bytes: u64) {
+        self.with(tenant, |account| {
+            let counts = &mut account.periods[1].1[signal as usize];
+            *counts = [counts[0] + records, counts[1] + bytes];
+        });
+    }
+
+    /// `records` is `None` where a whole request failed.
+    pub(crate) fn note_refused(
+        &self,
+        sender: &Sender,
+        signal: Signal,
+        (reason, example): (&str, &str),
+        records: Option<u64>,
+        last_time: Timestamp,
+    ) {
+        let (tenant, signal, name) = (&sender.tenant, signal.as_str(), sender.describe());
+        let refused = Refused {
+            signal: signal.into(),
+            reason: reason.into(),
+            sender: name.clone(),
+            is_of_requests: records.is_none(),
+            count: records.unwrap_or(1),
+            last_time,
+            example: shortened(example, MAX_TEXT_BYTES),
+        };
+        // Not the example, which holds the tenant's data; and not once there are too many to keep.
+        let is_news = |account: &mut Account| {
+            add(&mut account.refusals, refused) && account.refusals.len() < MAX_REFUSALS
+        };
+        if self.with(tenant, is_news) && records.is_some() {
+            tracing::warn!(%tenant, signal, reason, sender = name, "refusing records: see `treering tenants`");
+        }
+    }
+
+    pub fn usage(&self) -> BTreeMap<Tenant, TenantUsage> {
+        let now = Instant::now();
+        let usage = |(tenant, account): (&Tenant, &mut Account)| {
+            account.advance(now);
+            let [(start, earlier), (_, recent)] = account.periods;
+            let seconds = (now - start).max(Duration::from_secs(10)).as_secs_f64();
+            let rates =
+                |of: usize| [0, 1, 2].map(|at| (earlier[at][of] + recent[at][of]) as f64 / seconds);
+            let (records_per_second, bytes_per_second) = (rates(0), rates(1));
+            let refusals = account.refusals.clone();
+            (
+                tenant.clone(),
+                TenantUsage { records_per_second, bytes_per_second, active_series: 0, refusals },
+            )
+        };
+        self.0.lock().iter_mut().map(usage).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_rate_is_of_the_last_minute_and_falls_to_zero() {
+        let (ledger, tenant) = (Ledger::default(), Tenant::default());
+        for _ in 0..100 {
+            ledger.note_stored(&tenant, Signal::Logs, 50, 700);
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        let rates = |usage: &TenantUsage| [usage.records_per_second, usage.bytes_per_second];
+        assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0, 50.0, 0.0], [0.0, 700.0, 0.0]]);
+        tokio::time::advance(Duration::from_secs(61)).await;
+        assert_eq!(rates(&ledger.usage()[&tenant]), [[0.0; 3]; 2]);
+    }
+}

@@ -1,0 +1,110 @@
+//! Single tenants' limits, from a file, and `/admin/tenants`: who uses what, and who is refused.
+
+use std::{collections::BTreeMap, path::Path, time::Duration};
+
+use anyhow::{Context, Result};
+use axum::{
+    Json, Router,
+    http::{HeaderMap, header},
+    routing::get,
+};
+use bytesize::ByteSize;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use treering_cluster::Node;
+use treering_core::{Overrides, Tenant, TenantLimits};
+use treering_ingest::{Ledger, TenantUsage};
+use treering_metrics::MetricsEngine;
+
+const OWN_PATH: &str = "/admin/tenants/own";
+const ASK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct File {
+    #[serde(default)]
+    tenant: BTreeMap<String, Entry>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Entry {
+    rate: Option<u64>,
+    series: Option<usize>,
+    streams: Option<usize>,
+    query_timeout: Option<String>,
+    query_memory: Option<String>,
+}
+
+pub fn load_limits(path: &Path, overrides: &Overrides) -> Result<()> {
+    let limits = |(name, entry): (String, Entry)| {
+        let Entry { rate: records_per_sec, series, streams, query_timeout, query_memory } = entry;
+        let query_timeout = query_timeout.as_deref().map(humantime::parse_duration).transpose();
+        let query_timeout = query_timeout.with_context(|| format!("{name}'s query_timeout"))?;
+        let memory = query_memory.as_deref().map(str::parse::<ByteSize>).transpose();
+        let memory =
+            memory.map_err(anyhow::Error::msg).with_context(|| format!("{name}'s query_memory"))?;
+        let query_memory_bytes = memory.map(|size| size.0);
+        let limits =
+            TenantLimits { records_per_sec, series, streams, query_timeout, query_memory_bytes };
+        anyhow::Ok((Tenant::new(&name)?, limits))
+    };
+    let read = || -> Result<Vec<_>> {
+        let File { tenant } = toml::from_str(&std::fs::read_to_string(path)?)?;
+        tenant.into_iter().map(limits).collect()
+    };
+    overrides
+        .replace(read().with_context(|| format!("cannot use the limits in {}", path.display()))?);
+    Ok(())
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Report {
+    pub tenants: BTreeMap<Tenant, TenantUsage>,
+    /// The members that did not answer, and so are left out.
+    pub unanswered: Vec<String>,
+}
+
+/// Each member is asked with the caller's own credentials.
+pub fn routes(
+    node: Node,
+    ledger: Ledger,
+    engine: MetricsEngine,
+    authority: Option<&Path>,
+) -> Result<Router> {
+    let client = crate::client::http_builder(authority)?.no_proxy().timeout(ASK_TIMEOUT).build()?;
+    let own = async move || {
+        let mut tenants = ledger.usage();
+        for (tenant, series) in engine.active_series().into_iter().filter(|one| !one.0.is_annex()) {
+            tenants.entry(tenant).or_default().active_series = series;
+        }
+        Json(Report { tenants, unanswered: Vec::new() })
+    };
+    let gather = async move |mut headers: HeaderMap| {
+        let credentials = HeaderMap::from_iter(
+            headers.remove(header::AUTHORIZATION).map(|value| (header::AUTHORIZATION, value)),
+        );
+        let map = node.map();
+        let ask = async |address: &String| {
+            let request = client.get(format!("{address}{OWN_PATH}")).headers(credentials.clone());
+            request.send().await?.error_for_status()?.json::<Report>().await
+        };
+        let addresses: std::collections::BTreeSet<_> =
+            map.members.values().map(|member| &member.address).collect();
+        let mut all = Report::default();
+        for (address, reply) in
+            addresses.iter().zip(join_all(addresses.iter().map(|address| ask(address))).await)
+        {
+            match reply {
+                Ok(Report { tenants, .. }) => {
+                    for (tenant, usage) in tenants {
+                        all.tenants.entry(tenant).or_default().merge(usage);
+                    }
+                }
+                Err(_) => all.unanswered.push((*address).clone()),
+            }
+        }
+        Json(all)
+    };
+    Ok(Router::new().route(OWN_PATH, get(own)).route("/admin/tenants", get(gather)))
+}

@@ -1,0 +1,111 @@
+//! Single tenants' limits, their usage, and tracing a refusal to its sender.
+
+use reqwest::blocking::RequestBuilder;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, signal, treering, write_file},
+    senders::{deliver, loki_push, nanos, remote_write, series},
+};
+
+const LIMITS: &str = r#"
+[tenant.small]
+series = 10
+streams = 4
+query_memory = "1KiB"
+
+[tenant."slow.one"]
+rate = 1
+"#;
+
+fn pods(url: &str, tenant: &str, count: usize) -> RequestBuilder {
+    let one = |pod: usize| {
+        let name = if pod.is_multiple_of(4) { "rare" } else { "common" };
+        series(
+            &[("__name__", name), ("job", "a"), ("pod", &pod.to_string())],
+            &[(now_millis(), 1.0)],
+        )
+    };
+    remote_write(url, (0..count).map(one).collect()).header("X-Scope-OrgID", tenant)
+}
+
+#[test]
+fn a_tenant_has_limits_of_its_own_which_sighup_changes() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "limits.toml", LIMITS);
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_TENANT_LIMITS", &file)]);
+    let url = cluster.url(0);
+    let streams = |tenant| {
+        let stream = |id: u32| json!({"stream": {"app": "a", "id": id}, "values": [[nanos(now_millis()), "x"]]});
+        deliver(loki_push(url, (0..9).map(stream).collect()).header("X-Scope-OrgID", tenant))
+    };
+    let query = |tenant| {
+        deliver(
+            HTTP.get(format!("{url}/api/v1/query?query=common")).header("X-Scope-OrgID", tenant),
+        )
+        .0
+    };
+    assert_eq!([deliver(pods(url, "big", 30)).0, streams("big").0, query("big")], [204, 204, 200]);
+    let (status, reply) = deliver(pods(url, "small", 30));
+    assert!(status == 400 && reply.starts_with("20 refused"), "{reply}");
+    assert!(streams("small").1.contains("may have 4 active streams"));
+    assert_eq!(query("small"), 422);
+    assert_eq!(deliver(pods(url, "slow.one", 1000)).0, 204);
+    assert_eq!(pods(url, "slow.one", 1).send().unwrap().status(), 503);
+
+    write_file(cluster.dir.path(), "limits.toml", "");
+    signal(cluster.nodes[0].pid, Signal::HUP);
+    eventually("the new limits", || (query("small") == 200).then_some(()));
+    assert_eq!(
+        [deliver(pods(url, "small", 30)).0, deliver(pods(url, "slow.one", 1)).0],
+        [204, 204]
+    );
+}
+
+#[test]
+fn any_node_tells_each_tenants_use_and_who_was_refused() {
+    let cluster = Cluster::start(3, &[]);
+    for node in 0..2 {
+        let url = cluster.url(node);
+        assert_eq!(deliver(pods(url, "anonymous", 400)).0, 204);
+        let old = loki_push(
+            url,
+            json!([{"stream": {"app": "a"}, "values": [["1000", "x"], ["2000", "y"]]}]),
+        );
+        let old = old.header("X-Scope-OrgID", "red").header("User-Agent", "shipper/1");
+        assert_eq!(deliver(old.header("X-Forwarded-For", "192.0.2.7")).0, 400);
+    }
+    let url = cluster.url(2);
+    let report: Value =
+        serde_json::from_str(&treering(&["tenants", "--json", "--url", url])).unwrap();
+    let (usage, refused) = (&report["tenants"]["anonymous"], &report["tenants"]["red"]["refusals"]);
+    assert_eq!(usage["active_series"], 400);
+    assert!((8.0..=80.0).contains(&usage["records_per_second"][0].as_f64().unwrap()), "{usage}");
+    let refused =
+        refused.as_array().unwrap().iter().find(|one| one["reason"] == "too_old").unwrap();
+    assert_eq!(
+        [&refused["count"], &refused["sender"]],
+        [&json!(4), &json!("127.0.0.1 for 192.0.2.7 (shipper/1)")]
+    );
+    let text = treering(&["tenants", "--url", url]);
+    assert!(
+        text.contains("red: 4 records of logs refused as too_old") && text.contains("retention"),
+        "{text}"
+    );
+
+    let status = get_json(url, "/api/v1/status/tsdb", &[("limit", "2")])["data"].take();
+    assert_eq!(
+        [&status["headStats"]["numSeries"], &status["headStats"]["numLabelPairs"]],
+        [400, 403]
+    );
+    let top = |[first, second]: [(&str, u64); 2]| json!([{"name": first.0, "value": first.1}, {"name": second.0, "value": second.1}]);
+    assert_eq!(status["seriesCountByMetricName"], top([("common", 300), ("rare", 100)]));
+    assert_eq!(status["labelValueCountByLabelName"], top([("pod", 400), ("__name__", 2)]));
+    assert_eq!(
+        status["seriesCountByLabelValuePair"],
+        top([("job=a", 400), ("__name__=common", 300)])
+    );
+    let narrowed = get_json(url, "/api/v1/status/tsdb", &[("match[]", "rare")]);
+    assert_eq!(narrowed["data"]["headStats"]["numSeries"], 100);
+}
