@@ -21,3 +21,10 @@ README now say so.
 
 **From a trace to its lines.** Agents put the id in the line's text or in its metadata, and LogQL has no `or` between a
 line filter and a label filter. The page asks twice, and the second query leaves out what the first finds.
+
+## Saying what is wrong
+
+In an outage of the store the page showed zeros and its last map, which is what an idle cluster looks like. It asked for the status and the members'
+figures together, and the status needs the store. They are now polled apart, and the verdicts come from the figures, which need no store: failed
+against finished requests over 10 s, and each node's map age and failed PUTs. A database whose owner cannot PUT still says that it is serving, so it is
+judged by its owner's figures. The browser test fails PUTs alone, and then everything, under a steady sender.
