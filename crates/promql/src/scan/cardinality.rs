@@ -5,13 +5,12 @@ use std::collections::{BTreeMap, HashMap};
 use futures::TryStreamExt;
 use serde::{Deserialize, Serialize};
 use treering_core::{Result, Shard};
-use treering_metrics::{self as metrics, Part};
+use treering_metrics::{self as metrics, Needs};
 
 use super::Lookup;
 
 /// What a label takes in its map, beside its text.
 const ENTRY_BYTES: usize = 64;
-const PARTS_AT_ONCE: usize = 4;
 
 /// By name, then by value. A series is whole in one shard, so shards' counts add up.
 #[derive(Default, Serialize, Deserialize)]
@@ -43,11 +42,13 @@ impl Cardinality {
 pub(super) async fn count(shard: &Shard, lookup: &Lookup) -> Result<Cardinality> {
     let mut counts = Cardinality::default();
     for matchers in &lookup.selectors {
-        let parts = metrics::select(shard, matchers, lookup.time).await?;
-        let mut batches = parts.map_ok(Part::read).try_buffer_unordered(PARTS_AT_ONCE);
-        while let Some(batch) = batches.try_next().await? {
-            let labels = batch.iter().flat_map(|series| series.labels);
-            shard.query.charge(labels.map(|(name, value)| counts.add(name, value, 1)).sum())?;
+        let mut parts = metrics::select(shard, matchers, lookup.time, Needs::default()).await?;
+        while let Some(part) = parts.try_next().await? {
+            let mut reader = part.read();
+            while let Some(series) = reader.next().await? {
+                let grown = series.labels.map(|(name, value)| counts.add(name, value, 1));
+                shard.query.charge(grown.sum())?;
+            }
             tokio::task::yield_now().await;
         }
     }
