@@ -32,10 +32,16 @@ enum Safeguard {
     /// A successor that has opened the database serves only once the owner has stopped.
     ServeAfterStop,
     StopAtRelease,
+    /// A new owner shows no record until its wait is over.
+    ShowAfterWait,
+    /// A querier asks another member, whose map is fresh, whether its own is out of date.
+    Witness,
 }
 
 struct FreshReads {
     removed: Option<Safeguard>,
+    /// The querier's clock stands still, as it may while a hypervisor pauses its machine.
+    is_frozen: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -100,6 +106,9 @@ struct State {
     /// What the querier's map says, if it is that the database is dormant.
     seen_dormant: Option<u8>,
     querier_fresh_ticks: u8,
+    /// For so long another member may have a fresh map that is no newer than the querier's.
+    /// `None` while the querier has the newest.
+    witness_ticks: Option<u8>,
     query: Query,
     /// What was acknowledged when the query began.
     owed: u8,
@@ -122,6 +131,8 @@ enum Step {
     Store(u8),
     /// Any record that it has applied, since a repeat is acknowledged without a write.
     Acknowledge(u8),
+    /// To another query, after which this one owes the same records.
+    Show(u8),
     Release(u8),
     QuerierPolls,
     Begin,
@@ -162,6 +173,7 @@ impl FreshReads {
             _ => return None,
         };
         state.granted += u8::from(step == Step::Grant);
+        state.witness_ticks.get_or_insert(FRESH_TICKS);
         Some(())
     }
 
@@ -192,6 +204,10 @@ impl FreshReads {
             Stage::Released(_) => !self.holds(Safeguard::StopAtRelease),
             stage => stage == Stage::Serving,
         }
+    }
+
+    fn shows(&self, tenure: Tenure) -> bool {
+        self.serves(tenure) && (tenure.wait_ticks == 0 || !self.holds(Safeguard::ShowAfterWait))
     }
 
     fn own(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
@@ -238,6 +254,9 @@ impl FreshReads {
             (Step::Acknowledge(_), _) if tenure.wait_ticks == 0 => {
                 state.acknowledged = state.acknowledged.max(tenure.head);
             }
+            (Step::Show(_), _) if self.shows(*tenure) && tenure.fresh_ticks > 0 => {
+                state.acknowledged = state.acknowledged.max(tenure.head);
+            }
             (Step::Release(_), Stage::Serving) => tenure.stage = Stage::Released(tenure.head),
             _ => return None,
         }
@@ -248,6 +267,13 @@ impl FreshReads {
         let tenure = |token: u8| state.tenures[token as usize];
         let snapshot_first = self.holds(Safeguard::CheckAfterSnapshot);
         Some(match (step, state.query) {
+            (Step::CheckMap, Query::Begun)
+                if self.is_frozen
+                    && self.holds(Safeguard::Witness)
+                    && state.witness_ticks == Some(0) =>
+            {
+                return None;
+            }
             (Step::CheckMap, Query::Begun)
                 if state.querier_fresh_ticks > 0 || !self.holds(Safeguard::QuerierCheck) =>
             {
@@ -267,7 +293,7 @@ impl FreshReads {
                 Query::AtOwner { token, snapshot, is_checked: true }
             }
             (Step::Answer, Query::AtOwner { token, snapshot, is_checked: true })
-                if self.serves(tenure(token)) =>
+                if self.shows(tenure(token)) =>
             {
                 Query::Answered(snapshot?)
             }
@@ -276,7 +302,7 @@ impl FreshReads {
     }
 }
 
-const COMPLETE: &str = "an answer holds all that was acknowledged before its query began";
+const COMPLETE: &str = "an answer holds all that was acknowledged or shown before it began";
 
 impl Model for FreshReads {
     type State = State;
@@ -292,6 +318,7 @@ impl Model for FreshReads {
             acknowledged: 0,
             seen_dormant: Some(0),
             querier_fresh_ticks: FRESH_TICKS,
+            witness_ticks: None,
             query: Query::NotBegun,
             owed: 0,
         }]
@@ -305,7 +332,7 @@ impl Model for FreshReads {
         steps.extend([Tick, Grant, Vacate, Promote, MakeDormant, QuerierPolls]);
         steps.extend([Begin, CheckMap, ReadManifest, Snapshot, CheckLease, Answer]);
         for token in 0..state.granted {
-            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Release, Ask];
+            let own = [Poll, Stop, HearStopped, Open, Store, Acknowledge, Show, Release, Ask];
             steps.extend(own.map(|step| step(token)));
         }
     }
@@ -317,15 +344,18 @@ impl Model for FreshReads {
             Tick => {
                 let own = state.tenures.iter_mut();
                 let timers = own.flat_map(|own| [&mut own.fresh_ticks, &mut own.wait_ticks]);
-                for ticks in timers.chain([&mut state.querier_fresh_ticks]) {
+                let querier = (!self.is_frozen).then_some(&mut state.querier_fresh_ticks);
+                for ticks in timers.chain(querier).chain(&mut state.witness_ticks) {
                     *ticks = ticks.saturating_sub(1);
                 }
             }
             Grant | Vacate | Promote | MakeDormant => Self::coordinate(&mut state, step)?,
             Poll(token) | Stop(token) | HearStopped(token) | Open(token) | Store(token)
-            | Acknowledge(token) | Release(token) => self.own(&mut state, token, step)?,
+            | Acknowledge(token) | Show(token) | Release(token) => {
+                self.own(&mut state, token, step)?
+            }
             QuerierPolls => {
-                state.querier_fresh_ticks = FRESH_TICKS;
+                (state.querier_fresh_ticks, state.witness_ticks) = (FRESH_TICKS, None);
                 state.seen_dormant = match state.holding {
                     Holding::Dormant(flushed) => Some(flushed),
                     _ => None,
@@ -342,6 +372,9 @@ impl Model for FreshReads {
         }
         if !matches!(state.query, Query::NotBegun | Query::Begun) {
             state.querier_fresh_ticks = 0;
+        }
+        if !self.is_frozen || state.querier_fresh_ticks == 0 {
+            state.witness_ticks = None;
         }
         if let Query::AtOwner { .. } | Query::Answered(_) = state.query {
             state.seen_dormant = None;
@@ -388,13 +421,21 @@ impl Model for FreshReads {
 
 #[test]
 fn no_answer_misses_an_acknowledged_record() {
-    prove("fresh reads", FreshReads { removed: None });
+    prove("fresh reads", FreshReads { removed: None, is_frozen: false });
+}
+
+#[test]
+fn a_querier_whose_clock_stood_still_is_put_right_by_another_member() {
+    prove("fresh reads, frozen querier", FreshReads { removed: None, is_frozen: true });
+    let removed = Some(Safeguard::Witness);
+    refute(Safeguard::Witness, FreshReads { removed, is_frozen: true }, COMPLETE);
 }
 
 /// It is enough that the check follows the request's arrival.
 #[test]
 fn answers_are_as_complete_if_the_owner_checks_before_its_snapshot() {
-    prove("fresh reads, check first", FreshReads { removed: Some(Safeguard::CheckAfterSnapshot) });
+    let removed = Some(Safeguard::CheckAfterSnapshot);
+    prove("fresh reads, check first", FreshReads { removed, is_frozen: false });
 }
 
 #[test]
@@ -409,7 +450,8 @@ fn each_safeguard_of_reads_is_needed() {
         StopAtHandoff,
         ServeAfterStop,
         StopAtRelease,
+        ShowAfterWait,
     ] {
-        refute(safeguard, FreshReads { removed: Some(safeguard) }, COMPLETE);
+        refute(safeguard, FreshReads { removed: Some(safeguard), is_frozen: false }, COMPLETE);
     }
 }

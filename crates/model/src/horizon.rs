@@ -20,6 +20,8 @@ enum Safeguard {
     /// An epoch starts no earlier than the horizon of the map that it replaces.
     StartAtHorizon,
     HorizonNeverFalls,
+    /// An epoch takes over a dropped one's times only once no writer can use a map that lists that.
+    WaitAfterDrop,
 }
 
 struct Horizon {
@@ -57,9 +59,13 @@ struct State {
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
 enum Step {
-    Open { ranges: u8 },
+    Open {
+        ranges: u8,
+    },
     MoveHorizon(u8),
     RaiseFloor,
+    /// After retention was raised. The oldest epoch that is left then reaches back to the floor.
+    LowerFloor,
     GatewayPolls,
     WriterPolls,
     Route,
@@ -104,7 +110,7 @@ impl Model for Horizon {
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Route, Accept, GatewayPolls, WriterPolls, RaiseFloor]);
+        steps.extend([Route, Accept, GatewayPolls, WriterPolls, RaiseFloor, LowerFloor]);
         steps.extend([Open { ranges: 1 }, Open { ranges: KEYS }]);
         let least = if self.holds(Safeguard::HorizonNeverFalls) { state.map.horizon } else { 0 };
         steps.extend((least + 1..=TIMES).map(MoveHorizon));
@@ -126,6 +132,18 @@ impl Model for Horizon {
                 let first = map.epoch_at(map.floor)?;
                 map.epochs[..first].fill(None);
             }
+            Step::LowerFloor => {
+                // What had expired is not owed again.
+                state.stored = if time < map.floor { 0 } else { state.stored };
+                map.floor = map.floor.checked_sub(1)?;
+                let first = map.epochs.iter().position(Option::is_some)?;
+                let oldest = map.epochs[first].as_mut()?;
+                let is_usable = state.writer.epochs[..first].iter().any(Option::is_some);
+                if oldest.start > map.floor && is_usable && self.holds(Safeguard::WaitAfterDrop) {
+                    return None;
+                }
+                oldest.start = oldest.start.min(map.floor);
+            }
             Step::GatewayPolls => state.gateway = *map,
             Step::WriterPolls => state.writer = *map,
             Step::Route => state.sent |= self.route(&state.gateway, key, time)?,
@@ -141,9 +159,14 @@ impl Model for Horizon {
         }
         vec![
             Property::always(ONE_PLACE, |_, state| is_only_home(state, state.stored)),
-            Property::always("no gateway ever has to route a record anew", |_, state| {
-                is_only_home(state, state.sent)
-            }),
+            Property::always(
+                "no gateway ever has to route a record anew, unless it had expired",
+                |_, state: &State| {
+                    let listed =
+                        state.map.epochs.iter().position(Option::is_some).unwrap_or(0) as u8;
+                    is_only_home(state, state.sent >> (listed * KEYS) << (listed * KEYS))
+                },
+            ),
             Property::always("every time above the floor has an epoch", |_, state: &State| {
                 state.map.epoch_at(state.map.floor).is_some()
             }),
@@ -172,7 +195,12 @@ fn maps_of_any_age_route_a_record_alike() {
 
 #[test]
 fn each_safeguard_of_routing_is_needed() {
-    for safeguard in [Safeguard::Horizon, Safeguard::StartAtHorizon, Safeguard::HorizonNeverFalls] {
+    for safeguard in [
+        Safeguard::Horizon,
+        Safeguard::StartAtHorizon,
+        Safeguard::HorizonNeverFalls,
+        Safeguard::WaitAfterDrop,
+    ] {
         refute(safeguard, Horizon { removed: Some(safeguard) }, ONE_PLACE);
     }
 }

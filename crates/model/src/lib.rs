@@ -8,6 +8,7 @@
 
 mod fresh_reads;
 mod horizon;
+mod read_leases;
 mod takeover;
 
 use std::{fmt::Debug, hash::Hash};
