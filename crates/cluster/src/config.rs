@@ -5,6 +5,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use treering_core::Headroom;
 
+use crate::Settings;
+
 /// The kinds of work that a node takes on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
@@ -26,10 +28,12 @@ pub struct Config {
     /// What other nodes give their [`crate::Transport`] to reach this one. No two share one.
     pub address: String,
     pub roles: Roles,
-    /// Written to the map once most nodes that may coordinate have it. At first it is 30 days.
+    /// This and the next two are votes on the cluster's [`Settings`].
     pub retention: Option<Duration>,
-    /// How far ahead a record may lie, set like `retention`: at first 2 minutes.
     pub max_future: Option<Duration>,
+    pub ranges_per_writer: Option<u32>,
+    /// How many it may keep busy, which sets the wanted number of writers.
+    pub cores: usize,
     /// A database with data to write starts one log PUT each time this passes.
     pub log_interval: Duration,
     /// A table is flushed once it has this much in the log, which bounds a successor's replay.
@@ -47,17 +51,24 @@ pub struct Config {
     /// How long a table goes without writes before it is compacted as if closed. A database of
     /// an ended epoch is closed once all its tables have.
     pub quiet_after: Duration,
-    /// The usual load for one writer, in bytes of parts, which sets the wanted number of writers.
+    /// The usual load for one writer, in bytes of parts. Far smaller loads are not balanced.
     pub writer_bytes_per_second: u64,
 }
 
 impl Config {
+    pub(crate) fn settings(&self) -> Settings {
+        let Self { retention, max_future, ranges_per_writer, .. } = *self;
+        Settings { retention, max_future, ranges_per_writer }
+    }
+
     pub fn new(address: impl Into<String>) -> Self {
         Self {
             address: address.into(),
             roles: Roles::ALL,
             retention: None,
             max_future: None,
+            ranges_per_writer: None,
+            cores: 1,
             log_interval: Duration::from_millis(200),
             flush_bytes: 128 << 20,
             flush_interval: Duration::from_secs(120),

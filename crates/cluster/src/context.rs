@@ -18,6 +18,8 @@ use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 use crate::{
     Config, Counters, Env, Lane, MemberId, Transport, layout,
     protocol::{
+        freshness::Witnessing,
+        lease::ReadLeases,
         links::Links,
         message::{self, Request},
         view::View,
@@ -35,6 +37,8 @@ pub(crate) struct Context {
     pub segments: Arc<PatientStore>,
     pub view: View,
     pub links: Links,
+    pub leases: ReadLeases,
+    pub witnessing: Witnessing,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,
     /// Ends every task of the node.

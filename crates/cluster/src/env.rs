@@ -44,6 +44,12 @@ pub trait Clock: Send + Sync + 'static {
 
     /// The time of day, which may be wrong.
     fn wall(&self) -> Timestamp;
+
+    /// What all of this process's threads have used.
+    fn cpu_time(&self) -> Duration {
+        let used = clock_gettime(ClockId::ProcessCPUTime);
+        Duration::new(used.tv_sec as u64, used.tv_nsec as u32)
+    }
 }
 
 /// The operating system's clocks.

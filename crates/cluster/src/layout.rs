@@ -7,12 +7,12 @@ use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 use treering_core::{DatabaseId, Error, Result, wire};
 
-use crate::{MemberId, Token};
+use crate::Token;
 
 /// Six bytes of name, then the format's version as a little-endian `u16`.
 pub(crate) type Magic = [u8; 8];
 
-pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x01\x00";
+pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x02\x00";
 pub(crate) const MANIFEST_MAGIC: &Magic = b"TRMANI\x01\x00";
 pub(crate) const SLOT_MAGIC: &Magic = b"TRSLOT\x01\x00";
 pub(crate) const TRAILER_MAGIC: &Magic = b"TRTAIL\x01\x00";
@@ -41,22 +41,13 @@ pub(crate) fn spare(generation: u64) -> Path {
     spares().join(format!("map-{generation:020}"))
 }
 
-/// Holds start-up probes and pleas, which nothing needs for long.
+/// Holds probes of the store, which nothing needs for long.
 pub(crate) fn scratch() -> Path {
     Path::from("scratch")
 }
 
 pub(crate) fn probe(nonce: u64) -> Path {
     scratch().join(format!("probe-{nonce:016x}"))
-}
-
-/// The pleas to the coordinator that was elected with `term`.
-pub(crate) fn pleas(term: Token) -> Path {
-    scratch().join(format!("pleas-{}", term.0))
-}
-
-pub(crate) fn plea(term: Token, member: MemberId) -> Path {
-    pleas(term).join(member.to_string())
 }
 
 pub(crate) fn databases() -> Path {

@@ -38,8 +38,11 @@ pub use fsck::{FsckReport, fsck};
 pub use node::Node;
 pub use protocol::bootstrap::init;
 pub use protocol::map::{
-    Dormant, Epoch, Holding, Lease, MAX_RANGES, Map, Member, MemberId, Placement, Scaling, Token,
+    Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Scaling, Token,
 };
 pub use protocol::report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,
+};
+pub use protocol::settings::{
+    DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, ranges_for,
 };

@@ -17,22 +17,26 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use treering_core::{
     Batch, Databases, Error, Query, Refusals, Result, Selection, Signal, Sink, Snapshot, Tenant,
-    Timestamp, wire,
+    Timestamp,
 };
 
 use crate::{
-    Config, Counters, Env, Holding, Lane, Map, MemberId, Scaling, Status, Transport,
+    Config, Cordon, Counters, Env, Holding, Lane, Lease, Map, MemberId, Placement, Scaling,
+    SettingsChange, Status, Transport,
     context::{Context, within},
-    coordinator::{Coordinator, check_ranges},
+    coordinator::{self, Coordinator},
     gateway::Gateway,
     membership::Membership,
     protocol::{
         bootstrap::{self, PATIENCE},
-        links::{self, Links},
-        message::{self, NodeReport, Request, ScaleRequest, Written},
+        links::Links,
+        message::{self, NodeReport, Request, ScaleRequest},
+        settings::check_ranges,
         store_clock::StoreClock,
-        timers::{CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE},
-        view::View,
+        timers::{
+            CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR,
+        },
+        view::{View, nanos},
     },
     reader::Reader,
     status,
@@ -41,9 +45,10 @@ use crate::{
     writer::Writer,
 };
 
-/// Generations come a second apart, so a lease this many old has served its wait.
+/// Generations come at least a second apart, so a lease this many old has served its wait.
 const OPENING_GENERATIONS: u64 = 3;
-const SCALE_DEADLINE: Duration = Duration::from_secs(20);
+const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
+const FLOOR_SLACK: Duration = Duration::from_secs(300);
 /// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
 const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
 /// But an owner that is killed while it waits for a successor costs little more than one that
@@ -70,6 +75,7 @@ struct Parts {
 impl Node {
     /// Proves the store's conditional writes, initialises an empty prefix and joins the cluster.
     pub async fn start(config: Config, env: Env) -> Result<Self> {
+        config.settings().check()?;
         let mut random = StdRng::from_seed(env.seed);
         let control = Bucket::control(env.control_store.clone());
         let impatient = control.giving_up_after(PATIENCE);
@@ -81,14 +87,13 @@ impl Node {
         let view = View::new(env.clock.clone(), store_clock, &map, sent_at)?;
 
         let in_force = view.map();
-        if !in_force.epochs.is_empty()
-            && (config.retention.is_some_and(|own| own != in_force.retention)
-                || config.max_future.is_some_and(|own| own != in_force.max_future))
-        {
+        if in_force.is_founded() && !in_force.has_settings(&config.settings()) {
             tracing::warn!(
                 retention = ?in_force.retention,
                 max_future = ?in_force.max_future,
-                "the cluster keeps its settings until most nodes are started with other ones"
+                in_force.ranges_per_writer,
+                "the cluster keeps its settings until most nodes are started with other ones, and \
+                 only `treering settings` shortens its retention"
             );
         }
 
@@ -101,6 +106,8 @@ impl Node {
             counters: Mutex::default(),
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
+            leases: Default::default(),
+            witnessing: Default::default(),
             links: Links::new(in_force, &config.address),
             config,
             env,
@@ -130,8 +137,7 @@ impl Node {
         });
         cx.spawn(Lane::Control, cx.clone().prove_members());
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
-        let (tester, tested) = (membership.clone(), cx.clone());
-        cx.spawn(Lane::Control, async move { tester.reachability.keep_testing(&tested).await });
+        cx.spawn(Lane::Control, cx.clone().keep_calling_witnesses());
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
@@ -143,7 +149,6 @@ impl Node {
 
     /// Answers another node's request. Errors travel inside the reply.
     pub async fn handle(&self, request: Bytes) -> Bytes {
-        self.0.membership.reachability.note_call();
         self.0.handle(request).await
     }
 
@@ -193,24 +198,30 @@ impl Node {
         if let Some(damage) = cx.view.damage() {
             return Err(Error::Unavailable(format!("the node is not ready: {damage}")));
         }
-        let current = map.epoch_at(map.time).map(|index| &map.epochs[index].holdings);
+        let current = map.epoch_at(map.time).map(|index| map.databases_of(index));
         // Only at first, or every takeover would take every node out of its load balancer.
-        let settling =
-            if self.0.was_ready.load(Ordering::Relaxed) { 0 } else { OPENING_GENERATIONS };
-        let is_open = |holding: &Holding| {
-            holding.leases().next().is_some_and(|lease| lease.token.0 + settling <= map.generation)
+        let (was_ready, settled) = (self.0.was_ready.load(Ordering::Relaxed), cx.view.settled());
+        let is_open = |database: Placement| {
+            database.holding.leases().next().is_some_and(|Lease { token, .. }| {
+                was_ready
+                    || token.0 + OPENING_GENERATIONS <= map.generation
+                    || settled.as_ref().is_some_and(|settled| settled.grants(database.id, token))
+            })
         };
+        let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
+        // A short outage of the whole store must not take every node out of its load balancer.
+        let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;
         let obstacle = if self.0.membership.is_leaving() {
             "it is shutting down"
-        } else if self.0.membership.reachability.is_lost() {
+        } else if cordon == Some(Cordon::Unreachable) {
             "no other node can call it: check --advertise, and any firewall"
-        } else if cx.view.age() > STORE_LEASE {
+        } else if cx.view.age() > if is_alone { STORE_LEASE } else { WRITABLE_FOR } {
             "it cannot read the map from the object store"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
         } else if !cx.links.are_all_proven(&map) {
             "the map lists a member that has not been seen to use this bucket"
-        } else if !current.is_some_and(|holdings| holdings.iter().all(is_open)) {
+        } else if !current.is_some_and(|mut databases| databases.all(is_open)) {
             "the current epoch has a range whose writer is missing or still opening it"
         } else if map.horizon <= self.surely_reached() {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
@@ -230,22 +241,49 @@ impl Node {
         let scale = async {
             cx.view.refreshed().await;
             let after_epoch = cx.view.find(|seen| Some(seen.map.epochs.last()?.id)).await;
-            let request = Request::Scale(ScaleRequest { scaling, after_epoch });
             let is_done = |map: &Map| {
                 let is_new = map.epochs.last().is_some_and(|last| last.id > after_epoch);
                 map.scaling == scaling && (scaling == Scaling::Automatic || is_new)
             };
-            loop {
-                let map = cx.view.map();
-                if let Some(address) = map.coordinator.and_then(|c| map.address(c.member)) {
-                    let _ = cx.call::<()>(address, &request, CALL_TIMEOUT).await;
-                }
-                if let Ok(map) = timeout(CALL_TIMEOUT, cx.view.until(is_done)).await {
-                    return map;
-                }
-            }
+            self.command(&Request::Scale(ScaleRequest { scaling, after_epoch }), is_done).await
         };
-        within(SCALE_DEADLINE, "the coordinator", scale).await
+        within(COMMAND_DEADLINE, "the coordinator", scale).await?
+    }
+
+    /// Changes the cluster's settings, and returns the first map that holds the change.
+    pub async fn configure(&self, change: SettingsChange) -> Result<Arc<Map>> {
+        let configure = async {
+            let before = self.0.cx.view.refreshed().await;
+            // The floor follows the slowest of the clocks, which may be a little behind.
+            let floor = change.delete_before.map(|time| time.plus_nanos(-nanos(FLOOR_SLACK)));
+            let is_done = |map: &Map| {
+                let due = map.time.plus_nanos(-nanos(map.retention + FLOOR_SLACK));
+                map.generation > before.generation
+                    && map.has_settings(&change.settings)
+                    && floor.is_none_or(|floor| map.floor >= floor.min(due))
+            };
+            self.command(&Request::Configure(change), is_done).await
+        };
+        let awaited = "the coordinator, and for most nodes' clocks to agree with the store's";
+        within(COMMAND_DEADLINE, awaited, configure).await?
+    }
+
+    /// Sends a request to whichever node coordinates, until the map shows that it `is_done`.
+    async fn command(&self, request: &Request, is_done: impl Fn(&Map) -> bool) -> Result<Arc<Map>> {
+        let cx = &self.0.cx;
+        loop {
+            let map = cx.view.map();
+            if let Some(address) = map.coordinator.and_then(|lease| map.address(lease.member))
+                && let Err(refusal @ Error::Invalid(_)) =
+                    cx.call::<()>(address, request, CALL_TIMEOUT).await
+            {
+                return Err(refusal);
+            }
+            let done = cx.view.poll_until(|seen| is_done(&seen.map));
+            if let Ok(map) = timeout(CALL_TIMEOUT, done).await {
+                return Ok(map);
+            }
+        }
     }
 
     /// Shows every change that was made before the call, through any node.
@@ -299,13 +337,9 @@ impl Parts {
             Err(error) => return reply::<()>(Err(error)),
         };
         let writer = &self.writer;
-        let written = |result: Result<Written>| {
-            let tail = result.as_ref().map(Written::tail).unwrap_or_default();
-            reply_with_tail(result.map(|written| (written, tail)))
-        };
         match request {
-            Request::Write(heads) => written(writer.write_all(heads, tail).await),
-            Request::Await { ticket } => written(writer.await_ticket(ticket).await),
+            Request::Write(heads) => reply(writer.write_all(heads, tail).await),
+            Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
                 let read =
                     writer.read(target, selection, known_version, Query::guest(), false).await;
@@ -321,25 +355,25 @@ impl Parts {
             }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
             Request::Compact(work) => reply(writer.compactor.try_here(work).await),
-            Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(heartbeat)),
-            Request::Hint { generation } => {
-                if generation > self.cx.view.map().generation {
-                    self.cx.view.poll_soon();
-                }
+            Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
+            Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
+            Request::Hint(hint) => {
+                self.cx.view.take_hint(self.cx.id, hint, &tail);
                 reply(Ok(()))
             }
+            Request::Ping => reply(Ok(())),
+            Request::Witness => reply(self.cx.testify()),
+            Request::ProbeStore => reply(coordinator::probe_store(&self.cx).await),
+            Request::Configure(change) => reply(self.coordinator.request_settings(change)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
             Request::Scale(request) => reply(self.coordinator.request_scale(request)),
             Request::EndEpoch(epoch) => reply(self.coordinator.note_damage(epoch)),
-            Request::Wake(database) => {
-                self.membership.add_to_next_heartbeat(database);
+            Request::PassOn(needs) => {
+                self.membership.add_to_next_heartbeat(needs);
                 reply(Ok(()))
             }
-            Request::Report => {
-                let version = wire::encode(&links::version_of(&self.cx.view.map()));
-                reply_with_tail(Ok((self.report(), version)))
-            }
-            Request::Witness { probe } => reply(self.cx.finds_probe(probe).await),
+            Request::Report => reply(Ok(self.report())),
+            Request::FindProbe(probe) => reply(self.cx.finds_probe(probe).await),
             Request::Relay { address } => {
                 self.cx.relay(&address, tail).await.unwrap_or_else(|error| reply::<()>(Err(error)))
             }

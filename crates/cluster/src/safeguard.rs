@@ -12,6 +12,10 @@ pub(crate) enum Safeguard {
     Horizon,
     /// A new owner acknowledges nothing until every older map has gone stale.
     Wait,
+    /// An owner without a read lease reads the map again before it answers.
+    ReadLease,
+    /// A querier asks another member whether its map is out of date.
+    Witness,
     /// A slot is acknowledged only when all before it are stored.
     StoredPrefix,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.

@@ -41,6 +41,7 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         address: member.address.clone(),
         roles: member.roles,
         leaving: member.leaving,
+        cordon: member.cordon,
         counters: reports.get(id).map(|report| report.counters.clone()),
     });
     Status {
@@ -48,6 +49,9 @@ pub(crate) async fn gather(cx: &Context, reader: &Reader, map: &Map) -> Status {
         time: map.time,
         horizon: map.horizon,
         floor: map.floor,
+        retention_seconds: map.retention.as_secs(),
+        max_future_seconds: map.max_future.as_secs(),
+        ranges_per_writer: map.ranges_per_writer,
         scaling: map.scaling,
         wanted_writers: map.wanted_writers,
         coordinator: map.coordinator.and_then(|lease| map.address(lease.member)).map(Into::into),

@@ -192,8 +192,6 @@ pub struct Outcome {
     /// nothing was stored or waited for, and the gateway sends the whole part again.
     pub incomplete: Vec<u32>,
     /// Positions, among the part's rows, of those whose series the next epoch should be told of,
-    /// so that they are not all new there at once. Only speed rests on it, so it travels
-    /// apart, where a node that has no use for it can ignore it.
-    #[serde(skip)]
+    /// so that they are not all new there at once. Only speed rests on it.
     pub introduce: Vec<u32>,
 }

@@ -87,9 +87,7 @@ pub struct Refusal {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Refusals {
     by_reason: Vec<Refusal>,
-    /// Which rows of a batch or part they were, in no order. These travel apart between nodes,
-    /// and versions up to 0.2.0 name none.
-    #[serde(skip)]
+    /// Which rows of a batch or part they were, in no order.
     pub rows: Vec<u32>,
 }
 

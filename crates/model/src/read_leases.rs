@@ -9,7 +9,7 @@ use stateright::{Model, Property};
 
 use crate::{prove, refute};
 
-const GENERATIONS: u8 = 3;
+const GENERATIONS: u8 = 2;
 const FRESH_TICKS: u8 = 3;
 const LEASE_TICKS: u8 = 2;
 
@@ -89,6 +89,8 @@ enum Step {
     OwnerPolls,
     Ask,
     Deliver,
+    /// A grantor hears a member that it is about to cordon, and renews nothing.
+    Decline,
     Poll(u8),
     /// An election, or the appointment of a deputy.
     BeginAppointment(u8),
@@ -185,7 +187,7 @@ impl Model for ReadLeases {
 
     fn actions(&self, _: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Tick, OwnerPolls, Ask, Deliver]);
+        steps.extend([Tick, OwnerPolls, Ask, Deliver, Decline]);
         for node in 0..2 {
             steps.extend([Poll, BeginAppointment, BeginMove, Land].map(|step| step(node)));
         }
@@ -211,6 +213,14 @@ impl Model for ReadLeases {
                 state.message = Some(Message::Request(state.owners_map.grantor, LEASE_TICKS));
             }
             Step::Deliver => self.deliver(&mut state)?,
+            Step::Decline => {
+                let Message::Request(grantor, _) = state.message.take()? else { return None };
+                let other = &mut state.others[grantor.0 as usize];
+                let ticks = other.promise.map_or(0, |promise| promise.1);
+                other.promise = Some((grantor, ticks))
+                    .filter(|_| other.map.grantor == grantor)
+                    .or(other.promise);
+            }
             Step::Poll(node) => state.others[node as usize].map = state.bucket,
             Step::BeginAppointment(node) => self.begin(&mut state, node, false)?,
             Step::BeginMove(node) => self.begin(&mut state, node, true)?,

@@ -14,6 +14,7 @@ use futures::future;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Serialize;
 use tokio::process::{Child, Command};
+use treering_cluster::{DEFAULT_RANGES_PER_WRITER, ranges_for};
 use treering_core::Timestamp;
 
 use crate::{
@@ -49,6 +50,9 @@ pub struct Args {
     /// Past epochs to lay out in a new bucket: each one's start in RFC 3339, and its ranges.
     #[arg(long, value_name = "TIME=RANGES,…", value_delimiter = ',', value_parser = parse_epoch)]
     history: Vec<(Timestamp, u32)>,
+    /// How many ranges a new bucket has for each node.
+    #[arg(long, env = "TREERING_RANGES_PER_WRITER", default_value_t = DEFAULT_RANGES_PER_WRITER, value_parser = clap::value_parser!(u32).range(1..=64))]
+    ranges_per_writer: u32,
 }
 
 /// A child process, as cluster.json describes it.
@@ -147,7 +151,7 @@ impl Cluster {
         variables.insert("AWS_PROXY_URL".into(), endpoint.clone());
         variables.insert("AWS_PROXY_EXCLUDES".into(), "127.0.0.1".into());
         let bucket = BUCKET.parse::<Bucket>()?.with_variables(variables);
-        let plain = [(Timestamp::MIN, args.nodes.into())];
+        let plain = [(Timestamp::MIN, ranges_for(args.nodes.into(), args.ranges_per_writer))];
         let history = if args.history.is_empty() { &plain[..] } else { &args.history };
         if !treering_cluster::init(bucket.connect(Traffic::Command)?, history, rand::random())
             .await?
@@ -160,6 +164,7 @@ impl Cluster {
             let (address, name) = (format!("127.0.0.1:{port}"), format!("node-{index}"));
             let mut env = node_variables(args.nodes);
             env.extend(store_variables(&endpoint, &name));
+            env.insert("TREERING_RANGES_PER_WRITER".into(), args.ranges_per_writer.to_string());
             let flags = ["serve", "--store", BUCKET, "--listen", &address];
             self.nodes.push(Process::spawn(
                 &address,

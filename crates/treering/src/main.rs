@@ -59,6 +59,8 @@ enum Command {
     Rules(client::rules::Args),
     /// Copy the history of a Prometheus, or of Mimir.
     Import(client::import::Args),
+    /// Show or change the cluster's retention, max-future and ranges for each writer.
+    Settings(client::settings::Args),
     /// Check every object in the bucket against the promises.
     Fsck(client::fsck::Args),
     /// Run only the local S3-compatible store, which can inject faults.
@@ -82,6 +84,7 @@ fn main() -> ExitCode {
         Command::Tenants(args) => block_on(client::tenants::run(args)),
         Command::Rules(args) => block_on(client::rules::run(args)),
         Command::Import(args) => block_on(client::import::run(args)),
+        Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
         Command::Store(args) => block_on(treering_devstore::run(args)),
         Command::Bench(args) => block_on(treering_load::run(*args)),

@@ -1,4 +1,4 @@
-//! Telling the nodes that would get a silent writer's databases, before its lease ends.
+//! Telling the nodes that would get a suspect's databases, before its lease ends.
 //!
 //! Only speed rests on this: a node that is not told opens the database when it is granted.
 
@@ -8,15 +8,10 @@ use std::{
     time::Duration,
 };
 
-use treering_core::DatabaseId;
-
 use super::{Coordinator, leases, roster::Roster};
 use crate::{
     Holding, Lane, Map, MemberId,
-    protocol::{
-        message::Request,
-        timers::{CALL_TIMEOUT, LEASE, SUSPECT_AFTER},
-    },
+    protocol::{message::Request, timers::CALL_TIMEOUT},
 };
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -29,49 +24,42 @@ impl Coordinator {
     pub(super) async fn keep_warning_heirs(self: Arc<Self>) {
         let mut suspected_at = BTreeMap::new();
         loop {
-            tokio::time::sleep(LOOK_EVERY).await;
-            let (map, now) = (self.cx.view.map(), self.cx.now());
-            suspected_at.retain(|_, at| now < *at + SUSPECT_AGAIN_AFTER);
-            let heirs = self.with_roster(|roster| {
-                let mut suspects = roster.silent(&map, now + LEASE - SUSPECT_AFTER);
-                suspects.remove(&self.cx.id);
-                if suspects.len() > MOST_SUSPECTS
-                    || suspects.iter().all(|id| suspected_at.contains_key(id))
-                {
-                    return Vec::new();
+            let map = self.cx.view.map();
+            let _ = self.with_roster(|roster, now| {
+                suspected_at.retain(|_, at| now < *at + SUSPECT_AGAIN_AFTER);
+                let suspects = roster.suspects(&map, now);
+                let is_news = suspects.iter().any(|id| !suspected_at.contains_key(id));
+                if is_news && suspects.len() <= MOST_SUSPECTS {
+                    suspected_at.extend(suspects.iter().map(|&id| (id, now)));
+                    self.warn_heirs(&map, roster, &suspects);
                 }
-                suspected_at.extend(suspects.iter().map(|&id| (id, now)));
-                heirs(&map, roster, &suspects, now)
             });
-            for (address, database) in heirs.unwrap_or_default() {
-                let cx = self.cx.clone();
-                self.cx.spawn(Lane::Control, async move {
-                    let _ =
-                        cx.call::<()>(&address, &Request::StandBy(database), CALL_TIMEOUT).await;
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Chooses an heir for each of the suspects' databases that takes writes, newest first.
+    pub(super) fn warn_heirs(&self, map: &Map, roster: &mut Roster, suspects: &BTreeSet<MemberId>) {
+        let (cx, mut next) = (&self.cx, map.clone());
+        next.members.retain(|id, _| !suspects.contains(id));
+        roster.heirs.clear();
+        leases::regrant(&mut next, roster, cx.config.writer_bytes_per_second, cx.now());
+        for database in (0..map.epochs.len()).rev().flat_map(|index| map.databases_of(index)) {
+            let Holding::Owned { lease, successor: None } = database.holding else { continue };
+            let report = roster.report(database.id, lease);
+            let is_live = database.bounds.time.end > map.time;
+            if suspects.contains(&lease.member)
+                && report.map_or(is_live, |report| report.load_bytes_per_second > 0)
+                && let Some(heir) = next.holding(database.id).and_then(Holding::owner)
+                && let Some(address) = next.address(heir)
+            {
+                roster.heirs.insert(database.id, heir);
+                let (caller, address) = (cx.clone(), address.to_owned());
+                cx.spawn(Lane::Control, async move {
+                    let request = Request::StandBy(database.id);
+                    let _ = caller.call::<()>(&address, &request, CALL_TIMEOUT).await;
                 });
             }
         }
     }
-}
-
-/// The suspects' databases that take writes, newest first, each with the address of its next owner.
-fn heirs(
-    map: &Map,
-    roster: &Roster,
-    suspects: &BTreeSet<MemberId>,
-    now: Duration,
-) -> Vec<(String, DatabaseId)> {
-    let mut next = map.clone();
-    next.members.retain(|id, _| !suspects.contains(id));
-    leases::deal(&mut next, roster, now);
-    let heirs = map.databases().filter_map(|database| {
-        let Holding::Owned { lease, successor: None } = database.holding else { return None };
-        let is_busy = roster.report(database.id, lease)?.load_bytes_per_second > 0;
-        let heir = next.holding(database.id)?.leases().next()?.member;
-        let address = next.address(heir).filter(|_| is_busy && suspects.contains(&lease.member))?;
-        Some((address.to_owned(), database.id))
-    });
-    let mut heirs: Vec<_> = heirs.collect();
-    heirs.reverse();
-    heirs
 }

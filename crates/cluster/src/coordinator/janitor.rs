@@ -1,4 +1,4 @@
-//! Deletes what has no owner: the databases of expired epochs, and old probes and pleas.
+//! Deletes what has no owner: the databases of expired epochs, and old probes.
 
 use std::{sync::Arc, time::Duration};
 

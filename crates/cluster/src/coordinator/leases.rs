@@ -1,55 +1,65 @@
-//! Who owns which database: grants, takeovers, releases, wake-ups and planned handoffs.
+//! Who owns which database: takeovers, releases, wake-ups, and the ends of planned handoffs.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use treering_core::DatabaseId;
 
-use super::roster::Roster;
+use super::{balance::Balancer, roster::Roster};
 use crate::{
-    Holding, Lease, Map, MemberId, Token,
+    Holding, Lease, Map, MemberId,
     protocol::{message::Progress, view::nanos},
 };
 
-/// A member takes databases from others only once it has stayed this long.
-const SETTLE_IN: Duration = Duration::from_secs(2);
-/// With nothing owned yet, grants wait until no writer has joined for this long.
-const GATHER_GAP: Duration = Duration::from_millis(800);
-const GATHER_AT_MOST: Duration = Duration::from_secs(4);
 /// A dormant database is woken for retention when this share of the retention has passed since
 /// its first file expired, so that it is not woken for every file.
 const EXPIRY_SLACK_SHARE: u32 = 30;
 
-/// A writer's databases, counting those that are on their way to it but not those leaving it.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Share {
-    in_epoch: usize,
-    in_all: usize,
-}
-
-struct Dealer<'a> {
-    roster: &'a Roster,
-    now: Duration,
-    token: Token,
-    /// The writers that may be given a database.
-    shares: BTreeMap<MemberId, Share>,
-}
-
 /// Brings every holding up to date. `map` already has its new generation and members.
-pub(super) fn deal(map: &mut Map, roster: &Roster, now: Duration) {
-    let takers = map.members.iter().filter(|(_, member)| member.roles.writer && !member.leaving);
-    let takers = takers.map(|(&id, _)| id).filter(|&id| roster.is_well(id, now));
-    let shares = takers.map(|id| (id, Share::default())).collect();
-    let mut dealer = Dealer { roster, now, token: Token(map.generation), shares };
-    let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
+pub(super) fn deal(
+    map: &mut Map,
+    roster: &mut Roster,
+    usual_load: u64,
+    is_gathered: bool,
+    now: Duration,
+) {
+    let mut loads = std::mem::take(&mut roster.loads);
+    loads.update(map, roster, now);
+    let is_calm_pass = loads.take_calm_pass(now);
+    roster.loads = loads;
+    if !is_gathered {
+        return settle_all(map, roster);
+    }
+    let mut balancer = regrant(map, roster, usual_load, now);
+    for index in 0..map.epochs.len() {
+        if map.epoch_time(index).end > map.time {
+            balancer.rebalance(map, index, is_calm_pass);
+        }
+    }
+}
 
+/// Finds an owner for each database that needs one.
+pub(super) fn regrant<'a>(
+    map: &mut Map,
+    roster: &'a Roster,
+    usual_load: u64,
+    now: Duration,
+) -> Balancer<'a> {
+    settle_all(map, roster);
+    let mut balancer = Balancer::new(map, roster, usual_load, now);
+    (0..map.epochs.len()).rev().for_each(|index| balancer.fill(map, index));
+    balancer
+}
+
+fn settle_all(map: &mut Map, roster: &Roster) {
+    let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
     for index in 0..map.epochs.len() {
         let is_live = map.epoch_time(index).end > map.time;
         for range in 0..map.epochs[index].holdings.len() {
             let database = map.placement(index, range);
-            let holding = match dealer.settle(map, database.id, database.holding) {
+            let holding = match settle(map, roster, database.id, database.holding) {
                 Holding::Dormant(dormant)
                     if is_live
-                        || roster.wake.contains(&database.id)
+                        || roster.requests.wake.contains(&database.id)
                         || dormant.expires.is_some_and(|expires| expires <= expired_below) =>
                 {
                     map.epochs[index].woken_from[range] = dormant.manifest_version;
@@ -57,117 +67,65 @@ pub(super) fn deal(map: &mut Map, roster: &Roster, now: Duration) {
                 }
                 holding => holding,
             };
-            dealer.share_of(holding).into_iter().for_each(|share| share.in_all += 1);
             map.epochs[index].holdings[range] = holding;
-        }
-    }
-    // When a cluster starts, the first node to be heard must not get every database.
-    let stayed = || dealer.shares.keys().map(|&id| dealer.roster.steady_for(id, now));
-    if stayed().min() < Some(GATHER_GAP)
-        && stayed().max() < Some(GATHER_AT_MOST)
-        && map.databases().all(|database| database.holding.owner().is_none())
-    {
-        return;
-    }
-    for index in (0..map.epochs.len()).rev() {
-        dealer.fill(map, index);
-        if map.epoch_time(index).end > map.time {
-            dealer.rebalance(map, index);
         }
     }
 }
 
-impl Dealer<'_> {
-    fn progress(&self, map: &Map, database: DatabaseId, lease: Lease) -> Progress {
-        if !map.members.contains_key(&lease.member) {
-            return Progress::Failed;
-        }
-        self.roster.report(database, lease).map_or(Progress::Opening, |report| report.progress)
+pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease) -> Progress {
+    if map.members.get(&lease.member).is_none_or(|member| member.cordon.is_some()) {
+        return Progress::Failed;
     }
+    roster.report(id, lease).map_or(Progress::Opening, |report| report.progress)
+}
 
-    /// What a holding becomes, given what its members report.
-    fn settle(&self, map: &Map, database: DatabaseId, holding: Holding) -> Holding {
-        use Progress::{Failed, HandedOver, Opening, Released, Serving, Stuck};
-        let Holding::Owned { lease, successor } = holding else { return holding };
-        let owner = self.progress(map, database, lease);
-        let Some(successor) = successor else {
-            return match owner {
-                Released(dormant) => Holding::Dormant(dormant),
-                Failed | HandedOver => Holding::Vacant,
-                Opening | Stuck | Serving => holding,
-            };
+/// What a holding becomes, given what its members report.
+fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) -> Holding {
+    use Progress::{Failed, HandedOver, Opening, Released, Serving, Stuck};
+    let Holding::Owned { lease, successor } = holding else { return holding };
+    let owner = progress(map, roster, database, lease);
+    let Some(successor) = successor else {
+        return match owner {
+            Released(dormant) => Holding::Dormant(dormant),
+            Failed | HandedOver => Holding::Vacant,
+            Opening | Stuck | Serving => holding,
         };
-        match (owner, self.progress(map, database, successor)) {
-            // The owner may have stopped for good, so even it would need a new token.
-            (_, Failed) => Holding::Vacant,
-            (Opening | Serving | HandedOver, Opening) => holding,
-            _ => Holding::Owned { lease: successor, successor: None },
+    };
+    match (owner, progress(map, roster, database, successor)) {
+        // The owner may have stopped for good, so even it would need a new token.
+        (_, Failed) => Holding::Vacant,
+        (Opening | Serving | HandedOver, Opening) => holding,
+        _ => Holding::Owned { lease: successor, successor: None },
+    }
+}
+
+/// Marks the new owners that need no grant wait: each node that `base` let answer `has_stopped`,
+/// and no map from before the last owner's grant is still fresh.
+pub(super) fn mark_exclusive(
+    map: &mut Map,
+    base: &Map,
+    settled: Option<&Map>,
+    roster: &Roster,
+    has_stopped: impl Fn(MemberId) -> bool,
+) {
+    let owner = |map: &Map, id| map.holding(id).and_then(|holding| holding.leases().next());
+    let mut exclusive = std::mem::take(&mut map.exclusive);
+    exclusive.retain(|&(id, token)| {
+        let lease = owner(map, id).filter(|lease| lease.token == token);
+        lease.is_some_and(|lease| progress(map, roster, id, lease) != Progress::Serving)
+    });
+    for database in base.databases() {
+        let (id, old) = (database.id, database.holding);
+        let (Some(last), Some(new)) = (old.leases().next(), owner(map, id)) else { continue };
+        let is_out = |member| map.members.get(&member).is_none_or(|found| found.cordon.is_some());
+        let mut replaced = old.leases().filter(|&lease| lease != new);
+        if last != new
+            && (base.exclusive.contains(&(id, last.token))
+                || settled.is_some_and(|settled| owner(settled, id) == Some(last)))
+            && replaced.all(|lease| is_out(lease.member) && has_stopped(lease.member))
+        {
+            exclusive.insert((id, new.token));
         }
     }
-
-    fn share_of(&mut self, holding: Holding) -> Option<&mut Share> {
-        self.shares.get_mut(&holding.leases().last()?.member)
-    }
-
-    fn lightest(&self, may_take: impl Fn(MemberId) -> bool) -> Option<(MemberId, Share)> {
-        let shares = self.shares.iter().map(|(&id, &share)| (id, share));
-        shares.filter(|&(id, _)| may_take(id)).min_by_key(|&(_, share)| share)
-    }
-
-    fn grant(&mut self, member: MemberId) -> Lease {
-        let share = self.shares.entry(member).or_default();
-        *share = Share { in_epoch: share.in_epoch + 1, in_all: share.in_all + 1 };
-        Lease { member, token: self.token }
-    }
-
-    /// Finds an owner for each vacant database of an epoch, and a successor for each leaver's.
-    fn fill(&mut self, map: &mut Map, index: usize) {
-        self.shares.values_mut().for_each(|share| share.in_epoch = 0);
-        for &holding in &map.epochs[index].holdings {
-            self.share_of(holding).into_iter().for_each(|share| share.in_epoch += 1);
-        }
-        for holding in &mut map.epochs[index].holdings {
-            let owner = match *holding {
-                Holding::Vacant => None,
-                Holding::Owned { lease, successor: None } if map.members[&lease.member].leaving => {
-                    Some(lease)
-                }
-                _ => continue,
-            };
-            let Some((member, _)) = self.lightest(|_| true) else { return };
-            let granted = self.grant(member);
-            *holding = Holding::Owned {
-                lease: owner.unwrap_or(granted),
-                successor: owner.map(|_| granted),
-            };
-        }
-    }
-
-    /// Moves databases until no writer has two more of this epoch than another.
-    fn rebalance(&mut self, map: &mut Map, index: usize) {
-        let moving = map.epochs[index].holdings.iter().filter(|h| h.leases().count() > 1).count();
-        for _ in moving..(self.shares.len() / 4).max(2) {
-            let is_settled = |id| self.roster.steady_for(id, self.now) >= SETTLE_IN;
-            let Some((taker, least)) = self.lightest(is_settled) else { return };
-            let movable = map.databases_of(index).filter_map(|database| {
-                let Holding::Owned { lease, successor: None } = database.holding else {
-                    return None;
-                };
-                let share = *self.shares.get(&lease.member)?;
-                let is_serving = self.progress(map, database.id, lease) == Progress::Serving;
-                (is_serving && share.in_epoch >= least.in_epoch + 2).then_some((
-                    share,
-                    lease,
-                    database.id.range as usize,
-                ))
-            });
-            let Some((share, lease, range)) = movable.max_by_key(|&(share, ..)| share) else {
-                return;
-            };
-            let smaller = Share { in_epoch: share.in_epoch - 1, in_all: share.in_all - 1 };
-            self.shares.insert(lease.member, smaller);
-            let successor = Some(self.grant(taker));
-            map.epochs[index].holdings[range] = Holding::Owned { lease, successor };
-        }
-    }
+    map.exclusive = exclusive;
 }

@@ -2,42 +2,38 @@
 
 use std::time::Duration;
 
-use treering_core::{Error, Key, Result, Timestamp};
+use treering_core::{Key, Timestamp};
 
-use super::roster::Roster;
+use super::{roster::Roster, time::USUAL_LEAD};
 use crate::{
-    Epoch, MAX_RANGES, Map, Scaling,
-    protocol::{
-        message::{LeaseReport, Sample},
-        timers::HORIZON_STEP,
-        view::nanos,
-    },
+    Epoch, Map, Scaling,
+    protocol::{message::Sample, timers::HORIZON_STEP, view::nanos},
+    ranges_for,
 };
 
-/// How long the number of writers must hold before an epoch follows it. Growth is urgent, while
-/// a fall is usually a restart.
-const SETTLE_FIRST: Duration = Duration::from_millis(1500);
-const SETTLE_UP: Duration = Duration::from_secs(8);
+/// How long the number of writers must hold before an epoch follows it. Writers with no range to
+/// take are urgent. Having too few to spare is not, since a surge usually ends, and a fall is
+/// usually a restart.
+const SETTLE_SHORT: Duration = Duration::from_secs(8);
+const SETTLE_UP: Duration = Duration::from_secs(900);
 const SETTLE_DOWN: Duration = Duration::from_secs(300);
 /// An epoch with one range far hotter than the rest is cut anew, but no more often than this.
 const RECUT_AFTER: Duration = Duration::from_secs(900);
+/// One that was cut with no keys to go by is judged once it has had a load for this long.
+const SAMPLE_FOR: Duration = Duration::from_secs(8);
+/// Such a load is at least this share of one writer's usual.
+const TELLING_SHARE: u64 = 64;
 
 /// An epoch with a bloated database is replaced by one of the same size. Seldom, because the
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
 
-pub(crate) fn check_ranges(ranges: u32) -> Result<()> {
-    if (1..=MAX_RANGES).contains(&ranges) {
-        return Ok(());
-    }
-    Err(Error::Invalid(format!("an epoch has 1 to {MAX_RANGES} ranges, not {ranges}")))
-}
-
-/// Remembers how long the number of writers has held.
+/// Remembers how long the number of writers, and the newest epoch's load, have held.
 #[derive(Default)]
 pub(super) struct Scaler {
-    writers: u32,
+    wanted: u32,
     since: Duration,
+    loaded_since: Option<Duration>,
 }
 
 impl Scaler {
@@ -50,55 +46,66 @@ impl Scaler {
         now: Duration,
     ) -> Option<u32> {
         let writers = map.members.values().filter(|member| member.roles.writer && !member.leaving);
-        let writers = (writers.count() as u32).min(MAX_RANGES);
-        if writers != self.writers {
-            *self = Self { writers, since: now };
+        let (writers, each) = (writers.count() as u32, map.ranges_per_writer);
+        let wanted = ranges_for(writers, each);
+        if wanted != self.wanted {
+            (self.wanted, self.since) = (wanted, now);
         }
-        let held_for = now - self.since;
-        let Some(last) = map.epochs.last() else {
-            return (writers > 0 && held_for >= SETTLE_FIRST).then_some(writers);
-        };
-        if map.horizon == Timestamp::MIN {
+        let Some(last) = map.epochs.last() else { return Some(wanted) };
+        if !map.is_founded() {
             return None;
         }
-        let ranges = last.firsts.len() as u32;
-        if let Some(request) = roster.scale.take() {
+        let (index, ranges) = (map.epochs.len() - 1, last.firsts.len() as u32);
+        if let Some(request) = roster.requests.scale.take() {
             map.scaling = request.scaling;
-            if let Scaling::Fixed(wanted) = request.scaling {
-                return (last.id <= request.after_epoch || ranges != wanted).then_some(wanted);
+            if let Scaling::Fixed(fixed) = request.scaling {
+                return (last.id <= request.after_epoch || ranges != fixed).then_some(fixed);
             }
         }
 
-        let is_old = last.start.plus_nanos(nanos(RENEW_AFTER)) <= map.time;
-        let is_worn = is_old && newest_reports(map, roster).any(|report| report.is_bloated);
-        let has_begun = last.start <= map.time;
-        let is_damaged = has_begun && roster.damaged_epoch == Some(last.id);
+        let has_lasted = |time| last.start.plus_nanos(nanos(time)) <= map.time;
+        let has_begun = has_lasted(Duration::ZERO);
+        let owned =
+            map.databases_of(index).filter_map(|d| Some((d.id, d.holding.leases().next()?)));
+        let mut reports = owned.filter_map(|(id, lease)| roster.report(id, lease));
+        let is_worn = has_lasted(RENEW_AFTER) && reports.any(|report| report.is_bloated);
+        drop(reports);
+        let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
+
+        let loads = roster.loads.of_epoch(map, index);
+        let (hottest, total) =
+            (loads.iter().copied().max().unwrap_or(0), loads.iter().sum::<u64>());
+        let is_loaded = has_begun && total > usual_load / TELLING_SHARE;
+        self.loaded_since = self.loaded_since.or(Some(now)).filter(|_| is_loaded);
+        let is_judged = self.loaded_since.is_some_and(|since| now >= since + SAMPLE_FOR);
+        let unevenness = hottest as f64 * f64::from(ranges) / total.max(1) as f64;
+        let held_for = now - self.since;
+        let is_lopsided = if last.firsts == Epoch::even_firsts(ranges) {
+            is_judged && unevenness >= 1.3
+        } else {
+            has_lasted(RECUT_AFTER)
+                && held_for >= SETTLE_DOWN
+                && hottest >= usual_load / 2 / u64::from(each)
+                && unevenness >= 2.0
+        };
+
+        // With several ranges for each writer, their number may drift by nearly a factor of two.
+        let exceeds = |more: u32, fewer: u32| more * each > fewer * (2 * each - 1);
         // Writers that join one by one must not get an epoch each.
-        let has_grown = writers > ranges && (has_begun || writers * 2 >= ranges * 3);
-        let has_shrunk = (1..ranges).contains(&writers) && has_begun;
-        let is_due = has_grown && held_for >= SETTLE_UP
-            || has_shrunk && held_for >= SETTLE_DOWN
-            || writers == ranges && held_for >= SETTLE_DOWN && is_lopsided(map, roster, usual_load);
-        (map.scaling == Scaling::Automatic && is_due)
-            .then_some(writers)
-            .or((is_worn || is_damaged).then_some(ranges))
+        let is_short = writers > ranges && (has_begun || writers * 2 >= ranges * 3);
+        let is_young = map.time < map.young_until;
+        let has_grown = exceeds(wanted, ranges) && has_begun;
+        let is_due = (is_short || has_grown && is_young) && held_for >= SETTLE_SHORT
+            || has_grown && (held_for >= SETTLE_UP || is_young && is_judged)
+            || exceeds(ranges, wanted) && has_begun && writers > 0 && held_for >= SETTLE_DOWN;
+        if is_judged {
+            map.young_until = Timestamp::MIN;
+        }
+        let is_automatic = map.scaling == Scaling::Automatic;
+        (is_automatic && is_due)
+            .then_some(wanted)
+            .or((is_automatic && is_lopsided || is_worn || is_damaged).then_some(ranges))
     }
-}
-
-fn newest_reports(map: &Map, roster: &Roster) -> impl Iterator<Item = LeaseReport> {
-    map.databases_of(map.epochs.len() - 1)
-        .filter_map(|database| roster.report(database.id, database.holding.leases().next()?))
-}
-
-/// Whether the newest epoch is old enough, and has a busy range with twice the mean load.
-fn is_lopsided(map: &Map, roster: &Roster, usual_load: u64) -> bool {
-    let index = map.epochs.len() - 1;
-    let loads: Vec<_> =
-        newest_reports(map, roster).map(|report| report.load_bytes_per_second).collect();
-    let (hottest, total) = (loads.iter().copied().max().unwrap_or(0), loads.iter().sum::<u64>());
-    map.epochs[index].start.plus_nanos(nanos(RECUT_AFTER)) <= map.time
-        && hottest >= usual_load / 2
-        && hottest * loads.len() as u64 >= 2 * total
 }
 
 /// Adds an epoch. `map` must still have the horizon of the generation that it replaces.
@@ -108,11 +115,12 @@ pub(super) fn open_epoch(map: &mut Map, firsts: Vec<Key>) {
         None => (0, Timestamp::MIN),
     };
     tracing::info!(epoch = id, ranges = firsts.len(), "opening an epoch");
-    map.epochs.push(Epoch::new(id, start, firsts));
+    let announced = map.time.max(start.plus_nanos(-nanos(USUAL_LEAD)));
+    map.epochs.push(Epoch { announced, ..Epoch::new(id, start, firsts) });
 }
 
 /// The first keys of `ranges` ranges of equal weight, or of equal width if too few keys are known.
-pub(crate) fn boundaries(mut samples: Vec<Sample>, ranges: u32) -> Vec<Key> {
+pub(super) fn boundaries(mut samples: Vec<Sample>, ranges: u32) -> Vec<Key> {
     samples.sort_unstable();
     samples.dedup_by(|next, kept| {
         let is_same = next.key == kept.key;
@@ -121,7 +129,7 @@ pub(crate) fn boundaries(mut samples: Vec<Sample>, ranges: u32) -> Vec<Key> {
     });
     let ranges = ranges as usize;
     if samples.len() < 2 * ranges {
-        return (0..ranges as u128).map(|n| Key(((n << 64) / ranges as u128) as u64)).collect();
+        return Epoch::even_firsts(ranges as u32);
     }
     let mut firsts = vec![Key(0)];
     let mut weight_left: u128 = samples.iter().map(|sample| u128::from(sample.weight)).sum();

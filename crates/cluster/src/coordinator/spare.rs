@@ -31,7 +31,9 @@ pub(super) async fn keep_a_spare(cx: Arc<Context>) {
 
 async fn replace_spare(cx: &Context, map: &Map) -> Result<()> {
     let mut spare = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
-    spare.coordinator = None;
+    (spare.coordinator, spare.deputy, spare.changed) = (None, None, spare.generation);
+    spare.unheard.clear();
+    spare.exclusive.clear();
     spare.members.clear();
     spare.epochs.iter_mut().for_each(|epoch| epoch.holdings.fill(Holding::Vacant));
     let path = layout::spare(spare.generation);

@@ -8,7 +8,10 @@ use treering_core::Timestamp;
 
 use crate::{
     Map,
-    protocol::{timers::HORIZON_STEP, view::nanos},
+    protocol::{
+        timers::{HORIZON_STEP, WRITABLE_FOR},
+        view::nanos,
+    },
 };
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
@@ -16,17 +19,30 @@ const TRUSTED_DRIFT: Duration = Duration::from_secs(60);
 /// How far a jump may go past the clocks of most members.
 const MEMBER_SKEW: Duration = Duration::from_secs(120);
 
+/// The horizon stays this far ahead, unless a sender's clock is faster: enough to introduce every
+/// series to a new epoch, and for writes to outlast a missing coordinator.
+pub(super) const USUAL_LEAD: Duration = Duration::from_secs(120);
+/// Or this far, until the cluster has had a load to cut its ranges by, or for `YOUNG_FOR`.
+const YOUNG_LEAD: Duration = Duration::from_secs(30);
+const YOUNG_FOR: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
 pub(super) struct Clocks {
     /// On the coordinator's monotonic clock, since it last wrote the map.
     pub elapsed: Duration,
     pub store: Timestamp,
     /// What most members' clocks have reached.
     pub members: Option<Timestamp>,
+    /// How far ahead records have lately been.
+    pub senders_lead: Duration,
+    /// Where an operator wants the floor, by a clock of their own.
+    pub delete_before: Option<Timestamp>,
 }
 
 /// Moves the time, horizon and floor on, and drops the epochs that lie below the floor.
-pub(super) fn advance(map: &mut Map, Clocks { elapsed, store, members }: Clocks) {
-    let is_first = map.time == Timestamp::MIN;
+pub(super) fn advance(map: &mut Map, clocks: Clocks) {
+    let Clocks { elapsed, store, members, senders_lead, delete_before } = clocks;
+    let is_first = !map.is_founded();
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.plus_nanos(nanos(MEMBER_SKEW))));
     map.time = match agreed {
@@ -36,22 +52,46 @@ pub(super) fn advance(map: &mut Map, Clocks { elapsed, store, members }: Clocks)
         None => expected,
     };
 
+    if is_first {
+        map.young_until = map.time.plus_nanos(nanos(YOUNG_FOR));
+    }
+
     let step = nanos(HORIZON_STEP);
-    let wanted = map.time.plus_nanos(nanos(map.max_future)).plus_nanos(step);
+    let lead = if map.time < map.young_until { YOUNG_LEAD } else { USUAL_LEAD };
+    let lead = lead.max(senders_lead + HORIZON_STEP).min(map.max_future);
+    let wanted = map.time.plus_nanos(nanos(lead)).plus_nanos(step);
     map.horizon = map.horizon.max(wanted.plus_nanos(-wanted.0.rem_euclid(step)));
 
-    let wanted = map.time.min(store).plus_nanos(-nanos(map.retention));
+    let retention = nanos(map.retention);
+    let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
+    let reached = members.filter(|_| is_store_ahead).unwrap_or(store).min(map.time);
+    let wanted = reached.plus_nanos(-retention);
     let most = if is_first { wanted } else { map.floor.plus_nanos(nanos(elapsed * 2)) };
+    let by_members = members.map(|members| members.plus_nanos(-retention));
+    let most = most.max(delete_before.min(by_members).unwrap_or(most));
     map.floor = map.floor.max(wanted.min(most));
 
+    // After the retention was raised. An expired epoch's times pass to the oldest that is left,
+    // but not while a writer may still take records for the expired one.
+    let kept_from = map.time.plus_nanos(-retention);
+    if let Some(oldest) = map.epochs.first_mut().filter(|_| kept_from < map.floor) {
+        let is_forgotten =
+            map.time > map.expired_at.plus_nanos(nanos(WRITABLE_FOR + TRUSTED_DRIFT));
+        if kept_from < oldest.start && is_forgotten {
+            oldest.start = Timestamp::MIN;
+        }
+        map.floor = kept_from.max(oldest.start);
+    }
+
     let expired = map.epoch_at(map.floor).unwrap_or(0);
-    map.epochs.drain(..expired);
+    if map.epochs.drain(..expired).len() > 0 {
+        map.expired_at = map.time;
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::protocol::bootstrap::empty_map;
 
     const DAY: i64 = 86_400;
     const NOW: i64 = 1_800_000_000;
@@ -59,10 +99,11 @@ mod tests {
     /// The time, horizon and floor, in seconds from `NOW`, a second after a map was right.
     fn after_a_second(store: i64, members: Option<i64>) -> [i64; 3] {
         let at = |seconds| Timestamp::from_secs(NOW + seconds);
-        let mut map = empty_map(0, [0; 32]);
-        advance(&mut map, Clocks { elapsed: Duration::ZERO, store: at(0), members: Some(at(0)) });
-        let elapsed = Duration::from_secs(1);
-        advance(&mut map, Clocks { elapsed, store: at(store), members: members.map(at) });
+        let mut map = Map::empty(0, [0; 32]);
+        advance(&mut map, Clocks { store: at(0), members: Some(at(0)), ..Clocks::default() });
+        map.young_until = Timestamp::MIN;
+        let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(at));
+        advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() });
         [map.time, map.horizon, map.floor].map(|time| time.millis() / 1000 - NOW)
     }
 
@@ -75,7 +116,7 @@ mod tests {
 
     #[test]
     fn a_wrong_store_clock_neither_stops_time_nor_takes_it_far() {
-        assert_eq!(after_a_second(365 * DAY, Some(1)), [121, 255, 2 - 30 * DAY]);
+        assert_eq!(after_a_second(365 * DAY, Some(1)), [121, 255, 1 - 30 * DAY]);
         assert_eq!(after_a_second(365 * DAY, None), [1, 135, 1 - 30 * DAY]);
         assert_eq!(after_a_second(-365 * DAY, Some(1)), [1, 135, -30 * DAY]);
     }

@@ -111,6 +111,13 @@ pub(super) struct Appender<'a> {
     pub packed: Packed,
 }
 
+impl Database {
+    pub fn put_latency(&self) -> Duration {
+        let oldest = self.queue.read(|queue| queue.in_flight.front().copied());
+        oldest.map_or(Duration::ZERO, |(left_at, _)| self.cx.now().saturating_sub(left_at))
+    }
+}
+
 impl Log for Appender<'_> {
     fn append(
         &self,

@@ -33,7 +33,7 @@ use crate::{
     packed::Packed,
     protocol::{
         message::{PartHead, Sample, Target},
-        timers::{HORIZON_STEP, WRITE_DEADLINE},
+        timers::{HORIZON_STEP, MAP_WRITE_GAP, WRITE_DEADLINE},
         view::nanos,
     },
     writer::Writer,
@@ -208,7 +208,13 @@ impl Gateway {
             if !holds_between(&map, limit(&map)) {
                 break;
             }
-            map = view.until(|newer| newer.horizon > map.horizon).await;
+            let last = limit(&map);
+            times()
+                .filter(|&time| time <= last)
+                .max()
+                .inspect(|&time| self.membership.ask_for_horizon(time));
+            let moved = view.poll_until(|seen| seen.map.horizon > map.horizon);
+            map = tokio::time::timeout(MAP_WRITE_GAP, moved).await.unwrap_or(map.clone());
         }
         map
     }

@@ -189,8 +189,8 @@ impl Outbox {
     }
 
     async fn exchange(&self, trip: &Trip, request: Request, parts: Vec<Bytes>) -> Result<Written> {
-        let (written, tail) = self.cx.exchange::<Written>(&trip.address, &request, parts).await?;
-        Ok(written.with_tail(&tail))
+        let (written, _) = self.cx.exchange::<Written>(&trip.address, &request, parts).await?;
+        Ok(written)
     }
 
     fn learn(&self, trip: &Trip, bundle: &Bundle, written: &Written) {

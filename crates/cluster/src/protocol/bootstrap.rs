@@ -1,22 +1,24 @@
 //! A node's first requests: proving the store's conditional writes, and creating the map.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use object_store::{ObjectStore, UpdateVersion};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Error, Result, Timestamp};
 
+use super::{
+    map::{Epoch, Map},
+    settings::check_ranges,
+    view::nanos,
+};
 use crate::{
-    Epoch, Map, Scaling,
-    coordinator::{boundaries, check_ranges},
     layout,
-    protocol::map::Secret,
     store::{Bucket, Object, REFUSES_OWN_TAG, Swap, is_same},
 };
 
-const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
-const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(120);
+/// A history may reach this far past the store's clock.
+const CLOCK_SLACK: Duration = Duration::from_secs(120);
 /// How long a failing store is retried before a command gives up.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(5);
 
@@ -37,7 +39,7 @@ pub async fn init(
     let mut random = StdRng::from_seed(seed);
     let now = prove_conditions(&bucket, &mut random).await?;
     // No epoch is ever edited, and none can be put before a later one.
-    let limit = now.plus_nanos(crate::protocol::view::nanos(DEFAULT_MAX_FUTURE));
+    let limit = now.plus_nanos(nanos(CLOCK_SLACK));
     if history.iter().skip(1).any(|&(start, _)| start > limit) {
         return Err(Error::Invalid("the times of a history must lie in the past".into()));
     }
@@ -77,31 +79,13 @@ async fn create_map(
     }
     let epochs = history.iter().zip(0..).map(|(&(start, ranges), id)| {
         let start = if id == 0 { Timestamp::MIN } else { start };
-        Epoch::new(id, start, boundaries(Vec::new(), ranges))
+        Epoch::new(id, start, Epoch::even_firsts(ranges))
     });
-    let map = Map { epochs: epochs.collect(), ..empty_map(random.random(), random.random()) };
+    let map = Map { epochs: epochs.collect(), ..Map::empty(random.random(), random.random()) };
     Ok(match bucket.swap(&layout::map(), None, map.encode().into()).await? {
         Swap::Done(_) => true,
         Swap::Lost(found) => Map::decode(&found.bytes)?.secret == map.secret,
     })
-}
-
-pub(crate) fn empty_map(nonce: u64, secret: [u8; 32]) -> Map {
-    Map {
-        generation: 1,
-        nonce,
-        secret: Secret(secret),
-        time: Timestamp::MIN,
-        horizon: Timestamp::MIN,
-        floor: Timestamp::MIN,
-        retention: DEFAULT_RETENTION,
-        max_future: DEFAULT_MAX_FUTURE,
-        scaling: Scaling::Automatic,
-        wanted_writers: 1,
-        coordinator: None,
-        members: BTreeMap::new(),
-        epochs: Vec::new(),
-    }
 }
 
 /// Shows that of two conflicting writes of either kind the store takes one, and returns its time.

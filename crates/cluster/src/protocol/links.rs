@@ -1,7 +1,7 @@
 //! Which members this node may call, and by which way.
 //!
 //! A copy of a bucket lists the original's members, and has its secret. So a member that was on
-//! the map before this node came is not called until it has been seen to follow this bucket's map.
+//! the map before this node came is not called until a coordinator of this bucket has heard it.
 //!
 //! A member that this node cannot reach keeps its leases while the coordinator hears it. It is
 //! then called through a member that can. That one forwards directly, so there are no loops.
@@ -17,30 +17,19 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
-use treering_core::{Error, Result, wire};
+use treering_core::{Error, Result};
 
-use crate::{
-    Map, MemberId,
-    context::Context,
-    layout,
-    protocol::{
-        message::{self, NodeReport, Request},
-        timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, HEARTBEAT_TIMEOUT, MAP_WRITE_EVERY, POLL_GAP},
-    },
-    watched::Watched,
+use super::{
+    map::Map,
+    message::{self, Request},
+    timers::{CALL_TIMEOUT, PING_TIMEOUT},
 };
+use crate::{context::Context, layout, watched::Watched};
 
-/// No coordinator keeps a member that it does not hear for this many generations.
-const EXPIRED_BY_GENERATIONS: u64 = 30;
 /// Longer than a write waits for its log, so that a healthy member is seldom probed.
 const PROBE_AFTER: Duration = Duration::from_secs(1);
+const MEND_EVERY: Duration = Duration::from_millis(500);
 const RELAYS_TRIED: usize = 3;
-pub(crate) const PING: Request = Request::Hint { generation: 0 };
-
-/// No two buckets' maps share this, once either has been written since they were one.
-pub(crate) fn version_of(map: &Map) -> (u64, u64) {
-    (map.generation, map.nonce)
-}
 
 pub(crate) struct Links {
     first_map: Arc<Map>,
@@ -162,16 +151,16 @@ impl Context {
         }
     }
 
-    /// Nodes that start together must be heard together, to share the databases. So while nothing
-    /// is owned, the coordinator may prove itself at once, by finding an object made just now.
+    /// The coordinator may prove itself before its next write, by finding an object made just now.
     async fn prove_by_probe(&self) {
         let first = &self.links.first_map;
-        let is_serving = first.databases().any(|database| database.holding.owner().is_some());
         let address = first.coordinator.and_then(|lease| first.address(lease.member));
-        let Some(address) = address.filter(|_| !is_serving) else { return };
+        let Some(address) = address.filter(|&address| address != self.config.address) else {
+            return;
+        };
         let probe = self.random();
         let _ = self.control.swap(&layout::probe(probe), None, Bytes::from("probe").into()).await;
-        let request = Request::Witness { probe };
+        let request = Request::FindProbe(probe);
         let ask = self.exchange_directly::<bool>(address, &request, None);
         if let Ok(Ok((true, _))) = timeout(CALL_TIMEOUT, ask).await {
             self.links.ways.update(|ways| ways.unproven.remove(address));
@@ -184,59 +173,17 @@ impl Context {
         Ok(bucket.get(&layout::probe(probe)).await?.is_some())
     }
 
+    /// An address that is never vouched for stays barred, since its node may belong to the original.
     async fn prove_by_map(&self) {
-        let first = &self.links.first_map;
-        let changed = self.view.poll_until(|seen| seen.map.generation > first.generation);
-        let _ = timeout(MAP_WRITE_EVERY + POLL_GAP, changed).await;
-        let prove = async |(&id, member): (&MemberId, &crate::Member)| {
-            let address = &member.address;
-            let map_vouches = |map: &Map| {
-                let is_coordinator = map.coordinator.is_some_and(|lease| lease.member == id);
-                let generations = map.generation - first.generation;
-                map.members.iter().filter(|(_, member)| member.address == *address).any(
-                    |(at, _)| {
-                        *at != id
-                            || generations
-                                >= if is_coordinator { 1 } else { EXPIRED_BY_GENERATIONS }
-                    },
-                )
-            };
-            tokio::select! {
-                biased;
-                _ = self.view.until(map_vouches) => {}
-                () = self.await_following(id, address) => {}
-            }
-            self.links.ways.update(|ways| ways.unproven.remove(address));
-        };
-        let proofs: Vec<_> = first.members.iter().map(prove).collect();
-        join_all(proofs).await;
-    }
-
-    /// Waits until a member reports a map that was written to this bucket since this node started.
-    async fn await_following(&self, id: MemberId, address: &str) {
-        let (first, mut seen) = (self.links.first_map.generation, BTreeSet::new());
-        loop {
-            let lists_it = |map: &Map| map.generation > first && map.members.contains_key(&id);
-            seen.insert(version_of(&*self.view.until(lists_it).await));
-            let ask = self.exchange_by_best_way::<NodeReport>(address, &Request::Report, None);
-            if let Ok(Ok((report, tail))) = timeout(CALL_TIMEOUT, ask).await
-                && report.member == id
-                && let reported = report.counters.generation
-                && reported > first
-            {
-                let mut map = self.view.map();
-                if reported > map.generation {
-                    map = self.view.refreshed().await;
-                }
-                seen.insert(version_of(&map));
-                // Versions up to 0.2.0 give no nonce. But a copy's map stands still until its
-                // first election, so the original's is ahead unless it has stalled too.
-                if wire::decode(&tail).map_or(reported <= map.generation, |own| seen.contains(&own))
-                {
-                    return;
-                }
-            }
-            sleep(POLL_GAP).await;
+        let Links { first_map, ways, .. } = &self.links;
+        let mut generation = first_map.generation;
+        while ways.read(|ways| !ways.unproven.is_empty()) {
+            let map = self.view.until(|map| map.generation > generation).await;
+            generation = map.generation;
+            let heard = map.members.iter().filter(|(id, _)| !map.unheard.contains(id));
+            ways.update(|ways| {
+                heard.for_each(|(_, member)| _ = ways.unproven.remove(&member.address))
+            });
         }
     }
 
@@ -244,7 +191,7 @@ impl Context {
     pub async fn keep_mending_links(self: Arc<Self>) {
         let Links { ways, unanswered, .. } = &self.links;
         loop {
-            sleep(HEARTBEAT_EVERY).await;
+            sleep(MEND_EVERY).await;
             let map = self.view.map();
             let is_member = |address: &String| map.members.values().any(|m| m.address == *address);
             let due: Vec<_> = {
@@ -281,8 +228,8 @@ impl Context {
     async fn find_relay(&self, map: &Map, address: &str) -> Option<String> {
         let links = &self.links;
         let is_silent = async || {
-            let ping = self.exchange_directly::<()>(address, &PING, None);
-            if let Ok(Ok(_)) = timeout(HEARTBEAT_TIMEOUT, ping).await {
+            let ping = self.exchange_directly::<()>(address, &Request::Ping, None);
+            if let Ok(Ok(_)) = timeout(PING_TIMEOUT, ping).await {
                 links.unanswered.lock().remove(address);
             }
             links.unanswered.lock().contains_key(address)
@@ -292,8 +239,8 @@ impl Context {
         }
         let current = links.ways.read(|ways| ways.detours.get(address).cloned());
         for relay in current.iter().chain(self.go_betweens(map, address)) {
-            let ping = self.exchange_through::<()>(relay, address, &PING, None);
-            if let Ok(Ok(_)) = timeout(HEARTBEAT_TIMEOUT, ping).await {
+            let ping = self.exchange_through::<()>(relay, address, &Request::Ping, None);
+            if let Ok(Ok(_)) = timeout(PING_TIMEOUT, ping).await {
                 // A member that was only paused or busy has answered that, and now answers this.
                 return (current.is_some() || is_silent().await).then(|| relay.clone());
             }

@@ -2,7 +2,11 @@
 //!
 //! Nothing here reads a clock. Any two maps that can route a record route it alike.
 
-use std::{collections::BTreeMap, fmt, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -10,13 +14,20 @@ use treering_core::{
     Bounds, DatabaseId, Error, Key, KeyRange, KeySet, Result, TimeRange, Timestamp, wire,
 };
 
+use super::{
+    format1,
+    settings::{DEFAULT_RANGES_PER_WRITER, Settings, Votes},
+};
 use crate::{
     Roles, layout,
     safeguard::{self, Safeguard},
 };
 
-/// The most ranges that an epoch may have.
-pub const MAX_RANGES: u32 = 4096;
+const DEFAULT_RETENTION: Duration = Duration::from_secs(30 * 24 * 3600);
+const DEFAULT_MAX_FUTURE: Duration = Duration::from_secs(600);
+/// Introductions end this share of their time before a cutover, so that a series that is seldom
+/// scraped has one more chance, and the labels' last flush does not meet the first samples.
+const INTRODUCTIONS_LEAD: f32 = 0.2;
 
 /// One run of one process. A restarted process is a new member.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -36,8 +47,19 @@ pub struct Token(pub u64);
 pub struct Member {
     pub address: String,
     pub roles: Roles,
-    /// It is shutting down or cannot be called, and should be given no new work.
+    /// It is shutting down or cordoned, and should be given no new work.
     pub leaving: bool,
+    pub cordon: Option<Cordon>,
+}
+
+/// Why a live member may own nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cordon {
+    /// No other member can call it.
+    Unreachable,
+    /// The object store is slow for it, or fails it, and not for others.
+    Store,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,6 +109,8 @@ impl Holding {
 pub struct Epoch {
     pub id: u32,
     pub start: Timestamp,
+    /// From then until `start`, series are introduced to it.
+    pub(crate) announced: Timestamp,
     /// The first key of each range, rising from zero.
     pub firsts: Vec<Key>,
     /// The state of each range's database: with `woken_from`, all of an epoch that ever changes.
@@ -99,7 +123,12 @@ impl Epoch {
     /// An epoch of new, empty databases.
     pub(crate) fn new(id: u32, start: Timestamp, firsts: Vec<Key>) -> Self {
         let holdings = vec![Holding::Dormant(Dormant::default()); firsts.len()];
-        Self { id, start, woken_from: vec![0; firsts.len()], firsts, holdings }
+        Self { id, start, announced: start, woken_from: vec![0; firsts.len()], firsts, holdings }
+    }
+
+    /// The first keys of ranges of equal width.
+    pub(crate) fn even_firsts(ranges: u32) -> Vec<Key> {
+        (0..u128::from(ranges)).map(|n| Key(((n << 64) / u128::from(ranges)) as u64)).collect()
     }
 
     pub fn keys(&self, range: usize) -> KeyRange {
@@ -116,7 +145,7 @@ impl Epoch {
 /// Who decides the number of ranges.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Scaling {
-    /// One range for each writer.
+    /// It follows the number of writers.
     Automatic,
     Fixed(u32),
 }
@@ -134,6 +163,8 @@ impl fmt::Debug for Secret {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
     pub generation: u64,
+    /// The last generation that changed the epochs or a lease.
+    pub(crate) changed: u64,
     /// Tells a writer whose reply was lost whether this version is its own.
     pub(crate) nonce: u64,
     pub(crate) secret: Secret,
@@ -141,16 +172,29 @@ pub struct Map {
     pub time: Timestamp,
     /// Routing is final for times below this, and no record at or past it is accepted.
     pub horizon: Timestamp,
-    /// Records below this are refused, hidden and in time deleted.
+    /// Records below this are refused, hidden and in time deleted. It falls only when the
+    /// retention is raised.
     pub floor: Timestamp,
+    /// When an epoch last expired.
+    pub(crate) expired_at: Timestamp,
+    /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
+    pub(crate) young_until: Timestamp,
     pub retention: Duration,
     pub max_future: Duration,
+    pub ranges_per_writer: u32,
+    pub(crate) votes: Votes,
     pub scaling: Scaling,
     /// The number of writers that the present load calls for.
     pub wanted_writers: u32,
     /// The coordinator, with the generation that elected it.
     pub coordinator: Option<Lease>,
+    /// The first in line for that office, with the generation that appointed it.
+    pub deputy: Option<Lease>,
     pub members: BTreeMap<MemberId, Member>,
+    /// The members that the coordinator has not heard, which may use another copy of the bucket.
+    pub(crate) unheard: BTreeSet<MemberId>,
+    /// New grants that need no wait, because no other node can still answer for the database.
+    pub(crate) exclusive: BTreeSet<(DatabaseId, Token)>,
     /// Oldest first, with consecutive ids. Empty only until the first coordinator has met its peers.
     pub epochs: Vec<Epoch>,
 }
@@ -165,6 +209,58 @@ pub struct Placement {
 }
 
 impl Map {
+    pub(crate) fn empty(nonce: u64, secret: [u8; 32]) -> Self {
+        Self {
+            generation: 1,
+            changed: 0,
+            nonce,
+            secret: Secret(secret),
+            time: Timestamp::MIN,
+            horizon: Timestamp::MIN,
+            floor: Timestamp::MIN,
+            expired_at: Timestamp::MIN,
+            young_until: Timestamp::MIN,
+            retention: DEFAULT_RETENTION,
+            max_future: DEFAULT_MAX_FUTURE,
+            ranges_per_writer: DEFAULT_RANGES_PER_WRITER,
+            votes: Votes::default(),
+            scaling: Scaling::Automatic,
+            wanted_writers: 1,
+            coordinator: None,
+            deputy: None,
+            members: BTreeMap::new(),
+            unheard: BTreeSet::new(),
+            exclusive: BTreeSet::new(),
+            epochs: Vec::new(),
+        }
+    }
+
+    /// Whether a coordinator has met its peers, and set the time.
+    pub(crate) fn is_founded(&self) -> bool {
+        self.time > Timestamp::MIN
+    }
+
+    pub(crate) fn has_settings(&self, settings: &Settings) -> bool {
+        settings.retention.is_none_or(|given| given == self.retention)
+            && settings.max_future.is_none_or(|given| given == self.max_future)
+            && settings.ranges_per_writer.is_none_or(|given| given == self.ranges_per_writer)
+    }
+
+    /// Who renews a member's read lease.
+    pub(crate) fn grantor(&self, member: MemberId) -> Option<Lease> {
+        let coordinator = self.coordinator?;
+        if coordinator.member == member { self.deputy } else { Some(coordinator) }
+    }
+
+    /// How many of a database's series should by now be known to the epoch that starts at `end`.
+    pub(crate) fn share_to_introduce(&self, end: Timestamp) -> f32 {
+        let next = self.epochs.iter().rfind(|next| next.start == end && self.time < end);
+        next.map_or(0.0, |next| {
+            let [passed, all] = [self.time, end].map(|to| to.0.saturating_sub(next.announced.0));
+            (passed as f32 / all.max(1) as f32 / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
+        })
+    }
+
     /// The times of the epoch at `index`. The newest has no end yet.
     pub fn epoch_time(&self, index: usize) -> TimeRange {
         let end = self.epochs.get(index + 1).map_or(Timestamp::MAX, |next| next.start);
@@ -245,7 +341,12 @@ impl Map {
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        let decoded = layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode);
+        let decoded = if bytes.starts_with(format1::MAP_MAGIC) {
+            let old = layout::unframe(format1::MAP_MAGIC, bytes);
+            old.and_then(wire::decode::<format1::Map>).map(Self::from)
+        } else {
+            layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode)
+        };
         let map: Self = decoded.map_err(|error| match error {
             // Copying a spare over a sound map is no cure.
             Error::Newer(_) => error.in_object(layout::map()),

@@ -1,7 +1,8 @@
 //! Requests between nodes.
 //!
 //! A message is a version byte, the length of its head, the head, and then bulk bytes that are
-//! never copied into the head. A reply's head is a `Result` of the type named below.
+//! never copied into the head. A head's fields are tagged, so a later version may add one that has
+//! a default, or a request that an older node declines. A reply's head is a `Result` of the type named below.
 
 use std::time::Duration;
 
@@ -11,9 +12,10 @@ use treering_core::{
     DatabaseId, Error, FileList, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
 };
 
-use crate::{Counters, Dormant, Member, MemberId, Scaling, Token, Usage, packed::Packed};
+use super::{heartbeat::Heartbeat, settings::SettingsChange};
+use crate::{Counters, Dormant, MemberId, Scaling, Token, Usage, packed::Packed};
 
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 5;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -30,15 +32,25 @@ pub(crate) enum Request {
     Handoff(Target),
     /// Gives the new files, or `None` if the node is busy.
     Compact(Compaction),
+    /// Gives [`super::heartbeat::HeartbeatReply`].
+    Heartbeat(Box<Heartbeat>),
+    /// From a candidate for coordinator, with its place in line. Gives [`super::heartbeat::Ballot`].
+    Canvass { rank: u32 },
+    /// The map has changed in a way that matters. It follows, if it is small. Gives `()`.
+    Hint(Hint),
     /// Gives `()`.
-    Heartbeat(Heartbeat),
-    /// The map has changed in a way that matters. Gives `()`.
-    Hint { generation: u64 },
+    Ping,
+    /// Gives [`super::map::Map::changed`], from a fresh map.
+    Witness,
+    /// From the coordinator: write and read the bucket. Gives `()` once both have worked.
+    ProbeStore,
+    /// Gives `()`.
+    Configure(SettingsChange),
     /// Gives at most `limit` of [`Sample`].
     Sample { limit: u32 },
     /// Gives `()`.
     Scale(ScaleRequest),
-    /// Gives [`NodeReport`], and after it the generation and nonce of the node's map.
+    /// Gives [`NodeReport`].
     Report,
     /// A whole message follows, for the member at `address`. Gives that member's reply.
     Relay { address: String },
@@ -46,14 +58,29 @@ pub(crate) enum Request {
     StandBy(DatabaseId),
     /// From a successor: take no more writes, but answer reads until `Handoff`. Gives `()`.
     Drain(Target),
-    /// From a gateway that cannot reach the coordinator: ask it to wake this. Gives `()`.
-    Wake(DatabaseId),
+    /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
+    PassOn(Needs),
     /// From a node that is starting. Gives whether this node's bucket holds that probe.
-    Witness { probe: u64 },
+    FindProbe(u64),
     /// From a successor that is still loading: go on holding the manifest still. Gives `()`.
     Hold(Target),
     /// To the coordinator: this epoch has a damaged database. Gives `()`.
     EndEpoch(u32),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Hint {
+    pub generation: u64,
+    /// The store's names for that version.
+    pub e_tag: Option<String>,
+    pub version: Option<String>,
+}
+
+/// What a waiting record needs from the coordinator.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Needs {
+    Owner(DatabaseId),
+    Horizon(Timestamp),
 }
 
 /// A database under one lease.
@@ -88,8 +115,7 @@ pub(crate) struct Written {
     pub outcomes: Vec<(u32, Result<Outcome>)>,
     /// Present while some parts are still under way.
     pub ticket: Option<u64>,
-    /// In a message's first reply. It travels in the tail, which version 0.1.0 leaves out.
-    #[serde(skip)]
+    /// In a message's first reply.
     pub receipt: Option<Receipt>,
 }
 
@@ -99,33 +125,6 @@ pub(crate) struct Receipt {
     /// The writer's time of day when it had queued the message's parts for its log.
     pub queued_at: Timestamp,
     pub log_interval: Duration,
-}
-
-impl Written {
-    /// The bytes after a reply's head: the receipt, each [`Outcome::introduce`], and each outcome's
-    /// refused rows.
-    pub fn tail(&self) -> Bytes {
-        let outcomes = self.outcomes.iter().filter_map(|(_, outcome)| outcome.as_ref().ok());
-        let (introduce, refused): (Vec<_>, Vec<_>) =
-            outcomes.map(|outcome| (&outcome.introduce, &outcome.refusals.rows)).unzip();
-        wire::encode(&(self.receipt, introduce, refused))
-    }
-
-    pub fn with_tail(mut self, tail: &[u8]) -> Self {
-        if tail.is_empty() {
-            return self;
-        }
-        // Version 0.2.0 ends its tail before the refused rows.
-        let earlier = |_| wire::decode(tail).map(|(receipt, rows)| (receipt, rows, Vec::new()));
-        let (receipt, introduce, refused): (_, Vec<_>, Vec<_>) =
-            wire::decode(tail).or_else(earlier).unwrap_or_default();
-        let outcomes = self.outcomes.iter_mut().filter_map(|(_, outcome)| outcome.as_mut().ok());
-        let mut refused = refused.into_iter();
-        for (outcome, rows) in outcomes.zip(introduce) {
-            (outcome.introduce, outcome.refusals.rows) = (rows, refused.next().unwrap_or_default());
-        }
-        Self { receipt, ..self }
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -144,25 +143,6 @@ pub(crate) struct Compaction {
     pub signal: Signal,
     pub job: Job,
     pub stem: String,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Heartbeat {
-    pub from: MemberId,
-    /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
-    pub sent_at: Duration,
-    pub member: Member,
-    /// It holds nothing any more, and wants to be taken off the map.
-    pub gone: bool,
-    pub wall: Timestamp,
-    /// How long ago the bucket last answered it.
-    pub map_age: Duration,
-    /// Its votes on the cluster's settings.
-    pub retention: Option<Duration>,
-    pub max_future: Option<Duration>,
-    pub leases: Vec<LeaseReport>,
-    /// Dormant databases that records are waiting for.
-    pub wake: Vec<DatabaseId>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -208,7 +188,7 @@ pub(crate) struct NodeReport {
 }
 
 pub(crate) fn head<T: Serialize>(value: &T) -> Bytes {
-    let encoded = wire::encode(value);
+    let encoded = wire::encode_tagged(value);
     let mut head = Vec::with_capacity(PREFIX_BYTES + encoded.len());
     head.put_u8(VERSION);
     head.put_u32_le(encoded.len() as u32);
@@ -226,6 +206,6 @@ pub(crate) fn split<T: DeserializeOwned>(message: Bytes) -> Result<(T, Bytes)> {
         return Err(unreadable());
     };
     let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(unreadable)?;
-    let value = wire::decode(head).map_err(|_| unreadable())?;
+    let value = wire::decode_tagged(head).map_err(|_| unreadable())?;
     Ok((value, message.slice(PREFIX_BYTES + head.len()..)))
 }

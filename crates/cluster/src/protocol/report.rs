@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{Key, Timestamp};
 
-use crate::{Roles, Scaling};
+use crate::{Cordon, Roles, Scaling};
 
 /// Nodes are named by address. Arrays of three are by signal: metrics, logs, traces.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -12,6 +12,9 @@ pub struct Status {
     pub time: Timestamp,
     pub horizon: Timestamp,
     pub floor: Timestamp,
+    pub retention_seconds: u64,
+    pub max_future_seconds: u64,
+    pub ranges_per_writer: u32,
     pub scaling: Scaling,
     pub wanted_writers: u32,
     pub coordinator: Option<String>,
@@ -25,6 +28,7 @@ pub struct MemberStatus {
     pub address: String,
     pub roles: Roles,
     pub leaving: bool,
+    pub cordon: Option<Cordon>,
     /// `None` if it did not answer.
     pub counters: Option<Counters>,
 }
@@ -64,6 +68,7 @@ pub struct DatabaseStatus {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Usage {
     /// In files, as are `records`.
     pub bytes: [u64; 3],
@@ -77,6 +82,7 @@ pub struct Usage {
 
 /// One node's totals since it started, then its gauges.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Counters {
     pub elections_won: u64,
     pub map_writes: u64,

@@ -1,6 +1,7 @@
 //! The protocol's timers, side by side because recovery times are sums of them.
 //!
-//! Only `FRESH_FOR` and `GRANT_WAIT` bear on what is answered. The rest bear on how soon.
+//! Only `FRESH_FOR`, `GRANT_WAIT`, `READ_LEASE` and `LEASE` bear on what is answered. The rest bear
+//! on how soon.
 
 use std::time::Duration;
 
@@ -21,22 +22,26 @@ pub const HORIZON_STEP: Duration = millis(15_000);
 pub const POLL_EVERY: Duration = millis(1000);
 /// The least time between polls, however many callers ask for one.
 pub const POLL_GAP: Duration = millis(100);
-/// GCS and R2 allow one write a second to an object.
-pub const MAP_WRITE_EVERY: Duration = millis(1000);
-/// The third poll that finds the map unchanged starts an election.
-pub const ELECT_AFTER: Duration = millis(2700);
+/// From the end of one write of the map to the next. GCS and R2 allow an object one a second.
+pub const MAP_WRITE_GAP: Duration = millis(1000);
+/// The map is written this often even if only its time has changed.
+pub const MAP_WRITE_EVERY: Duration = millis(3000);
+/// Any candidate may replace a coordinator whose map has not changed for this long.
+pub const ELECT_AFTER: Duration = millis(5500);
 /// A longer gap in a loop that runs each second means a pause or an outage: its timers restart.
 pub const STALL: Duration = millis(2300);
 
-pub const HEARTBEAT_EVERY: Duration = millis(500);
-pub const HEARTBEAT_TIMEOUT: Duration = millis(700);
-/// A member that has not reached the coordinator for this long says so through the bucket.
-pub const PLEAD_AFTER: Duration = millis(1000);
-/// After two missed heartbeats, the nodes that would get a member's databases start to read them.
-pub const SUSPECT_AFTER: Duration = millis(1100);
-/// A member that has been silent for this long loses its leases.
-pub const LEASE: Duration = millis(2500);
-/// So does one that has not reached the bucket for this long.
+pub const HEARTBEAT_EVERY: Duration = millis(250);
+pub const PING_TIMEOUT: Duration = millis(700);
+/// After this silence, the nodes that would get a member's databases start to read them.
+pub const SUSPECT_AFTER: Duration = millis(700);
+/// An owner answers reads from its map for this long after it asked for a read lease.
+pub const READ_LEASE: Duration = millis(1500);
+/// That and the same margin for clocks. A member that is silent for this long loses its databases.
+pub const LEASE: Duration = millis(1600);
+/// One whose heartbeats have lately been late gets up to this long.
+pub const LONGEST_LEASE: Duration = millis(5000);
+/// A node that has not read the map for this long has lost the bucket.
 pub const STORE_LEASE: Duration = millis(5000);
 
 /// Inside the 5 s after which the least patient sender gives up.

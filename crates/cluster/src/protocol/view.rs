@@ -1,6 +1,6 @@
 //! A node's copy of the map, how recently the bucket confirmed it, and the store's clock.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use object_store::UpdateVersion;
 use parking_lot::Mutex;
@@ -11,12 +11,13 @@ use tokio::{
 use treering_core::{Error, Result, TimeRange};
 
 use crate::{
-    Clock, Map, layout,
+    Clock, Map, MemberId, layout,
+    protocol::message::Hint,
     protocol::{
         store_clock::StoreClock,
-        timers::{FRESH_FOR, POLL_EVERY, POLL_GAP, STALL},
+        timers::{FRESH_FOR, GRANT_WAIT, POLL_EVERY, POLL_GAP, STALL},
     },
-    store::{Bucket, Object},
+    store::{Bucket, Object, is_same},
     watched::Watched,
 };
 
@@ -35,6 +36,8 @@ pub(crate) struct Seen {
 pub(crate) struct View {
     clock: Arc<dyn Clock>,
     seen: Watched<Seen>,
+    /// Maps with the moments that they were first seen, back to one that is a grant wait old.
+    recent: Mutex<VecDeque<(Duration, Arc<Map>)>>,
     store_clock: Mutex<StoreClock>,
     poll_wanted: Notify,
 }
@@ -47,14 +50,29 @@ impl View {
         object: &Object,
         sent_at: Duration,
     ) -> Result<Self> {
+        let (map, now) = (Arc::new(Map::decode(&object.bytes)?), clock.monotonic());
+        let recent = Mutex::new([(now, map.clone())].into());
+        // So that a cluster that has long been down elects at once. Timestamps are whole seconds.
+        let age = store_clock.at(now).start.0.saturating_sub(object.modified.0) - 1_000_000_000;
         let seen = Watched::new(Seen {
-            map: Arc::new(Map::decode(&object.bytes)?),
+            map,
             version: object.version.clone(),
             confirmed_at: sent_at,
-            unchanged_since: clock.monotonic(),
+            unchanged_since: now.saturating_sub(Duration::from_nanos(age.max(0) as u64)),
             damage: None,
         });
-        Ok(Self { clock, seen, store_clock: store_clock.into(), poll_wanted: Notify::new() })
+        let (store_clock, poll_wanted) = (store_clock.into(), Notify::new());
+        Ok(Self { clock, seen, recent, store_clock, poll_wanted })
+    }
+
+    pub fn seen(&self) -> Seen {
+        self.seen.read(Seen::clone)
+    }
+
+    /// The newest map such that no node can still answer from an older one.
+    pub fn settled(&self) -> Option<Arc<Map>> {
+        let (now, recent) = (self.clock.monotonic(), self.recent.lock());
+        recent.iter().rfind(|(at, _)| *at + GRANT_WAIT <= now).map(|(_, map)| map.clone())
     }
 
     pub fn map(&self) -> Arc<Map> {
@@ -107,6 +125,11 @@ impl View {
         self.seen.find(|seen| holds(&seen.map).then(|| seen.map.clone())).await
     }
 
+    /// Makes every waiter look again, for those whose condition rests on more than the map.
+    pub fn wake_waiters(&self) {
+        self.seen.update(|_| ());
+    }
+
     pub fn poll_soon(&self) {
         self.poll_wanted.notify_one();
     }
@@ -119,6 +142,11 @@ impl View {
                 seen.unchanged_since = now;
             }
             if map.generation > seen.map.generation {
+                let mut recent = self.recent.lock();
+                while recent.get(1).is_some_and(|(at, _)| *at + GRANT_WAIT <= now) {
+                    recent.pop_front();
+                }
+                recent.push_back((now, map.clone()));
                 (seen.map, seen.version) = (map, version);
             }
             seen.confirmed_at = seen.confirmed_at.max(sent_at);
@@ -129,7 +157,9 @@ impl View {
     ///
     /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
     pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
-        let map = Arc::new(Map::decode(&object.bytes)?);
+        let Seen { map, version, .. } = self.seen();
+        let is_known = is_same(&version, &object.version);
+        let map = if is_known { map } else { Arc::new(Map::decode(&object.bytes)?) };
         if map.secret != self.map().secret {
             let cause = "another cluster has replaced this node's in the bucket: restart the node";
             return Err(Error::Invalid(cause.into()));
@@ -141,6 +171,21 @@ impl View {
         self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
         self.install(map, object.version, sent_at);
         Ok(())
+    }
+
+    /// Takes in the coordinator's word of a new generation, and the map itself if it is enclosed.
+    pub fn take_hint(&self, own: MemberId, hint: Hint, enclosed: &[u8]) {
+        if hint.generation <= self.map().generation {
+            return;
+        }
+        // One that does not list this process may come from another copy of the bucket.
+        match Map::decode(enclosed).ok().filter(|map| map.members.contains_key(&own)) {
+            Some(map) => {
+                let version = UpdateVersion { e_tag: hint.e_tag, version: hint.version };
+                self.install(Arc::new(map), version, Duration::ZERO);
+            }
+            None => self.poll_soon(),
+        }
     }
 
     /// The earliest and latest that the store's clock can now show.

@@ -50,7 +50,9 @@ pub fn hurried(retention: Duration) -> Config {
 pub async fn run(seed: u64) -> Run {
     let retention = Duration::from_secs(if seed.is_multiple_of(3) { 40 } else { 86_400 });
     let latency_millis = if seed.is_multiple_of(2) { 20..200 } else { 1..10 };
-    let world = World::new(seed, hurried(retention), latency_millis);
+    let ranges_per_writer = Some(if seed.is_multiple_of(5) { 3 } else { 1 });
+    let world =
+        World::new(seed, Config { ranges_per_writer, ..hurried(retention) }, latency_millis);
     world.add_machines(world.pick(2..6) as usize);
     let clients = Clients::new(&world);
 

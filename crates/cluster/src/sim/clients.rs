@@ -87,9 +87,7 @@ impl Clients {
     /// Sends records of one time until they are acknowledged or refused, each try through any node.
     pub async fn send(&self, signal: Signal, mut records: Vec<Record>) {
         let (world, began) = (&self.world, self.world.elapsed());
-        for &record in &records {
-            self.history.lock().fates[signal as usize].entry(record).or_insert(Fate::Unknown);
-        }
+        self.expect(signal, &records);
         while !records.is_empty() {
             match self.try_send(&self.any_host(), signal, &records).await {
                 Ok(()) => break,
@@ -109,6 +107,21 @@ impl Clients {
             }
         }
         self.history.lock().waits.push(world.elapsed() - began);
+    }
+
+    /// Lets answers hold records that are about to be sent.
+    pub fn expect(&self, signal: Signal, records: &[Record]) {
+        for &record in records {
+            self.history.lock().fates[signal as usize].entry(record).or_insert(Fate::Unknown);
+        }
+    }
+
+    /// What has expired is not owed again when the floor falls.
+    pub fn forget_expired(&self) {
+        let floor = self.world.store.map().expect("a node has started").floor;
+        for fates in &mut self.history.lock().fates {
+            fates.retain(|record, _| record.time >= floor);
+        }
     }
 
     pub async fn try_send(
@@ -194,6 +207,13 @@ impl Clients {
             if let Some(record) = record {
                 world.violate(format!("an answer from node {} {problem} {record:?}", host.machine));
             }
+        }
+        // What one answer has shown, every later one owes.
+        history.events += 1;
+        let shown = Fate::Acknowledged(history.events);
+        for record in &found {
+            let fate = history.fates[selection.signal as usize].get_mut(record);
+            fate.filter(|fate| **fate == Fate::Unknown).into_iter().for_each(|fate| *fate = shown);
         }
         Ok(found.len())
     }

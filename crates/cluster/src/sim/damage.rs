@@ -299,8 +299,10 @@ fn an_object_of_a_newer_version_is_not_called_damaged() {
             let report = fsck(Client::new(world, None, false), &toy::engines()).await;
             let said =
                 report.map_or_else(|error| error.to_string(), |found| found.problems.concat());
-            let expected =
-                format!("object {path} (format version 2) was written by a newer version");
+            let expected = format!(
+                "object {path} (format version {}) was written by a newer version",
+                magic[6]
+            );
             assert!(said.contains(&expected) && !said.contains("damaged"), "{said}");
             world.store.tamper(&path, Some(sound));
         }

@@ -69,7 +69,7 @@ fn a_writer_that_nobody_can_call_gives_up_its_databases_until_somebody_can() {
         assert!(node.ready().is_err_and(|error| error.to_string().contains("--advertise")));
         assert_eq!((node.counters().databases_owned, cluster.node(other).ready()), (0, Ok(())));
 
-        node.handle(message::head(&crate::protocol::links::PING)).await;
+        node.handle(message::head(&message::Request::Ping)).await;
         for _ in 0..20 {
             sleep(seconds(1)).await;
             assert!(node.ready().is_err(), "one stray call is not enough");

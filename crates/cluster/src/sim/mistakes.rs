@@ -15,27 +15,6 @@ use super::{
 use crate::{Config, Roles, init};
 
 #[test]
-fn one_nodes_flags_do_not_set_the_retention_or_the_horizon_but_most_nodes_do() {
-    simulate(async {
-        let cluster = Cluster::start(30, 3, Config::new("")).await;
-        let world = &cluster.world;
-        let odd = Config { retention: Some(DAY), max_future: Some(365 * DAY), ..Config::new("") };
-        // A restarted coordinator takes its office back at once.
-        let machine = world.coordinator().unwrap().machine;
-        world.boot_with(machine, odd.clone());
-        sleep(seconds(60)).await;
-        assert_eq!(world.coordinator().unwrap().machine, machine);
-        let map = world.store.map().unwrap();
-        assert_eq!((map.retention, map.max_future), (30 * DAY, seconds(120)));
-
-        world.boot_with((machine + 1) % 3, odd);
-        sleep(seconds(10)).await;
-        let map = world.store.map().unwrap();
-        assert_eq!((map.retention, map.max_future), (DAY, 365 * DAY));
-    });
-}
-
-#[test]
 fn a_node_left_over_from_an_emptied_bucket_harms_no_new_cluster() {
     simulate(async {
         let cluster = Cluster::start(31, 2, hurried(DAY)).await;

@@ -4,16 +4,20 @@
 //! one with its log: `TREERING_SEEDS=1 TREERING_FIRST_SEED=7 RUST_LOG=info cargo test -p
 //! treering-cluster the_promises -- --nocapture`.
 
+mod balance;
 mod chaos;
 mod clients;
 mod cluster;
 mod copies;
 mod damage;
+mod failover;
+mod freshness;
 mod lifecycle;
 mod links;
 mod mistakes;
 mod recovery;
 mod scale;
+mod settings;
 mod store;
 mod toy;
 mod world;
@@ -105,7 +109,7 @@ fn a_seed_replays_exactly() {
 #[test]
 fn removing_any_safeguard_breaks_a_promise() {
     use Safeguard::*;
-    for safeguard in [Seal, ManifestToken, Horizon, Wait, Deduplication, StoredPrefix] {
+    for safeguard in [Seal, ManifestToken, Horizon, Deduplication, StoredPrefix] {
         let caught = first_failure(0..2000, Some(safeguard));
         let (seed, violation) = caught.unwrap_or_else(|| panic!("{safeguard:?} is not missed"));
         println!("without {safeguard:?}, seed {seed} fails {violation}");

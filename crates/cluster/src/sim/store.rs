@@ -30,6 +30,12 @@ pub struct Faults {
     pub is_down: bool,
     /// Machines, with whether it is their control client, whose requests vanish.
     pub cut_off: BTreeSet<(usize, bool)>,
+    /// Machines whose writes, and perhaps reads too, take so many milliseconds longer.
+    pub slow: BTreeMap<usize, (Range<u64>, bool)>,
+    /// Every write fails, while reads work.
+    pub is_read_only: bool,
+    /// The map takes one write a second, as on GCS and R2.
+    pub paces_the_map: bool,
     pub clock_skew_nanos: i64,
     pub ignores_conditions: bool,
     /// That an object is absent is checked when a write is sent, and not again when it lands.
@@ -46,6 +52,9 @@ pub struct Traffic {
     pub gets: u64,
     pub puts: u64,
     pub lists: u64,
+    /// Writes of the map that came less than a second after the last.
+    pub early_map_writes: u64,
+    pub map_written_at: Duration,
     /// Of every write and its time, to compare two runs.
     pub digest: u32,
 }
@@ -106,6 +115,14 @@ impl Store {
             _ => {}
         }
         if path == layout::map() {
+            let mut traffic = self.traffic.lock();
+            if faults.paces_the_map
+                && world.elapsed() < traffic.map_written_at + Duration::from_secs(1)
+            {
+                traffic.early_map_writes += 1;
+                return Err(Error::Generic { store: "simulated", source: "429".into() });
+            }
+            traffic.map_written_at = world.elapsed();
             let new = Arc::new(Map::decode(&bytes).expect("a map that was written can be read"));
             if let Some(old) = self.map.lock().replace(new.clone()) {
                 check_succession(world, &old, &new);
@@ -150,17 +167,26 @@ fn describe(path: &Path, bytes: &[u8], seconds: i64) -> ObjectMeta {
 fn check_succession(world: &World, old: &Map, new: &Map) {
     let is_routed_alike = new.epochs.iter().all(|epoch| {
         match old.epochs.iter().find(|earlier| earlier.id == epoch.id) {
-            Some(earlier) => (earlier.start, &earlier.firsts) == (epoch.start, &epoch.firsts),
+            Some(earlier) => {
+                let reaches_back = earlier.id == old.epochs[0].id && epoch.start < earlier.start;
+                earlier.firsts == epoch.firsts && (earlier.start == epoch.start || reaches_back)
+            }
             None => old.epochs.is_empty() || epoch.start >= old.horizon,
         }
     });
     let rules = [
         ("its generation follows the last", new.generation == old.generation + 1),
-        ("its horizon and floor do not fall", new.horizon >= old.horizon && new.floor >= old.floor),
+        ("its horizon does not fall", new.horizon >= old.horizon),
+        (
+            "its floor falls only to keep the retention",
+            new.floor >= old.floor.min(new.time.plus_nanos(-nanos(new.retention))),
+        ),
         ("it routes as the last did below the horizon", is_routed_alike),
         (
             "its floor keeps the retention",
-            new.floor.plus_nanos(nanos(new.retention)) <= world.now().plus_nanos(2_000_000_000),
+            new.floor <= old.floor
+                || new.floor.plus_nanos(nanos(new.retention))
+                    <= world.now().plus_nanos(2_000_000_000),
         ),
     ];
     for (rule, _) in rules.into_iter().filter(|(_, holds)| !holds) {
@@ -187,6 +213,11 @@ impl Client {
         action: impl FnOnce(&World) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let world = self.world.clone();
+        let machine = self.host.as_ref().map(|host| host.machine);
+        let slow = machine.and_then(|at| world.store.faults.lock().slow.get(&at).cloned());
+        if let Some((millis, _)) = slow.filter(|(_, reads_too)| *reads_too || changes.is_some()) {
+            sleep(world.millis(millis)).await;
+        }
         let (is_cut_off, is_down, error_rate) = {
             let mut faults = world.store.faults.lock();
             let springs =
@@ -199,7 +230,7 @@ impl Client {
             let link = self.host.as_ref().map(|host| (host.machine, self.is_control));
             (
                 link.is_some_and(|link| faults.cut_off.contains(&link)),
-                faults.is_down,
+                faults.is_down || faults.is_read_only && changes.is_some(),
                 faults.error_rate,
             )
         };

@@ -64,6 +64,10 @@ pub struct Host {
     pub skew_nanos: Mutex<i64>,
     /// How fast its monotonic clock runs.
     rate: f64,
+    /// The time that its monotonic clock has missed, and since when that stands still.
+    frozen: Mutex<(Duration, Option<Instant>)>,
+    /// How many cores it seems to have kept busy all along.
+    pub busy_cores: Mutex<f64>,
     /// The tasks to wake, while the process is stopped.
     paused: Mutex<Option<Vec<Waker>>>,
     killed: CancellationToken,
@@ -74,7 +78,15 @@ impl Host {
         self.paused.lock().get_or_insert_default();
     }
 
+    /// A pause that its monotonic clock does not count, as under some hypervisors.
+    pub fn freeze(&self) {
+        self.pause();
+        self.frozen.lock().1.get_or_insert_with(Instant::now);
+    }
+
     pub fn resume(&self) {
+        let (missed, since) = &mut *self.frozen.lock();
+        *missed += since.take().map_or(Duration::ZERO, |since| since.elapsed());
         let sleepers = self.paused.lock().take();
         sleepers.into_iter().flatten().for_each(Waker::wake);
     }
@@ -129,7 +141,12 @@ impl Spawner for Process {
 
 impl Clock for Host {
     fn monotonic(&self) -> Duration {
-        self.began.elapsed().mul_f64(self.rate)
+        let (missed, since) = *self.frozen.lock();
+        (since.unwrap_or_else(Instant::now) - self.began - missed).mul_f64(self.rate)
+    }
+
+    fn cpu_time(&self) -> Duration {
+        self.began.elapsed().mul_f64(*self.busy_cores.lock())
     }
 
     fn wall(&self) -> Timestamp {
@@ -225,6 +242,8 @@ impl World {
             began: self.began,
             skew_nanos: Mutex::default(),
             rate: 0.99 + self.pick(0..20_000) as f64 / 1e6,
+            frozen: Mutex::default(),
+            busy_cores: Mutex::default(),
             paused: Mutex::default(),
             killed: CancellationToken::new(),
         });
@@ -238,7 +257,12 @@ impl World {
         }
         let (world, own) = (self.clone(), host.clone());
         drop(host.run(async move {
-            let config = Config { address: machine.to_string(), ..config };
+            let config = Config {
+                address: machine.to_string(),
+                // Most scenarios follow one database on each node.
+                ranges_per_writer: config.ranges_per_writer.or(Some(1)),
+                ..config
+            };
             // As a supervisor would, if the store is down.
             let node = loop {
                 match Node::start(config.clone(), world.env(&own)).await {

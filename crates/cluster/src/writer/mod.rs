@@ -15,7 +15,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tenure::Tenure;
 use tokio::sync::{Notify, Semaphore};
-use treering_core::{Bounds, Error, Outcome, Query, Result, Selection, Timestamp};
+use treering_core::{Bounds, Error, Outcome, Query, Result, Selection};
 
 use crate::{
     Lane, Map, Usage,
@@ -25,7 +25,6 @@ use crate::{
     protocol::{
         message::{LeaseReport, Listed, PartHead, Target},
         timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
-        view::nanos,
     },
 };
 
@@ -34,19 +33,6 @@ const CONCURRENT_OPENINGS: usize = 16;
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
-
-/// Introductions end this share of max-future before a cutover, so that a series that is seldom
-/// scraped has one more chance, and the labels' last flush does not meet the first samples.
-const INTRODUCTIONS_LEAD: f32 = 0.2;
-
-/// How many of a database's series should by now be known to the epoch that starts at `end`.
-fn share_to_introduce(map: &Map, end: Timestamp) -> f32 {
-    if end <= map.time {
-        return 0.0;
-    }
-    let left = end.0.saturating_sub(map.time.0) as f32 / nanos(map.max_future).max(1) as f32;
-    ((1.0 - left) / (1.0 - INTRODUCTIONS_LEAD)).clamp(0.0, 1.0)
-}
 
 #[derive(Default)]
 struct Tenures {
@@ -110,7 +96,7 @@ impl Writer {
                     tenure
                 });
                 if let Some(open) = tenure.database() {
-                    open.pace_introductions(share_to_introduce(map, database.bounds.time.end));
+                    open.pace_introductions(map.share_to_introduce(database.bounds.time.end));
                 }
                 tenures.by_target.insert(target, tenure);
             }
@@ -216,6 +202,9 @@ impl Writer {
                     .run(Lane::Queries, async move { database.read(&selection, &query).await })
                     .await?
             };
+            if let Ok(serving) = tenure.serving().await {
+                self.cx.sleep_until(serving.acknowledges_from).await;
+            }
             // Both checks come after the snapshot, so that a pause at any point is caught.
             if !self.cx.confirmed_map().await.grants(target.database, target.token) {
                 return Err(moved(target));
@@ -251,6 +240,12 @@ impl Writer {
     /// Stops and flushes what no other node took, so that the next start has little to replay.
     pub async fn close_all(&self) {
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
+    }
+
+    /// The age of the oldest slot that is not yet stored.
+    pub fn put_latency(&self) -> Duration {
+        let databases = self.all_tenures().into_iter().filter_map(|tenure| tenure.database());
+        databases.map(|database| database.put_latency()).max().unwrap_or_default()
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {

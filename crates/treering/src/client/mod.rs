@@ -8,6 +8,7 @@ pub mod query;
 mod question;
 pub mod rules;
 pub mod scale;
+pub mod settings;
 pub mod status;
 pub mod tenants;
 
@@ -20,6 +21,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use comfy_table::{Table, presets};
 use reqwest::{Certificate, ClientBuilder, Method, RequestBuilder, Response};
+use treering_cluster::Status;
 use treering_core::Timestamp;
 use url::Url;
 
@@ -57,6 +59,10 @@ impl Target {
 
     async fn send(&self, request: RequestBuilder) -> Result<Response> {
         success(self.reach(request).await?).await
+    }
+
+    async fn status(&self) -> Result<Status> {
+        Ok(self.send(self.request(Method::GET, "/admin/status")?).await?.json().await?)
     }
 
     async fn reach(&self, request: RequestBuilder) -> Result<Response> {

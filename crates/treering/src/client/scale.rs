@@ -10,7 +10,7 @@ use super::{Target, print, show_time};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The number of ranges, which then holds, or "auto" for one range for each writer.
+    /// The number of ranges, which then holds, or "auto" to follow the number of writers.
     #[arg(value_parser = parse_scaling)]
     ranges: Scaling,
     #[command(flatten)]

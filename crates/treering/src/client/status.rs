@@ -2,10 +2,9 @@
 
 use anyhow::Result;
 use bytesize::ByteSize;
-use reqwest::Method;
-use treering_cluster::{DatabaseState, DatabaseStatus, EpochStatus, Status};
+use treering_cluster::{Cordon, DatabaseState, DatabaseStatus, EpochStatus};
 
-use super::{Target, print, show_time, table};
+use super::{Target, print, settings, show_time, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -17,8 +16,7 @@ pub struct Args {
 }
 
 pub async fn run(Args { json, target }: Args) -> Result<()> {
-    let status: Status =
-        target.send(target.request(Method::GET, "/admin/status")?).await?.json().await?;
+    let status = target.status().await?;
     if json {
         return print(serde_json::to_string_pretty(&status)?);
     }
@@ -32,6 +30,15 @@ pub async fn run(Args { json, target }: Args) -> Result<()> {
         status.wanted_writers,
         status.coordinator.as_deref().unwrap_or("none"),
     ))?;
+    print(settings::describe(&status))?;
+    for member in &status.members {
+        let cause = match member.cordon {
+            Some(Cordon::Unreachable) => "no other node can call it",
+            Some(Cordon::Store) => "the object store is slow for it, or fails it",
+            None => continue,
+        };
+        print(format_args!("{} is cordoned: {cause}", member.address))?;
+    }
     status.epochs.iter().map(describe_epoch).try_for_each(print)
 }
 

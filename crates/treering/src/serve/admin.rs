@@ -10,7 +10,7 @@ use axum::{
     routing::{get, post},
 };
 use serde::Serialize;
-use treering_cluster::{Env, Lane, Node, Scaling};
+use treering_cluster::{Env, Lane, Node, Scaling, SettingsChange};
 use treering_core::{Error, Result, budget::Budget};
 
 use super::telemetry::Telemetry;
@@ -43,6 +43,7 @@ impl Admin {
         Router::new()
             .route("/admin/status", get(status))
             .route("/admin/scale", post(scale))
+            .route("/admin/settings", post(settings))
             .route("/admin/fsck", post(fsck))
             .with_state(self.clone())
     }
@@ -76,6 +77,10 @@ async fn scale(State(admin): Shared, Json(scaling): Json<Scaling>) -> Response {
             start: newest.map(|epoch| epoch.start).filter(|&start| start > map.time),
         }
     }))
+}
+
+async fn settings(State(admin): Shared, Json(change): Json<SettingsChange>) -> Response {
+    reply(admin.node.configure(change).await.map(|map| map.generation))
 }
 
 async fn fsck(State(admin): Shared) -> Response {

@@ -69,13 +69,17 @@ pub struct Args {
     #[arg(long, env = "TREERING_TLS_CA", help_heading = "Access")]
     pub tls_ca: Option<PathBuf>,
 
-    /// How long records are kept, for the whole cluster [default: unchanged; at first 30d].
+    /// How long records are kept, for the whole cluster. Once that runs, only `treering settings`
+    /// shortens it [default: unchanged; at first 30d].
     #[arg(long, env = "TREERING_RETENTION", value_parser = parse_duration, help_heading = "Storage")]
     pub retention: Option<Duration>,
-    /// How far ahead a record may lie, and so how soon a new epoch can start, for the whole
-    /// cluster [default: unchanged; at first 2m].
+    /// How far ahead a record may lie, for the whole cluster [default: unchanged; at first 10m].
     #[arg(long, env = "TREERING_MAX_FUTURE", value_parser = parse_duration, help_heading = "Storage")]
     pub max_future: Option<Duration>,
+    /// How many ranges an epoch has for each writer, for the whole cluster. New writers take over
+    /// the spare ones within seconds [default: unchanged; at first 4].
+    #[arg(long, env = "TREERING_RANGES_PER_WRITER", help_heading = "Storage")]
+    pub ranges_per_writer: Option<u32>,
     /// The time between a database's log PUTs, halved while it is busy. Shorter acknowledges
     /// sooner and costs more.
     #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
@@ -235,6 +239,8 @@ impl Args {
             roles: self.roles(),
             retention: self.retention,
             max_future: self.max_future,
+            ranges_per_writer: self.ranges_per_writer,
+            cores: self.cores(),
             log_interval: self.log_interval,
             flush_interval: self.flush_interval,
             quiet_after: self.quiet_after,

@@ -25,7 +25,10 @@ fn every_record_reads_back_once_through_a_cutover_and_the_loss_of_every_node() {
     let status: Value =
         serde_json::from_str(&treering(&["status", "--json", "--url", cluster.url(2)])).unwrap();
     let ranges = |epoch: &Value| epoch["databases"].as_array().unwrap().len();
-    assert_eq!(status["epochs"].as_array().unwrap().iter().map(ranges).collect::<Vec<_>>(), [3, 6]);
+    assert_eq!(
+        status["epochs"].as_array().unwrap().iter().map(ranges).collect::<Vec<_>>(),
+        [12, 6]
+    );
     let cutover = status["epochs"][1]["start"].as_i64().unwrap() / 1_000_000;
 
     let mut rounds = Vec::new();

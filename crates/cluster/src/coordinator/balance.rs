@@ -1,0 +1,209 @@
+//! Which writer gets a database, so that each carries about the same load.
+//!
+//! Each epoch is balanced by itself, since its load comes at its own time.
+
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+
+use treering_core::DatabaseId;
+
+use super::{leases::progress, roster::Roster};
+use crate::{Holding, Lease, Map, MemberId, Token, protocol::message::Progress};
+
+/// A member takes databases from others only once it has stayed this long.
+const SETTLE_IN: Duration = Duration::from_secs(2);
+/// While writers are still joining, each takes one database, or the first would have to pass most
+/// of its own on again.
+const JOINING_FOR: Duration = Duration::from_secs(4);
+/// A new owner's measure of load starts from nothing, and is low for about this long.
+const WARM_UP: Duration = Duration::from_secs(45);
+/// Writers that all have work are compared this seldom, so that a burst moves nothing.
+const CALM_PASS_EVERY: Duration = Duration::from_secs(20);
+/// An idle database weighs this share of a writer's usual load, so that light loads go by count.
+const IDLE_SHARE: u64 = 1000;
+
+/// Each owned database's bytes a second, which outlast a change of owner.
+#[derive(Default)]
+pub(super) struct Loads {
+    /// With the token under which it is measured, and since when.
+    by_database: BTreeMap<DatabaseId, (u64, Token, Option<Duration>)>,
+    last_calm_pass: Option<Duration>,
+}
+
+impl Loads {
+    pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        let mut known = std::mem::take(&mut self.by_database);
+        for database in map.databases() {
+            let Some(lease) = database.holding.leases().next() else { continue };
+            let reported = roster.report(database.id, lease).map(|r| r.load_bytes_per_second);
+            let entry = match known.remove(&database.id) {
+                Some((load, token, _)) if token != lease.token => (load, lease.token, Some(now)),
+                Some((load, token, Some(moved_at))) if now < moved_at + WARM_UP => {
+                    (load.max(reported.unwrap_or(0)), token, Some(moved_at))
+                }
+                _ => match reported {
+                    Some(load) => (load, lease.token, None),
+                    None => continue,
+                },
+            };
+            self.by_database.insert(database.id, entry);
+        }
+    }
+
+    pub fn take_calm_pass(&mut self, now: Duration) -> bool {
+        let is_due = now >= *self.last_calm_pass.get_or_insert(now) + CALM_PASS_EVERY;
+        if is_due {
+            self.last_calm_pass = Some(now);
+        }
+        is_due
+    }
+
+    /// The load of each of an epoch's ranges. One that has not been measured gets the mean.
+    pub fn of_epoch(&self, map: &Map, index: usize) -> Vec<u64> {
+        let load = |id| self.by_database.get(&id).map(|&(load, ..)| load);
+        let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
+        let measured = loads.iter().flatten();
+        let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;
+        loads.into_iter().map(|load| load.unwrap_or(mean)).collect()
+    }
+}
+
+/// A writer's databases, counting those that are on their way to it but not those leaving it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Share {
+    weight_in_epoch: u64,
+    in_all: usize,
+    steady_for: Reverse<Duration>,
+}
+
+pub(super) struct Balancer<'a> {
+    roster: &'a Roster,
+    token: Token,
+    idle_weight: u64,
+    /// The writers that may be given a database.
+    shares: BTreeMap<MemberId, Share>,
+}
+
+impl<'a> Balancer<'a> {
+    pub fn new(map: &Map, roster: &'a Roster, usual_load: u64, now: Duration) -> Self {
+        let takers = roster.available(map, now).filter(|(_, member, _)| member.roles.writer);
+        let share = |steady_for| Share { steady_for: Reverse(steady_for), ..Share::default() };
+        let shares = takers.map(|(id, _, steady_for)| (id, share(steady_for))).collect();
+        let idle_weight = (usual_load / IDLE_SHARE).max(1);
+        let mut balancer = Self { roster, token: Token(map.generation), idle_weight, shares };
+        for database in map.databases() {
+            balancer.share_of(database.holding).into_iter().for_each(|share| share.in_all += 1);
+        }
+        balancer
+    }
+
+    fn share_of(&mut self, holding: Holding) -> Option<&mut Share> {
+        self.shares.get_mut(&holding.leases().last()?.member)
+    }
+
+    /// Counts the shares of one epoch, and returns its ranges' weights.
+    fn weigh(&mut self, map: &Map, index: usize) -> Vec<u64> {
+        let mut weights = self.roster.loads.of_epoch(map, index);
+        weights.iter_mut().for_each(|weight| *weight += self.idle_weight);
+        self.shares.values_mut().for_each(|share| share.weight_in_epoch = 0);
+        for (&holding, weight) in map.epochs[index].holdings.iter().zip(&weights) {
+            self.share_of(holding).into_iter().for_each(|share| share.weight_in_epoch += weight);
+        }
+        weights
+    }
+
+    fn grant(&mut self, member: MemberId, weight: u64) -> Lease {
+        let share = self.shares.entry(member).or_default();
+        share.weight_in_epoch += weight;
+        share.in_all += 1;
+        Lease { member, token: self.token }
+    }
+
+    fn by_lightness(&self) -> Vec<MemberId> {
+        let mut takers: Vec<_> = self.shares.keys().copied().collect();
+        takers.sort_by_key(|id| self.shares[id]);
+        takers
+    }
+
+    /// Finds an owner for each vacant database of an epoch, and a successor for each leaver's.
+    pub fn fill(&mut self, map: &mut Map, index: usize) {
+        let needs_one = |holding: Holding| match holding {
+            Holding::Owned { lease, successor: None } => map.members[&lease.member].leaving,
+            other => other == Holding::Vacant,
+        };
+        let mut needy: Vec<_> = map.databases_of(index).filter(|d| needs_one(d.holding)).collect();
+        if needy.is_empty() || self.shares.is_empty() {
+            return;
+        }
+        let weights = self.weigh(map, index);
+        needy.sort_by_key(|database| Reverse(weights[database.id.range as usize]));
+        // Neighbours go together at first, so that a name that spans two ranges has one owner.
+        let is_new = needy.len() == weights.len() && weights.iter().all(|&w| w == weights[0]);
+        let in_order = is_new.then(|| self.by_lightness());
+        for database in needy {
+            let range = database.id.range as usize;
+            let heir =
+                self.roster.heirs.get(&database.id).filter(|id| self.shares.contains_key(id));
+            let lightest = || self.shares.iter().min_by_key(|(_, share)| **share).map(|(id, _)| id);
+            let neighbours = in_order
+                .as_ref()
+                .map(|takers| &takers[range * takers.len().min(weights.len()) / weights.len()]);
+            let heir = heir.filter(|_| database.holding == Holding::Vacant);
+            let Some(&member) = heir.or(neighbours).or_else(lightest) else { return };
+            let granted = self.grant(member, weights[range]);
+            let owner = database.holding.leases().next();
+            map.epochs[index].holdings[range] = Holding::Owned {
+                lease: owner.unwrap_or(granted),
+                successor: owner.map(|_| granted),
+            };
+        }
+    }
+
+    /// Moves databases from the heaviest writers to the lightest, while that evens them by much.
+    /// Outside a calm pass, only writers that have far too little take any.
+    pub fn rebalance(&mut self, map: &mut Map, index: usize, is_calm_pass: bool) {
+        let weights = self.weigh(map, index);
+        let mean = weights.iter().sum::<u64>() / self.shares.len().max(1) as u64;
+        let mut movable: BTreeMap<MemberId, Vec<(usize, Lease)>> = BTreeMap::new();
+        for database in map.databases_of(index) {
+            if let Holding::Owned { lease, successor: None } = database.holding
+                && self.shares.contains_key(&lease.member)
+                && progress(map, self.roster, database.id, lease) == Progress::Serving
+            {
+                movable.entry(lease.member).or_default().push((database.id.range as usize, lease));
+            }
+        }
+        let is_joining = self.shares.values().any(|share| share.steady_for.0 < JOINING_FOR);
+        let is_short = |share: Share| share.weight_in_epoch < mean * 3 / 5;
+        let may_take = |share: Share| {
+            share.steady_for.0 >= SETTLE_IN && (share.weight_in_epoch == 0 || !is_joining)
+        };
+        if !is_calm_pass && !self.shares.values().any(|&share| is_short(share) && may_take(share)) {
+            return;
+        }
+        loop {
+            let takers = self.shares.iter().filter(|(_, share)| may_take(**share));
+            let Some((&taker, least)) = takers.min_by_key(|(_, share)| **share) else { return };
+            let light = least.weight_in_epoch;
+            let best_of = |(giver, owned): (&MemberId, &Vec<(usize, Lease)>)| {
+                let heavy = self.shares[giver].weight_in_epoch;
+                let is_worth_it = heavy > mean * 7 / 6 || light < mean * 5 / 6;
+                let margin = if light == 0 { 0 } else { mean / 10 };
+                let helpful = owned.iter().enumerate().filter(|(_, (range, _))| {
+                    is_worth_it && light + weights[*range] + margin < heavy
+                });
+                let worse = |range: usize| (heavy - weights[range]).max(light + weights[range]);
+                let (position, _) = helpful.min_by_key(|(_, (range, _))| worse(*range))?;
+                Some((heavy, *giver, position))
+            };
+            let Some((_, giver, position)) = movable.iter().filter_map(best_of).max() else {
+                return;
+            };
+            let (range, lease) = movable.entry(giver).or_default().remove(position);
+            let share = self.shares.entry(giver).or_default();
+            share.weight_in_epoch -= weights[range];
+            share.in_all -= 1;
+            let successor = Some(self.grant(taker, weights[range]));
+            map.epochs[index].holdings[range] = Holding::Owned { lease, successor };
+        }
+    }
+}

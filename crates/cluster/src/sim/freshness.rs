@@ -1,0 +1,132 @@
+//! Reads on a node whose map is out of date, though it does not look it.
+
+use std::{sync::Arc, time::Duration};
+
+use tokio::time::sleep;
+use treering_core::{KeySet, Signal, TimeRange};
+
+use super::{
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    simulate,
+    world::Host,
+};
+use crate::{
+    Config, Scaling,
+    safeguard::{REMOVED, Safeguard},
+};
+
+/// The scenario gives no wrong answer in any seed, and one in some seed without the safeguard.
+fn needs(safeguard: Safeguard, scenario: impl AsyncFn(u64) -> Cluster) {
+    let violations = |seed| simulate(async { scenario(seed).await.world.violations() });
+    for seed in 0..SEEDS {
+        assert_eq!(violations(seed), Vec::<String>::new(), "seed {seed}");
+    }
+    REMOVED.set(Some(safeguard));
+    assert!((0..SEEDS).flat_map(violations).any(|violation| violation.contains("an answer")));
+    REMOVED.set(None);
+}
+
+impl Cluster {
+    /// Starts a read through each host every 20 ms, for 4 s.
+    async fn keep_reading(&self, hosts: &[Arc<Host>], keys: KeySet, time: TimeRange) {
+        let until = self.world.elapsed() + seconds(4);
+        while self.world.elapsed() < until {
+            for host in hosts {
+                let (clients, host) = (self.clients.clone(), host.clone());
+                let wanted = selection(Signal::Logs, keys.clone(), time);
+                tokio::spawn(async move { clients.query(&host, wanted).await });
+            }
+            sleep(Duration::from_millis(20)).await;
+        }
+    }
+
+    /// A cluster whose first epoch has gone dormant, and a time in it.
+    async fn with_dormant_epoch(seed: u64) -> (Self, treering_core::Timestamp) {
+        let cluster = Self::start(seed, 3, hurried(DAY)).await;
+        let began = cluster.world.now();
+        cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
+        sleep(seconds(60)).await;
+        (cluster, began)
+    }
+}
+
+#[test]
+fn a_record_that_wakes_a_database_is_not_shown_and_then_missed() {
+    needs(Safeguard::Wait, async |seed| {
+        let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        // It hears of the waking from nobody, and its map stays fresh for a while.
+        let blind = cluster.other_than_coordinator().machine;
+        let coordinator = world.coordinator().unwrap().machine;
+        clients.avoided.lock().insert(blind);
+        world.store.faults.lock().cut_off.extend([(blind, true), (3 - blind - coordinator, true)]);
+        world.cuts.lock().extend([(coordinator, blind), (coordinator, 3 - blind - coordinator)]);
+        let (late, hosts) = (clients.records(1, 64, past), world.hosts());
+        let send = clients.try_send(&hosts[coordinator], Signal::Logs, &late);
+        clients.expect(Signal::Logs, &late);
+        let _ = futures::join!(
+            send,
+            cluster.keep_reading(&hosts, late[0].key.into(), TimeRange::inclusive(past, past))
+        );
+        cluster
+    });
+}
+
+#[test]
+fn a_node_whose_clock_stood_still_answers_nothing_stale() {
+    needs(Safeguard::Witness, async |seed| {
+        let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let frozen = world.hosts()[seed as usize % 3].clone();
+        clients.avoided.lock().insert(frozen.machine);
+        frozen.freeze();
+        // Nothing that was sent to it meanwhile arrives.
+        world.firewalled.lock().insert(frozen.machine);
+        sleep(seconds(20)).await;
+        for time in [past, world.now()] {
+            clients.send(Signal::Logs, clients.records(20, 64, time)).await;
+        }
+        world.firewalled.lock().clear();
+        frozen.resume();
+        cluster.keep_reading(&[frozen], KeySet::all(), TimeRange::ALL).await;
+        cluster
+    });
+}
+
+#[test]
+fn an_owner_that_is_cut_off_stops_answering_before_its_heir_skips_the_wait() {
+    needs(Safeguard::ReadLease, async |seed| {
+        let world = super::world::World::new(seed, Config::new(""), 1..10);
+        world.add_machines(4);
+        sleep(seconds(12) + world.millis(0..1000)).await;
+        let cluster =
+            Cluster { clients: super::clients::Clients::new(&world), world: world.clone() };
+        let coordinator = world.coordinator().unwrap().machine;
+        let map = world.store.map().unwrap();
+        let deputy: usize = map.address(map.deputy.unwrap().member).unwrap().parse().unwrap();
+        let island: Vec<_> = (0..4).filter(|at| ![coordinator, deputy].contains(at)).collect();
+        let hosts: Vec<_> = island.iter().map(|&at| world.hosts()[at].clone()).collect();
+        // Two, so that each has a witness. They lose the bucket only just before their leases.
+        for (a, b) in island.iter().flat_map(|&a| [(a, coordinator), (a, deputy)]) {
+            world.cuts.lock().extend([(a, b), (b, a)]);
+            cluster.clients.avoided.lock().insert(a);
+        }
+        let lose_bucket = async {
+            sleep(Duration::from_millis(1400)).await;
+            world.store.faults.lock().cut_off.extend(island.iter().map(|&at| (at, true)));
+        };
+        let own = map.databases().find(|d| d.holding.owner() == Some(cluster.node(island[0]).id()));
+        let keys = own.unwrap().bounds.keys;
+        let (clients, mut records) = (&cluster.clients, cluster.clients.records(1, 1, world.now()));
+        records[0].key = keys.first;
+        let write_then_read = async {
+            clients.send(Signal::Logs, records).await;
+            let wanted = selection(Signal::Logs, keys.first.into(), TimeRange::ALL);
+            let _ = clients.query(&hosts[0], wanted).await;
+        };
+        futures::join!(lose_bucket, write_then_read);
+        cluster
+    });
+}

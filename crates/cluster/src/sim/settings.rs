@@ -1,0 +1,170 @@
+//! The cluster's settings: flags, commands, retention and max-future.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use treering_core::{Error, Signal, Timestamp};
+
+use super::{
+    chaos::hurried,
+    clients::Clients,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    simulate,
+    world::World,
+};
+use crate::{Config, Scaling, Settings, SettingsChange, protocol::view::nanos};
+
+const DEFAULTS: (Duration, Duration) = (Duration::from_secs(30 * 86_400), Duration::from_secs(600));
+
+fn odd() -> Config {
+    Config { retention: Some(seconds(1800)), max_future: Some(2 * DAY), ..Config::new("") }
+}
+
+fn in_force(world: &World) -> (Duration, Duration) {
+    let map = world.store.map().unwrap();
+    (map.retention, map.max_future)
+}
+
+fn retention(retention: Duration, delete_before: Option<Timestamp>) -> SettingsChange {
+    let settings = Settings { retention: Some(retention), ..Settings::default() };
+    SettingsChange { settings, delete_before }
+}
+
+impl Cluster {
+    fn ago(&self, time: Duration) -> Timestamp {
+        self.world.now().plus_nanos(-nanos(time))
+    }
+
+    async fn send_aged(&self, age: Duration) {
+        self.clients.send(Signal::Logs, self.clients.records(10, 64, self.ago(age))).await;
+    }
+}
+
+#[test]
+fn no_fault_makes_one_nodes_flags_a_majority() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let (world, machine) = (World::new(seed, Config::new(""), 20..200), seed as usize % 3);
+            for at in 0..3 {
+                world.boot_with(at, if at == machine { odd() } else { Config::new("") });
+            }
+            sleep(seconds(15)).await;
+            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
+            let others: Vec<_> =
+                world.hosts().into_iter().filter(|h| h.machine != machine).collect();
+            others.iter().for_each(|host| host.pause());
+            sleep(seconds(12)).await;
+            assert_eq!(world.store.map().unwrap().members.len(), 1);
+            others.iter().for_each(|host| host.kill());
+            sleep(seconds(if seed == 0 { 3600 } else { 5 })).await;
+            world.boot_with(machine, odd());
+            sleep(seconds(20)).await;
+            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn most_nodes_flags_change_a_setting_but_never_shorten_the_retention_nor_undo_a_command() {
+    simulate(async {
+        let cluster = Cluster::start(30, 3, Config::new("")).await;
+        let world = &cluster.world;
+        let restart_two = async |config: Config| {
+            for machine in 0..2 {
+                world.boot_with(machine, config.clone());
+                sleep(seconds(10)).await;
+            }
+        };
+        restart_two(odd()).await;
+        assert_eq!(in_force(world), (30 * DAY, 2 * DAY));
+        let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
+        restart_two(longer.clone()).await;
+        cluster.send_aged(399 * DAY).await;
+        assert_eq!(cluster.audit(2).await, 10);
+
+        let change = retention(7 * DAY, Some(cluster.ago(7 * DAY)));
+        cluster.node(2).configure(change).await.unwrap();
+        restart_two(longer).await;
+        assert_eq!(in_force(world).0, 7 * DAY);
+    });
+}
+
+#[test]
+fn a_cluster_that_has_shrunk_for_good_counts_only_the_nodes_that_are_left() {
+    simulate(async {
+        let world = Cluster::start(31, 5, Config::new("")).await.world;
+        world.hosts()[1..].iter().for_each(|host| host.kill());
+        sleep(seconds(700)).await;
+        world.boot_with(0, odd());
+        sleep(seconds(10)).await;
+        assert_eq!(in_force(&world), (30 * DAY, 2 * DAY));
+    });
+}
+
+#[test]
+fn a_command_shortens_the_retention_at_once_and_lengthens_it_past_expired_epochs() {
+    simulate(async {
+        let cluster = Cluster::start(32, 3, hurried(400 * DAY)).await;
+        let (world, node) = (&cluster.world, cluster.node(0));
+        cluster.send_aged(100 * DAY).await;
+        node.scale(Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(100)).await;
+        cluster.send_aged(Duration::ZERO).await;
+        let unconfirmed = node.configure(retention(seconds(30), None)).await;
+        assert!(matches!(unconfirmed, Err(Error::Invalid(_))));
+        assert_eq!(cluster.audit(1).await, 20);
+
+        let change = retention(seconds(30), Some(cluster.ago(seconds(30))));
+        assert_eq!(node.configure(change).await.unwrap().epochs.len(), 1);
+        assert_eq!(cluster.audit(1).await, 10);
+        cluster.clients.forget_expired();
+        node.configure(retention(400 * DAY, None)).await.unwrap();
+        sleep(seconds(125)).await;
+        assert_eq!(cluster.objects_with("db/0-"), 0);
+        cluster.send_aged(399 * DAY).await;
+        sleep(seconds(60)).await;
+        assert_eq!(cluster.audit(1).await, 20);
+        assert!(world.store.map().unwrap().floor < cluster.ago(400 * DAY));
+    });
+}
+
+#[test]
+fn a_command_deletes_nothing_early_on_the_operators_or_the_stores_wrong_clock() {
+    for (operator_days, store_days) in [(365, 0), (0, 365), (365, 365)] {
+        simulate(async {
+            let cluster = Cluster::start(33, 3, Config::new("")).await;
+            cluster.send_aged(6 * DAY).await;
+            cluster.send_aged(8 * DAY).await;
+            cluster.world.store.faults.lock().clock_skew_nanos = nanos(store_days * DAY);
+            sleep(seconds(30)).await;
+            let before = cluster.ago(7 * DAY).plus_nanos(nanos(operator_days * DAY));
+            cluster.node(0).configure(retention(7 * DAY, Some(before))).await.unwrap();
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn a_sender_nine_minutes_fast_is_accepted_and_only_its_first_request_waits() {
+    simulate(async {
+        let cluster = Cluster::start(34, 3, Config::new("")).await;
+        let (world, clients): (_, &Clients) = (&cluster.world, &cluster.clients);
+        let lead = || world.store.map().unwrap().horizon.0 - world.now().0;
+        assert!(lead() < nanos(seconds(140)), "a cutover need not wait for max-future");
+        for _ in 0..40 {
+            let fast = world.now().plus_nanos(nanos(seconds(540)));
+            clients.send(Signal::Logs, clients.records(10, 64, fast)).await;
+            sleep(seconds(7)).await;
+        }
+        let waits = clients.history.lock().waits.clone();
+        assert!(waits[0] < seconds(2) && waits[1..].iter().all(|wait| wait.as_millis() < 550));
+        assert_eq!((cluster.audit(0).await, cluster.client_errors()), (400, 0));
+
+        clients
+            .send(Signal::Logs, clients.records(10, 64, world.now().plus_nanos(nanos(DAY))))
+            .await;
+        sleep(seconds(1200)).await;
+        assert!(lead() < nanos(seconds(140)));
+        assert_eq!(cluster.audit(0).await, 400);
+    });
+}
