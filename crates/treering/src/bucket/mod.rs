@@ -1,5 +1,6 @@
 //! Clients for the bucket that a URL names.
 
+mod credentials;
 mod metered;
 mod probe;
 mod spread;
@@ -17,7 +18,7 @@ use object_store::{
 };
 use url::Url;
 
-use self::{metered::MeteredConnector, spread::Spread};
+use self::{credentials::LastGood, metered::MeteredConnector, spread::Spread};
 
 /// A bucket and a prefix in it. Credentials come from the provider's usual environment variables.
 #[derive(Clone)]
@@ -97,15 +98,24 @@ impl Bucket {
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(GoogleConfigKey::Client(key), timeout);
-                Arc::new(builder.with_http_connector(MeteredConnector::here()).build()?)
+                let builder = builder.with_http_connector(MeteredConnector::here());
+                let credentials = LastGood::wrap(builder.clone().build()?.credentials());
+                Arc::new(builder.with_credentials(credentials).build()?)
             }
             _ => {
                 let builder = MicrosoftAzureBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
-                Arc::new(builder.with_http_connector(MeteredConnector::here()).build()?)
+                let builder = builder.with_http_connector(MeteredConnector::here());
+                let credentials = LastGood::wrap(builder.clone().build()?.credentials());
+                Arc::new(builder.with_credentials(credentials).build()?)
             }
         };
         Ok(Arc::new(PrefixStore::new(store, Path::from_url_path(self.url.path())?)))
+    }
+
+    fn build_s3(builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
+        let credentials = LastGood::wrap(builder.clone().build()?.credentials());
+        Ok(Arc::new(builder.with_credentials(credentials).build()?))
     }
 
     fn connect_s3(mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
@@ -114,7 +124,7 @@ impl Bucket {
         let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
         else {
-            return Ok(Arc::new(builder.build()?));
+            return Self::build_s3(builder);
         };
         let plain = endpoints.starts_with("http://");
         if plain && builder.get_config_value(&AmazonS3ConfigKey::AccessKeyId).is_none() {
@@ -124,7 +134,7 @@ impl Bucket {
         }
         let connect = |endpoint| {
             let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
-            Ok(Arc::new(builder.with_allow_http(plain).build()?) as _)
+            Self::build_s3(builder.with_allow_http(plain))
         };
         let mut stores =
             endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;

@@ -13,7 +13,7 @@ use crate::{
 };
 
 fn copy_store(cluster: &Cluster) -> TempDir {
-    // The map is replaced each second, which fails a copy now and then.
+    // The map is replaced often, which fails a copy now and then.
     eventually("a copy", || {
         let (dir, mut copy) = (tempfile::tempdir().unwrap(), Command::new("cp"));
         copy.arg("-r").arg(cluster.dir.path().join("store")).arg(dir.path());
@@ -23,7 +23,7 @@ fn copy_store(cluster: &Cluster) -> TempDir {
 
 #[test]
 fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
-    let original = Cluster::start(2, &[]);
+    let original = Cluster::start(2, &[("TREERING_RANGES_PER_WRITER", "1")]);
     write_all_signals(original.url(0), 0..200, now_millis() - 1000);
     let (dir, address) = (copy_store(&original), format!("127.0.0.1:{}", free_ports(1)));
     let store = dir.path().join("store");
