@@ -1,5 +1,7 @@
 //! Evaluates a metric query: range aggregations go to the shards, and the rest runs on columns.
 
+use std::collections::BTreeMap;
+
 use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result};
@@ -9,10 +11,14 @@ use treering_eval::{
 };
 
 use crate::{
+    distribution::Bracket,
     panes::Windows,
     syntax::{Metric, Operator, RangeOp, RangeQuery, VectorOp, combine},
     worker::{Samples, Source},
 };
+
+/// Enough to narrow a quantile to one value from any start, with a few to spare for late lines.
+const MAX_READINGS: usize = 20;
 
 /// The steps are in nanoseconds. A scalar is one series without labels.
 pub fn evaluate<'a>(
@@ -164,8 +170,11 @@ async fn range_aggregation(
         Grouping::Without(names) => names.extend(range.unwrapped().map(str::to_owned)),
         Grouping::By(_) => {}
     }
-    let groups =
-        Samples { range: range.clone(), grouping, grid }.fetch(source).await?.into_groups();
+    let samples = Samples { range: range.clone(), grouping, grid, focus: None };
+    if let RangeOp::Values(OverTime::Quantile(rank)) = range.op {
+        return quantiles(source, samples, rank).await;
+    }
+    let groups = samples.fetch(source).await?.into_groups();
     source.query.charge(groups.len() * grid.len * size_of::<f64>())?;
     let mut all = Vec::with_capacity(groups.len());
     for (labels, panes) in groups {
@@ -181,6 +190,46 @@ async fn range_aggregation(
     let value = |step| if all.iter().any(|series| series.values.has(step)) { ABSENT } else { 1.0 };
     let values = (0..grid.len).map(value).collect();
     Ok(vec![Series { labels: stated_labels(&range.logs.matchers), values }])
+}
+
+/// Reads the lines once, and again for as long as some quantile is known only to lie in a bracket.
+async fn quantiles(source: Source<'_>, mut samples: Samples, rank: f64) -> Result<Vec<Series>> {
+    let (steps, mut columns) = (samples.grid.len, BTreeMap::<String, Vec<f64>>::new());
+    for _ in 0..MAX_READINGS {
+        let mut partials = samples.clone().fetch(source).await?;
+        let (mut open, mut focus) = (samples.focus.take(), BTreeMap::new());
+        for (labels, panes) in partials.take_groups() {
+            let mut brackets = match &mut open {
+                Some(open) => open.remove(labels.packed()).unwrap_or_default(),
+                None => vec![Bracket::ALL; steps],
+            };
+            if brackets.is_empty() {
+                continue;
+            } else if open.is_none() {
+                source.query.charge(steps * size_of::<f64>())?;
+            }
+            let values =
+                columns.entry(labels.packed().into()).or_insert_with(|| vec![ABSENT; steps]);
+            panes.settle_quantiles(rank, values, &mut brackets).await;
+            if brackets.iter().any(|&bracket| bracket != Bracket::EMPTY) {
+                focus.insert(labels.packed().into(), brackets);
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        partials.charge(source.query)?;
+        if focus.is_empty() {
+            let series = |(labels, values): (String, _)| Series {
+                labels: Labels::from_packed(&labels),
+                values,
+            };
+            return Ok(columns.into_iter().map(series).collect());
+        }
+        samples.focus = Some(focus);
+    }
+    Err(Error::Limit(format!(
+        "a quantile is not exact after {MAX_READINGS} readings of its lines (--query-memory): \
+         narrow its selector or time range"
+    )))
 }
 
 /// The labels to which a selector gives one value.

@@ -6,6 +6,7 @@
 
 mod api;
 mod convert;
+mod distribution;
 mod evaluate;
 mod panes;
 mod pipeline;

@@ -3,6 +3,9 @@
 //! The edges of all the steps' windows cut time into panes, at most two for each step. A sample
 //! goes into one pane however many windows overlap it, and a window is a run of whole panes.
 
+use std::{collections::BTreeMap, ops::Range};
+
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use treering_core::{TimeRange, Timestamp, results::Piece};
 use treering_eval::{
@@ -12,8 +15,12 @@ use treering_eval::{
 
 use crate::{
     convert::{SECOND, seconds},
+    distribution::{self, Bracket, Distribution},
     syntax::{RangeOp, RangeQuery},
 };
+
+const DISTRIBUTION_OVERHEAD_BYTES: usize = 128;
+const VALUES_PER_TURN: usize = 64 << 10;
 
 /// The windows `(t - width, t]` of every step `t`.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +34,12 @@ pub struct Windows {
 pub struct Pane {
     first_step: u32,
     end_step: u32,
+}
+
+impl Pane {
+    pub fn steps(self) -> Range<usize> {
+        self.first_step as usize..self.end_step as usize
+    }
 }
 
 impl Windows {
@@ -81,7 +94,7 @@ impl Cell {
             state
         }
         Some(match op {
-            RangeOp::RateCounter | RangeOp::Values(OverTime::Quantile(_)) => return None,
+            RangeOp::RateCounter => return None,
             RangeOp::Values(OverTime::Avg) => Self::Mean(with(Mean::add, value)),
             RangeOp::Values(OverTime::Stddev | OverTime::Stdvar) => {
                 Self::Variance(with(Variance::add, value))
@@ -131,12 +144,14 @@ impl Cell {
     }
 }
 
-/// A series has cells or samples, as its function needs.
+/// A series has cells, distributions or samples, as its function needs.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Panes {
     /// The first `tidy` are in order and distinct.
     cells: Vec<(Pane, Cell)>,
     tidy: usize,
+    distributions: BTreeMap<Pane, Distribution>,
+    distribution_bytes: usize,
     samples: Vec<(i64, f64)>,
 }
 
@@ -146,6 +161,68 @@ impl Panes {
         match Cell::new(op, time.0, value) {
             Some(cell) => self.add_cell(pane, cell),
             None => self.samples.push((time.0, value)),
+        }
+    }
+
+    /// Adds a value for a quantile. `focus` is asked once for each pane.
+    #[inline]
+    pub fn add_ranked(&mut self, pane: Pane, value: f64, focus: impl FnOnce() -> Bracket) {
+        self.change_distribution(pane, || Distribution::new(focus()), |own| own.add(value));
+    }
+
+    #[inline]
+    fn change_distribution(
+        &mut self,
+        pane: Pane,
+        first: impl FnOnce() -> Distribution,
+        change: impl FnOnce(&mut Distribution),
+    ) {
+        let own = self.distributions.entry(pane).or_insert_with(|| {
+            let first = first();
+            self.distribution_bytes += DISTRIBUTION_OVERHEAD_BYTES + first.heap_bytes();
+            first
+        });
+        self.distribution_bytes -= own.heap_bytes();
+        change(own);
+        self.distribution_bytes += own.heap_bytes();
+    }
+
+    fn merge_distribution(&mut self, pane: Pane, other: Distribution) {
+        let other = std::cell::Cell::new(Some(other));
+        let first = || other.take().expect("it is taken once");
+        self.change_distribution(pane, first, |own| {
+            other.take().into_iter().for_each(|other| own.merge(other))
+        });
+    }
+
+    pub fn coarsen(&mut self) {
+        for own in self.distributions.values_mut() {
+            self.distribution_bytes -= own.heap_bytes();
+            own.coarsen();
+            self.distribution_bytes += own.heap_bytes();
+        }
+    }
+
+    /// Works out the quantile at each step whose bracket is open, or else narrows that bracket.
+    pub async fn settle_quantiles(&self, rank: f64, values: &mut [f64], brackets: &mut [Bracket]) {
+        let (mut later, mut window) = (self.distributions.iter().peekable(), Vec::new());
+        let (mut scratch, mut since_turn) = (Vec::new(), 0);
+        for (step, (value, bracket)) in values.iter_mut().zip(brackets).enumerate() {
+            window.extend(later.peeking_take_while(|(pane, _)| pane.steps().start <= step));
+            window.retain(|(pane, _)| pane.steps().contains(&step));
+            if *bracket == Bracket::EMPTY {
+                continue;
+            }
+            let panes: Vec<_> = window.iter().map(|(_, own)| *own).collect();
+            match distribution::quantile(rank, &panes, &mut scratch) {
+                Ok(exact) => (*value, *bracket) = (exact, Bracket::EMPTY),
+                Err(narrower) => *bracket = narrower,
+            }
+            since_turn += scratch.len();
+            if since_turn >= VALUES_PER_TURN {
+                since_turn = 0;
+                tokio::task::yield_now().await;
+            }
         }
     }
 
@@ -165,6 +242,7 @@ impl Panes {
 
     pub fn merge(&mut self, other: Self) {
         other.cells.into_iter().for_each(|(pane, cell)| self.add_cell(pane, cell));
+        other.distributions.into_iter().for_each(|(pane, own)| self.merge_distribution(pane, own));
         self.samples.extend(other.samples);
     }
 
@@ -175,24 +253,31 @@ impl Panes {
             (within - piece.kept.start + piece.place) as u32
         };
         let mut cut = Self::default();
-        for (Pane { first_step, end_step }, cell) in self.cells {
-            if moved(first_step) < moved(end_step) {
-                cut.add_cell(
-                    Pane { first_step: moved(first_step), end_step: moved(end_step) },
-                    cell,
-                );
+        let moved = |Pane { first_step, end_step }| {
+            Some(Pane { first_step: moved(first_step), end_step: moved(end_step) })
+                .filter(|pane| !pane.steps().is_empty())
+        };
+        for (pane, cell) in self.cells {
+            if let Some(pane) = moved(pane) {
+                cut.add_cell(pane, cell);
+            }
+        }
+        for (pane, own) in self.distributions {
+            if let Some(pane) = moved(pane) {
+                cut.merge_distribution(pane, own);
             }
         }
         self.samples.is_empty().then_some(cut)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.cells.is_empty() && self.samples.is_empty()
+        self.cells.is_empty() && self.distributions.is_empty() && self.samples.is_empty()
     }
 
     #[inline]
     pub fn heap_bytes(&self) -> usize {
         self.cells.capacity() * size_of::<(Pane, Cell)>()
+            + self.distribution_bytes
             + self.samples.capacity() * size_of::<(i64, f64)>()
     }
 
@@ -208,7 +293,7 @@ impl Panes {
         self.tidy = self.cells.len();
     }
 
-    /// The function's value at every step.
+    /// The value at every step, of any function but a quantile.
     pub async fn column(mut self, op: RangeOp, windows: Windows) -> Vec<f64> {
         if self.samples.is_empty() {
             self.make_tidy();
@@ -217,15 +302,17 @@ impl Panes {
         self.samples.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         let (times, values): (Vec<_>, Vec<_>) = self.samples.into_iter().unzip();
         let Windows { grid, width } = windows;
-        let mut column = Vec::with_capacity(grid.len);
+        let (mut column, mut since_turn) = (Vec::with_capacity(grid.len), 0);
         for (end, rows) in grid.times().zip(grid.windows(&times, width)) {
-            column.push(match op {
-                _ if rows.is_empty() => ABSENT,
-                RangeOp::Values(function) => function.apply(&values[rows]),
-                _ => counter_rate(&times[rows.clone()], &values[rows], end, width),
+            since_turn += rows.len();
+            column.push(match rows.is_empty() {
+                true => ABSENT,
+                false => counter_rate(&times[rows.clone()], &values[rows], end, width),
             });
-            // Wide windows over many samples are slow, and the query may be cancelled.
-            tokio::task::coop::consume_budget().await;
+            if since_turn >= VALUES_PER_TURN {
+                since_turn = 0;
+                tokio::task::yield_now().await;
+            }
         }
         column
     }

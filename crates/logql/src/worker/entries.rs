@@ -18,7 +18,7 @@ use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp};
 use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{LINES_PER_TURN, Source, Task, each_unit};
+use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, each_unit};
 use crate::{
     convert::SECOND,
     pipeline::{Origin, Pipeline, Record, Wanted},
@@ -163,7 +163,7 @@ impl Entries {
             unit.narrow(search.open_time());
             (!unit.time().is_empty()).then(|| search.clone().read(unit))
         };
-        each_unit(scan.units, FIRST_UNITS, start, Ok).await?;
+        each_unit(scan.units, FIRST_UNITS..=MAX_PARALLEL_UNITS, start, Ok).await?;
         let best = std::mem::take(&mut search.best.lock().entries);
         shard.query.release(best.iter().map(|(entry, _)| entry.bytes()).sum());
         Ok(best.into_iter().map(|(entry, _)| entry).collect())

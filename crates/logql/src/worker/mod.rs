@@ -6,6 +6,8 @@ mod lookup;
 mod reuse;
 mod samples;
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -67,15 +69,16 @@ impl Source<'_> {
     }
 }
 
-/// Runs a task for each unit that `start` still wants, in order. At first only `width` run at
-/// once, and more as they finish, so that a query which needs little reads little.
+/// Runs a task for each unit that `start` still wants, in order. At first the least of `widths` run
+/// at once, and more as they finish, so that a query which needs little reads little.
 async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
     units: Vec<Unit>,
-    mut width: usize,
+    widths: RangeInclusive<usize>,
     mut start: impl FnMut(Unit) -> Option<F>,
     mut finish: impl FnMut(T) -> Result<()>,
 ) -> Result<()> {
     let (mut units, mut tasks) = (units.into_iter(), FuturesUnordered::new());
+    let mut width = *widths.start();
     loop {
         while tasks.len() < width
             && let Some(unit) = units.next()
@@ -86,6 +89,6 @@ async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
         }
         let Some(outcome) = tasks.next().await else { return Ok(()) };
         finish(outcome?)?;
-        width = (width + 3).min(MAX_PARALLEL_UNITS);
+        width = (width + 3).min(*widths.end());
     }
 }

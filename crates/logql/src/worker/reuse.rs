@@ -20,6 +20,7 @@ use crate::{
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
         let time = match wire::decode(&task)? {
+            Task::Samples(Samples { focus: Some(_), .. }) => return compute(shard, task).await,
             // A template may read the clock.
             Task::Samples(samples) if !samples.range.logs.stages.iter().any(has_template) => {
                 if samples.grid.is_numbered(1) {

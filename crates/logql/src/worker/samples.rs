@@ -5,22 +5,25 @@
 //! pipeline runs once for each kind of it. A count by parsed fields runs it once for the lines that
 //! storage knows to be alike in those fields. Only otherwise does it run for each line.
 
-use std::{ops::Range, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp};
-use treering_eval::{Grid, Grouping, Groups};
+use treering_eval::{Grid, Grouping, Groups, OverTime};
 use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
 use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit};
 use crate::{
-    panes::{Panes, Windows},
+    distribution::Bracket,
+    panes::{Pane, Panes, Windows},
     pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
 };
 
 const GROUP_OVERHEAD_BYTES: usize = 128;
+/// A shard keeps every value of a quantile while they take under this part of the query's memory.
+const QUANTILE_SHARE: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Samples {
@@ -28,6 +31,8 @@ pub struct Samples {
     /// Which labels tell series apart. It replaces the range's own.
     pub grouping: Grouping,
     pub grid: Grid,
+    /// For a quantile that is read again: by packed labels, the values that matter at each step.
+    pub focus: Option<BTreeMap<String, Vec<Bracket>>>,
 }
 
 /// Each group's panes.
@@ -50,13 +55,31 @@ impl Partials {
         });
         let before = panes.heap_bytes();
         change(panes);
-        *held += panes.heap_bytes() - before;
+        *held = *held + panes.heap_bytes() - before;
     }
 
     pub fn charge(&mut self, query: &Query) -> Result<()> {
         let [held, charged] = self.bytes;
         self.bytes[1] = held;
+        if held < charged {
+            query.release(charged - held);
+        }
         if held > charged { query.charge(held - charged) } else { Ok(()) }
+    }
+
+    /// Makes the distributions coarser if they hold over `room_bytes`, which it raises if they
+    /// cannot be made to fit.
+    fn fit(&mut self, room_bytes: &mut usize) {
+        while self.bytes[0] > *room_bytes {
+            let before = std::mem::take(&mut self.bytes[0]);
+            for (labels, mut panes) in std::mem::take(&mut self.groups) {
+                panes.coarsen();
+                self.update(labels.iter(), |own| own.merge(panes));
+            }
+            if self.bytes[0] > before / 8 * 7 {
+                *room_bytes = 2 * before;
+            }
+        }
     }
 
     pub fn merge(&mut self, other: Self, query: &Query) -> Result<()> {
@@ -65,6 +88,12 @@ impl Partials {
         }
         query.release(other.bytes[1]);
         self.charge(query)
+    }
+
+    /// The next [`Self::charge`] gives their memory back.
+    pub fn take_groups(&mut self) -> Groups<Panes> {
+        self.bytes[0] = 0;
+        std::mem::take(&mut self.groups)
     }
 
     pub fn into_groups(self) -> Groups<Panes> {
@@ -84,7 +113,7 @@ impl Samples {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Partials> {
-        let Self { range, mut grouping, grid } = self;
+        let Self { range, mut grouping, grid, focus } = self;
         let output = match &mut grouping {
             Grouping::By(names) => {
                 names.sort();
@@ -131,12 +160,26 @@ impl Samples {
             streams,
             settled,
             groups,
+            focus,
         };
         (plan.settled, plan.groups) = plan.settle();
         let plan = Arc::new(plan);
         let mut total = Partials::default();
         let start = |unit| Some(plan.clone().read(unit));
-        each_unit(units, MAX_PARALLEL_UNITS, start, |part| total.merge(part, &shard.query)).await?;
+        let is_quantile = matches!(op, RangeOp::Values(OverTime::Quantile(_)));
+        // A selector without a service may have a shard on every node.
+        let share = if shard.keys.is_named() { QUANTILE_SHARE } else { 4 * QUANTILE_SHARE };
+        let mut room_bytes = shard.query.limits().memory_bytes as usize / share;
+        let merge = |part: Partials| {
+            if is_quantile {
+                total.merge(part, &shard.query)?;
+                total.fit(&mut room_bytes);
+                return total.charge(&shard.query);
+            }
+            total.merge(part, &shard.query)
+        };
+        let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
+        each_unit(units, width..=width, start, merge).await?;
         shard.query.release(total.bytes[1]);
         Ok(total)
     }
@@ -172,6 +215,7 @@ struct Plan {
     settled: Vec<Settled>,
     /// The packed labels of settled groups.
     groups: String,
+    focus: Option<BTreeMap<String, Vec<Bracket>>>,
 }
 
 /// One task's buffers.
@@ -347,8 +391,13 @@ impl Plan {
                 && let Some(value) = self.sample_row((block, row), &stream, scratch)?
             {
                 if self.measure == Measure::Value {
-                    let add = |panes: &mut Panes| panes.add(self.op, pane, time, value);
-                    scratch.partials.update(LabelsRef::from_packed(&scratch.group), add);
+                    let group = &scratch.group;
+                    scratch.partials.update(LabelsRef::from_packed(group), |panes| match self.op {
+                        RangeOp::Values(OverTime::Quantile(_)) => {
+                            panes.add_ranked(pane, value, || self.focus_of(group, pane))
+                        }
+                        op => panes.add(op, pane, time, value),
+                    });
                     scratch.partials.charge(&self.query)?;
                 } else {
                     let group = counter.group(&scratch.group);
@@ -359,6 +408,12 @@ impl Plan {
             scratch.take_turn().await;
         }
         Ok(())
+    }
+
+    fn focus_of(&self, group: &str, pane: Pane) -> Bracket {
+        let Some(focus) = &self.focus else { return Bracket::ALL };
+        let brackets = focus.get(group).and_then(|brackets| brackets.get(pane.steps()));
+        brackets.into_iter().flatten().copied().fold(Bracket::EMPTY, Bracket::hull)
     }
 
     /// A row's sample, if it passes. Its group is left in the scratch.

@@ -150,3 +150,32 @@ async fn a_limit_over_many_days_takes_the_nearest_lines_across_every_window() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_quantile_of_more_values_than_fit_in_memory_is_exact() {
+    let value =
+        |n: i64| (n * 7_919 % 150_001 - 20_000) as f64 / 64.0 * if n % 3 == 0 { 0.0 } else { 1.0 };
+    let line = |n: i64| {
+        let stream = format!(r#"app="a" half="{}""#, n % 2);
+        Line::new(&stream, START + 1 + n * SECOND / 50, &format!("took={}", value(n)), "")
+    };
+    let mut store = Store::new(Layout::Flushed, &(0..180_000).map(line).collect::<Vec<_>>()).await;
+    // Every value with its time would take more than this, and each is also sent and decoded.
+    store.limits.memory_bytes = 5 << 19;
+    for (rank, minutes) in [(0.99, 60), (0.3, 20), (0.0, 10)] {
+        let query = format!(
+            "quantile_over_time({rank}, {{app=`a`}} | logfmt | unwrap took [{minutes}m]) by (half)"
+        );
+        let found = store.range(&query, &[("step", "600")]).await.unwrap();
+        for (half, series) in items(&found).iter().enumerate() {
+            assert_eq!(items(&series["values"]).len(), 6);
+            for (step, point) in (1..).zip(items(&series["values"])) {
+                let numbers = (step * 30_000 - minutes * 3000).max(0)..step * 30_000;
+                let mut values: Vec<_> = numbers.skip(half).step_by(2).map(value).collect();
+                let expected = treering_eval::math::quantile(rank, &mut values);
+                assert_eq!(point[1].as_str().unwrap().parse(), Ok(expected), "{query}, {step}");
+            }
+        }
+        assert_eq!(items(&found).len(), 2);
+    }
+}
