@@ -202,6 +202,7 @@ impl Budget {
                 }
             };
             let account = runnable.metadata().clone();
+            crate::task::POLLED_AT.set(Some(Instant::now()));
             account.enter(|| _ = runnable.run());
             // Not the time that passed, or a busy machine would make every query heavy.
             used = thread_time() - cpu_time;

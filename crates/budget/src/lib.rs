@@ -25,7 +25,7 @@ pub use self::{
     cores::{CpuTime, WriteThreads},
     headroom::Headroom,
     link::{download, upload},
-    task::{Task, spawn},
+    task::{Task, give_way, spawn},
 };
 use self::{cores::Cores, link::Link, memory::Memory};
 

@@ -1,14 +1,23 @@
 //! Tasks that run in their account's place in the order.
 
 use std::{
+    cell::Cell,
     pin::Pin,
     task::{Context, Poll, ready},
+    time::{Duration, Instant},
 };
 
 use async_task::{Builder, ScheduleInfo, WithInfo};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Account;
+
+const TURN: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// When this thread, if it is the budget's, last took up a task.
+    pub(crate) static POLLED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
 
 pub(crate) type Runnable = async_task::Runnable<Account>;
 
@@ -27,6 +36,17 @@ pub fn spawn<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static
     match Account::current() {
         Some(account) => account.spawn(future),
         None => tokio::spawn(future).into(),
+    }
+}
+
+/// Yields if the task has had its thread for a millisecond. It costs a look at the clock. Tokio's
+/// `consume_budget` does nothing on the budget's threads.
+#[inline]
+pub async fn give_way() {
+    match POLLED_AT.get() {
+        Some(start) if start.elapsed() >= TURN => tokio::task::yield_now().await,
+        Some(_) => {}
+        None => tokio::task::consume_budget().await,
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
-use treering_core::{Error, Labels, MatchOp, Matcher, Result};
+use treering_core::{Error, Labels, MatchOp, Matcher, Result, budget::give_way};
 use treering_eval::{
     ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Order,
     OverTime, Series, merge_duplicates, sort_by_value, top_k,
@@ -49,6 +49,7 @@ pub fn evaluate<'a>(
                     if let Some(labels) = replace.apply(&series.labels) {
                         series.labels = labels;
                     }
+                    give_way().await;
                 }
                 Ok(all)
             })
@@ -128,7 +129,10 @@ async fn aggregate(
     Ok(match op {
         VectorOp::Fold(fold) => {
             let mut aggregator = Aggregator::new(fold, grouping.clone(), grid.len);
-            all.iter().try_for_each(|series| aggregator.add(source.query, series))?;
+            for series in &all {
+                aggregator.add(source.query, series)?;
+                give_way().await;
+            }
             aggregator.finish()
         }
         VectorOp::Top(order) => top_k(all, grouping, order, |_| k),
@@ -182,7 +186,7 @@ async fn range_aggregation(
             labels,
             values: panes.column(range.op, Windows::new(range, grid)).await,
         });
-        tokio::task::coop::consume_budget().await;
+        give_way().await;
     }
     if range.op != RangeOp::Absent {
         return Ok(all);
@@ -214,7 +218,7 @@ async fn quantiles(source: Source<'_>, mut samples: Samples, rank: f64) -> Resul
             if brackets.iter().any(|&bracket| bracket != Bracket::EMPTY) {
                 focus.insert(labels.packed().into(), brackets);
             }
-            tokio::task::coop::consume_budget().await;
+            give_way().await;
         }
         partials.charge(source.query)?;
         if focus.is_empty() {

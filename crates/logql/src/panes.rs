@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{TimeRange, Timestamp, results::Piece};
+use treering_core::{TimeRange, Timestamp, budget::give_way, results::Piece};
 use treering_eval::{
     ABSENT, Grid, OverTime,
     math::{Mean, Sum, Variance},
@@ -20,7 +20,6 @@ use crate::{
 };
 
 const DISTRIBUTION_OVERHEAD_BYTES: usize = 128;
-const VALUES_PER_TURN: usize = 64 << 10;
 
 /// The windows `(t - width, t]` of every step `t`.
 #[derive(Clone, Copy, Debug)]
@@ -206,7 +205,7 @@ impl Panes {
     /// Works out the quantile at each step whose bracket is open, or else narrows that bracket.
     pub async fn settle_quantiles(&self, rank: f64, values: &mut [f64], brackets: &mut [Bracket]) {
         let (mut later, mut window) = (self.distributions.iter().peekable(), Vec::new());
-        let (mut scratch, mut since_turn) = (Vec::new(), 0);
+        let mut scratch = Vec::new();
         for (step, (value, bracket)) in values.iter_mut().zip(brackets).enumerate() {
             window.extend(later.peeking_take_while(|(pane, _)| pane.steps().start <= step));
             window.retain(|(pane, _)| pane.steps().contains(&step));
@@ -218,11 +217,7 @@ impl Panes {
                 Ok(exact) => (*value, *bracket) = (exact, Bracket::EMPTY),
                 Err(narrower) => *bracket = narrower,
             }
-            since_turn += scratch.len();
-            if since_turn >= VALUES_PER_TURN {
-                since_turn = 0;
-                tokio::task::yield_now().await;
-            }
+            give_way().await;
         }
     }
 
@@ -302,17 +297,13 @@ impl Panes {
         self.samples.sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
         let (times, values): (Vec<_>, Vec<_>) = self.samples.into_iter().unzip();
         let Windows { grid, width } = windows;
-        let (mut column, mut since_turn) = (Vec::with_capacity(grid.len), 0);
+        let mut column = Vec::with_capacity(grid.len);
         for (end, rows) in grid.times().zip(grid.windows(&times, width)) {
-            since_turn += rows.len();
             column.push(match rows.is_empty() {
                 true => ABSENT,
                 false => counter_rate(&times[rows.clone()], &values[rows], end, width),
             });
-            if since_turn >= VALUES_PER_TURN {
-                since_turn = 0;
-                tokio::task::yield_now().await;
-            }
+            give_way().await;
         }
         column
     }

@@ -1,6 +1,8 @@
 //! CPU time and bytes of each stage of storing and searching Larkspur's logs, in one database.
 //!
 //! `cargo run --release -p treering-logs --example log_stages -- [FLUSHES] [SHARE OF LARKSPUR]`
+//!
+//! With `WRITES_ONLY` set, it asks no query.
 
 use std::{sync::Arc, time::Duration};
 
@@ -70,6 +72,9 @@ async fn count(local: &Local, query: &Query, select: Select) -> Result<u64> {
 }
 
 async fn report_queries(local: &Local, service: &str, needles: &[(&str, String)]) -> Result<()> {
+    if std::env::var_os("WRITES_ONLY").is_some() {
+        return Ok(());
+    }
     let all = Select {
         matchers: Vec::new(),
         time: TimeRange::ALL,

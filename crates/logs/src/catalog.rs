@@ -3,7 +3,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, Matcher, Result, Shard, TimeRange};
+use treering_core::{Labels, Matcher, Result, Shard, TimeRange, budget::give_way};
 
 use crate::{
     Order, Scan, Select, Unit,
@@ -98,7 +98,7 @@ pub async fn volumes(
     while let Some(mut blocks) = rest.try_next().await? {
         while let Some(sizes) = blocks.next_as(sizes_of).transpose()? {
             sizes.into_iter().for_each(|(stream, entries, bytes)| add(stream, entries, bytes));
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
     volumes.retain(|volume| volume.entries > 0);

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_columns::Strings;
-use treering_core::{FileMeta, FileWriter, Files, Result, tiers};
+use treering_core::{FileMeta, FileWriter, Files, Result, budget::give_way, tiers};
 
 use crate::{
     block::{COLUMNS, Encoded, Finished, TEXT},
@@ -82,7 +82,7 @@ pub(crate) async fn merge(
                     pending.add(piece, &opened)?;
                 }
             }
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
     pending.write_before(u32::MAX, &mut writer).await?;
@@ -125,9 +125,10 @@ async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<
         if opened.repeats.is_empty() { moving.push(*own) } else { opening.push(*own) }
     }
 
-    let wanted: Vec<_> = moving.iter().map(|(_, piece)| (piece.block, [true; COLUMNS])).collect();
+    let wanted: Vec<_> =
+        moving.iter().map(|(_, piece)| (&**source, piece.block, [true; COLUMNS])).collect();
     let (opened, stored) =
-        futures::try_join!(open(&opening, Columns::TEXT), source.stored(&wanted))?;
+        futures::try_join!(open(&opening, Columns::TEXT), Source::stored(&wanted))?;
     let positions = opening.iter().map(|(position, _)| *position);
     let mut fetched: Vec<_> = positions.zip(opened.into_iter().map(Fetched::Opened)).collect();
     for ((position, piece), content) in moving.into_iter().zip(stored) {

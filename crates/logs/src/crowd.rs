@@ -8,7 +8,7 @@ use std::sync::Arc;
 use hashbrown::HashSet;
 use itertools::Itertools;
 use tokio::sync::OnceCell;
-use treering_core::Result;
+use treering_core::{Result, budget::give_way};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
@@ -89,7 +89,7 @@ impl Crowd {
             for (piece, rows) in pieces.iter().zip(source.open(&blocks, columns).await?) {
                 visit(member, piece, &rows).map_err(|error| source.blame(error))?;
                 member += 1;
-                tokio::task::yield_now().await;
+                give_way().await;
             }
         }
         Ok(())

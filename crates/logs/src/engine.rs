@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
     Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal,
-    Table, tiers::Tiers,
+    Table, budget::give_way, tiers::Tiers,
 };
 
 use crate::{
@@ -132,7 +132,7 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64>
 
     let blocks: Vec<_> = (0..index.blocks.len()).collect();
     let lanes: [_; COLUMNS] = std::array::from_fn(|column| column < LANES);
-    source.stored(&blocks.iter().map(|&block| (block, lanes)).collect::<Vec<_>>()).await?;
+    Source::stored(&blocks.iter().map(|&block| (source, block, lanes)).collect::<Vec<_>>()).await?;
     let columns = Columns { levels: true, ..Columns::TEXT };
     for some in blocks.chunks(VERIFIED_AT_ONCE) {
         for (&block, rows) in some.iter().zip(source.open(some, columns).await?) {
@@ -149,7 +149,7 @@ async fn verify(source: &Source, file: &FileMeta, bounds: Bounds) -> Result<u64>
             if rows.levels.as_ref().is_some_and(differs) {
                 return fault("a block's levels differ from its text");
             }
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
     Ok(index.runs.iter().map(|run| u64::from(run.count)).sum())

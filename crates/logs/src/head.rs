@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use treering_core::{Charge, Key, Result, Tenant, TimeRange};
+use treering_core::{Charge, Key, Result, Tenant, TimeRange, budget::give_way};
 
 use crate::{
     pack::{Gathered, Packed, Purpose},
@@ -106,6 +106,7 @@ impl Head {
                 let packed = select(batch, search, time)?.pack(Purpose::Read, &[]).await?;
                 charge.add(packed.memory_bytes)?;
                 sources.extend(packed.sources);
+                give_way().await;
             }
         }
         Ok(sources)

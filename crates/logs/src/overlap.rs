@@ -9,7 +9,7 @@ use std::sync::{Arc, atomic::Ordering};
 use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
 use treering_columns::token_hash;
-use treering_core::{Labels, Result, Tenant, TimeRange};
+use treering_core::{Labels, Result, Tenant, TimeRange, budget::give_way};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
@@ -24,21 +24,6 @@ const RIVALS_AT_ONCE: usize = 32;
 /// A stream with more overlapping pairs than this for each run is left to [`Crowd`].
 const MAX_PAIRS_PER_RUN: usize = 3;
 
-/// Yields to other tasks after about a millisecond of planning.
-#[derive(Default)]
-struct Turn(usize);
-
-impl Turn {
-    async fn count(&mut self, pieces: &[Piece]) {
-        const PICKS_PER_TURN: usize = 32 << 10;
-        self.0 += pieces.iter().map(|piece| piece.picks.len()).sum::<usize>();
-        if self.0 >= PICKS_PER_TURN {
-            self.0 = 0;
-            tokio::task::yield_now().await;
-        }
-    }
-}
-
 /// Gives each stream one number across sources.
 #[derive(Default)]
 pub(crate) struct StreamNumbers {
@@ -49,9 +34,8 @@ pub(crate) struct StreamNumbers {
 
 impl StreamNumbers {
     pub async fn assign(&mut self, pieces: &mut [Piece]) {
-        let mut turn = Turn::default();
         for pieces in pieces.chunk_by_mut(Piece::shares_source) {
-            turn.count(pieces).await;
+            give_way().await;
             let index = pieces[0].source.index.clone();
             let mut known = vec![None; index.streams.len()];
             let stream_of = |pick: &Pick| index.runs[pick.run as usize].stream as usize;
@@ -88,6 +72,7 @@ struct Suspect {
 pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
     let mut crowded = Vec::new();
     for runs in suspects(pieces, stream_count).await.chunk_by(|a, b| a.stream == b.stream) {
+        give_way().await;
         let pairs = runs.iter().enumerate().flat_map(|(at, run)| {
             let later = runs[at + 1..].iter().take_while(|other| other.time.start < run.time.end);
             later.map(move |other| [run, other])
@@ -145,9 +130,8 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
 async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     let mut earlier = vec![TimeRange::EMPTY; stream_count];
     let mut shared = earlier.clone();
-    let mut turn = Turn::default();
     for own in pieces.chunk_by(Piece::shares_source) {
-        turn.count(own).await;
+        give_way().await;
         let runs = own.iter().flat_map(|piece| {
             piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))
         });
@@ -225,9 +209,9 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
                     [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
                 let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
                 *known = known.iter().copied().merge(more).dedup().collect();
-                tokio::task::yield_now().await;
+                give_way().await;
             }
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
     for (piece, opened) in pieces.iter().zip(&opened) {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use hashbrown::HashMap;
-use treering_core::{Labels, Result, Tenant};
+use treering_core::{Labels, Result, Tenant, budget::give_way};
 
 use crate::{
     block::{Draft, Finished, Room},
@@ -20,7 +20,6 @@ use crate::{
 /// A reader of one small service decompresses a whole page, which at this size takes about 50 µs.
 const PAGE_TEXT_BYTES: usize = 48 << 10;
 const PAGE_ROOM: Room = Room { rows: 4096, text_bytes: 128 << 10 };
-const BYTES_PER_TURN: usize = 512 << 10;
 
 /// Sections of any parts, in order of arrival.
 #[derive(Default)]
@@ -79,7 +78,7 @@ impl<'a> Gathered<'a> {
                 Some(drafts) => {
                     for draft in drafts {
                         packer.add(draft.encode(true), |columns| Held::Encoded(columns.into()));
-                        tokio::task::yield_now().await;
+                        give_way().await;
                     }
                 }
                 None => packer.add_to_pages(&streams).await,
@@ -97,7 +96,6 @@ struct Packer {
     page: Draft,
     index: IndexBuilder,
     held: Vec<Held>,
-    bytes_since_turn: usize,
     packed: Packed,
 }
 
@@ -107,14 +105,12 @@ impl Packer {
             let mut entries = entries.as_slice();
             while self.page.fill(stream, &mut entries, PAGE_ROOM) {
                 self.close_page();
-            }
-            if self.bytes_since_turn >= BYTES_PER_TURN {
-                self.bytes_since_turn = 0;
-                tokio::task::yield_now().await;
+                give_way().await;
             }
         }
         if self.page.text_bytes() >= PAGE_TEXT_BYTES {
             self.close_page();
+            give_way().await;
         }
     }
 
@@ -123,7 +119,6 @@ impl Packer {
         if rows > 0 {
             let draft =
                 std::mem::replace(&mut self.page, Draft::with_capacity(rows, bytes * 9 / 8));
-            self.bytes_since_turn += bytes;
             self.add(draft.into_page(self.is_compressed), |page| Held::Page(page.into()));
         }
     }

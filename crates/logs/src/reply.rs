@@ -16,10 +16,9 @@ use crate::{
 pub(crate) async fn encode(head: Head, selection: &Selection, query: &Query) -> Result<Bytes> {
     let (select, order) = wire::decode(&selection.filter)?;
     let search = Search::new(&selection.tenant, selection.keys.clone(), select, order);
-    let (mut charge, mut pieces) = (Charge::new(query), Vec::new());
-    for source in head.sources(&search, selection.time, &mut charge).await? {
-        pieces.extend(search.pieces_of(&source, selection.time).await?);
-    }
+    let mut charge = Charge::new(query);
+    let sources = head.sources(&search, selection.time, &mut charge).await?;
+    let mut pieces = search.pieces_of(&sources, selection.time).await?;
     let runs = pieces.iter().flat_map(Piece::runs).map(|run| run.time());
     let time = search.within_limit(selection.time, runs);
     pieces.retain(|piece| piece.time().overlaps(time));

@@ -5,11 +5,13 @@ use std::{cmp::Reverse, sync::Arc};
 use serde::{Deserialize, Serialize};
 use treering_columns::Verdict;
 use treering_core::{
-    Charge, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Shard, Tenant, TimeRange, Weigh,
+    Charge, KeyRange, KeySet, Labels, Matcher, Query, Result, SERVICE_NAME, Shard, Tenant,
+    TimeRange, Weigh, budget::give_way,
 };
 
 use crate::{
     Prefilter, Unit,
+    index::RunEntry,
     overlap::{StreamNumbers, find_rivals},
     piece::Piece,
     prefilter::Test,
@@ -151,25 +153,35 @@ impl Search {
         }
     }
 
-    pub async fn pieces_of(&self, source: &Arc<Source>, time: TimeRange) -> Result<Vec<Piece>> {
-        let index = &source.index;
-        let wanted = index.derived.time.overlaps(time).then(|| self.selector.streams_in(index));
-        let Some(wanted) = wanted.flatten() else { return Ok(Vec::new()) };
-        let mut pieces =
-            Piece::select(source, |run| wanted[run.stream as usize] && run.time().overlaps(time));
+    /// The sources are all in memory, or all partitions of one file.
+    pub async fn pieces_of(&self, sources: &[Arc<Source>], time: TimeRange) -> Result<Vec<Piece>> {
+        let mut pieces = Vec::new();
+        for source in sources {
+            let (first, last) = source.index.derived.service_span;
+            if source.index.derived.time.overlaps(time)
+                && self.selector.may_want_services(first, last, KeyRange::ALL)
+                && let Some(wanted) = self.selector.streams_in(&source.index)
+            {
+                let is_wanted =
+                    |run: &RunEntry| wanted[run.stream as usize] && run.time().overlaps(time);
+                pieces.extend(Piece::select(source, is_wanted));
+                give_way().await;
+            }
+        }
         if !self.test.leaves.is_empty() {
-            self.sift(source, &mut pieces).await?;
+            self.sift(&mut pieces).await?;
         }
         Ok(pieces)
     }
 
     /// Drops the runs that their block's filters rule out.
-    async fn sift(&self, source: &Source, pieces: &mut Vec<Piece>) -> Result<()> {
-        let (index, leaves) = (&source.index, &self.test.leaves);
+    async fn sift(&self, pieces: &mut Vec<Piece>) -> Result<()> {
+        let leaves = &self.test.leaves;
         let probes: Vec<_> = leaves.iter().map(|leaf| leaf.probe.as_ref()).collect();
-        let blocks: Vec<_> = pieces.iter().map(|piece| piece.block).collect();
-        for (piece, mut admitted) in pieces.iter_mut().zip(source.admitted(&blocks, &probes).await?)
-        {
+        let blocks: Vec<_> = pieces.iter().map(|piece| (&*piece.source, piece.block)).collect();
+        let admitted = Source::admitted(&blocks, &probes).await?;
+        for (piece, mut admitted) in pieces.iter_mut().zip(admitted) {
+            let index = &piece.source.index;
             for (admitted, leaf) in admitted.iter_mut().zip(leaves) {
                 *admitted &= leaf.may_be_in(&index.blocks[piece.block]);
             }

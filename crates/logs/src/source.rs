@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_columns::{LANES, Probe, Text};
-use treering_core::{Error, Extent, FileMeta, Files, Result};
+use treering_core::{Error, Extent, FileMeta, Files, Result, budget::give_way};
 
 use crate::{
     block::{COLUMNS, LEVELS, TEXT, TIMES},
@@ -154,72 +154,67 @@ impl Source {
         rows.collect::<Result<_>>().map_err(|error| self.blame(error))
     }
 
-    /// Some columns of encoded blocks, as they are stored. What is not wanted is empty.
+    /// Some columns of encoded blocks, as they are stored. What is not wanted is empty. The sources
+    /// are all in memory, or all partitions of one file.
     pub async fn stored(
-        &self,
-        wanted: &[(usize, [bool; COLUMNS])],
+        wanted: &[(&Self, usize, [bool; COLUMNS])],
     ) -> Result<Vec<[Bytes; COLUMNS]>> {
         let mut stored = vec![<[Bytes; COLUMNS]>::default(); wanted.len()];
-        let Home::File(files, file) = &self.home else {
-            for (own, (block, _)) in stored.iter_mut().zip(wanted) {
-                if let Held::Encoded(columns) = &self.held()[*block] {
-                    own.clone_from(columns);
-                }
-            }
-            return Ok(stored);
-        };
         let (mut slots, mut extents) = (Vec::new(), Vec::new());
-        for (at, (block, columns)) in wanted.iter().enumerate() {
-            for (column, &extent) in self.index.blocks[*block].columns.iter().enumerate() {
+        for (at, &(source, block, columns)) in wanted.iter().enumerate() {
+            if let Some(Held::Encoded(held)) = source.held().get(block) {
+                stored[at].clone_from(held);
+            }
+            for (column, &extent) in source.index.blocks[block].columns.iter().enumerate() {
                 if columns[column] && extent.length > 0 {
                     slots.push((at, column));
                     extents.push(extent);
                 }
             }
         }
-        for ((at, column), bytes) in slots.into_iter().zip(files.blocks(file, &extents).await?) {
-            stored[at][column] = bytes;
+        if let Some((Self { home: Home::File(files, file), .. }, ..)) = wanted.first() {
+            for ((at, column), bytes) in slots.into_iter().zip(files.blocks(file, &extents).await?)
+            {
+                stored[at][column] = bytes;
+            }
         }
         Ok(stored)
     }
 
-    /// For each block, whether its filters admit each probe.
+    /// For each block, whether its filters admit each probe. The sources are as in [`Self::stored`].
     pub async fn admitted(
-        &self,
-        blocks: &[usize],
+        blocks: &[(&Self, usize)],
         probes: &[Option<&Probe>],
     ) -> Result<Vec<Vec<bool>>> {
-        let wanted = blocks.iter().map(|&block| {
+        let wanted = blocks.iter().map(|&(source, block)| {
             let mut columns = [false; COLUMNS];
             for probe in probes.iter().flatten() {
-                let lanes = probe.lanes(self.index.blocks[block].longest_id);
+                let lanes = probe.lanes(source.index.blocks[block].longest_id);
                 columns.iter_mut().zip(lanes).for_each(|(all, own)| *all |= own);
             }
-            (block, columns)
+            (source, block, columns)
         });
-        let stored = self.stored(&wanted.collect::<Vec<_>>()).await?;
+        let stored = Self::stored(&wanted.collect::<Vec<_>>()).await?;
         let seeks_id = probes.iter().flatten().any(|probe| probe.has_id());
         let mut all = Vec::with_capacity(blocks.len());
-        for (&block, stored) in blocks.iter().zip(&stored) {
-            let filters: Option<(u32, [&[u8]; LANES])> = match self.held().get(block) {
+        for (&(source, block), stored) in blocks.iter().zip(&stored) {
+            let filters: Option<(u32, [&[u8]; LANES])> = match source.held().get(block) {
                 Some(Held::Page(_)) if !seeks_id => None,
                 Some(Held::Page(page)) => {
-                    if all.len() % 16 == 15 {
-                        tokio::task::yield_now().await;
-                    }
                     let sieve = page.sieve()?;
                     sieve.map(|own| (own.longest_id, own.lanes.each_ref().map(Vec::as_slice)))
                 }
                 _ => {
                     let lanes = std::array::from_fn(|lane| &stored[lane][..]);
-                    Some((self.index.blocks[block].longest_id, lanes))
+                    Some((source.index.blocks[block].longest_id, lanes))
                 }
             };
             let admitted = probes.iter().map(|probe| match probe.zip(filters) {
                 Some((probe, (longest_id, lanes))) => probe.admits(longest_id, lanes),
                 None => Ok(true),
             });
-            all.push(admitted.collect::<Result<_>>().map_err(|error| self.blame(error))?);
+            all.push(admitted.collect::<Result<_>>().map_err(|error| source.blame(error))?);
+            give_way().await;
         }
         Ok(all)
     }

@@ -5,8 +5,7 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use hashbrown::HashMap;
 use treering_core::{
-    Charge, Error, FileMeta, KeyRange, Query, Result, Shard, Signal, Snapshot, TimeRange, budget,
-    wire,
+    Charge, Error, FileMeta, Query, Result, Shard, Signal, Snapshot, TimeRange, budget, wire,
 };
 
 use crate::{
@@ -99,9 +98,7 @@ impl Survey {
             let partitions: Vec<_> = partitions.iter().map(|&at| summary.partitions[at]).collect();
             budget::spawn(async move {
                 let sources = Source::of_file(&files, &list[place.position], &partitions).await?;
-                let each = sources.iter().map(|source| search.pieces_of(source, time));
-                let pieces = futures::future::try_join_all(each.collect::<Vec<_>>()).await?;
-                let pieces: Vec<_> = pieces.into_iter().flatten().collect();
+                let pieces = search.pieces_of(&sources, time).await?;
                 let blocks: usize = sources.iter().map(|source| source.index.blocks.len()).sum();
                 query.record(|stats| stats.blocks_pruned += (blocks - pieces.len()) as u64);
                 if pieces.is_empty() {
@@ -125,7 +122,7 @@ impl Survey {
         charge: &mut Charge,
     ) -> Result<(Vec<Piece>, TimeRange)> {
         let (Snapshot { view, unflushed, .. }, search) = (&self.snapshots[database], &self.search);
-        let (time, mut pieces) = (self.time_in(database), Vec::new());
+        let time = self.time_in(database);
         let sources = match view {
             Some(view) => {
                 let head: &Head = view.downcast_ref().expect("a table of lines gives a head");
@@ -133,12 +130,7 @@ impl Survey {
             }
             None => charge.add(2 * unflushed.len()).and_then(|()| reply::decode(unflushed))?,
         };
-        for source in &sources {
-            let services = &source.index.derived.service_span;
-            if search.selector.may_want_services(services.0, services.1, KeyRange::ALL) {
-                pieces.extend(search.pieces_of(source, time).await?);
-            }
-        }
+        let mut pieces = search.pieces_of(&sources, time).await?;
         let runs = pieces.iter().flat_map(Piece::runs).map(|run| run.time());
         let time = search.within_limit(time, runs);
         pieces.retain(|piece| piece.time().overlaps(time));

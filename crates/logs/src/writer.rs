@@ -9,7 +9,9 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_columns::token_hash;
 use treering_core::{
-    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh, budget, wire,
+    FileBuilder, FileMeta, FileWriter, KeyRange, Result, TimeRange, Weigh,
+    budget::{self, give_way},
+    wire,
 };
 
 use crate::{
@@ -139,7 +141,7 @@ impl<'a> SegmentWriter<'a> {
             id = token_hash(&stored, id);
             partitions.push(Partition { index: bytes.push(&stored), first_service, last_service });
             filters.push(Directory::filter_of(index));
-            tokio::task::yield_now().await;
+            give_way().await;
         }
         self.directory.push((id, filters));
         let directory = is_last.then(|| bytes.push(&Directory::encode(&self.directory)));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bumpalo::Bump;
 use serde_json::json;
-use treering_core::Result;
+use treering_core::{Result, budget::give_way};
 use treering_logs::Order;
 
 use super::Request;
@@ -67,7 +67,7 @@ async fn sample(request: &Request) -> Result<BTreeMap<String, Field>> {
     let logfmt = Pipeline::new(&[logfmt], Wanted::All)?;
     let (mut fields, mut arena) = (BTreeMap::<String, Field>::new(), Bump::new());
     for entry in &entries {
-        tokio::task::coop::consume_budget().await;
+        give_way().await;
         arena.reset();
         let stream: Vec<_> = entry.stream.iter().collect();
         let parse = |pipeline| {

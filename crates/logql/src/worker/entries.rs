@@ -14,7 +14,7 @@ use std::{
 use bumpalo::Bump;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp};
+use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp, budget::give_way};
 use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -207,7 +207,7 @@ impl Search {
             for run in block.runs() {
                 self.read_run(&block, run, &mut arena).await?;
             }
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
 
@@ -237,7 +237,7 @@ impl Search {
                 }
             }
             if count % LINES_PER_TURN == 0 {
-                tokio::task::yield_now().await;
+                give_way().await;
             }
         }
         Ok(())

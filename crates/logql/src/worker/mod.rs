@@ -25,8 +25,8 @@ pub use self::{
 
 /// Enough to hide the store's latency behind the work on units that have arrived.
 const MAX_PARALLEL_UNITS: usize = 32;
-/// A task offers its thread to others, and can be cancelled, after this many lines.
-const LINES_PER_TURN: usize = 512;
+/// A task looks whether it should give way, and so can be cancelled, after this many lines.
+const LINES_PER_TURN: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Task {
@@ -89,6 +89,7 @@ async fn each_unit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'st
         }
         let Some(outcome) = tasks.next().await else { return Ok(()) };
         finish(outcome?)?;
+        budget::give_way().await;
         width = (width + 3).min(*widths.end());
     }
 }

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
-use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp};
+use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp, budget::give_way};
 use treering_eval::{Grid, Grouping, Groups, OverTime};
 use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
@@ -69,6 +69,7 @@ impl Partials {
 
     /// Makes the distributions coarser if they hold over `room_bytes`, which it raises if they
     /// cannot be made to fit.
+    #[inline]
     fn fit(&mut self, room_bytes: &mut usize) {
         while self.bytes[0] > *room_bytes {
             let before = std::mem::take(&mut self.bytes[0]);
@@ -108,6 +109,7 @@ impl Samples {
         let mut total = Partials::default();
         for reply in source.scatter(keys, time, Task::Samples(self)).await? {
             total.merge(reply, source.query)?;
+            give_way().await;
         }
         Ok(total)
     }
@@ -149,6 +151,11 @@ impl Samples {
         if by_labels && windows.are_whole_seconds() {
             units.iter_mut().for_each(Unit::round_times);
         }
+        let is_quantile = matches!(op, RangeOp::Values(OverTime::Quantile(_)));
+        // A selector without a service may have a shard on every node.
+        let share = if shard.keys.is_named() { QUANTILE_SHARE } else { 4 * QUANTILE_SHARE };
+        let room_bytes = query.limits().memory_bytes as usize / share;
+        let room_bytes = if is_quantile { room_bytes } else { usize::MAX };
         let mut plan = Plan {
             query,
             op,
@@ -161,22 +168,17 @@ impl Samples {
             settled,
             groups,
             focus,
+            room_bytes,
         };
         (plan.settled, plan.groups) = plan.settle();
         let plan = Arc::new(plan);
         let mut total = Partials::default();
         let start = |unit| Some(plan.clone().read(unit));
-        let is_quantile = matches!(op, RangeOp::Values(OverTime::Quantile(_)));
-        // A selector without a service may have a shard on every node.
-        let share = if shard.keys.is_named() { QUANTILE_SHARE } else { 4 * QUANTILE_SHARE };
-        let mut room_bytes = shard.query.limits().memory_bytes as usize / share;
+        let mut room_bytes = plan.room_bytes;
         let merge = |part: Partials| {
-            if is_quantile {
-                total.merge(part, &shard.query)?;
-                total.fit(&mut room_bytes);
-                return total.charge(&shard.query);
-            }
-            total.merge(part, &shard.query)
+            total.merge(part, &shard.query)?;
+            total.fit(&mut room_bytes);
+            total.charge(&shard.query)
         };
         let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
         each_unit(units, width..=width, start, merge).await?;
@@ -216,12 +218,15 @@ struct Plan {
     /// The packed labels of settled groups.
     groups: String,
     focus: Option<BTreeMap<String, Vec<Bracket>>>,
+    /// What a shard's distributions may hold.
+    room_bytes: usize,
 }
 
 /// One task's buffers.
 #[derive(Default)]
 struct Scratch {
     partials: Partials,
+    room_bytes: usize,
     arena: Bump,
     group: String,
     lines_since_turn: usize,
@@ -234,7 +239,7 @@ impl Scratch {
     async fn take_turn(&mut self) {
         self.lines_since_turn += 1;
         if self.lines_since_turn.is_multiple_of(LINES_PER_TURN) {
-            tokio::task::yield_now().await;
+            give_way().await;
         }
     }
 }
@@ -273,6 +278,7 @@ impl Plan {
     async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
         // Comparing an empty string that has no buffer makes some processors stall.
         let mut scratch = Scratch { group: String::with_capacity(64), ..Scratch::default() };
+        scratch.room_bytes = self.room_bytes / 2;
         let mut counter = Counter::new(&self.query, self.windows, unit.time());
         unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
         for block in unit.read().await? {
@@ -290,7 +296,7 @@ impl Plan {
                 counter.drain_into(&mut scratch.partials, self.op);
                 scratch.partials.charge(&self.query)?;
             }
-            tokio::task::yield_now().await;
+            give_way().await;
         }
         counter.drain_into(&mut scratch.partials, self.op);
         scratch.partials.charge(&self.query).map(|()| scratch.partials)
@@ -398,6 +404,7 @@ impl Plan {
                         }
                         op => panes.add(op, pane, time, value),
                     });
+                    scratch.partials.fit(&mut scratch.room_bytes);
                     scratch.partials.charge(&self.query)?;
                 } else {
                     let group = counter.group(&scratch.group);
