@@ -34,7 +34,7 @@ pub struct Config {
     pub ranges_per_writer: Option<u32>,
     /// How many it may keep busy, which sets the wanted number of writers.
     pub cores: usize,
-    /// A database with data to write starts one log PUT each time this passes.
+    /// A writer with data to write starts one log PUT each time this passes.
     pub log_interval: Duration,
     /// A table is flushed once it has this much in the log, which bounds a successor's replay.
     pub flush_bytes: u64,
@@ -69,9 +69,9 @@ impl Config {
             max_future: None,
             ranges_per_writer: None,
             cores: 1,
-            log_interval: Duration::from_millis(200),
+            log_interval: Duration::from_millis(275),
             flush_bytes: 128 << 20,
-            flush_interval: Duration::from_secs(120),
+            flush_interval: Duration::from_secs(300),
             memory_bytes: 2 << 30,
             headroom: Headroom::default(),
             compactions: 2,

@@ -7,15 +7,10 @@ use object_store::path::Path;
 use serde::{Serialize, de::DeserializeOwned};
 use treering_core::{DatabaseId, Error, Result, wire};
 
-use crate::Token;
-
 /// Six bytes of name, then the format's version as a little-endian `u16`.
 pub(crate) type Magic = [u8; 8];
 
 pub(crate) const MAP_MAGIC: &Magic = b"TRMAP\0\x02\x00";
-pub(crate) const MANIFEST_MAGIC: &Magic = b"TRMANI\x01\x00";
-pub(crate) const SLOT_MAGIC: &Magic = b"TRSLOT\x01\x00";
-pub(crate) const TRAILER_MAGIC: &Magic = b"TRTAIL\x01\x00";
 
 pub(crate) fn map() -> Path {
     Path::from("map")
@@ -62,28 +57,39 @@ pub(crate) fn manifest(id: DatabaseId) -> Path {
     database(id).join("manifest")
 }
 
+pub(crate) fn spare_manifest(id: DatabaseId) -> Path {
+    database(id).join("manifest-spare")
+}
+
 pub(crate) fn segments(id: DatabaseId) -> Path {
     database(id).join("segments")
 }
 
-pub(crate) fn logs(id: DatabaseId) -> Path {
+/// Holds a folder for each earlier owner's log, if the database was written in format 1.
+pub(crate) fn format1_logs(id: DatabaseId) -> Path {
     database(id).join("log")
 }
 
-pub(crate) fn log(id: DatabaseId, token: Token) -> Path {
-    logs(id).join(token.0.to_string())
+/// Holds a folder for each log.
+pub(crate) fn writers() -> Path {
+    Path::from("writer")
 }
 
 /// Padded, so that a listing is in slot order.
-pub(crate) fn slot(id: DatabaseId, token: Token, slot: u64) -> Path {
-    log(id, token).join(format!("{slot:012}"))
+pub(crate) fn slot(log: &Path, slot: u64) -> Path {
+    log.clone().join(format!("{slot:012}"))
 }
 
-/// The token and number of the slot at `path`, if it is one.
-pub(crate) fn parse_slot(path: &Path) -> Option<(Token, u64)> {
-    let mut parts = path.as_ref().rsplit('/');
-    let (slot, token) = (parts.next()?.parse().ok()?, parts.next()?.parse().ok()?);
-    (parts.next()? == "log").then_some((Token(token), slot))
+/// The number of the slot at `path`, if it is one.
+pub(crate) fn parse_slot(path: &Path) -> Option<u64> {
+    path.as_ref().contains("/log/").then(|| path.filename()?.parse().ok())?
+}
+
+/// The database in whose folder `path` lies.
+pub(crate) fn parse_database(path: &Path) -> Option<DatabaseId> {
+    let folder = path.prefix_match(&databases())?.next()?;
+    let (epoch, range) = folder.as_ref().split_once('-')?;
+    Some(DatabaseId { epoch: epoch.parse().ok()?, range: range.parse().ok()? })
 }
 
 /// The number that opens a path's last part: a segment's token, or a database's epoch.

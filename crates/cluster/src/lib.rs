@@ -9,10 +9,10 @@
 //! Time, randomness, network and storage come in through [`Env`], and no code here depends on
 //! hash order or on an unbiased `select!`, so that the simulation replays from a seed.
 
+mod accept_loss;
 mod config;
 mod context;
 mod coordinator;
-mod damage;
 mod database;
 mod env;
 mod fsck;
@@ -21,14 +21,15 @@ mod layout;
 mod membership;
 mod node;
 mod owners;
-mod packed;
 mod protocol;
+mod rate;
 mod reader;
 mod safeguard;
 #[cfg(test)]
 mod sim;
 mod status;
 mod store;
+mod wal;
 mod watched;
 mod writer;
 

@@ -149,7 +149,7 @@ impl Membership {
     /// By whichever is scarcer: cores, which count queries and compactions too, or memory.
     fn demand(&self) -> f64 {
         let (cx, now) = (&self.cx, self.cx.now());
-        let held: u64 = self.writer.budget.held_bytes().iter().sum();
+        let held: u64 = self.writer.shared.budget.held_bytes().iter().sum();
         let (read_at, cpu_time, busy) = &mut self.state.lock().cpu;
         let elapsed = now.saturating_sub(std::mem::replace(read_at, now));
         let before = std::mem::replace(cpu_time, cx.env.clock.cpu_time());

@@ -16,8 +16,8 @@ use serde::Serialize;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use treering_core::{
-    Batch, Databases, Error, Query, Refusals, Result, Selection, Signal, Sink, Snapshot, Tenant,
-    Timestamp,
+    Batch, Databases, Error, Query, Refusals, Result, Scope, Selection, Signal, Sink, Snapshot,
+    Survey, Tenant, Timestamp, wire,
 };
 
 use crate::{
@@ -25,6 +25,7 @@ use crate::{
     SettingsChange, Status, Transport,
     context::{Context, within},
     coordinator::{self, Coordinator},
+    database::keep_unpinning,
     gateway::Gateway,
     membership::Membership,
     protocol::{
@@ -97,7 +98,7 @@ impl Node {
             );
         }
 
-        let data = Bucket::data(env.store.clone());
+        let data = Bucket::data(env.store.clone()).seeded(random.random());
         let cx = Arc::new(Context {
             id: MemberId(random.random()),
             segments: Arc::new(PatientStore::new(&data)),
@@ -140,6 +141,7 @@ impl Node {
         cx.spawn(Lane::Control, cx.clone().keep_calling_witnesses());
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
+        cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
         cx.spawn(Lane::Control, writer.keep_relieving_memory());
         if cx.config.roles.coordinator {
             cx.spawn(Lane::Control, coordinator.keep_standing());
@@ -286,6 +288,11 @@ impl Node {
         }
     }
 
+    /// Goes on without an object that is missing or damaged, and says what is lost with it.
+    pub async fn accept_loss(&self, object: &str) -> Result<Vec<String>> {
+        crate::accept_loss::accept_loss(&self.0.cx, &self.0.membership, object).await
+    }
+
     /// Shows every change that was made before the call, through any node.
     pub async fn status(&self) -> Result<Status> {
         let map = self.refresh_map().await?;
@@ -342,19 +349,32 @@ impl Parts {
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
             Request::Read { target, selection, known_version } => {
                 let read =
-                    writer.read(target, selection, known_version, Query::guest(), false).await;
+                    writer.read_for_other(target, selection, known_version, Query::guest()).await;
                 reply_with_tail(read)
             }
-            Request::PrepareHandoff(target) => reply(writer.prepare_handoff(target).await),
-            Request::Hold(target) => reply(writer.keep_holding(target).await),
-            Request::Drain(target) => reply(writer.drain(target).await),
-            Request::Handoff(target) => reply(writer.hand_over(target).await),
+            Request::Changes { target, signal } => {
+                let changes = writer.changes(target, signal).await;
+                reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
+            }
+            Request::Hold { owner, flushes_first } => {
+                reply(writer.hold(owner, flushes_first).await)
+            }
+            Request::Follow { owner, from_slot, releases } => reply_with_tail(
+                writer.hand_over(owner, from_slot, releases).await.map(|tail| ((), tail)),
+            ),
+            Request::Release(target) => {
+                writer.release(target).await;
+                reply(Ok(()))
+            }
+            Request::AcceptLoss { generation, object } => {
+                reply(writer.accept_loss(generation, &object.into()).await)
+            }
             Request::StandBy(database) => {
                 writer.stand_by(database);
                 reply(Ok(()))
             }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
-            Request::Compact(work) => reply(writer.compactor.try_here(work).await),
+            Request::Compact(work) => reply(writer.shared.compactor.try_here(work).await),
             Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
             Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
             Request::Hint(hint) => {
@@ -393,7 +413,7 @@ impl Parts {
             is_coordinator: map.coordinator.is_some_and(|lease| lease.member == cx.id),
             wanted_writers: map.wanted_writers,
             databases_owned: databases.len() as u64,
-            memory_bytes: self.writer.budget.held_bytes(),
+            memory_bytes: self.writer.shared.budget.held_bytes(),
             unflushed_bytes: usages().map(|usage| usage.unflushed_bytes).sum(),
             compaction_backlog_bytes: usages().map(|usage| usage.compaction_backlog_bytes).sum(),
             ..totals
@@ -435,5 +455,9 @@ impl Sink for Node {
 impl Databases for Node {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
         self.0.reader.snapshots(query, selection).await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        self.0.reader.changes(query, scope).await.map(Some)
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use treering_core::{DatabaseId, Error, Result};
 
-use crate::{Holding, Lease, Map, context::Context, database::moved, protocol::message::Target};
+use crate::{Holding, Lease, Map, context::Context, protocol::message::Target};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(25);
 const LAST_PAUSE: Duration = Duration::from_millis(800);
@@ -40,7 +40,7 @@ impl<'a> Attempts<'a> {
                 biased;
                 outcome = request(lease, target) => outcome,
                 // A paused owner never answers.
-                _ = view.until(|map| !map.grants(database, lease.token)) => Err(moved(target)),
+                _ = view.until(|map| !map.grants(database, lease.token)) => Err(target.moved()),
             };
             match outcome {
                 Err(Error::Stale(cause)) => tracing::debug!(%database, %cause, "rerouting"),

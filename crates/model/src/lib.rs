@@ -9,6 +9,7 @@
 mod fresh_reads;
 mod horizon;
 mod read_leases;
+mod shared_log;
 mod takeover;
 
 use std::{fmt::Debug, hash::Hash};

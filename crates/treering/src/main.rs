@@ -63,6 +63,8 @@ enum Command {
     Settings(client::settings::Args),
     /// Check every object in the bucket against the promises.
     Fsck(client::fsck::Args),
+    /// Go on without an object that is lost, so that the queries that need it answer again.
+    AcceptLoss(client::accept_loss::Args),
     /// Run only the local S3-compatible store, which can inject faults.
     Store(treering_devstore::Args),
     /// Load Treering or another store, check its answers, and print the figures and the bill.
@@ -86,6 +88,7 @@ fn main() -> ExitCode {
         Command::Import(args) => block_on(client::import::run(args)),
         Command::Settings(args) => block_on(client::settings::run(args)),
         Command::Fsck(args) => block_on(client::fsck::run(args)),
+        Command::AcceptLoss(args) => block_on(client::accept_loss::run(args)),
         Command::Store(args) => block_on(treering_devstore::run(args)),
         Command::Bench(args) => block_on(treering_load::run(*args)),
     };

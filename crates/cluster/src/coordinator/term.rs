@@ -13,7 +13,9 @@ use super::{
     spare, time, votes,
 };
 use crate::{
-    Lane, Lease, MAX_RANGES, Map, layout,
+    Lane, Lease, MAX_RANGES, Map,
+    database::keep_collecting_logs,
+    layout,
     protocol::{
         message::{Hint, Request, Sample},
         timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, MAP_WRITE_EVERY, MAP_WRITE_GAP},
@@ -56,6 +58,7 @@ impl Coordinator {
         self.with_roster(|roster, now| roster.begin_term(now))?;
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
         cx.spawn_until(&in_office, Lane::Compaction, janitor::keep_tidying(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
         cx.spawn_until(&in_office, Lane::Compaction, spare::keep_a_spare(cx.clone()));
         let writes = async {
             while self.write_next(&mut term).await? {}

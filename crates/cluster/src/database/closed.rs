@@ -3,7 +3,7 @@
 //! It is never flushed or compacted, so the database keeps all that it would need to open it, and
 //! does not become dormant.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,11 +12,15 @@ use treering_core::{
     Table,
 };
 
-use super::Database;
-
-const FIRST_RETRY: Duration = Duration::from_secs(10);
-/// Each attempt may load most of the table before it meets the damage.
-const LAST_RETRY: Duration = Duration::from_secs(160);
+use super::{
+    Database,
+    damage::{FIRST_LOOK, LAST_LOOK},
+};
+use crate::{
+    Lane,
+    context::Context,
+    protocol::{message::Request, timers::CALL_TIMEOUT},
+};
 
 /// Answers everything with the error that names the damage.
 pub(super) struct Closed(pub Error);
@@ -51,18 +55,33 @@ impl Table for Closed {
 impl Database {
     /// Ends the database once the table's files can be loaded, so that it is opened anew.
     pub(super) async fn await_repair(self: Arc<Self>, signal: Signal) -> Result<()> {
-        let (cx, database, mut retry_after) = (&self.cx, self.target.database, FIRST_RETRY);
+        let (cx, database, mut retry_after) = (&self.cx, self.target.database, FIRST_LOOK);
         loop {
             cx.count(|counters| counters.databases_failed += 1);
-            // Until its epoch ends, the other signals add to a log that cannot be trimmed.
+            // The next epoch's database will take this signal's records again.
             cx.ask_to_end_epoch(database.epoch);
             tokio::time::sleep(retry_after).await;
-            let list = self.manifest().tables[signal as usize].files.clone();
+            let list = self.manifest().table(signal).files.list().clone();
             let Err(error) = cx.engine(signal).open(cx.files(database), list).await else {
                 return Err(Error::Stale(format!("its {} can be read again", signal.as_str())));
             };
             tracing::error!(%database, signal = signal.as_str(), %error, "a table stays closed");
-            retry_after = (retry_after * 2).min(LAST_RETRY);
+            retry_after = (retry_after * 2).min(LAST_LOOK);
         }
+    }
+}
+
+impl Context {
+    /// Asks once for an epoch after this one, if there is none.
+    pub fn ask_to_end_epoch(self: &Arc<Self>, epoch: u32) {
+        let (cx, map) = (self.clone(), self.view.map());
+        if map.epoch(epoch + 1).is_some() {
+            return;
+        }
+        self.spawn(Lane::Control, async move {
+            if let Some(address) = map.coordinator.and_then(|lease| map.address(lease.member)) {
+                let _ = cx.call::<()>(address, &Request::EndEpoch(epoch), CALL_TIMEOUT).await;
+            }
+        });
     }
 }

@@ -1,6 +1,10 @@
 //! Compaction: the owner plans and commits, and any compactor computes.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{sync::Semaphore, time::sleep};
@@ -11,13 +15,12 @@ use crate::{
     Lane, Map, MemberId,
     context::Context,
     protocol::message::{Compaction, Request},
-    writer::Arrivals,
 };
 
 const JOBS_PER_TABLE: usize = 2;
 const RETRY_AFTER: Duration = Duration::from_secs(2);
-/// Damage does not heal, and each attempt reads the inputs again.
-const RETRY_DAMAGED_AFTER: Duration = Duration::from_secs(300);
+/// A damaged file is left out of plans for this long, and then twice as long each time.
+const WITHHOLD_FOR: Duration = Duration::from_secs(300);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// Only a lost reply takes this long: a compactor that dies is noticed through the map.
 const REMOTE_TIMEOUT: Duration = Duration::from_secs(300);
@@ -28,12 +31,11 @@ const JOB_BYTES: u64 = 256 << 20;
 pub(crate) struct Compactor {
     cx: Arc<Context>,
     permits: Semaphore,
-    arrivals: Arc<Arrivals>,
 }
 
 impl Compactor {
-    pub fn new(cx: Arc<Context>, arrivals: Arc<Arrivals>) -> Self {
-        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx, arrivals }
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx }
     }
 
     /// Computes a compaction here, or gives `None` if there is no room for one.
@@ -45,11 +47,10 @@ impl Compactor {
         self.compute(work).await.map(Some)
     }
 
-    /// Databases that are being handed to this node need its link first. A small node settles for
-    /// less memory, or it would never compact.
+    /// A small node settles for less memory, or it would never compact.
     fn has_room(&self) -> bool {
         let config = &self.cx.config;
-        self.arrivals.is_idle() && config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
+        config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
     }
 
     async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
@@ -120,18 +121,27 @@ impl Compactor {
     }
 }
 
+/// By name, the files that plans leave out: until when, and for how long.
+type Withheld = BTreeMap<String, (Duration, Duration)>;
+
 impl Database {
     pub(super) async fn keep_compacting(self: Arc<Self>, signal: Signal) -> Result<()> {
         let index = signal as usize;
-        let situation =
-            |state: &State| (state.manifest.tables[index].version, state.tables[index].phase());
+        let situation = |state: &State| {
+            (state.manifest.tables[index].version, state.tables[index].phase(), state.is_held)
+        };
         let mut running = FuturesUnordered::new();
-        let mut taken = BTreeSet::new();
+        let (mut taken, mut withheld) = (BTreeSet::new(), Withheld::new());
         loop {
-            let (planned, files) = self
-                .state
-                .read(|state| (situation(state), state.manifest.tables[index].files.clone()));
-            let (version, phase) = planned;
+            let (planned, manifest) =
+                self.state.read(|state| (situation(state), state.manifest.clone()));
+            let ((version, phase, is_held), now) = (planned, self.cx.now());
+            let mut files = manifest.table(signal).files.list().clone();
+            if !withheld.is_empty() {
+                let is_sound =
+                    |file: &&FileMeta| withheld.get(&file.name).is_none_or(|own| own.0 <= now);
+                files = files.iter().filter(is_sound).cloned().collect();
+            }
             let jobs = self.cx.engine(signal).plan(&files, phase);
             let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();
             self.state.update(|state| {
@@ -141,7 +151,7 @@ impl Database {
             });
             for job in jobs {
                 let is_free = job.inputs.iter().all(|file| !taken.contains(&file.name));
-                if is_free && running.len() < JOBS_PER_TABLE {
+                if is_free && !is_held && running.len() < JOBS_PER_TABLE {
                     taken.extend(job.inputs.iter().map(|file| file.name.clone()));
                     running.push(self.compact(signal, job));
                 }
@@ -149,8 +159,11 @@ impl Database {
             tokio::select! {
                 biased;
                 Some(done) = running.next() => {
-                    for file in done?.inputs {
-                        taken.remove(&file.name);
+                    let (job, damaged) = done?;
+                    job.inputs.iter().for_each(|file| _ = taken.remove(&file.name));
+                    for name in damaged {
+                        let period = withheld.get(&name).map_or(WITHHOLD_FOR, |last| last.1 * 2);
+                        withheld.insert(name, (self.cx.now() + period, period));
                     }
                 }
                 () = self.state.until(|state| situation(state) != planned) => {}
@@ -158,42 +171,75 @@ impl Database {
         }
     }
 
-    /// Runs a job and commits it. A failure to compute only delays the next plan.
-    async fn compact(&self, signal: Signal, job: Job) -> Result<Job> {
+    /// Runs a job and commits it. A failure to compute gives the inputs that are to blame.
+    async fn compact(&self, signal: Signal, job: Job) -> Result<(Job, Vec<String>)> {
         let (database, stem) = (self.target.database, self.take_stem());
         let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
-        match self.compactor.compute_anywhere(work).await {
-            Ok(outputs) => {
-                let swap = |next: &mut Manifest| swap_files(next, signal, &job.inputs, outputs);
-                self.commit(swap, None).await?;
-                self.release_stem(&stem);
-                let files = self.cx.files(database);
-                job.inputs.iter().for_each(|file| files.forget(file));
-                self.cx.count(|counters| {
-                    counters.compactions += 1;
-                    counters.compacted_bytes += job.inputs.iter().map(|f| f.size).sum::<u64>();
-                });
-            }
+        let outputs = match self.shared.compactor.compute_anywhere(work).await {
+            Ok(outputs) => outputs,
             Err(error) => {
-                self.release_stem(&stem);
+                self.release_stem(&stem, false);
                 tracing::warn!(%database, %error, "a compaction failed");
                 self.cx.count(|counters| counters.compaction_failures += 1);
-                sleep(if error.is_transient() { RETRY_AFTER } else { RETRY_DAMAGED_AFTER }).await;
+                let damaged = self.blame(&job.inputs, &error).await;
+                sleep(RETRY_AFTER).await;
+                return Ok((job, damaged));
+            }
+        };
+        let mut is_committed = false;
+        let swap =
+            |next: &mut Manifest| is_committed = swap_files(next, signal, &job.inputs, outputs);
+        self.commit(swap, None).await?;
+        self.release_stem(&stem, is_committed);
+        let files = self.cx.files(database);
+        job.inputs.iter().for_each(|file| files.forget(file));
+        self.cx.count(|counters| {
+            counters.compactions += 1;
+            counters.compacted_bytes += job.inputs.iter().map(|f| f.size).sum::<u64>();
+        });
+        Ok((job, Vec::new()))
+    }
+
+    /// The inputs that are missing or damaged, or all of them if the error will last and none is.
+    async fn blame(&self, inputs: &[FileMeta], error: &Error) -> Vec<String> {
+        let (files, mut damaged) = (self.cx.files(self.target.database), Vec::new());
+        for file in inputs.iter().filter(|file| file.size > 0) {
+            let found = match error {
+                // Which may also mean that a compactor could not be reached.
+                Error::Stale(_) => {
+                    self.cx.data.download(&files.path(file), Some(0..1)).await.map(drop)
+                }
+                Error::Corrupt(_) => files.verify(file).await,
+                _ => break,
+            };
+            if let Err(error @ (Error::Stale(_) | Error::Corrupt(_))) = found {
+                tracing::error!(%error, "compactions go on without a file: restore it, or accept its loss");
+                damaged.push(file.name.clone());
             }
         }
-        Ok(job)
+        if damaged.is_empty() && !error.is_transient() {
+            damaged.extend(inputs.iter().map(|file| file.name.clone()));
+        }
+        damaged
     }
 }
 
-/// Puts `outputs` where the first input was, unless retention has dropped an input meanwhile.
-fn swap_files(next: &mut Manifest, signal: Signal, inputs: &[FileMeta], outputs: Vec<FileMeta>) {
-    let table = &mut next.tables[signal as usize];
-    let names: BTreeSet<_> = inputs.iter().map(|file| &file.name).collect();
-    let is_input = |file: &FileMeta| names.contains(&file.name);
-    let mut files: Vec<_> = table.files.iter().filter(|file| !is_input(file)).cloned().collect();
-    if files.len() + names.len() == table.files.len() {
-        let at = table.files.iter().position(is_input).unwrap_or(files.len());
+/// Puts `outputs` where the first input was, unless an input has been dropped meanwhile.
+fn swap_files(
+    next: &mut Manifest,
+    signal: Signal,
+    inputs: &[FileMeta],
+    outputs: Vec<FileMeta>,
+) -> bool {
+    let set = &mut next.tables[signal as usize].files;
+    let names: BTreeSet<_> = inputs.iter().map(|file| (&file.name, file.size)).collect();
+    let is_input = |file: &FileMeta| names.contains(&(&file.name, file.size));
+    let mut files: Vec<_> = set.list().iter().filter(|file| !is_input(file)).cloned().collect();
+    let has_all = files.len() + names.len() == set.list().len();
+    if has_all {
+        let at = set.list().iter().position(is_input).unwrap_or(files.len());
         files.splice(at..at, outputs);
-        table.files = files.into();
+        set.set(files.into());
     }
+    has_all
 }

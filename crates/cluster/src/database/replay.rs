@@ -1,263 +1,176 @@
-//! Reading earlier owners' logs: sealing them, fetching their slots, and filling tables from them.
+//! Filling a database's tables from its files and from earlier owners' logs.
+//!
+//! Writes wait for all of this, so nothing waits for more than it must. Tables load their files
+//! while the logs are scanned and their sections fetched, and each then replays on its own.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::path::Path;
-use tokio::sync::mpsc::{Sender, UnboundedReceiver, UnboundedSender};
-use treering_core::{DatabaseId, Error, Replay, Result, Table};
+use futures::{
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, try_join_all},
+    stream,
+};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use treering_core::{DatabaseId, Result, Signal};
 
 use super::{
-    closed::Closed,
-    log::{MAX_SLOTS_IN_FLIGHT, weight},
-    manifest::{LogEntry, Manifest, Position},
-    slot::{self, Fetcher, Records},
+    fill::{Feed, Replayed, fill},
+    manifest::{LogEntry, Manifest, Stored},
 };
 use crate::{
     Lane, Token,
     context::Context,
-    layout,
-    packed::Packed,
-    safeguard::{self, Safeguard},
-    store::{Bucket, Swap},
+    protocol::message::{Request, Target},
+    wal::{self, Record, Scanner, Slot},
 };
 
-/// Several times a usual log, so that its seals are written at once and not after it is read.
-const SLOTS_AHEAD: usize = 2048;
-/// Enough to keep a few cores busy.
-const SECTIONS_AHEAD: usize = 4;
-const LONGEST_TURN: Duration = Duration::from_millis(100);
-/// Seals tried past the last listed slot. Doubled whenever a live writer fills them all first.
-const FIRST_SEALS: u64 = 4;
-const MOST_SEALS: u64 = 64;
+/// A full log is over a thousand slots, and a round trip may take 200 ms.
+const SLOTS_AT_ONCE: usize = 512;
+/// A tick and a PUT, with room to spare.
+const RELEASE_WITHIN: Duration = Duration::from_millis(800);
 
-/// One signal's records in a slot, and that slot's path.
-type Section = (Path, Vec<Packed>);
-
-pub(super) struct Replayed {
-    pub table: Arc<dyn Table>,
-    /// Of its records, as flushes count them.
-    pub bytes: u64,
-    pub loaded_at: Duration,
-    pub done_at: Duration,
-    /// Why its files cannot be loaded. Nothing has then been replayed.
-    pub damage: Option<Error>,
+enum Planned {
+    Slot(Slot),
+    /// By signal.
+    Ready([Feed; 3]),
 }
 
-impl Replayed {
-    pub fn closed(damage: Error, now: Duration) -> Self {
-        let table = Arc::new(Closed(damage.clone()));
-        Self { table, bytes: 0, loaded_at: now, done_at: now, damage: Some(damage) }
-    }
-}
-
-/// Loads one signal's table, says so by dropping `loading`, and applies its sections in log order.
-pub(super) async fn fill(
+/// Tables that are loading over a manifest's files, and will replay whatever is found.
+///
+/// Only [`Self::seal`] writes to the bucket, so this may begin before the lease does. Dropping it
+/// stops it.
+pub(crate) struct Replay {
     cx: Arc<Context>,
-    (table, loading): (impl Future<Output = Result<Arc<dyn Table>>>, Sender<()>),
-    mut sections: UnboundedReceiver<Section>,
-) -> Result<Replayed> {
-    let table = match table.await {
-        Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
-            return Ok(Replayed::closed(error, cx.now()));
-        }
-        loaded => loaded?,
-    };
-    let (loaded_at, mut bytes) = (cx.now(), 0);
-    drop(loading);
-    let mut turn_began = loaded_at;
-    let prepare = |section| {
-        let table = table.clone();
-        cx.run(Lane::Takeover, async move { prepare(table, section) })
-    };
-    let sections = stream::poll_fn(|waker| sections.poll_recv(waker));
-    let mut sections = sections.map(prepare).buffered(SECTIONS_AHEAD);
-    while let Some((path, steps, section_bytes)) = sections.try_next().await? {
-        steps.into_iter().try_for_each(|step| step()).map_err(|error| error.in_object(path))?;
-        bytes += section_bytes;
-        // Other tables share these threads. But a thread that is given up runs the section that it
-        // was last handed, so yielding after each would prepare them all in turn on this one.
-        if cx.now() >= turn_began + LONGEST_TURN {
-            tokio::task::yield_now().await;
-            turn_began = cx.now();
-        }
+    pub(super) stored: Stored,
+    logs: Vec<(LogEntry, Scanner)>,
+    planned: UnboundedSender<Planned>,
+    fetching: BoxFuture<'static, Result<()>>,
+    tables: Vec<BoxFuture<'static, Result<Replayed>>>,
+    pub(super) started_at: Duration,
+}
+
+impl Replay {
+    pub async fn start(cx: &Arc<Context>, id: DatabaseId) -> Result<Self> {
+        Ok(Self::over(cx, id, Stored::load(&cx.data, id).await?, None))
     }
-    drop(sections);
-    Ok(Replayed { table, bytes, loaded_at, done_at: cx.now(), damage: None })
-}
 
-/// Does the work on a section that needs no order, and counts its bytes.
-fn prepare(table: Arc<dyn Table>, (path, records): Section) -> Result<(Path, Vec<Replay>, u64)> {
-    let mut bytes = 0;
-    let steps = records.into_iter().map(|record| {
-        let record = record.open()?;
-        bytes += weight(&record);
-        table.clone().prepare_replay(record)
-    });
-    let steps = steps.collect::<Result<_>>().map_err(|error| error.in_object(&path))?;
-    Ok((path, steps, bytes))
-}
-
-pub(super) struct Read {
-    /// The manifest's logs, each needed one with its end.
-    pub logs: Vec<LogEntry>,
-    pub slots: u64,
-    /// Of the unflushed records, packed.
-    pub bytes: u64,
-    pub done_at: Duration,
-}
-
-/// Sends each signal's unflushed records to its feed, in log order.
-pub(super) struct Reader {
-    cx: Arc<Context>,
-    id: DatabaseId,
-    replay_from: [Position; 3],
-    fetcher: Arc<Fetcher>,
-    feeds: Vec<UnboundedSender<Section>>,
-    /// Every needed slot before this has been sent.
-    next: Position,
-    slots: u64,
-    bytes: u64,
-}
-
-impl Reader {
-    pub fn new(
-        cx: Arc<Context>,
+    /// Leaves out the log of `own`.
+    pub(super) fn over(
+        cx: &Arc<Context>,
         id: DatabaseId,
-        manifest: &Manifest,
-        feeds: Vec<UnboundedSender<Section>>,
+        stored: Stored,
+        own: Option<Token>,
     ) -> Self {
-        let replay_from = manifest.tables.each_ref().map(|table| table.replay_from);
-        let (fetcher, next) = (Arc::new(Fetcher::new(cx.data.clone())), manifest.replay_from());
-        Self { cx, id, replay_from, fetcher, feeds, next, slots: 0, bytes: 0 }
+        let manifest = stored.manifest.clone();
+        let (mut feeds, mut tables) = (Vec::new(), Vec::new());
+        for signal in Signal::ALL {
+            // Unbounded, so that the link works while a table loads. What waits here is packed,
+            // and so no larger than it will be in the table.
+            let (feed, sections) = unbounded_channel();
+            let list = manifest.table(signal).files.list().clone();
+            tables
+                .push(cx.run(Lane::Takeover, fill(cx.clone(), id, signal, list, sections)).boxed());
+            feeds.push(feed);
+        }
+        let scanner = |&log: &LogEntry| {
+            let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
+            let owner = Target { database: id, token: log.token };
+            (log, Scanner::new(cx.data.clone(), log.source, owner, from))
+        };
+        let logs = manifest.logs.iter().filter(|log| Some(log.token) != own).map(scanner).collect();
+
+        let ((planned, mut plan), fetcher) = (unbounded_channel(), cx.clone());
+        let fetching = cx.run(Lane::Takeover, async move {
+            let plan = stream::poll_fn(|waker| plan.poll_recv(waker));
+            let mut found =
+                plan.map(|next| fetch(&fetcher, &manifest, next)).buffered(SLOTS_AT_ONCE);
+            while let Some(sections) = found.try_next().await? {
+                // A table that has stopped gives its own error.
+                feeds.iter().zip(sections).for_each(|(feed, section)| _ = feed.send(section));
+            }
+            Ok(())
+        });
+        let (fetching, started_at) = (fetching.boxed(), cx.now());
+        Self { cx: cx.clone(), stored, logs, planned, fetching, tables, started_at }
     }
 
-    /// Reads up to the first free slot, and writes nothing. Any successor would replay the same
-    /// slots, as long as the replay points stay where they are.
-    pub async fn read_stored(&mut self, logs: &[LogEntry]) -> Result<()> {
-        for &log in logs {
-            if self.enter(log) {
-                self.read_listed(log, 0).await?;
-            }
-            if log.end.is_none() {
+    /// Whether this is also a replay of a manifest that `own` has claimed.
+    pub(super) fn fits(&self, claimed: &Manifest, own: Token) -> bool {
+        let mut tables = self.stored.manifest.tables.iter().zip(&claimed.tables);
+        let earlier = claimed.logs.iter().filter(|log| log.token != own);
+        tables.all(|(a, b)| {
+            (a.version, a.replay_from, &a.gaps) == (b.version, b.replay_from, &b.gaps)
+        }) && earlier.eq(self.logs.iter().map(|(log, _)| log))
+    }
+
+    /// Starts to replay the slots that are stored now. Any heir would replay the same, as long as
+    /// the manifest stays as it is.
+    pub async fn read_ahead(&mut self) -> Result<()> {
+        for (_, scanner) in &mut self.logs {
+            plan(&self.planned, scanner.read_on().await?);
+            if !scanner.has_ended {
                 break;
             }
         }
         Ok(())
     }
 
-    /// Reads the rest, sealing each log that has no end yet, other than our `own`.
-    pub async fn finish(mut self, logs: &[LogEntry], own: Token) -> Result<Read> {
-        let mut logs = logs.to_vec();
-        for log in logs.iter_mut().filter(|log| log.token != own) {
-            if !self.enter(*log) {
-                continue;
+    /// Finds the end of each log, and starts to replay what is left.
+    pub(super) async fn seal(&mut self, id: DatabaseId) -> Result<()> {
+        for (log, scanner) in self.logs.iter_mut().filter(|(_, scanner)| !scanner.has_ended) {
+            // A seal would cost a live writer all its other databases.
+            let map = self.cx.view.map();
+            if let Some(address) = log.source.log().and_then(|log| map.address(log.member)) {
+                let request = Request::Release(Target { database: id, token: log.token });
+                let _ = self.cx.call::<()>(address, &request, RELEASE_WITHIN).await;
+                plan(&self.planned, scanner.read_on().await?);
             }
-            let mut seals = FIRST_SEALS;
-            while !self.read_listed(*log, seals).await? {
-                seals = (seals * 2).min(MOST_SEALS);
-            }
-            log.end.get_or_insert(self.next.slot);
+            plan(&self.planned, scanner.seal().await?);
         }
-        Ok(Read { logs, slots: self.slots, bytes: self.bytes, done_at: self.cx.now() })
+        Ok(())
     }
 
-    /// Moves on to a log. Returns false if all of it is flushed or has been read.
-    fn enter(&mut self, log: LogEntry) -> bool {
-        self.next = self.next.max(Position { token: log.token, slot: 0 });
-        self.next.token == log.token
+    /// The next slot of the last log, if that is `token`'s and all before it have ended.
+    pub(super) fn next_slot_of(&self, token: Token) -> Option<u64> {
+        let ((log, scanner), earlier) = self.logs.split_last()?;
+        let is_next = log.token == token && earlier.iter().all(|(_, scanner)| scanner.has_ended);
+        is_next.then_some(scanner.next)
     }
 
-    /// Lists the present log and reads on. If it has no end yet, seals its gaps and this many
-    /// slots after the last, or with no `seals` stops at the first gap. Returns whether it ended.
-    async fn read_listed(&mut self, log: LogEntry, seals: u64) -> Result<bool> {
-        let (id, Position { token, slot: first }) = (self.id, self.next);
-        if log.end.is_some_and(|end| first >= end) {
-            return Ok(true);
-        }
-        let listed = list_slots(&self.cx.data, id, token, first).await?;
-        let past_listed = listed.sizes.last_key_value().map_or(first, |(last, _)| last + 1);
-        let stored_below = log.end.unwrap_or(listed.stored_below);
-        let (cx, fetcher, replay_from) = (self.cx.clone(), self.fetcher.clone(), self.replay_from);
-        let is_stored = |slot: &u64| *slot < stored_below || listed.sizes.contains_key(slot);
-        let read = |slot| {
-            let (path, size) = (layout::slot(id, token, slot), listed.sizes.get(&slot).copied());
-            let wanted = replay_from.map(|from| Position { token, slot } >= from);
-            let (bucket, fetcher, is_stored) = (cx.data.clone(), fetcher.clone(), is_stored(&slot));
-            cx.run(Lane::Takeover, async move {
-                match is_stored {
-                    true => fetcher.fetch(&path, size, wanted).await,
-                    false => seal(&bucket, &path, wanted).await,
-                }
-            })
-        };
-        let end = match log.end {
-            None if seals == 0 => (first..).find(|slot| !is_stored(slot)).unwrap_or(first),
-            end => end.unwrap_or(past_listed + seals),
-        };
-        let mut slots = stream::iter(first..end).map(read).buffered(SLOTS_AHEAD);
-        while let Some(found) = slots.try_next().await? {
-            let path = layout::slot(id, token, self.next.slot);
-            let Some(found) = found else {
-                let cause = "it is a seal, but the manifest says that the log goes on";
-                return match log.end {
-                    None => Ok(true),
-                    Some(_) => Err(Error::Corrupt(cause.into()).in_object(path)),
-                };
-            };
-            for (feed, records) in self.feeds.iter().zip(found).filter(|s| !s.1.is_empty()) {
-                self.bytes += records.iter().map(|record| weight(&record.bytes)).sum::<u64>();
-                // A table that has stopped gives its own error.
-                let _ = feed.send((path.clone(), records));
-            }
-            self.next.slot += 1;
-            self.slots += 1;
-        }
-        Ok(log.end.is_some())
+    /// Replays records that the last log's writer has sent, which reach up to `next_slot`.
+    pub(super) fn add(&mut self, records: [Vec<Record>; 3], next_slot: u64) {
+        let _ =
+            self.planned.send(Planned::Ready(records.map(|records| Feed::Records(None, records))));
+        self.logs.last_mut().into_iter().for_each(|(_, scanner)| scanner.next = next_slot);
+    }
+
+    /// Waits until all that was found so far is replayed, and returns whether none was lost.
+    pub(super) async fn catch_up(&mut self) -> bool {
+        let (sender, mut are_whole) = unbounded_channel();
+        let _ = self.planned.send(Planned::Ready([(); 3].map(|()| Feed::Ask(sender.clone()))));
+        drop(sender);
+        stream::poll_fn(|waker| are_whole.poll_recv(waker)).all(std::future::ready).await
+    }
+
+    pub(super) async fn finish(self) -> Result<Vec<Replayed>> {
+        drop(self.planned);
+        Ok(futures::try_join!(self.fetching, try_join_all(self.tables))?.1)
     }
 }
 
-/// Gives `None` if the slot now holds a seal, ours or another's, and else its `wanted` records.
-async fn seal(bucket: &Bucket, path: &Path, wanted: [bool; 3]) -> Result<Option<Records<Packed>>> {
-    if !safeguard::holds(Safeguard::Seal) {
-        return Ok(None);
-    }
-    match bucket.swap(path, None, slot::seal()).await? {
-        Swap::Done(_) => Ok(None),
-        Swap::Lost(found) => {
-            slot::split(&found.bytes, wanted).map_err(|error| error.in_object(path))
-        }
-    }
+fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {
+    slots.into_iter().for_each(|slot| _ = planned.send(Planned::Slot(slot)));
 }
 
-pub(crate) struct Listed {
-    /// By slot.
-    pub sizes: BTreeMap<u64, u64>,
-    /// Every slot below this was once stored: the last listed says so, or could not have been sent.
-    pub stored_below: u64,
-}
-
-/// The slots of a log from `first` on.
-pub(crate) async fn list_slots(
-    bucket: &Bucket,
-    id: DatabaseId,
-    token: Token,
-    first: u64,
-) -> Result<Listed> {
-    let folder = layout::log(id, token);
-    let after = first.checked_sub(1).map(|slot| layout::slot(id, token, slot));
-    let objects = bucket.list_after(&folder, after.as_ref()).await?.into_iter();
-    let sizes: BTreeMap<_, _> = objects
-        .filter_map(|object| Some((layout::parse_slot(&object.location)?.1, object.size)))
-        .collect();
-    let last_data = sizes.iter().rfind(|&(_, &size)| size > slot::HEADER_BYTES);
-    let lead = MAX_SLOTS_IN_FLIGHT as u64 - 1;
-    let mut stored_below = last_data.map_or(0, |(slot, _)| slot.saturating_sub(lead));
-    if let Some((&last, &size)) = last_data
-        && (stored_below.max(first)..last).any(|slot| !sizes.contains_key(&slot))
-    {
-        let said = slot::stored_before(bucket, &layout::slot(id, token, last), size).await?;
-        stored_below = stored_below.max(said.min(last));
-    }
-    Ok(Listed { sizes, stored_below })
+async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[Feed; 3]> {
+    let slot = match planned {
+        Planned::Slot(slot) => slot,
+        Planned::Ready(feeds) => return Ok(feeds),
+    };
+    let wanted = manifest.first_needed(slot.owner.token).map(|first| slot.number >= first);
+    let (found, slot) = (wal::fetch(&cx.data, &slot, wanted).await?, Arc::new(slot));
+    Ok(found.map(|records| match records {
+        Ok(records) => Feed::Records(Some(slot.clone()), records),
+        Err(cause) => Feed::Lost(slot.clone(), cause),
+    }))
 }

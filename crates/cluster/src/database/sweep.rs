@@ -1,69 +1,71 @@
-//! A database's housekeeping: retention, deleting what is dead, and noticing that it is done.
+//! A database's housekeeping: its spare manifest, retention, deleting what is dead, and noticing
+//! that it is done.
 //!
-//! Garbage is found by listing, so whatever a crash or a late PUT leaves behind is found too.
+//! Commits say which files are dead. A listing finds whatever a crash or a late PUT leaves behind.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use object_store::path::Path;
 use treering_core::{Result, Timestamp};
 
-use super::{Database, Manifest, State, manifest::Position};
-use crate::{layout, protocol::message::Target};
+use super::{Database, Manifest, State, TableState};
+use crate::{layout, wal};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
-
-/// The files that no manifest will list again, with when each was first found so.
-type Dead = BTreeMap<Path, Duration>;
+/// Even with no sign of litter. A long list of files takes many requests.
+const LIST_EVERY: Duration = Duration::from_secs(6 * 3600);
+/// Bounds the replay from a spare, however fast the database is written.
+const FLUSHES_PER_SPARE: u64 = 4;
 
 impl Database {
     pub(super) async fn keep_sweeping(self: Arc<Self>) -> Result<()> {
-        let delete_after = self.cx.config.delete_after;
-        let (mut dead, mut sweep_at) = (Dead::new(), self.cx.now() + delete_after);
-        let mut trimmed_below = 0;
+        let config = &self.cx.config;
+        // So that waiting for the spare seldom keeps a file for longer.
+        let spare_every = config.delete_after.min(config.flush_interval) * 4 / 5;
+        let (mut spared_at, mut spared_bytes) = (self.cx.now(), 0);
+        let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             // Fresh, in case the bucket was emptied and another cluster now uses these names.
-            let map = self.cx.view.fresh().await;
-            self.trim_log(&mut trimmed_below).await;
+            let (map, now) = (self.cx.view.fresh().await, self.cx.now());
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
-            let (now, quiet_after) = (self.cx.now(), self.cx.config.quiet_after);
-            let is_done = self.state.update(|state| {
-                for table in &mut state.tables {
-                    table.is_quiet = now >= table.last_write + quiet_after;
-                }
-                state.is_closed = has_ended && state.tables.iter().all(|table| table.is_quiet);
-                if state.is_closed {
-                    state.tables.iter_mut().for_each(super::TableState::flush_now);
-                }
-                state.is_done()
+            let (is_done, flushed_bytes) = self.state.update(|state| {
+                state.note_quiet(has_ended, now.saturating_sub(config.quiet_after));
+                (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())
             });
-            if now < sweep_at && !(is_done && dead.is_empty()) {
+
+            let (manifest, spare) = (self.manifest(), self.spare.lock().await.manifest.clone());
+            let is_far_behind = now >= spared_at + spare_every
+                || flushed_bytes >= spared_bytes + FLUSHES_PER_SPARE * config.flush_bytes
+                || !spare.needed_logs().eq(manifest.needed_logs());
+            if spare.version != manifest.version && is_far_behind {
+                self.write_spare().await?;
+                (spared_at, spared_bytes) = (now, flushed_bytes);
+            }
+            self.delete_dead().await;
+
+            let may_end = is_done && self.state.read(|state| state.dead.is_empty());
+            if now < swept_at + config.delete_after && !may_end {
                 continue;
             }
             self.expire(map.floor).await?;
             let version = self.manifest().version;
-            let is_clean = self.sweep(&mut dead).await?;
-            sweep_at = self.cx.now() + delete_after;
-            let is_done = |state: &State| state.is_done() && state.manifest.version == version;
-            if is_clean && self.state.read(is_done) {
+            if may_end
+                || now >= listed_at + LIST_EVERY
+                || self.state.read(|state| state.is_littered)
+            {
+                self.find_litter().await?;
+                listed_at = now;
+            }
+            swept_at = now;
+            let is_clean = |state: &State| state.dead.is_empty() && !state.is_littered;
+            if may_end
+                && self.state.read(|s| s.is_done() && s.manifest.version == version && is_clean(s))
+            {
                 self.state.update(|state| state.end = state.end.take().or(Some(Ok(()))));
                 return Ok(());
             }
         }
-    }
-
-    /// Deletes this token's newly flushed slots without waiting for a sweep: they are many times
-    /// the size of their files, and no query reads them. A sweep finds any that this misses.
-    async fn trim_log(&self, trimmed_below: &mut u64) {
-        let Target { database, token } = self.target;
-        let needed = self.manifest().first_needed(token).unwrap_or(0);
-        let slots = std::mem::replace(trimmed_below, needed)..needed;
-        self.cx.delete(slots.map(|slot| layout::slot(database, token, slot)).collect()).await;
     }
 
     async fn expire(&self, floor: Timestamp) -> Result<()> {
@@ -72,62 +74,82 @@ impl Database {
         }
         let drop_expired = |next: &mut Manifest| {
             for table in &mut next.tables {
-                if table.files.iter().any(|file| file.time.end <= floor) {
-                    let kept = table.files.iter().filter(|file| file.time.end > floor);
-                    table.files = kept.cloned().collect();
+                table.gaps.retain(|gap| gap.time.end > floor);
+                if table.files.list().iter().any(|file| file.time.end <= floor) {
+                    let kept = table.files.list().iter().filter(|file| file.time.end > floor);
+                    table.files.set(kept.cloned().collect());
                 }
             }
         };
         self.commit(drop_expired, None).await
     }
 
-    /// Deletes outlived slots, and files that have been dead for long enough. Returns whether
-    /// no garbage is left.
+    /// Deletes the files that have been dead for long enough, unless the spare still lists them.
     ///
     /// This is safe even in a node that was fenced out long ago. Later manifests list only files
-    /// of the one in hand, of stems in use, or of higher tokens, and none of those is touched.
-    async fn sweep(&self, dead: &mut Dead) -> Result<bool> {
+    /// of the one in hand, of its spare, of stems in use, or of higher tokens.
+    async fn delete_dead(&self) {
+        let due_from = self.cx.now().saturating_sub(self.cx.config.delete_after);
+        let mut due: BTreeSet<String> = self.state.read(|state| {
+            state
+                .dead
+                .iter()
+                .filter(|(_, since)| **since <= due_from)
+                .map(|own| own.0.clone())
+                .collect()
+        });
+        if due.is_empty() {
+            return;
+        }
+        self.spare.lock().await.manifest.needed_files().for_each(|name| _ = due.remove(name));
+        let folder = layout::segments(self.target.database);
+        if self.cx.delete(due.iter().map(|name| folder.clone().join(name.as_str())).collect()).await
+        {
+            self.state.update(|state| state.dead.retain(|name, _| !due.contains(name)));
+        }
+    }
+
+    /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.
+    async fn find_litter(&self) -> Result<()> {
+        self.state.update(|state| state.is_littered = false);
         let id = self.target.database;
         let objects = self.cx.data.list(&layout::database(id)).await?;
         let (manifest, stems) =
             self.state.read(|state| (state.manifest.clone(), state.stems_in_use.clone()));
-        let files = manifest.tables.iter().flat_map(|table| table.files.iter());
-        let listed: BTreeSet<_> = files.map(|file| file.name.as_str()).collect();
-        let segments = layout::segments(id);
-        let is_dead_file = |path: &Path| {
-            let name = path.filename().unwrap_or_default();
-            path.prefix_matches(&segments)
-                && layout::leading_number(path).is_some_and(|token| token <= self.target.token.0)
-                && !listed.contains(name)
+        let (listed, segments) =
+            (BTreeSet::from_iter(manifest.needed_files()), layout::segments(id));
+        let files =
+            objects.iter().map(|own| &own.location).filter(|path| path.prefix_matches(&segments));
+        let own = files
+            .filter(|path| layout::leading_number(path).is_some_and(|n| n <= self.target.token.0));
+        let is_dead = |name: &&str| {
+            !listed.contains(name)
                 && name.rsplit_once('-').is_some_and(|(stem, _)| !stems.contains(stem))
         };
+        let (dead, now) =
+            (Vec::from_iter(own.filter_map(|path| path.filename()).filter(is_dead)), self.cx.now());
 
-        let (now, before) = (self.cx.now(), std::mem::take(dead));
-        let mut due = Vec::new();
-        let mut is_waiting = false;
-        for path in objects.into_iter().map(|object| object.location) {
-            if let Some((token, slot)) = layout::parse_slot(&path) {
-                due.extend(manifest.outlived(Position { token, slot }).then_some(path));
-            } else if is_dead_file(&path) {
-                let since = before.get(&path).copied().unwrap_or(now);
-                dead.insert(path.clone(), since);
-                if now >= since + self.cx.config.delete_after {
-                    due.push(path);
-                } else {
-                    is_waiting = true;
-                }
-            }
-        }
-        Ok(self.cx.delete(due).await && !is_waiting)
+        let slots = objects.iter().filter(|own| layout::parse_slot(&own.location).is_some());
+        // The seals stay, or a paused writer could wake and acknowledge into their place.
+        let slots =
+            Vec::from_iter(slots.filter(|own| !wal::is_seal(own)).map(|own| own.location.clone()));
+        let spare = self.spare.lock().await.manifest.clone();
+        let are_needed = spare.needed_logs().any(|log| log.source.log().is_none());
+        let are_gone = slots.is_empty() || !are_needed && self.cx.delete(slots).await;
+        self.state.update(|state| {
+            dead.into_iter().for_each(|name| _ = state.dead.entry(name.into()).or_insert(now));
+            state.is_littered |= !are_gone;
+        });
+        Ok(())
     }
 }
 
 impl State {
-    /// Whether the database is closed, flushed and fully compacted.
-    fn is_done(&self) -> bool {
-        self.is_closed
-            && self.tables.iter().zip(&self.manifest.tables).all(|(table, entry)| {
-                table.unflushed_bytes() == 0 && table.settled_version == Some(entry.version)
-            })
+    fn note_quiet(&mut self, has_ended: bool, quiet_before: Duration) {
+        self.tables.iter_mut().for_each(|table| table.is_quiet = table.last_write <= quiet_before);
+        self.is_closed = has_ended && self.tables.iter().all(|table| table.is_quiet);
+        if self.is_closed {
+            self.tables.iter_mut().for_each(TableState::flush_now);
+        }
     }
 }

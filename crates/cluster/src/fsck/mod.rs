@@ -12,10 +12,7 @@ use treering_core::{Cache, Error, Files, Result, Signal};
 
 use crate::{
     Engines, Holding, Map, Placement,
-    database::{
-        lacks_a_log,
-        manifest::{Manifest, Stored},
-    },
+    database::manifest::{Manifest, Stored, listed_logs, out_of_date},
     layout,
     protocol::bootstrap::PATIENCE,
     store::Bucket,
@@ -61,7 +58,7 @@ impl FsckReport {
     }
 }
 
-/// Verifies every checksum, that every named object exists, that every ended log has its seal,
+/// Verifies every checksum, that every named object exists,
 /// and that every record, in a file or a log, lies in its database's keys and times.
 pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
     let bucket = Bucket::data(store).giving_up_after(PATIENCE);
@@ -111,10 +108,16 @@ impl Checker<'_> {
         loop {
             attempts += 1;
             let mut report = FsckReport { databases: 1, ..FsckReport::default() };
-            let Some(Stored { manifest, version }) = report.note(stored)? else {
+            let Some(Stored { manifest, version, damage, .. }) = report.note(stored)? else {
                 return Ok(report);
             };
+            let cure = |damage| format!("{damage} (its spare will do until it is next opened)");
+            match damage {
+                Some(damage) => report.problems.push(cure(damage)),
+                None => _ = report.note(listed_logs(&self.bucket, database.id).await)?,
+            }
             self.check_manifest(database, &manifest, &mut report).await?;
+            report.problems.dedup();
             if report.problems.is_empty() || attempts == ATTEMPTS {
                 return Ok(report);
             }
@@ -138,11 +141,8 @@ impl Checker<'_> {
                     && !self.bucket.subfolders(&layout::database(id)).await?.is_empty()
             }
         };
-        if is_lost || lacks_a_log(&self.bucket, id, manifest).await? {
-            report
-                .problems
-                .push(format!("object {} is missing or out of date", layout::manifest(id)));
-        }
+        report.problems.extend(is_lost.then(|| out_of_date(id).to_string()));
+        report.problems.extend(manifest.gaps().map(|gap| gap.error().to_string()));
 
         let files = Files::new(self.bucket.store.clone(), self.cache.clone(), layout::segments(id));
         // First, because a running owner keeps files for longer than slots.
@@ -151,9 +151,9 @@ impl Checker<'_> {
         logs::Logs { checker: self, id, bounds, manifest, files: &files }.check(report).await?;
         drop(turn);
         for signal in Signal::ALL {
-            let list = &manifest.tables[signal as usize].files;
+            let list = manifest.table(signal).files.list();
             let problems = report.problems.len();
-            let mut checks = stream::iter(0..list.len())
+            let mut checks = stream::iter((0..list.len()).filter(|&index| list[index].size > 0))
                 .map(|index| self.patiently(move |files| files.verify(&list[index]), &files))
                 .buffered(PARALLEL_OBJECTS);
             while let Some(checked) = checks.next().await {

@@ -6,10 +6,14 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use treering_core::{Outcome, Result};
+use treering_core::{Outcome, Result, Signal, Timestamp};
 
 use super::tally::Tally;
-use crate::{context::Context, packed::Packed, protocol::message::PartHead};
+use crate::{
+    context::Context,
+    protocol::message::{PartHead, Target},
+    wal::Packed,
+};
 
 /// A larger part gains little from company.
 pub(super) const LOOSE_BYTES: usize = 16 << 10;
@@ -91,5 +95,12 @@ impl Bundle {
 
     pub fn settle_rest(&mut self, outcome: &Result<Outcome>) {
         (0..self.waiters.len() as u32).for_each(|position| self.settle(position, outcome));
+    }
+}
+
+impl PartHead {
+    pub fn new(target: Target, flow: (u64, Signal), newest: Timestamp, part: &Packed) -> Self {
+        let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
+        Self { target, signal: flow.1, tenant: flow.0, newest, length, is_compressed }
     }
 }

@@ -6,8 +6,8 @@ use treering_core::{Batch, DatabaseId, Timestamp};
 
 use super::{Gateway, bundle::Parcel, route::Split};
 use crate::{
-    packed::Packed,
     protocol::message::{PartHead, Target},
+    wal::Packed,
 };
 
 impl Gateway {

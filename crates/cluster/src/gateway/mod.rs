@@ -2,6 +2,7 @@
 
 mod brakes;
 mod bundle;
+mod damage;
 mod introduce;
 mod outbox;
 mod route;
@@ -13,6 +14,7 @@ use std::{sync::Arc, time::Duration};
 
 use brakes::{Brakes, OFFER_AGAIN_AFTER};
 use bundle::{LOOSE_BYTES, Parcel};
+use damage::Sightings;
 use futures::{StreamExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
@@ -26,16 +28,15 @@ use treering_core::{
 use crate::{
     Holding, Lease, Map,
     context::{Context, within},
-    damage::{Sightings, is_damage},
-    database::moved,
+    database::damage::is_damage,
     membership::Membership,
     owners::Attempts,
-    packed::Packed,
     protocol::{
         message::{PartHead, Sample, Target},
         timers::{HORIZON_STEP, MAP_WRITE_GAP, WRITE_DEADLINE},
         view::nanos,
     },
+    wal::Packed,
     writer::Writer,
 };
 
@@ -127,7 +128,7 @@ impl Gateway {
                     generation = newer.generation;
                     for (at, target) in targets.iter().enumerate() {
                         let lost = target.filter(|own| !newer.grants(own.database, own.token));
-                        lost.into_iter().for_each(|target| tally.settle(at, Err(moved(target))));
+                        lost.into_iter().for_each(|target| tally.settle(at, Err(target.moved())));
                     }
                 }
                 () = &mut late => {

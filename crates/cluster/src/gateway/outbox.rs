@@ -16,7 +16,6 @@ use super::{
 use crate::{
     Lane, Map, MemberId,
     context::{Context, within},
-    database::moved,
     protocol::{
         message::{PartHead, Request, Written},
         timers::WRITE_DEADLINE,
@@ -114,7 +113,7 @@ impl Outbox {
         let (Queues { by_writer, next_look }, now) = (&mut *guard, self.now());
         for (writer, parcel) in parcels {
             let Some(address) = map.address(writer) else {
-                let outcome = Err(moved(parcel.head.target));
+                let outcome = Err(parcel.head.target.moved());
                 parcel.waiter.into_iter().for_each(|(tally, at)| tally.settle(at, outcome.clone()));
                 continue;
             };
@@ -212,7 +211,7 @@ impl Outbox {
 /// About what a parcel adds to its message.
 fn weight(Parcel { part, loose_rows, .. }: &Parcel) -> usize {
     match loose_rows {
-        Some(rows) if crate::packed::is_text(part, *rows) => part.len() / TEXT_SHRINKAGE,
+        Some(rows) if crate::wal::is_text(part, *rows) => part.len() / TEXT_SHRINKAGE,
         _ => part.len(),
     }
 }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use bytes::{BufMut, Bytes};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use treering_core::{
-    DatabaseId, Error, FileList, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
+    DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
 };
 
 use super::{heartbeat::Heartbeat, settings::SettingsChange};
-use crate::{Counters, Dormant, MemberId, Scaling, Token, Usage, packed::Packed};
+use crate::{Counters, Dormant, MemberId, Scaling, Token, Usage};
 
 const VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 5;
@@ -26,10 +26,17 @@ pub(crate) enum Request {
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it.
     Read { target: Target, selection: Selection, known_version: Option<u64> },
-    /// From a successor: flush, and then hold the manifest still. Gives `()`.
-    PrepareHandoff(Target),
-    /// From a successor: stop reads and writes for good. Gives `()`.
-    Handoff(Target),
+    /// Gives `()`, and the signal's `Changes` after it.
+    Changes { target: Target, signal: Signal },
+    /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
+    Hold { owner: Target, flushes_first: bool },
+    /// From a successor. Gives `()`, and after it the records from that slot on. If it `releases`,
+    /// they are the last, and the owner has stopped for good.
+    Follow { owner: Target, from_slot: u64, releases: bool },
+    /// From an heir that would otherwise seal this node's log. Gives `()` once it need not.
+    Release(Target),
+    /// From a node that has seen this generation. Gives a line for each table that has lost records.
+    AcceptLoss { generation: u64, object: String },
     /// Gives the new files, or `None` if the node is busy.
     Compact(Compaction),
     /// Gives [`super::heartbeat::HeartbeatReply`].
@@ -56,14 +63,10 @@ pub(crate) enum Request {
     Relay { address: String },
     /// From the coordinator: its owner is silent, and this node would be next. Gives `()`.
     StandBy(DatabaseId),
-    /// From a successor: take no more writes, but answer reads until `Handoff`. Gives `()`.
-    Drain(Target),
     /// From a gateway that cannot reach the coordinator: ask it for this. Gives `()`.
     PassOn(Needs),
     /// From a node that is starting. Gives whether this node's bucket holds that probe.
     FindProbe(u64),
-    /// From a successor that is still loading: go on holding the manifest still. Gives `()`.
-    Hold(Target),
     /// To the coordinator: this epoch has a damaged database. Gives `()`.
     EndEpoch(u32),
 }
@@ -90,6 +93,13 @@ pub(crate) struct Target {
     pub token: Token,
 }
 
+impl Target {
+    /// Tells a gateway or querier to look for the database elsewhere.
+    pub fn moved(self) -> Error {
+        Error::Stale(format!("database {} is changing owner", self.database))
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct PartHead {
     pub target: Target,
@@ -100,13 +110,6 @@ pub(crate) struct PartHead {
     pub newest: Timestamp,
     pub length: u64,
     pub is_compressed: bool,
-}
-
-impl PartHead {
-    pub fn new(target: Target, flow: (u64, Signal), newest: Timestamp, part: &Packed) -> Self {
-        let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
-        Self { target, signal: flow.1, tenant: flow.0, newest, length, is_compressed }
-    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -130,11 +133,9 @@ pub(crate) struct Receipt {
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
     pub version: u64,
-    /// Left out if the reader has this version.
-    pub files: Option<FileList>,
-    /// Only for a reader in the owner's process.
-    #[serde(skip)]
-    pub view: Option<treering_core::View>,
+    /// The `deltas` start from an empty list, and not from the one that the reader has.
+    pub is_whole: bool,
+    pub deltas: Bytes,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -53,6 +53,3 @@ pub const CALL_TIMEOUT: Duration = millis(2000);
 /// A successor takes over by force if the owner's flush, or its own loading, takes longer than
 /// this. The owner serves through both, so patience is cheap.
 pub const HANDOFF_STEP: Duration = millis(45_000);
-/// An owner commits nothing for this long after its successor last said that it was loading.
-/// A successor takes over by force from an owner that has not answered for as long.
-pub const HOLD_MANIFEST_FOR: Duration = millis(10_000);

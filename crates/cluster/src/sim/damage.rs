@@ -1,20 +1,22 @@
-//! Objects that are deleted, cut short or rolled back. Each must give an error that names it,
-//! destroy nothing more, and be cured by putting the object back.
+//! Objects that are deleted, cut short or rolled back. New records must stay writable and readable.
+//! Only queries that need the object may fail, naming it, until it is back or has been given up.
 
 use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
-use treering_core::{Error, KeySet, Signal, Sink, TimeRange, Timestamp};
+use treering_core::{
+    DatabaseId, Databases, Error, KeySet, Query, Signal, Sink, TimeRange, Timestamp,
+};
 
 use super::{
     chaos::hurried,
     clients::selection,
-    cluster::{Cluster, DAY, seconds},
+    cluster::{Cluster, DAY, SEEDS, seconds},
     simulate,
     store::Client,
     toy,
 };
-use crate::{Config, Node, Scaling, database::manifest::Stored, fsck, layout};
+use crate::{Config, Node, Scaling, fsck, layout};
 
 impl Cluster {
     /// Sends requests of five records, one after another.
@@ -25,10 +27,16 @@ impl Cluster {
     }
 
     async fn assert_queries_name(&self, path: &Path) {
-        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        self.assert_queries_of(Signal::Logs, path).await;
+    }
+
+    async fn assert_queries_of(&self, signal: Signal, path: &Path) {
+        let all = selection(signal, KeySet::all(), TimeRange::ALL);
         let answer = self.clients.query_any_node(all).await;
-        let is_named = matches!(&answer, Err(Error::Corrupt(why)) if why.contains(path.as_ref()));
-        assert!(is_named, "{answer:?}");
+        assert!(
+            answer.as_ref().is_err_and(|why| why.to_string().contains(path.as_ref())),
+            "{answer:?}"
+        );
     }
 
     fn assert_only_queries_failed(&self) {
@@ -36,65 +44,211 @@ impl Cluster {
         assert!(violations.iter().all(|what| what.contains("a query failed")), "{violations:?}");
     }
 
-    /// Restarts the only node over a damaged object, leaves it so, and then puts the object back.
-    async fn survives(&self, (path, sound): (Path, Bytes), damaged: Option<Bytes>, records: usize) {
+    /// Writes five records of each signal with one attempt, and reads them back.
+    async fn assert_new_records_work(&self) {
+        for signal in Signal::ALL {
+            let since =
+                selection(signal, KeySet::all(), TimeRange::new(self.world.now(), Timestamp::MAX));
+            let records = self.clients.records(5, 64, self.world.now());
+            self.clients.try_send(&self.world.any_host(), signal, &records).await.unwrap();
+            self.clients.query_any_node(since).await.unwrap();
+        }
+    }
+
+    async fn problems(&self) -> String {
+        let report = fsck(Client::new(&self.world, None, false), &toy::engines()).await;
+        report.unwrap().problems.concat()
+    }
+
+    /// Restarts the only node over a damaged object.
+    async fn restart_with(&self, path: &Path, damaged: Option<Bytes>) {
         self.world.hosts()[0].kill();
         sleep(seconds(1)).await;
-        self.world.store.tamper(&path, damaged);
+        self.world.store.tamper(path, damaged);
+        assert!(self.problems().await.contains(path.as_ref()));
         self.world.boot(0);
+        sleep(seconds(10)).await;
+    }
+
+    /// Lives with a damaged slot through an hour and another restart, and then puts it back.
+    async fn survives(
+        &self,
+        signal: Signal,
+        (path, sound): (Path, Bytes),
+        damaged: Option<Bytes>,
+        records: usize,
+    ) {
+        self.restart_with(&path, damaged.clone()).await;
+        self.assert_new_records_work().await;
         sleep(seconds(3600)).await;
-        self.assert_queries_name(&path).await;
-        let report = fsck(Client::new(&self.world, None, false), &toy::engines()).await.unwrap();
-        assert!(report.problems.iter().any(|why| why.contains(path.as_ref())), "{report:?}");
+        self.restart_with(&path, damaged).await;
+        self.assert_new_records_work().await;
+        self.assert_queries_of(signal, &path).await;
 
         self.world.store.tamper(&path, Some(sound));
-        // A damaged database is tried again every 10 s.
-        sleep(seconds(15)).await;
-        assert_eq!(self.clients.audit(&self.world.hosts()[0]).await, records);
+        sleep(seconds(180)).await;
+        assert_eq!(self.clients.audit(&self.world.hosts()[0]).await, records + 30);
+        self.assert_only_queries_failed();
+        assert_eq!(self.problems().await, "");
     }
 }
 
 #[test]
-fn a_lost_manifest_is_not_taken_for_a_new_database() {
-    simulate(async {
-        let cluster = Cluster::start(20, 1, hurried(DAY)).await;
-        cluster.send_now(Signal::Logs, 4).await;
-        sleep(seconds(20)).await;
-        cluster.survives(cluster.world.store.find("manifest").remove(0), None, 20).await;
-    });
+fn a_manifest_that_is_lost_damaged_or_rolled_back_is_restored_from_its_spare() {
+    for case in 0..3 {
+        simulate(async {
+            let cluster =
+                Cluster::start(20, 1, Config { flush_bytes: 200, ..Config::new("") }).await;
+            let (path, older) = cluster.world.store.find("manifest").remove(0);
+            for signal in Signal::ALL.into_iter().cycle().take(10) {
+                cluster.send_now(signal, 4).await;
+                sleep(seconds(20)).await;
+            }
+            cluster.send_now(Signal::Logs, 4).await;
+            cluster
+                .restart_with(&path, [None, Some("junk".into()), Some(older)][case].clone())
+                .await;
+            cluster.assert_new_records_work().await;
+            assert_eq!((cluster.audit(0).await, cluster.problems().await), (235, String::new()));
+        });
+    }
 }
 
 #[test]
-fn a_manifest_from_before_a_takeover_does_not_hide_the_later_log() {
-    simulate(async {
-        let cluster = Cluster::start(29, 1, Config::new("")).await;
-        let world = &cluster.world;
-        cluster.send_now(Signal::Logs, 2).await;
-        let (_, older) = world.store.find("manifest").remove(0);
-        world.hosts()[0].kill();
-        world.boot(0);
-        sleep(seconds(15)).await;
-        cluster.send_now(Signal::Logs, 2).await;
-        cluster.survives(world.store.find("manifest").remove(0), Some(older), 20).await;
-    });
-}
-
-#[test]
-fn a_lost_slot_is_not_taken_for_the_end_of_its_log() {
-    simulate(async {
-        let cluster = Cluster::start(21, 1, Config::new("")).await;
-        cluster.send_now(Signal::Logs, 12).await;
-        cluster.survives(cluster.world.store.find("/log/").remove(2), None, 60).await;
-    });
+fn manifests_that_vanish_under_load_and_among_crashes_lose_nothing() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
+            let world = &cluster.world;
+            let strike = async {
+                for _ in 0..8 {
+                    let (host, range) = (world.any_host(), world.pick(0..3) as u32);
+                    let is_paused = world.chance(0.5).then(|| host.pause()).is_some();
+                    world.store.tamper(&layout::manifest(DatabaseId { epoch: 0, range }), None);
+                    sleep(world.millis(0..8000)).await;
+                    if is_paused {
+                        host.resume()
+                    } else {
+                        drop(world.boot(host.machine))
+                    }
+                    sleep(world.millis(0..8000)).await;
+                }
+            };
+            cluster.longest_wait(strike).await;
+            sleep(seconds(20)).await;
+            cluster.audit(0).await;
+        });
+    }
 }
 
 #[test]
 fn a_lost_slot_is_noticed_if_any_later_one_left_after_it_was_stored() {
-    for lost in 0..3 {
+    for (lost, signal) in [0, 1, 2, 31, 32, 33, 38].into_iter().zip(Signal::ALL.into_iter().cycle())
+    {
         simulate(async {
             let cluster = Cluster::start(36, 1, Config::new("")).await;
-            cluster.send_now(Signal::Logs, 4).await;
-            cluster.survives(cluster.world.store.find("/log/").remove(lost), None, 20).await;
+            cluster.send_now(signal, 40).await;
+            cluster
+                .survives(signal, cluster.world.store.find("/log/").remove(lost), None, 200)
+                .await;
+        });
+    }
+}
+
+#[test]
+fn a_damaged_slot_fails_only_the_signals_and_times_that_it_held() {
+    for damaged in [Bytes::new(), vec![7; 99].into(), vec![7; 9999].into()] {
+        simulate(async {
+            let cluster = Cluster::start(22, 1, Config::new("")).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            cluster.send_now(Signal::Logs, 1).await;
+            let later = TimeRange::new(world.now(), Timestamp::MAX);
+            cluster.send_now(Signal::Logs, 1).await;
+            cluster.send_now(Signal::Traces, 1).await;
+            let slot = world.store.find("/log/").remove(0);
+            cluster.restart_with(&slot.0, Some(damaged.clone())).await;
+            for (signal, time) in [(Signal::Traces, TimeRange::ALL), (Signal::Logs, later)] {
+                clients.query_any_node(selection(signal, KeySet::all(), time)).await.unwrap();
+            }
+            cluster.survives(Signal::Logs, slot, Some(damaged), 15).await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_slot_costs_a_planned_handoff_nothing() {
+    simulate(async {
+        let cluster = Cluster::start(30, 2, Config::new("")).await;
+        let world = &cluster.world;
+        cluster.send_now(Signal::Metrics, 12).await;
+        let (leaver, node) = (world.hosts()[1].clone(), cluster.node(1));
+        world.store.tamper(&world.store.find(&node.id().to_string()).remove(1).0, None);
+        leaver.run(async move { node.shutdown().await }).await;
+        assert_eq!((cluster.audit(0).await, cluster.total(|counters| counters.handoffs)), (60, 1));
+    });
+}
+
+/// The records that a query of everything finds, whatever was acknowledged.
+async fn count(cluster: &Cluster, signal: Signal) -> usize {
+    let (node, all) = (cluster.node(0), selection(signal, KeySet::all(), TimeRange::ALL));
+    let mut records = 0;
+    for snapshot in node.snapshots(&Query::default(), all.clone()).await.unwrap() {
+        records += toy::read(&snapshot, &all).await.unwrap().len();
+    }
+    records
+}
+
+#[test]
+fn accepting_the_loss_of_a_slot_gives_up_its_records_alone() {
+    simulate(async {
+        let cluster = Cluster::start(31, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        let (path, _) = cluster.world.store.find("/log/").remove(1);
+        cluster.restart_with(&path, None).await;
+        let losses =
+            cluster.node(0).accept_loss(&format!("s3://bucket/prefix/{path}")).await.unwrap();
+        assert!(losses.len() == 1 && losses[0].starts_with("logs of database 0-0"), "{losses:?}");
+        assert_eq!(
+            (count(&cluster, Signal::Logs).await, cluster.problems().await),
+            (15, String::new())
+        );
+        assert!(matches!(cluster.node(0).accept_loss(path.as_ref()).await, Err(Error::Invalid(_))));
+    });
+}
+
+#[test]
+fn compactions_go_on_without_a_lost_file_and_its_loss_can_be_accepted_even_when_dormant() {
+    for damaged in [None, Some(Bytes::from(vec![7; 999]))] {
+        simulate(async {
+            let cluster = Cluster::start(32, 1, hurried(DAY)).await;
+            let world = &cluster.world;
+            cluster.send_now(Signal::Logs, 1).await;
+            sleep(seconds(10)).await;
+            let (path, _) = world.store.find("segments").remove(0);
+            assert!(matches!(
+                cluster.node(0).accept_loss(path.as_ref()).await,
+                Err(Error::Invalid(_))
+            ));
+            cluster.restart_with(&path, damaged).await;
+            for _ in 0..20 {
+                cluster.assert_new_records_work().await;
+                sleep(seconds(30)).await;
+            }
+            let counters = cluster.node(0).counters();
+            assert!(
+                counters.compaction_failures <= 3 && cluster.objects_with("segments") <= 8,
+                "{counters:?}"
+            );
+
+            cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            sleep(seconds(90)).await;
+            assert!(world.store.map().unwrap().placement(0, 0).holding.owner().is_none());
+            cluster.assert_queries_name(&path).await;
+            cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+            assert_eq!(
+                (count(&cluster, Signal::Logs).await, cluster.problems().await),
+                (100, String::new())
+            );
         });
     }
 }
@@ -137,13 +291,14 @@ fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
 }
 
 #[test]
-fn writes_go_on_beside_a_damaged_database_once_its_epoch_has_been_ended() {
+fn writes_go_on_beside_a_database_without_either_manifest_once_its_epoch_has_been_ended() {
     simulate(async {
         let cluster = Cluster::start(38, 3, Config::new("")).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
         cluster.send_now(Signal::Logs, 8).await;
-        let (path, _) = world.store.find("0-1/log/").remove(0);
-        world.store.tamper(&path, Some("junk".into()));
+        let copies = world.store.find("0-1/manifest");
+        copies.iter().for_each(|(path, _)| world.store.tamper(path, Some("junk".into())));
+        let path = &copies[0].0;
         (0..3).for_each(|machine| drop(world.boot(machine)));
         sleep(seconds(15)).await;
 
@@ -168,70 +323,45 @@ fn writes_go_on_beside_a_damaged_database_once_its_epoch_has_been_ended() {
         let new = clients.records(60, 64, world.now());
         clients.try_send(&world.any_host(), Signal::Logs, &new).await.unwrap();
         clients.query_any_node(selection(Signal::Logs, KeySet::all(), since)).await.unwrap();
-        cluster.assert_queries_name(&path).await;
+        cluster.assert_queries_name(path).await;
         cluster.assert_only_queries_failed();
+
+        cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+        sleep(seconds(15)).await;
+        assert!(count(&cluster, Signal::Logs).await >= 60);
     });
 }
 
 #[test]
-fn fsck_finds_a_sound_slot_whose_records_belong_to_another_database() {
+fn fsck_finds_a_sound_slot_that_belongs_to_another_log() {
     simulate(async {
         let cluster = Cluster::start(28, 2, Config::new("")).await;
-        let (world, engines) = (&cluster.world, toy::engines());
         cluster.send_now(Signal::Logs, 8).await;
-        let problems =
-            async || fsck(Client::new(world, None, false), &engines).await.unwrap().problems;
-        assert_eq!(problems().await, [""; 0]);
-        let (foreign, own) = (world.store.find("0-0/log/").remove(0), world.store.find("0-1/log/"));
-        world.store.tamper(&own[0].0, Some(foreign.1));
-        let found = problems().await;
-        assert!(
-            found.concat().starts_with("logs in the log of database 0-1: a record"),
-            "{found:?}"
-        );
+        assert_eq!(cluster.problems().await, "");
+        let slots = cluster.world.store.find("/log/");
+        let last = &slots[slots.len() - 1].0;
+        cluster.world.store.tamper(last, Some(slots[0].1.clone()));
+        let found = cluster.problems().await;
+        assert!(found.starts_with(&format!("object {last} is damaged")), "{found}");
     });
 }
 
 #[test]
-fn an_emptied_slot_is_named_when_only_some_signals_are_replayed() {
-    simulate(async {
-        let cluster = Cluster::start(22, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
-        cluster.send_now(Signal::Logs, 1).await;
-        clients.send(Signal::Traces, clients.records(200, 64, world.now())).await;
-        sleep(seconds(5)).await;
-        cluster.survives(world.store.find("/log/").remove(0), Some(Bytes::new()), 205).await;
-    });
-}
-
-#[test]
-fn waking_a_database_does_not_hide_that_its_manifest_was_rolled_back() {
+fn waking_a_database_does_not_hide_that_its_manifest_and_spare_were_rolled_back() {
     simulate(async {
         let cluster = Cluster::start(23, 1, hurried(DAY)).await;
         let (world, clients, began) = (&cluster.world, &cluster.clients, cluster.world.now());
-        let (path, older) = world.store.find("manifest").remove(0);
+        let older = world.store.find("manifest");
+        let path = older[0].0.clone();
         cluster.send_now(Signal::Logs, 4).await;
         cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
         sleep(seconds(90)).await;
-        world.store.tamper(&path, Some(older));
+        older.into_iter().for_each(|(path, bytes)| world.store.tamper(&path, Some(bytes)));
         let late = clients.records(1, 64, began);
         assert!(clients.try_send(&world.any_host(), Signal::Logs, &late).await.is_err());
         sleep(seconds(60)).await;
         cluster.assert_queries_name(&path).await;
         assert_eq!(cluster.objects_with("db/0-0/segments"), 1);
-    });
-}
-
-#[test]
-fn failed_takeovers_leave_nothing_behind() {
-    simulate(async {
-        let cluster = Cluster::start(24, 1, Config::new("")).await;
-        cluster.send_now(Signal::Logs, 2).await;
-        let store = &cluster.world.store;
-        cluster.survives(store.find("/log/").remove(0), Some(vec![7; 99].into()), 10).await;
-        let bucket = crate::store::Bucket::data(Client::new(&cluster.world, None, false));
-        let id = store.map().unwrap().placement(0, 0).id;
-        assert_eq!(Stored::load(&bucket, id).await.unwrap().manifest.logs.len(), 2);
     });
 }
 
@@ -290,7 +420,7 @@ fn an_object_of_a_newer_version_is_not_called_damaged() {
         sleep(seconds(1)).await;
         for (path, sound) in world.store.find("manifest").into_iter().chain(world.store.find("map"))
         {
-            if path.prefix_matches(&layout::spares()) {
+            if path.as_ref().contains("spare") {
                 continue;
             }
             let mut magic: layout::Magic = *sound.first_chunk().unwrap();

@@ -15,7 +15,8 @@ use super::{
     world::World,
 };
 use crate::{
-    Config, DatabaseState, Holding, Scaling, database::manifest::Manifest, fsck, init, layout,
+    Config, DatabaseState, Holding, Scaling, database::manifest::Stored, fsck, init, layout,
+    store::Bucket,
 };
 
 use super::cluster::{Cluster, DAY, seconds, worst_of};
@@ -282,6 +283,7 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
         for _ in 0..2 {
             world.boot(0);
             world.boot(1);
+            sleep(seconds(12)).await;
             clients.send(Signal::Logs, clients.records(20, 64, world.now())).await;
             sleep(seconds(5)).await;
         }
@@ -309,17 +311,17 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
         let mut needed = vec![layout::map(), world.store.find("spare/").remove(0).0];
         for database in map.databases() {
             let (id, path) = (database.id, layout::manifest(database.id));
-            let manifest: Manifest =
-                layout::decode(layout::MANIFEST_MAGIC, &objects[&path].0, &path).unwrap();
-            let ([first, second, open], [file]) = (&manifest.logs[..], &*manifest.tables[1].files)
+            let bucket = Bucket::data(Client::new(world, None, false));
+            let manifest = Stored::load(&bucket, id).await.unwrap().manifest;
+            let ([open], [file]) = (&manifest.logs[..], &manifest.tables[1].files.list()[..])
             else {
                 panic!("{manifest:?}")
             };
             // A request that timed out and was sent again has two slots.
-            let unflushed = world.store.find(&format!("{}/", layout::log(id, open.token)));
+            let unflushed = world.store.find(open.source.log().unwrap().folder().as_ref());
             assert!(!unflushed.is_empty());
-            needed.extend([path, layout::segments(id).join(file.name.as_str())]);
-            needed.extend([first, second].map(|log| layout::slot(id, log.token, log.end.unwrap())));
+            needed.extend([path, layout::spare_manifest(id)]);
+            needed.push(layout::segments(id).join(file.name.as_str()));
             needed.extend(unflushed.into_iter().map(|(path, _)| path));
         }
         needed.sort();

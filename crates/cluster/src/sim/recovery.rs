@@ -34,7 +34,8 @@ fn writes_resume_within_7_s_of_a_writers_crash() {
 #[test]
 fn writes_resume_within_7_s_of_a_crash_though_the_log_takes_3_s_to_read() {
     let victim = |cluster: &Cluster| {
-        cluster.world.store.faults.lock().slot_transfer = seconds(3);
+        // Once for the footers, and once for the sections.
+        cluster.world.store.faults.lock().slot_transfer = seconds(3) / 2;
         cluster.other_than_coordinator()
     };
     assert!(
@@ -58,7 +59,8 @@ fn what_an_heir_read_during_a_false_alarm_hides_nothing_that_the_owner_did_next(
                 victim.kill();
                 sleep(seconds(12)).await;
             };
-            assert!(cluster.longest_wait(falter_and_crash).await <= seconds(7), "seed {seed}");
+            let wait = cluster.longest_wait(falter_and_crash).await;
+            assert!(wait <= seconds(7), "seed {seed}: {wait:?}");
             assert_eq!(cluster.total(|counters| counters.databases_failed), 0, "seed {seed}");
             cluster.audit(usize::from(victim.machine == 0)).await;
         });
@@ -196,7 +198,8 @@ fn reads_do_not_wait_for_a_planned_handoff() {
 #[test]
 fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
     worst_of("10% of requests failing", async |seed| {
-        let cluster = Cluster::start(seed, 5, Config::new("")).await;
+        let config = Config { flush_interval: seconds(120), ..Config::new("") };
+        let cluster = Cluster::start(seed, 5, config).await;
         let before = cluster.world.store.map().unwrap();
         cluster.world.store.faults.lock().error_rate = 0.1;
         let wait = cluster.longest_wait(sleep(seconds(150))).await;

@@ -1,23 +1,28 @@
 //! Requests to the object store, retried and hedged until their outcome is known.
 
+mod congestion;
 mod patient;
 
 use std::{
+    collections::VecDeque,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use bytes::Bytes;
+use congestion::{RetryBudget, Slowdown};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
+use parking_lot::Mutex;
 pub(crate) use patient::PatientStore;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::{
     sync::Semaphore,
     time::{Instant, sleep_until, timeout},
@@ -61,9 +66,22 @@ pub(crate) struct Effort {
     pub retries: AtomicU64,
     /// A moving average of the time that conditional writes take.
     usual_swap_millis: AtomicU64,
+    slowdown: Slowdown,
+    /// When each conditional write that is under way began.
+    swaps: Mutex<VecDeque<Weak<Instant>>>,
+    /// The state of a generator for jitter, which a simulation must be able to replay.
+    jitter: AtomicU64,
 }
 
 impl Effort {
+    /// It is under way until the result is dropped.
+    fn begin_swap(&self) -> Arc<Instant> {
+        let (mut swaps, began) = (self.swaps.lock(), Arc::new(Instant::now()));
+        swaps.retain(|other| other.strong_count() > 0);
+        swaps.push_back(Arc::downgrade(&began));
+        began
+    }
+
     fn note_swap(&self, took: Duration) {
         let usual = self.usual_swap_millis.load(Ordering::Relaxed);
         let took = took.min(LONGEST_USUAL_SWAP).as_millis() as u64;
@@ -76,6 +94,7 @@ pub(crate) struct Bucket {
     pub store: Arc<dyn ObjectStore>,
     pub effort: Arc<Effort>,
     hedging: Arc<Semaphore>,
+    retries: Arc<RetryBudget>,
     attempt_timeout: Duration,
     /// How long to keep retrying.
     patience: Duration,
@@ -86,12 +105,43 @@ impl Bucket {
     pub fn control(store: Arc<dyn ObjectStore>) -> Self {
         let (attempt_timeout, patience) = (Duration::from_secs(3), Duration::MAX);
         let hedging = Arc::new(Semaphore::new(MAX_HEDGED_REQUESTS));
-        Self { store, effort: Arc::default(), hedging, attempt_timeout, patience }
+        let retries = Arc::new(RetryBudget::new(Duration::ZERO));
+        Self { store, effort: Arc::default(), hedging, retries, attempt_timeout, patience }
     }
 
     /// For logs and manifests. It never gives up.
     pub fn data(store: Arc<dyn ObjectStore>) -> Self {
-        Self { attempt_timeout: Duration::from_secs(10), ..Self::control(store) }
+        let retries = Arc::new(RetryBudget::new(Duration::from_millis(1500)));
+        Self { attempt_timeout: Duration::from_secs(10), retries, ..Self::control(store) }
+    }
+
+    /// So that nodes do not back off in step.
+    pub fn seeded(self, seed: u64) -> Self {
+        self.effort.jitter.store(seed, Ordering::Relaxed);
+        self
+    }
+
+    /// How many times longer a log's tick should be, because writes are being refused.
+    pub fn slowdown(&self) -> u32 {
+        self.effort.slowdown.factor() as u32
+    }
+
+    /// The age of the oldest conditional write that is under way.
+    pub fn write_latency(&self) -> Duration {
+        let swaps = self.effort.swaps.lock();
+        swaps.iter().find_map(Weak::upgrade).map_or(Duration::ZERO, |began| began.elapsed())
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.slowdown() > 1
+    }
+
+    fn backoff(&self, failures: u32) -> Duration {
+        let immediate = if self.is_failing() { 0 } else { IMMEDIATE_RETRIES };
+        let Some(doublings) = failures.checked_sub(immediate + 1) else { return Duration::ZERO };
+        let longest = (FIRST_BACKOFF * (1 << doublings.min(8))).min(MAX_BACKOFF);
+        let seed = self.effort.jitter.fetch_add(1, Ordering::Relaxed);
+        longest.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
     }
 
     /// A handle that returns the last error once `patience` has passed.
@@ -104,7 +154,12 @@ impl Bucket {
     ///
     /// One attempt at a time is given twice as long as the last such had, so that a transfer or
     /// listing that is merely long gets to finish, while the others keep probing for a recovery.
-    pub async fn persist<T, F>(&self, hedge_after: Duration, attempt: impl Fn() -> F) -> Result<T>
+    async fn persist<T, F>(
+        &self,
+        hedge_after: Duration,
+        upload_bytes: u64,
+        attempt: impl Fn() -> F,
+    ) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -126,6 +181,9 @@ impl Bucket {
                     if needs_turn {
                         turn_to_hedge = self.hedging.acquire().await.ok();
                     }
+                    if upload_bytes > 0 {
+                        self.retries.spend(upload_bytes).await;
+                    }
                 };
                 let (finished, long_limit) = tokio::select! {
                     biased;
@@ -134,6 +192,13 @@ impl Bucket {
                 };
                 let growth = if finished.is_err() { 2 } else { 1 };
                 idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
+                let has_failed = matches!(finished, Err(_) | Ok(Err(Error::Unavailable(_))));
+                if upload_bytes > 0 {
+                    self.effort.slowdown.note(has_failed);
+                }
+                if upload_bytes > 0 && !has_failed {
+                    self.retries.note_success(upload_bytes);
+                }
                 let cause = match finished {
                     Ok(Err(Error::Unavailable(cause))) => cause,
                     Ok(outcome) => return outcome,
@@ -146,7 +211,7 @@ impl Bucket {
                 if started.elapsed() >= self.patience {
                     return Err(Error::Unavailable(cause));
                 }
-                next_at = Instant::now() + backoff(failures);
+                next_at = Instant::now() + self.backoff(failures);
             }
             let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
             counter.fetch_add(1, Ordering::Relaxed);
@@ -155,12 +220,13 @@ impl Bucket {
 
     /// Reads a small object.
     pub async fn get(&self, path: &Path) -> Result<Option<Object>> {
-        self.persist(HEDGE_AFTER, || self.get_once(path, None)).await
+        self.persist(HEDGE_AFTER, 0, || self.get_once(path, None)).await
     }
 
     /// Reads all or part of an object that must exist, and may be large.
     pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
-        let found = self.persist(HEDGE_LONG_AFTER, || self.get_once(path, range.clone())).await?;
+        let found =
+            self.persist(HEDGE_LONG_AFTER, 0, || self.get_once(path, range.clone())).await?;
         let missing = || Error::Stale(format!("object {path} is missing"));
         found.map(|object| object.bytes).ok_or_else(missing)
     }
@@ -187,6 +253,7 @@ impl Bucket {
         expected: Option<&UpdateVersion>,
         body: PutPayload,
     ) -> Result<Swap> {
+        let _began = self.effort.begin_swap();
         let attempt = || async {
             let started = Instant::now();
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
@@ -214,7 +281,20 @@ impl Bucket {
         let transfer = Duration::from_millis(body.content_length() as u64 / HEDGE_BYTES_PER_MS);
         // A hedge helps a straggler. When every write is slow the link is full, and it would only add to that.
         let usual = Duration::from_millis(self.effort.usual_swap_millis.load(Ordering::Relaxed));
-        self.persist((HEDGE_AFTER + transfer).max(usual * 2), attempt).await
+        self.persist((HEDGE_AFTER + transfer).max(usual * 2), body.content_length() as u64, attempt)
+            .await
+    }
+
+    /// Writes `body` unless the object exists, and does not say which it was. After a conflict
+    /// with another write in flight, neither may have been stored.
+    pub async fn put_if_absent(&self, path: &Path, body: PutPayload) -> Result<()> {
+        let attempt = || async {
+            match self.store.put_opts(path, body.clone(), PutMode::Create.into()).await {
+                Ok(_) | Err(StoreError::AlreadyExists { .. }) => Ok(()),
+                Err(error) => Err(unavailable(error)),
+            }
+        };
+        self.persist(HEDGE_AFTER, body.content_length() as u64, attempt).await
     }
 
     /// The objects under `folder` whose paths sort after `after`, which must be inside it:
@@ -227,7 +307,7 @@ impl Bucket {
             };
             listing.try_collect().await.map_err(unavailable)
         };
-        self.persist(HEDGE_LONG_AFTER, attempt).await
+        self.persist(HEDGE_LONG_AFTER, 0, attempt).await
     }
 
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
@@ -239,7 +319,7 @@ impl Bucket {
             let listing = self.store.list_with_delimiter(Some(folder)).await;
             Ok(listing.map_err(unavailable)?.common_prefixes)
         };
-        self.persist(HEDGE_LONG_AFTER, attempt).await
+        self.persist(HEDGE_LONG_AFTER, 0, attempt).await
     }
 
     /// Tries once, and returns how many went. Callers list again later and find what is left.
@@ -263,13 +343,6 @@ impl Bucket {
             tracing::warn!(%error, "cannot delete garbage: if this lasts, the bucket will only grow");
         }
         deleted
-    }
-}
-
-fn backoff(failures: u32) -> Duration {
-    match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
-        Some(doublings) => (FIRST_BACKOFF * (1 << doublings.min(8))).min(MAX_BACKOFF),
-        None => Duration::ZERO,
     }
 }
 
@@ -315,7 +388,7 @@ mod tests {
             tokio::time::sleep(Duration::from_secs(2)).await;
             Ok(())
         };
-        let outcomes = join_all((0..400).map(|_| bucket.persist(HEDGE_AFTER, attempt))).await;
+        let outcomes = join_all((0..400).map(|_| bucket.persist(HEDGE_AFTER, 0, attempt))).await;
         assert!(outcomes.iter().all(Result::is_ok));
         assert!((401..450).contains(&attempts.load(Ordering::Relaxed)), "{attempts:?}");
     }

@@ -39,7 +39,7 @@ impl PatientStore {
             }
         };
         let hedge_after = HEDGE_AFTER + Duration::from_millis(bytes / HEDGE_BYTES_PER_MS);
-        let outcome = self.0.persist(hedge_after, classify).await;
+        let outcome = self.0.persist(hedge_after, 0, classify).await;
         outcome.map_err(|error| Error::Generic { store: "retried", source: error.into() })?
     }
 }

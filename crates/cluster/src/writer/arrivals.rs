@@ -29,8 +29,4 @@ impl Arrivals {
         let shares = (bytes / self.share_bytes).clamp(1, SHARES.into());
         self.shares.acquire_many(shares as u32).await.ok()
     }
-
-    pub fn is_idle(&self) -> bool {
-        self.shares.available_permits() == SHARES as usize
-    }
 }

@@ -16,7 +16,7 @@ use crate::{
     Lane,
     context::within,
     protocol::{
-        message::{PartHead, Receipt, Target, Written},
+        message::{PartHead, Receipt, Written},
         timers::WRITE_DEADLINE,
     },
     watched::Watched,
@@ -63,7 +63,6 @@ impl Writer {
     /// Writes the parts in one task, which runs to its end even if this future is dropped.
     pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
         let (unfinished, now) = (parts.len(), self.cx.now());
-        let target = parts.first().map(|(head, _)| head.target);
         let write = |((head, part), position)| {
             let outcome = self.write(head, part, now);
             async move { (position, outcome.await) }
@@ -76,7 +75,7 @@ impl Writer {
             let mut batches = writes.ready_chunks(unfinished.max(1));
             // One poll takes each part as far as the log's queue, unless it has to wait.
             let first = futures::poll!(batches.next());
-            let receipt = target.and_then(|target| writer.receipt(target));
+            let receipt = writer.receipt();
             progress.update_quietly_unless(|progress| {
                 progress.receipt = receipt;
                 false
@@ -94,9 +93,9 @@ impl Writer {
         self.gather(pending).await
     }
 
-    fn receipt(&self, target: Target) -> Option<Receipt> {
-        let database = self.tenures.lock().by_target.get(&target)?.database()?;
-        Some(Receipt { queued_at: self.cx.env.clock.wall(), log_interval: database.log_interval() })
+    fn receipt(&self) -> Option<Receipt> {
+        let log_interval = self.shared.wal.interval()?;
+        Some(Receipt { queued_at: self.cx.env.clock.wall(), log_interval })
     }
 
     pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {

@@ -1,31 +1,31 @@
 //! The writer role: opens the databases that the map grants, and serves their writes and reads.
 
 mod arrivals;
-mod budget;
 mod inbox;
+mod requests;
 mod standby;
 mod tenure;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-pub(crate) use arrivals::Arrivals;
-pub(crate) use budget::{Budget, Rate};
+use arrivals::Arrivals;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+pub(crate) use requests::Contents;
 use tenure::Tenure;
 use tokio::sync::{Notify, Semaphore};
-use treering_core::{Bounds, Error, Outcome, Query, Result, Selection};
+use treering_core::{Bounds, Error, Outcome, Result};
 
 use crate::{
     Lane, Map, Usage,
     context::{Context, within},
-    database::{Compactor, moved},
-    packed::Packed,
+    database::Shared,
     protocol::{
-        message::{LeaseReport, Listed, PartHead, Target},
-        timers::{READ_DEADLINE, WRITABLE_FOR, WRITE_DEADLINE},
+        message::{LeaseReport, PartHead, Target},
+        timers::{WRITABLE_FOR, WRITE_DEADLINE},
     },
+    wal::Packed,
 };
 
 /// Caps the requests and memory of a wave of takeovers or wake-ups.
@@ -43,24 +43,21 @@ struct Tenures {
 
 pub(crate) struct Writer {
     cx: Arc<Context>,
-    pub budget: Arc<Budget>,
-    pub compactor: Arc<Compactor>,
+    pub shared: Arc<Shared>,
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
     tenures: Mutex<Tenures>,
     openings: Semaphore,
-    arrivals: Arc<Arrivals>,
+    arrivals: Arrivals,
     standbys: standby::Standbys,
     inbox: inbox::Inbox,
 }
 
 impl Writer {
     pub fn new(cx: Arc<Context>) -> Self {
-        let arrivals = Arc::new(Arrivals::new(&cx.config));
         Self {
-            budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
-            compactor: Arc::new(Compactor::new(cx.clone(), arrivals.clone())),
-            arrivals,
+            shared: Arc::new(Shared::new(cx.clone())),
+            arrivals: Arrivals::new(&cx.config),
             news: Notify::new(),
             tenures: Mutex::default(),
             openings: Semaphore::new(CONCURRENT_OPENINGS),
@@ -108,7 +105,7 @@ impl Writer {
     async fn tenure(self: &Arc<Self>, target: Target) -> Result<Arc<Tenure>> {
         let map = self.cx.view.poll_until(|seen| seen.map.generation >= target.token.0).await;
         self.follow(&map);
-        self.tenures.lock().by_target.get(&target).cloned().ok_or_else(|| moved(target))
+        self.tenures.lock().by_target.get(&target).cloned().ok_or_else(|| target.moved())
     }
 
     fn all_tenures(&self) -> Vec<Arc<Tenure>> {
@@ -123,14 +120,15 @@ impl Writer {
         arrived_at: Duration,
     ) -> impl Future<Output = Result<Outcome>> + use<> {
         let part = Packed { bytes: part, is_compressed: head.is_compressed };
-        let admitted = self.budget.admit(head.signal, head.tenant, part.plain_length(), arrived_at);
+        let admitted =
+            self.shared.budget.admit(head.signal, head.tenant, part.plain_length(), arrived_at);
         // A refused part's bytes are freed now, since no budget covers them.
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {
             let waited = writer.cx.now().saturating_sub(arrived_at);
             let refusal = match admitted {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
-                    return writer.store(head, part, admitted.modesty).await;
+                    return writer.store(head, part, admitted.leeway).await;
                 }
                 Ok(_) => Error::Unavailable("overloaded: a writer's cores are busy".into()),
                 Err(error) => error,
@@ -140,26 +138,18 @@ impl Writer {
         }
     }
 
-    async fn store(
-        self: &Arc<Self>,
-        head: PartHead,
-        part: Packed,
-        modesty: f64,
-    ) -> Result<Outcome> {
+    async fn store(self: &Arc<Self>, head: PartHead, part: Packed, leeway: f64) -> Result<Outcome> {
         let ready = async {
-            let serving = self.tenure(head.target).await?.serving().await?;
+            let database = self.tenure(head.target).await?.serving().await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;
             let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
-            let placement = map.database(head.target.database).ok_or_else(|| moved(head.target))?;
+            let placement =
+                map.database(head.target.database).ok_or_else(|| head.target.moved())?;
             let time = placement.bounds.time.intersect(map.writable());
-            Result::<_>::Ok((serving, Bounds { time, ..placement.bounds }))
+            Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
         };
-        let (serving, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
-        let outcome = serving.database.write(head.signal, part, bounds, modesty).await?;
-        if outcome.incomplete.is_empty() {
-            self.cx.sleep_until(serving.acknowledges_from).await;
-        }
-        Ok(outcome)
+        let (database, bounds) = within(WRITE_DEADLINE, "a database to open", ready).await??;
+        database.write(head.signal, part, bounds, leeway).await
     }
 
     /// Flushes the larger tables early while memory is tight.
@@ -169,7 +159,7 @@ impl Writer {
         let mut was_tight = false;
         loop {
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-            let is_tight = self.budget.is_tight();
+            let is_tight = self.shared.budget.is_tight();
             if is_tight {
                 // Many small tables, as in a backfill, can fill the budget with none large.
                 let tenures = self.all_tenures();
@@ -182,80 +172,29 @@ impl Writer {
         }
     }
 
-    /// A snapshot with every record acknowledged before the call, under any token.
-    pub async fn read(
-        self: &Arc<Self>,
-        target: Target,
-        selection: Selection,
-        known_version: Option<u64>,
-        query: Query,
-        is_local: bool,
-    ) -> Result<(Listed, Bytes)> {
-        let read = async {
-            let tenure = self.tenure(target).await?;
-            let (database, signal) = (tenure.readable().await?, selection.signal);
-            let view = is_local.then(|| database.view(signal)).flatten();
-            let (unflushed, manifest) = if view.is_some() {
-                (Bytes::new(), database.manifest())
-            } else {
-                self.cx
-                    .run(Lane::Queries, async move { database.read(&selection, &query).await })
-                    .await?
-            };
-            if let Ok(serving) = tenure.serving().await {
-                self.cx.sleep_until(serving.acknowledges_from).await;
-            }
-            // Both checks come after the snapshot, so that a pause at any point is caught.
-            if !self.cx.confirmed_map().await.grants(target.database, target.token) {
-                return Err(moved(target));
-            }
-            tenure.readable().await?;
-            let table = &manifest.tables[signal as usize];
-            let files = (known_version != Some(table.version)).then(|| table.files.clone());
-            Ok((Listed { version: table.version, files, view }, unflushed))
-        };
-        within(READ_DEADLINE, "a database to open and the map to be confirmed", read).await?
-    }
-
-    pub async fn prepare_handoff(self: &Arc<Self>, target: Target) -> Result<()> {
-        let tenure = self.tenure(target).await?;
-        let database = tenure.serving().await?.database;
-        let prepared = tenure.stop.run_until_cancelled(database.prepare_handoff());
-        prepared.await.ok_or_else(|| moved(target))
-    }
-
-    pub async fn keep_holding(self: &Arc<Self>, target: Target) -> Result<()> {
-        self.tenure(target).await?.serving().await?.database.keep_holding();
-        Ok(())
-    }
-
-    pub async fn drain(self: &Arc<Self>, target: Target) -> Result<()> {
-        self.tenure(target).await?.drain(self).await
-    }
-
-    pub async fn hand_over(self: &Arc<Self>, target: Target) -> Result<()> {
-        self.tenure(target).await?.hand_over(self).await
-    }
-
     /// Stops and flushes what no other node took, so that the next start has little to replay.
     pub async fn close_all(&self) {
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
     }
 
-    /// The age of the oldest slot that is not yet stored.
+    /// The age of the oldest write of a slot or a manifest that is not yet stored.
     pub fn put_latency(&self) -> Duration {
-        let databases = self.all_tenures().into_iter().filter_map(|tenure| tenure.database());
-        databases.map(|database| database.put_latency()).max().unwrap_or_default()
+        self.cx.data.write_latency()
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {
+        // Flushes leave a third of the budget in use, between the databases of one epoch.
+        let tenures = self.all_tenures();
+        let newest = tenures.last().map(|tenure| tenure.target.database.epoch);
+        let share = tenures.iter().filter(|own| Some(own.target.database.epoch) == newest).count();
+        let bloated_from = self.cx.config.memory_bytes / 3 / share.max(1) as u64;
         let report = |tenure: &Arc<Tenure>| LeaseReport {
             target: tenure.target,
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |d| d.load_bytes_per_second()),
-            is_bloated: tenure.database().is_some_and(|database| database.is_bloated()),
+            is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
-        self.all_tenures().iter().map(report).collect()
+        tenures.iter().map(report).collect()
     }
 
     pub fn usage(&self) -> Vec<(Target, Usage)> {

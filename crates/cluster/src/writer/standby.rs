@@ -10,18 +10,18 @@ use parking_lot::Mutex;
 use treering_core::{DatabaseId, Result};
 
 use super::Writer;
-use crate::{Lane, database::Prepared};
+use crate::{Lane, database::Replay};
 
 /// Past the rest of a lease, a map write and a poll.
 const KEEP_FOR: Duration = Duration::from_secs(5);
-/// A writer's databases of two epochs, as around a cutover.
-const MOST_STANDBYS: usize = 2;
+/// In a small cluster one heir gets several, and of two epochs around a cutover.
+const MOST_STANDBYS: usize = 16;
 
 #[derive(Default)]
-pub(super) struct Standbys(Mutex<BTreeMap<DatabaseId, BoxFuture<'static, Result<Prepared>>>>);
+pub(super) struct Standbys(Mutex<BTreeMap<DatabaseId, BoxFuture<'static, Result<Replay>>>>);
 
 impl Standbys {
-    pub async fn take(&self, id: DatabaseId) -> Option<Prepared> {
+    pub async fn take(&self, id: DatabaseId) -> Option<Replay> {
         let standby = self.0.lock().remove(&id);
         standby?.await.ok()
     }
@@ -30,15 +30,18 @@ impl Standbys {
 impl Writer {
     pub fn stand_by(self: &Arc<Self>, id: DatabaseId) {
         let mut standbys = self.standbys.0.lock();
-        if standbys.len() >= MOST_STANDBYS || standbys.contains_key(&id) || self.budget.is_tight() {
+        if standbys.len() >= MOST_STANDBYS
+            || standbys.contains_key(&id)
+            || self.shared.budget.is_tight()
+        {
             return;
         }
         tracing::info!(database = %id, "reading a silent writer's database");
         let (cx, writer) = (self.cx.clone(), self.clone());
         let prepare = async move {
-            let mut prepared = Prepared::start(&cx, id).await?;
-            prepared.read_ahead(&cx);
-            Ok(prepared)
+            let mut replay = Replay::start(&cx, id).await?;
+            replay.read_ahead().await?;
+            Ok(replay)
         };
         standbys.insert(id, self.cx.run(Lane::Takeover, prepare).boxed());
         self.cx.spawn(Lane::Takeover, async move {

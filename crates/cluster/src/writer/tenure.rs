@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
 use tokio_util::sync::CancellationToken;
 use treering_core::{Error, Result};
@@ -9,11 +10,10 @@ use treering_core::{Error, Result};
 use super::Writer;
 use crate::{
     Dormant, Holding, Lease,
-    context::{Context, within},
-    database::{Database, Prepared, Recovered, explain, moved},
+    database::{Database, Opening, explain},
     protocol::{
         message::{NodeReport, Progress, Request, Target},
-        timers::{CALL_TIMEOUT, GRANT_WAIT, HANDOFF_STEP, HOLD_MANIFEST_FOR},
+        timers::CALL_TIMEOUT,
     },
     watched::Watched,
 };
@@ -22,34 +22,15 @@ use crate::{
 const KEEP_DAMAGED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
-pub(super) struct Serving {
-    pub database: Arc<Database>,
-    /// Until then, another node may still answer reads that would miss our writes.
-    pub acknowledges_from: Duration,
-}
-
-#[derive(Clone)]
 enum Stage {
     Opening,
     Stuck,
-    Serving(Serving),
-    /// No write is ever taken again. Reads are, since the successor has yet to ask for their end.
-    Drained(Arc<Database>),
+    Serving(Arc<Database>),
     /// No read or write is ever taken again. Until the last is settled, progress is unchanged.
     Ended {
         error: Error,
         progress: Progress,
     },
-}
-
-/// How far a successor has brought the owner that it follows.
-enum OldOwner {
-    /// It takes no writes, but answers reads while the successor opens the database.
-    Reading {
-        address: String,
-        owner: Target,
-    },
-    Stopped,
 }
 
 pub(super) struct Tenure {
@@ -64,28 +45,18 @@ impl Tenure {
     }
 
     /// Waits while the database opens.
-    pub async fn serving(&self) -> Result<Serving> {
+    pub async fn serving(&self) -> Result<Arc<Database>> {
         let look = |stage: &Stage| match stage {
             Stage::Opening | Stage::Stuck => None,
-            Stage::Serving(serving) => Some(Ok(serving.clone())),
-            Stage::Drained(_) => Some(Err(moved(self.target))),
+            Stage::Serving(database) => Some(Ok(database.clone())),
             Stage::Ended { error, .. } => Some(Err(error.clone())),
         };
         self.stage.find(look).await
     }
 
-    /// Like [`Self::serving`], for reads.
-    pub async fn readable(&self) -> Result<Arc<Database>> {
-        let serving = self.serving().await;
-        self.stage.read(|stage| match stage {
-            Stage::Drained(database) => Ok(database.clone()),
-            _ => serving.map(|serving| serving.database),
-        })
-    }
-
     pub fn database(&self) -> Option<Arc<Database>> {
         self.stage.read(|stage| match stage {
-            Stage::Serving(serving) => Some(serving.database.clone()),
+            Stage::Serving(database) => Some(database.clone()),
             _ => None,
         })
     }
@@ -94,7 +65,7 @@ impl Tenure {
         self.stage.read(|stage| match stage {
             Stage::Opening => Progress::Opening,
             Stage::Stuck => Progress::Stuck,
-            Stage::Serving(_) | Stage::Drained(_) => Progress::Serving,
+            Stage::Serving(_) => Progress::Serving,
             Stage::Ended { progress, .. } => *progress,
         })
     }
@@ -104,8 +75,8 @@ impl Tenure {
         self.stage.update(|stage| {
             let database = match stage {
                 Stage::Ended { .. } => return None,
-                Stage::Serving(serving) => Some(serving.database.clone()),
-                Stage::Opening | Stage::Stuck | Stage::Drained(_) => None,
+                Stage::Serving(database) => Some(database.clone()),
+                Stage::Opening | Stage::Stuck => None,
             };
             *stage = Stage::Ended { error, progress: Progress::Opening };
             database
@@ -122,62 +93,42 @@ impl Tenure {
 
     /// Ends the tenure at once, because the map no longer lists it.
     pub fn revoke(&self) {
-        self.end(moved(self.target));
+        self.end(self.target.moved()).inspect(|database| database.abandon());
         self.stop.cancel();
     }
 
-    /// Stops writes, for a successor that may then open the database.
-    pub async fn drain(&self, writer: &Writer) -> Result<()> {
-        if self.stage.read(|stage| matches!(stage, Stage::Drained(_))) {
-            return Ok(());
-        }
-        let Serving { database, acknowledges_from } = self.serving().await?;
-        writer.cx.sleep_until(acknowledges_from).await;
-        self.stage.update(|stage| {
-            if matches!(stage, Stage::Serving(_)) {
-                *stage = Stage::Drained(database.clone());
-            }
-        });
-        // Only to spare clients a retry: the successor's seal decides what is in the log.
-        let _ = tokio::time::timeout(Duration::from_millis(500), database.drain()).await;
-        if !self.stage.read(|stage| matches!(stage, Stage::Drained(_))) {
-            return Err(moved(self.target));
-        }
-        self.stop.cancel();
-        Ok(())
-    }
-
-    /// Stops reads too, for a successor that may then acknowledge at once.
-    pub async fn hand_over(&self, writer: &Writer) -> Result<()> {
-        if self.progress() != Progress::HandedOver {
-            self.drain(writer).await?;
-            self.end(moved(self.target));
+    /// Sends a successor the last records. After a release, it may answer for them at once.
+    pub async fn hand_over(&self, from_slot: u64, releases: bool) -> Result<Bytes> {
+        let database = self.serving().await?;
+        let tail = self.stop.run_until_cancelled(database.tail(from_slot, releases)).await;
+        let tail = tail.ok_or_else(|| self.target.moved())??;
+        if releases {
+            self.revoke();
             self.report(Progress::HandedOver);
         }
-        Ok(())
+        Ok(tail)
     }
 
     /// Stops and flushes, so that the database needs no owner.
     pub async fn release(&self) -> Result<Option<Dormant>> {
-        let Some(database) = self.end(moved(self.target)) else { return Ok(None) };
+        let Some(database) = self.end(self.target.moved()) else { return Ok(None) };
         tokio::select! {
             biased;
             error = database.failure() => Err(error),
-            dormant = database.close() => Ok(Some(dormant)),
+            dormant = database.close() => dormant.map(Some),
         }
     }
 
     /// Opens the database and watches over it. Cancelled by `stop`.
     pub async fn run(self: Arc<Self>, writer: Arc<Writer>) {
         let life = async {
-            let serving = match self.open(&writer).await {
-                Ok(serving) => serving,
+            let database = match self.open(&writer).await {
+                Ok(database) => AbandonOnDrop(database),
                 Err(error) => return Err(explain(&writer.cx, self.target, error).await),
             };
-            let database = AbandonOnDrop(serving.database.clone());
             self.stage.update(|stage| {
                 if !matches!(stage, Stage::Ended { .. }) {
-                    *stage = Stage::Serving(serving);
+                    *stage = Stage::Serving(database.0.clone());
                 }
             });
             writer.news.notify_one();
@@ -201,103 +152,58 @@ impl Tenure {
         writer.news.notify_one();
     }
 
-    async fn open(&self, writer: &Writer) -> Result<Serving> {
+    async fn open(&self, writer: &Writer) -> Result<Arc<Database>> {
         let (cx, target) = (&writer.cx, self.target);
-        let (mut prepared, mut _arrival) = (None, None);
-        let follow = self.follow_owner(writer, &mut prepared, &mut _arrival);
-        let mut old_owner = self.unless_made_owner(writer, follow).await;
-        let grant_wait = || cx.exclusive_from(target);
-        let mut acknowledges_from = if old_owner.is_some() { Duration::ZERO } else { grant_wait() };
-
-        let turn = writer.openings.acquire().await;
-        let began = cx.now();
-        if prepared.is_none() {
-            prepared = writer.standbys.take(target.database).await;
+        let (mut opening, mut _arrival) = (Opening::new(writer.shared.clone(), target), None);
+        let follow = self.follow_owner(writer, &mut opening, &mut _arrival);
+        if self.unless_made_owner(writer, follow).await.is_some() {
+            let database = opening.finish(Duration::ZERO, self.stop.child_token()).await?;
+            cx.count(|counters| counters.handoffs += 1);
+            return Ok(database);
         }
-        let recovered = Recovered::new(cx, target, prepared).await?;
-        let phases = recovered.phases.clone();
-        let (budget, compactor) = (writer.budget.clone(), writer.compactor.clone());
-        let stop = self.stop.child_token();
-        let database =
-            Database::open(cx.clone(), budget, compactor, target, recovered, stop).await?;
-        drop(turn);
-        if let Some(OldOwner::Reading { address, owner }) = old_owner {
-            let request = Request::Handoff(owner);
-            let stop = cx.call::<()>(&address, &request, CALL_TIMEOUT);
-            old_owner = self.unless_made_owner(writer, stop).await.map(|()| OldOwner::Stopped);
-            if old_owner.is_none() {
-                acknowledges_from = grant_wait();
-            }
+        let exclusive_from = cx.exclusive_from(target);
+        let _turn = writer.openings.acquire().await;
+        if opening.replay.is_none() {
+            opening.replay = writer.standbys.take(target.database).await;
         }
-        let is_direct = old_owner.is_some();
-        let (token, took_ms) = (target.token.0, (cx.now() - began).as_millis() as u64);
-        tracing::info!(database = %target.database, token, is_direct, took_ms, %phases, "opened");
-        cx.count(|counters| {
-            *if is_direct { &mut counters.handoffs } else { &mut counters.takeovers } += 1;
-        });
-        Ok(Serving { database, acknowledges_from })
+        opening.take_over().await?;
+        let database = opening.finish(exclusive_from, self.stop.child_token()).await?;
+        cx.count(|counters| counters.takeovers += 1);
+        Ok(database)
     }
 
-    /// Prepares to take over from an owner that is still serving, and then stops its writes.
-    ///
-    /// What it has `prepared`, and its `turn`, outlast a failure or an owner that goes away.
+    /// Takes the database from an owner that is still serving. Its `turn` outlasts a failure.
     async fn follow_owner<'a>(
         &self,
         writer: &'a Writer,
-        prepared: &mut Option<Prepared>,
+        opening: &mut Opening,
         turn: &mut Option<SemaphorePermit<'a>>,
-    ) -> Result<OldOwner> {
-        let cx = &writer.cx;
-        let (map, database) = (cx.view.map(), self.target.database);
+    ) -> Result<()> {
+        let (cx, database) = (&writer.cx, self.target.database);
+        let map = cx.view.map();
         let lease = map.holding(database).and_then(|holding| holding.leases().next());
-        let Lease { member, token } = lease.ok_or_else(|| moved(self.target))?;
-        let address = map.address(member).ok_or_else(|| moved(self.target))?;
+        let Lease { member, token } = lease.ok_or_else(|| self.target.moved())?;
+        let address = map.address(member).ok_or_else(|| self.target.moved())?;
         let owner = Target { database, token };
-        let prepare = async {
-            let report = cx.call::<NodeReport>(address, &Request::Report, CALL_TIMEOUT).await;
-            let mut usages = report.into_iter().flat_map(|report| report.databases);
-            let (_, usage) = usages.find(|(target, _)| *target == owner).unzip();
-            *turn = writer.arrivals.take_turn(usage.as_ref()).await;
-            cx.call::<()>(address, &Request::PrepareHandoff(owner), HANDOFF_STEP).await?;
-            let load = async {
-                prepared.insert(Prepared::start(cx, database).await?).catch_up(cx).await;
-                Result::<()>::Ok(())
-            };
-            within(HANDOFF_STEP, "tables", load).await?
-        };
-        tokio::select! {
-            biased;
-            outcome = prepare => outcome?,
-            silence = keep_in_touch(cx, address, owner) => return Err(silence),
-        }
-        // The owner finishes its own wait first, and gateways wait from then on.
-        let limit = GRANT_WAIT + Duration::from_secs(1);
-        match cx.call::<()>(address, &Request::Drain(owner), limit).await {
-            Ok(()) => Ok(OldOwner::Reading { address: address.to_owned(), owner }),
-            // Version 0.1.0 cannot read that request, and stops reads and writes together.
-            Err(Error::Unavailable(_)) => {
-                cx.call::<()>(address, &Request::Handoff(owner), limit).await?;
-                Ok(OldOwner::Stopped)
-            }
-            Err(error) => Err(error),
-        }
+        let report = cx.call::<NodeReport>(address, &Request::Report, CALL_TIMEOUT).await;
+        let mut usages = report.into_iter().flat_map(|report| report.databases);
+        let (_, usage) = usages.find(|(target, _)| *target == owner).unzip();
+        *turn = writer.arrivals.take_turn(usage.as_ref()).await;
+        opening.follow(address, owner).await
     }
 
-    /// Runs a step of a handoff, or gives `None` once the map names this token as the owner. If
-    /// the step fails, asks for that.
-    async fn unless_made_owner<T>(
+    /// Runs a handoff, or gives `None` once the map names this token as the owner. If the handoff
+    /// fails, asks for that.
+    async fn unless_made_owner(
         &self,
         writer: &Writer,
-        step: impl Future<Output = Result<T>>,
-    ) -> Option<T> {
+        step: impl Future<Output = Result<()>>,
+    ) -> Option<()> {
         let Target { database, token } = self.target;
         let is_owner =
             |holding| matches!(holding, Some(Holding::Owned { lease, .. }) if lease.token == token);
         let step = async {
-            let error = match step.await {
-                Ok(outcome) => return outcome,
-                Err(error) => error,
-            };
+            let Err(error) = step.await else { return };
             tracing::warn!(%database, %error, "a handoff failed, so the database is taken by force");
             self.stage.update(|stage| {
                 if matches!(stage, Stage::Opening) {
@@ -310,25 +216,8 @@ impl Tenure {
         tokio::select! {
             biased;
             _ = writer.cx.view.until(|map| is_owner(map.holding(database))) => None,
-            outcome = step => Some(outcome),
+            () = step => Some(()),
         }
-    }
-}
-
-/// Renews an owner's hold on its manifest, if it has one, until the owner stops answering.
-async fn keep_in_touch(cx: &Context, address: &str, owner: Target) -> Error {
-    let mut answered_at = cx.now();
-    loop {
-        let asked_at = cx.now();
-        match cx.call::<()>(address, &Request::Hold(owner), CALL_TIMEOUT).await {
-            Err(error @ Error::Stale(_)) if cx.now() >= answered_at + HOLD_MANIFEST_FOR => {
-                return error;
-            }
-            Err(Error::Stale(_)) => {}
-            // Versions up to 0.2.0 answer that they cannot read it.
-            _ => answered_at = cx.now(),
-        }
-        cx.sleep_until(asked_at + CALL_TIMEOUT).await;
     }
 }
 

@@ -1,5 +1,6 @@
 //! The commands that talk to a running node.
 
+pub mod accept_loss;
 mod answer;
 pub mod explain;
 pub mod fsck;

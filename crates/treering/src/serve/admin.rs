@@ -44,6 +44,7 @@ impl Admin {
             .route("/admin/status", get(status))
             .route("/admin/scale", post(scale))
             .route("/admin/settings", post(settings))
+            .route("/admin/accept-loss", post(accept_loss))
             .route("/admin/fsck", post(fsck))
             .with_state(self.clone())
     }
@@ -81,6 +82,10 @@ async fn scale(State(admin): Shared, Json(scaling): Json<Scaling>) -> Response {
 
 async fn settings(State(admin): Shared, Json(change): Json<SettingsChange>) -> Response {
     reply(admin.node.configure(change).await.map(|map| map.generation))
+}
+
+async fn accept_loss(State(admin): Shared, Json(object): Json<String>) -> Response {
+    reply(admin.node.accept_loss(&object).await)
 }
 
 async fn fsck(State(admin): Shared) -> Response {

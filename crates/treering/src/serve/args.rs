@@ -82,10 +82,10 @@ pub struct Args {
     pub ranges_per_writer: Option<u32>,
     /// The time between a database's log PUTs, halved while it is busy. Shorter acknowledges
     /// sooner and costs more.
-    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "200ms", help_heading = "Storage")]
+    #[arg(long, env = "TREERING_LOG_INTERVAL", value_parser = parse_duration, default_value = "275ms", help_heading = "Storage")]
     pub log_interval: Duration,
     /// The longest that a record waits in the log before it is flushed to a file.
-    #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "2m", help_heading = "Storage")]
+    #[arg(long, env = "TREERING_FLUSH_INTERVAL", value_parser = parse_duration, default_value = "5m", help_heading = "Storage")]
     pub flush_interval: Duration,
     /// How long a signal of a database goes without writes before its last flushes are compacted.
     /// Once all three have, a database of an ended epoch is closed.

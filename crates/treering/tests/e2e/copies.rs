@@ -1,10 +1,11 @@
 //! A copy of a bucket, under the same name in another store, while the original's nodes run.
 
-use std::{fs, process::Command, thread, time::Duration};
+use std::{fs, path::Path, process::Command, thread, time::Duration};
 
 use tempfile::TempDir;
 
 use crate::{
+    fixture::{FORMAT_1, copy_objects},
     harness::{
         Cluster, Running, TREERING, await_ready, eventually, free_ports, get_json, now_millis,
         treering,
@@ -23,27 +24,25 @@ fn copy_store(cluster: &Cluster) -> TempDir {
 
 #[test]
 fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
-    let original = Cluster::start(2, &[("TREERING_RANGES_PER_WRITER", "1")]);
-    write_all_signals(original.url(0), 0..200, now_millis() - 1000);
-    let (dir, address) = (copy_store(&original), format!("127.0.0.1:{}", free_ports(1)));
+    // Only in format 1 does a slot not say whose its records are.
+    let (dir, address) = (tempfile::tempdir().unwrap(), format!("127.0.0.1:{}", free_ports(1)));
     let store = dir.path().join("store");
-    let log_of = |database: &str| {
-        let logs = store.join(format!("treering/dev/db/{database}/log"));
-        fs::read_dir(logs).unwrap().next().unwrap().unwrap().path()
-    };
-    let replaced = log_of("0-1");
-    fs::remove_dir_all(&replaced).unwrap();
-    fs::rename(log_of("0-0"), replaced).unwrap();
+    copy_objects(&Path::new(FORMAT_1).join("bucket"), &store.join("treering/dev"));
+    let log_of = |database: &str| store.join(format!("treering/dev/db/{database}/log/80"));
+    fs::remove_dir_all(log_of("1-1")).unwrap();
+    fs::rename(log_of("1-0"), log_of("1-1")).unwrap();
 
     let mut serve = Command::new(TREERING);
     let _store = Running::start(serve.args(["store", "--listen", &address, "--dir"]).arg(store));
     await_ready(&format!("http://{address}/_stats"));
     let mut fsck = Command::new(TREERING);
-    fsck.args(["fsck", "--store", "s3://treering/dev"]).env_clear().envs(&original.nodes[0].env);
+    fsck.args(["fsck", "--store", "s3://treering/dev"]).env_clear();
+    fsck.env("AWS_ACCESS_KEY_ID", "fsck").env("AWS_REGION", "us-east-1");
+    fsck.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
     let said = fsck.env("AWS_ENDPOINT", format!("http://{address}")).output().unwrap().stdout;
     let said = String::from_utf8(said).unwrap();
     for signal in ["metrics", "logs", "traces"] {
-        assert!(said.contains(&format!("problem: {signal} in the log of database 0-1")), "{said}");
+        assert!(said.contains(&format!("problem: {signal} in the log of database 1-1")), "{said}");
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{
     senders::{count_all_signals, deliver, write_all_signals},
 };
 
-const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
 
@@ -60,7 +60,7 @@ fn normalise(value: &mut Value) {
     }
 }
 
-fn copy_objects(from: &Path, to: &Path) {
+pub fn copy_objects(from: &Path, to: &Path) {
     for entry in fs::read_dir(from).unwrap().map(Result::unwrap) {
         if entry.file_type().unwrap().is_dir() {
             copy_objects(&entry.path(), &to.join(entry.file_name()));

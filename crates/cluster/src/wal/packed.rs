@@ -6,6 +6,7 @@
 use std::cell::RefCell;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use treering_core::{Error, Result};
 use zstd::{
     bulk::{Compressor, Decompressor},
@@ -29,7 +30,7 @@ pub(crate) fn is_text(plain: &[u8], rows: usize) -> bool {
     plain.len() > (rows * TEXT_ROW_BYTES).max(SHORT_TEXT_BYTES)
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Packed {
     pub bytes: Bytes,
     pub is_compressed: bool,

@@ -5,6 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use treering_core::{Error, Headroom, Result, Signal};
 
+use crate::rate::Rate;
+
 /// A part on its way to the log is held as it came, as a record, and in the HTTP client.
 const PART_COPIES: u64 = 2;
 /// Tenants that have gone quiet are forgotten this often.
@@ -33,11 +35,11 @@ pub(crate) struct Admitted {
     signal: Signal,
     bytes: u64,
     /// From 0 for the signal's busiest tenant to 1 for an idle one.
-    pub modesty: f64,
+    pub leeway: f64,
 }
 
 impl Tenants {
-    fn modesty(&self, seed: u64, now: Duration) -> f64 {
+    fn leeway(&self, seed: u64, now: Duration) -> f64 {
         let own = self.by_seed.get(&seed).map_or(0.0, |rate| rate.decayed(now));
         1.0 - (own / self.highest.decayed(now).max(f64::MIN_POSITIVE)).min(1.0)
     }
@@ -71,13 +73,13 @@ impl Budget {
         now: Duration,
     ) -> Result<Admitted> {
         let mut tenants = self.tenants[signal as usize].lock();
-        let modesty = tenants.modesty(tenant, now);
+        let leeway = tenants.leeway(tenant, now);
         let mut held = self.held_bytes.lock();
         let total = held.iter().sum::<u64>();
         let eighth = self.present_limit(total) / 8;
         let ceiling = if signal == Signal::Metrics { 8 * eighth } else { 6 * eighth };
-        let leeway = (eighth as f64 * modesty) as u64;
-        if held[signal as usize] >= eighth + leeway && total >= ceiling + leeway {
+        let extra = (eighth as f64 * leeway) as u64;
+        if held[signal as usize] >= eighth + extra && total >= ceiling + extra {
             return Err(Error::Unavailable(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
@@ -89,7 +91,7 @@ impl Budget {
         let bytes = part_bytes as u64 * PART_COPIES;
         held[signal as usize] += bytes;
         tenants.add(tenant, bytes, now);
-        Ok(Admitted { budget: self.clone(), signal, bytes, modesty })
+        Ok(Admitted { budget: self.clone(), signal, bytes, leeway })
     }
 
     /// The limit, or less if the process has no room to reach it.
@@ -116,29 +118,6 @@ impl Budget {
 impl Drop for Admitted {
     fn drop(&mut self) {
         self.budget.replace(self.signal, self.bytes, 0);
-    }
-}
-
-/// A rate, averaged with exponential decay.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
-    per_second: f64,
-    at: Duration,
-}
-
-impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
-    pub fn add(&mut self, amount: u64, now: Duration) {
-        self.per_second = self.decayed(now) + amount as f64 / f64::from(MEMORY_SECONDS);
-        self.at = now;
-    }
-
-    pub fn per_second(&self, now: Duration) -> u64 {
-        self.decayed(now) as u64
-    }
-
-    fn decayed(&self, now: Duration) -> f64 {
-        self.per_second
-            * (-now.saturating_sub(self.at).as_secs_f64() / f64::from(MEMORY_SECONDS)).exp()
     }
 }
 

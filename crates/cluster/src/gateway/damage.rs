@@ -1,4 +1,4 @@
-//! Carrying on with writes beside a damaged database.
+//! Carrying on with writes beside a database that cannot be opened at all.
 //!
 //! Nearly every request has a part for every range, and a sender repeats a failed request before
 //! it sends any other. So the damaged database's epoch is ended, and the records that still
@@ -7,14 +7,9 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use treering_core::{DatabaseId, Error, Signal};
+use treering_core::{DatabaseId, Signal};
 
-use crate::{
-    Lane,
-    context::Context,
-    layout,
-    protocol::{message::Request, timers::CALL_TIMEOUT},
-};
+use crate::context::Context;
 
 /// So that a few bad reads, which another owner or attempt would not meet, refuse nothing. Other
 /// writes' success proves nothing, since only old samples need the files.
@@ -24,11 +19,6 @@ const REFUSE_AFTER_OCCASIONS: u32 = 5;
 const OCCASION: Duration = Duration::from_secs(2);
 /// Far longer than a lone sender takes to come back to one gateway of many.
 const FORGET_AFTER: Duration = Duration::from_secs(900);
-
-/// Whether a database's own objects are at fault. An outdated map must open no epoch.
-pub(crate) fn is_damage(error: &Error) -> bool {
-    matches!(error, Error::Corrupt(_)) && *error != layout::outdated_map()
-}
 
 struct Sighting {
     first_at: Duration,
@@ -71,21 +61,6 @@ impl Sightings {
         }
         let has_ended = map.database(database).is_some_and(|own| own.bounds.time.end <= map.time);
         has_ended && sighting.is_lasting(now)
-    }
-}
-
-impl Context {
-    /// Asks once for an epoch after this one, if there is none.
-    pub fn ask_to_end_epoch(self: &Arc<Self>, epoch: u32) {
-        let (cx, map) = (self.clone(), self.view.map());
-        if map.epoch(epoch + 1).is_some() {
-            return;
-        }
-        self.spawn(Lane::Control, async move {
-            if let Some(address) = map.coordinator.and_then(|lease| map.address(lease.member)) {
-                let _ = cx.call::<()>(address, &Request::EndEpoch(epoch), CALL_TIMEOUT).await;
-            }
-        });
     }
 }
 

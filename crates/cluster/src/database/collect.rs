@@ -1,0 +1,112 @@
+//! Deleting slots whose databases have gone to other owners, once those have flushed them.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectMeta;
+use tokio::time::sleep;
+use treering_core::{DatabaseId, Result, Timestamp};
+
+use super::{Shared, manifest::listed_logs};
+use crate::{
+    Holding, Map, Token,
+    context::Context,
+    layout,
+    protocol::{message::Target, view::nanos},
+    wal::{LogId, Scanner, Source, is_seal},
+};
+
+const UNPIN_EVERY: Duration = Duration::from_secs(4);
+const MANIFESTS_AT_ONCE: usize = 32;
+
+/// Lets a live writer trim its log past the databases that it has released.
+pub(crate) async fn keep_unpinning(shared: Arc<Shared>) {
+    let Shared { cx, wal, .. } = &*shared;
+    let unpin = async |Target { database, token }| {
+        let logs = listed_logs(&cx.data, database).await;
+        let has_expired = cx.view.map().database(database).is_none();
+        if has_expired || logs.is_ok_and(|logs| logs.iter().all(|log| log.token != token)) {
+            wal.forget(Target { database, token });
+        }
+    };
+    loop {
+        sleep(UNPIN_EVERY).await;
+        stream::iter(wal.released()).for_each_concurrent(MANIFESTS_AT_ONCE, unpin).await;
+    }
+}
+
+/// Deletes the logs that no writer adds to and no manifest lists. Any node may, at any time.
+pub(crate) async fn keep_collecting_logs(cx: Arc<Context>) {
+    // The logs of which only seals are left, with the floor at which those may go.
+    let mut emptied = BTreeMap::new();
+    loop {
+        sleep(cx.config.delete_after).await;
+        if let Err(error) = collect(&cx, &mut emptied).await {
+            tracing::warn!(%error, "cannot tell which logs are still needed, so all are kept");
+        }
+    }
+}
+
+async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Result<()> {
+    let folders = cx.data.subfolders(&layout::writers()).await?;
+    let logs: BTreeSet<_> = folders.iter().filter_map(LogId::parse).collect();
+    let map = cx.view.refreshed().await;
+    let leases = map.databases().flat_map(|database| database.holding.leases());
+    let owners: BTreeSet<_> = leases.map(|lease| lease.member).collect();
+    let is_last =
+        |log: &LogId| logs.range(log..).nth(1).is_none_or(|next| next.member != log.member);
+    emptied.retain(|log, seals_expire| logs.contains(log) && map.floor < *seals_expire);
+
+    let mut sealed = Vec::new();
+    for &log in logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log))) {
+        if emptied.contains_key(&log) {
+            continue;
+        }
+        let objects = cx.data.list(&log.folder()).await?;
+        let seals_expire = seals_expire(&map, &objects);
+        if !objects.iter().all(is_seal) {
+            let from = objects.iter().rfind(|object| !is_seal(object));
+            let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
+            let nobody = Target { database: DatabaseId { epoch: 0, range: 0 }, token: Token(0) };
+            let source = Source::Shared { log, from };
+            Scanner::new(cx.data.clone(), source, nobody, from).seal().await?;
+            sealed.push((log, objects));
+        } else if map.floor < seals_expire {
+            emptied.insert(log, seals_expire);
+        } else {
+            cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
+        }
+    }
+    if sealed.is_empty() {
+        return Ok(());
+    }
+
+    // Only now: any database with a section before a seal was by then on the map, and listed the log.
+    let map = cx.view.refreshed().await;
+    let is_flushed =
+        |holding| matches!(holding, Holding::Dormant(own) if own.expires != Some(Timestamp::MIN));
+    let awake = map.databases().filter(|database| !is_flushed(database.holding));
+    let listed =
+        stream::iter(Vec::from_iter(awake)).map(|database| listed_logs(&cx.data, database.id));
+    let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
+    let needed: BTreeSet<_> = listed.iter().filter_map(|entry| entry.source.log()).collect();
+    for (_, objects) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
+        // The seals stay, or a paused writer could wake and acknowledge into their place.
+        let slots = objects.into_iter().filter(|object| !is_seal(object));
+        cx.delete(slots.map(|slot| slot.location).collect()).await;
+    }
+    Ok(())
+}
+
+/// By this floor, retention has dropped any record that a paused writer could still have in hand.
+fn seals_expire(map: &Map, objects: &[ObjectMeta]) -> Timestamp {
+    let newest = objects.iter().map(|object| object.last_modified.timestamp_millis()).max();
+    Timestamp::from_millis(newest.unwrap_or(0)).plus_nanos(nanos(map.max_future + SEAL_SLACK))
+}
+
+/// For the store's clock, and for a horizon that runs ahead of max-future.
+const SEAL_SLACK: Duration = Duration::from_secs(24 * 3600);

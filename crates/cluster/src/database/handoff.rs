@@ -1,0 +1,114 @@
+//! A planned handoff, from both sides. No write waits longer for it than for any tick.
+//!
+//! The owner holds its manifest still, and goes on serving while the successor replays it and
+//! claims it. The successor is then sent the last records directly. The owner stops at a tick,
+//! sends that slot's records once it is stored, and the successor catches the tick after.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use treering_core::{Changes, Error, Result, Signal, wire};
+
+use super::{Database, Opening, Replay, manifest::Spare, write::Tail};
+use crate::{
+    context::within,
+    protocol::{
+        message::{Request, Target},
+        timers::{CALL_TIMEOUT, HANDOFF_STEP},
+    },
+    wal::Record,
+};
+
+/// The successor asks for the release once a round of records takes no longer than this.
+const SHORT_ROUND: Duration = Duration::from_millis(30);
+/// The owner may have to finish opening, or a commit.
+const HOLD_WITHIN: Duration = Duration::from_secs(8);
+const MAX_ROUNDS: usize = 16;
+
+/// By signal, records; the slot after theirs; and the owner's changes.
+type Sent = ([Vec<Record>; 3], u64, [Changes; 3]);
+
+impl Database {
+    /// Commits nothing more, and starts to keep its records for a successor.
+    pub async fn hold(&self, flushes_first: bool) -> Result<()> {
+        self.confirmed().await?;
+        if flushes_first {
+            self.flush_all().await;
+        }
+        self.state.update(|state| state.is_held = true);
+        drop((self.stored.lock().await, self.spare.lock().await));
+        let mut applied = self.applied.lock();
+        applied.tail = Some(Tail { from: applied.below, records: Default::default() });
+        Ok(())
+    }
+
+    /// The records from `from_slot` on. If it `releases` its log first, they are the last.
+    pub async fn tail(&self, from_slot: u64, releases: bool) -> Result<Bytes> {
+        if releases {
+            self.drain().await;
+        }
+        let sent: Sent = {
+            let mut applied = self.applied.lock();
+            let next_slot = applied.below.max(from_slot);
+            let tail = applied.tail.as_mut().filter(|tail| tail.from <= from_slot);
+            let tail = tail.ok_or_else(|| Error::Stale("a successor is behind its log".into()))?;
+            tail.from = next_slot;
+            let records = tail.records.each_mut().map(|records| {
+                records.drain(..).filter(|(slot, _)| *slot >= from_slot).map(|own| own.1).collect()
+            });
+            (records, next_slot, Signal::ALL.map(|signal| self.changes(signal)))
+        };
+        Ok(wire::encode(&sent))
+    }
+}
+
+impl Opening {
+    /// Takes the database from an owner that is still serving, and that has stopped on success.
+    pub async fn follow(&mut self, address: &str, owner: Target) -> Result<()> {
+        let (cx, target) = (self.shared.cx.clone(), self.target);
+        // A lost slot costs nothing if its writer still has the records, and flushes them.
+        for (flushes_first, limit) in [(false, HOLD_WITHIN), (true, HANDOFF_STEP)] {
+            cx.call::<()>(address, &Request::Hold { owner, flushes_first }, limit).await?;
+            let load = async {
+                let replay = self.replay.insert(Replay::start(&cx, owner.database).await?);
+                replay.read_ahead().await?;
+                Result::<_>::Ok(replay.catch_up().await)
+            };
+            if within(HANDOFF_STEP, "tables", load).await?? {
+                break;
+            }
+        }
+        let replay = self.claim(false).await?;
+        if !replay.catch_up().await {
+            return Err(Error::Stale("the owner's log has a gap".into()));
+        }
+        if let Some(stored) = &mut self.claimed {
+            let mut spare = Spare { version: stored.spare_version.clone(), ..Spare::default() };
+            spare.write(&cx.data, target, stored.manifest.clone()).await?;
+            stored.spare_version = spare.version;
+        }
+
+        let replay = self.claim(false).await?;
+        let mut round = async |releases| {
+            let from_slot = replay.next_slot_of(owner.token).ok_or_else(|| owner.moved())?;
+            let request = Request::Follow { owner, from_slot, releases };
+            let reply =
+                within(CALL_TIMEOUT * 2, "the owner", cx.exchange::<()>(address, &request, None));
+            let (records, next_slot, changes): Sent = wire::decode(&reply.await??.1)?;
+            replay.add(records, next_slot);
+            if !releases {
+                replay.catch_up().await;
+            }
+            Result::<_>::Ok(changes)
+        };
+        for _ in 0..MAX_ROUNDS {
+            let began = cx.now();
+            round(false).await?;
+            if cx.now() < began + SHORT_ROUND {
+                break;
+            }
+        }
+        self.handed_changes = Some(round(true).await?);
+        Ok(())
+    }
+}

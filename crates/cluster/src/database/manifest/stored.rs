@@ -1,0 +1,188 @@
+//! Reading and claiming a manifest, and its spare.
+//!
+//! The spare is a copy that lags by a few commits. Nothing that it needs is deleted, so it can
+//! stand in for a manifest that is lost, damaged or rolled back, at the price of a longer replay.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use object_store::{UpdateVersion, path::Path};
+use treering_core::{DatabaseId, Error, Result, TimeRange};
+
+use super::{LogEntry, Manifest};
+use crate::{
+    layout,
+    protocol::message::Target,
+    safeguard::{self, Safeguard},
+    store::{Bucket, Swap},
+    wal::Source,
+};
+
+/// A manifest, and the versions of the objects that were last seen to hold it and its spare.
+#[derive(Clone, Default)]
+pub(crate) struct Stored {
+    pub manifest: Arc<Manifest>,
+    pub version: Option<UpdateVersion>,
+    pub spare_version: Option<UpdateVersion>,
+    /// What is wrong with the object, if `manifest` is the spare's.
+    pub damage: Option<Error>,
+}
+
+/// What an owner last wrote as the spare.
+#[derive(Default)]
+pub(crate) struct Spare {
+    pub manifest: Arc<Manifest>,
+    pub version: Option<UpdateVersion>,
+}
+
+/// `None` if there is no such object.
+type Copy = Option<(Result<Manifest>, UpdateVersion)>;
+
+async fn read(bucket: &Bucket, path: Path) -> Result<Copy> {
+    Ok(bucket.get(&path).await?.map(|found| (Manifest::decode(&found.bytes, &path), found.version)))
+}
+
+async fn read_both(bucket: &Bucket, id: DatabaseId) -> Result<(Copy, Copy)> {
+    futures::try_join!(read(bucket, layout::manifest(id)), read(bucket, layout::spare_manifest(id)))
+}
+
+async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Result<Arc<Manifest>> {
+    let folder = layout::segments(id);
+    let sets = manifest.tables.iter_mut().flat_map(|table| {
+        table.gaps.iter_mut().map(|gap| &mut gap.files).chain([&mut table.files])
+    });
+    try_join_all(sets.map(|set| set.resolve(bucket, &folder))).await?;
+    Ok(Arc::new(manifest))
+}
+
+/// The logs that a database's manifest or its spare needs. Fails if that cannot be known.
+pub(crate) async fn listed_logs(bucket: &Bucket, id: DatabaseId) -> Result<Vec<LogEntry>> {
+    let (own, spare) = read_both(bucket, id).await?;
+    if own.is_none() && spare.is_some() {
+        return Err(out_of_date(id));
+    }
+    let copies = own.into_iter().chain(spare).map(|(copy, _)| copy).collect::<Result<Vec<_>>>()?;
+    Ok(copies.iter().flat_map(Manifest::needed_logs).collect())
+}
+
+impl Stored {
+    /// A database that was never opened has an empty manifest, of version zero.
+    pub async fn load(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
+        let (own, spare) = read_both(bucket, id).await?;
+        let ((own, version), (spare, spare_version)) = (own.unzip(), spare.unzip());
+        let (manifest, damage) = match (own, spare) {
+            (Some(Err(newer @ Error::Newer(_))), _) => return Err(newer),
+            (Some(Ok(own)), Some(Ok(spare)))
+                if own.version >= spare.version || !safeguard::holds(Safeguard::ManifestToken) =>
+            {
+                (own, None)
+            }
+            (own, Some(Ok(spare))) => {
+                (spare, Some(own.and_then(Result::err).unwrap_or_else(|| out_of_date(id))))
+            }
+            (Some(own), _) => (own?, None),
+            (None, Some(Err(_))) => return Err(out_of_date(id)),
+            (None, None) => Default::default(),
+        };
+        Ok(Self { manifest: resolve(manifest, bucket, id).await?, version, spare_version, damage })
+    }
+
+    /// A manifest of at least this version, in one request unless it is damaged.
+    pub async fn at_least(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<Arc<Manifest>> {
+        if let Some((Ok(own), _)) = read(bucket, layout::manifest(id)).await?
+            && own.version >= version
+        {
+            return resolve(own, bucket, id).await;
+        }
+        let spare = Self::load(bucket, id).await?.manifest;
+        if spare.version >= version { Ok(spare) } else { Err(out_of_date(id)) }
+    }
+
+    /// Swaps a new owner's token and log into the manifest. It may be repeated.
+    pub async fn claim(mut self, bucket: &Bucket, owner: Target, source: Source) -> Result<Self> {
+        let Target { database, token } = owner;
+        loop {
+            if self.manifest.token > token && safeguard::holds(Safeguard::ManifestToken) {
+                return Err(superseded(owner));
+            }
+            let mut next = Manifest::clone(&self.manifest);
+            if next.token != token {
+                next.version = Manifest::first_version(token).max(next.version + 1);
+                next.token = token;
+                next.logs.push(LogEntry { token, source });
+            } else if self.damage.is_none() {
+                return Ok(self);
+            }
+            if let Some(damage) = self.damage.take() {
+                tracing::warn!(%database, %damage, "restoring a manifest from its spare");
+                next.tables
+                    .iter_mut()
+                    .for_each(|table| table.changes.mark(token.0, TimeRange::ALL));
+                // First, or its last owner could go on to delete what this one is about to replay.
+                let (path, expected) =
+                    (layout::spare_manifest(database), self.spare_version.as_ref());
+                let Swap::Done(version) =
+                    bucket.swap(&path, expected, next.encode().into()).await?
+                else {
+                    self = Self::load(bucket, database).await?;
+                    continue;
+                };
+                self.spare_version = Some(version);
+            }
+            let (path, expected) = (layout::manifest(database), self.version.as_ref());
+            match bucket.swap(&path, expected, next.encode().into()).await {
+                Ok(Swap::Done(version)) => {
+                    return Ok(Self { manifest: Arc::new(next), version: Some(version), ..self });
+                }
+                Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {
+                    self = Self::load(bucket, database).await?
+                }
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+impl Spare {
+    /// Success also proves that no later owner has deleted anything yet.
+    pub async fn write(
+        &mut self,
+        bucket: &Bucket,
+        owner: Target,
+        next: Arc<Manifest>,
+    ) -> Result<()> {
+        let (path, body) = (layout::spare_manifest(owner.database), next.encode());
+        // One from an owner whose log is not listed here has records that this manifest lacks.
+        let is_forebear = |found: Manifest| {
+            found.token == owner.token || next.logs.iter().any(|log| log.token == found.token)
+        };
+        loop {
+            match bucket.swap(&path, self.version.as_ref(), body.clone().into()).await {
+                Ok(Swap::Done(version)) => {
+                    *self = Self { manifest: next, version: Some(version) };
+                    return Ok(());
+                }
+                Ok(Swap::Lost(found)) => {
+                    match Manifest::decode(&found.bytes, &path).map(is_forebear) {
+                        Ok(true) | Err(Error::Corrupt(_)) => self.version = Some(found.version),
+                        _ if safeguard::holds(Safeguard::ManifestToken) => {
+                            return Err(superseded(owner));
+                        }
+                        _ => self.version = Some(found.version),
+                    }
+                }
+                Err(Error::Stale(_)) => self.version = None,
+                Err(error) => return Err(error),
+            }
+        }
+    }
+}
+
+pub(crate) fn out_of_date(id: DatabaseId) -> Error {
+    let cause = "it is missing or out of date: restore its newest version";
+    Error::Corrupt(cause.into()).in_object(layout::manifest(id))
+}
+
+pub(crate) fn superseded(owner: Target) -> Error {
+    Error::Stale(format!("a successor has claimed database {}", owner.database))
+}

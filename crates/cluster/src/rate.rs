@@ -1,0 +1,25 @@
+//! A rate, averaged with exponential decay.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
+    per_second: f64,
+    at: Duration,
+}
+
+impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
+    pub fn add(&mut self, amount: u64, now: Duration) {
+        self.per_second = self.decayed(now) + amount as f64 / f64::from(MEMORY_SECONDS);
+        self.at = now;
+    }
+
+    pub fn per_second(&self, now: Duration) -> u64 {
+        self.decayed(now) as u64
+    }
+
+    pub fn decayed(&self, now: Duration) -> f64 {
+        self.per_second
+            * (-now.saturating_sub(self.at).as_secs_f64() / f64::from(MEMORY_SECONDS)).exp()
+    }
+}

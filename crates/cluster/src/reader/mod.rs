@@ -1,0 +1,229 @@
+//! The querier's side of a read: a snapshot of each database, from its owner or from the bucket.
+
+mod ownerless;
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use treering_core::{
+    Bounds, Changes, DatabaseId, Extent, FileList, Query, Result, Scope, Selection, Signal,
+    Snapshot, Survey, TimeRange, Timestamp, wire,
+};
+
+use crate::{
+    Holding, Lease, Map, Placement,
+    context::{Context, within},
+    database::manifest::{Delta, Manifest, Stored, TableEntry},
+    owners::Attempts,
+    protocol::{
+        message::{Listed, Request, Target},
+        timers::READ_DEADLINE,
+    },
+    writer::{Contents, Writer},
+};
+
+const PARALLEL_DATABASES: usize = 128;
+
+/// Each signal's last file list from a database's owner, with its version.
+type Lists = [Option<(u64, FileList)>; 3];
+
+pub(crate) struct Reader {
+    cx: Arc<Context>,
+    writer: Arc<Writer>,
+    /// With the generation of the map by which it was last pruned.
+    known: Mutex<(u64, BTreeMap<DatabaseId, Lists>)>,
+    ownerless: ownerless::Looks,
+}
+
+impl Reader {
+    pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
+        Self { cx, writer, known: Mutex::default(), ownerless: Default::default() }
+    }
+
+    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
+        within(READ_DEADLINE, "the object store to confirm the map", self.cx.view.fresh()).await
+    }
+
+    pub async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.cx.witnessed(|map| self.snapshots_on(map, query, selection.clone())).await
+    }
+
+    async fn snapshots_on(
+        &self,
+        map: Arc<Map>,
+        query: &Query,
+        mut selection: Selection,
+    ) -> Result<Vec<Snapshot>> {
+        let retained = TimeRange::new(map.floor, Timestamp::MAX);
+        // An owner may send only some of the records that match, and none of those may be expired.
+        selection.time = selection.time.intersect(retained);
+        self.forget_unowned(&map);
+        let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
+        query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
+        let snapshots = stream::iter(databases)
+            .map(|database| self.snapshot(query, &selection, database, retained))
+            .buffered(PARALLEL_DATABASES)
+            .try_collect();
+        let snapshots: Vec<Snapshot> =
+            within(READ_DEADLINE, "a database's owner", snapshots).await??;
+        // From here on each engine charges what it keeps.
+        query.release(snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum());
+        Ok(snapshots)
+    }
+
+    async fn snapshot(
+        &self,
+        query: &Query,
+        selection: &Selection,
+        database: Placement,
+        retained: TimeRange,
+    ) -> Result<Snapshot> {
+        let id = database.id;
+        let stored = |table: &TableEntry| {
+            table.check_whole(selection.time)?;
+            Ok(Contents { list: table.files.list().clone(), ..Contents::default() })
+        };
+        let owned = |lease, target| self.ask_owner(lease, target, selection, query);
+        let Contents { list, unflushed, view } =
+            self.ask(query, id, (selection.signal, selection.time), stored, owned).await?;
+        query.charge(unflushed.len())?;
+        // Readers of files never see the selection, and learn of the floor from this alone.
+        let time = database.bounds.time.intersect(retained);
+        let (bounds, files) = (Bounds { time, ..database.bounds }, self.cx.files(id));
+        Ok(Snapshot { database: id, bounds, files: files.for_query(query), list, unflushed, view })
+    }
+
+    pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
+        let (signal, time) = (scope.signal, scope.time);
+        let owned = move |lease: Lease, target| async move {
+            if lease.member == self.cx.id {
+                return self.writer.changes(target, signal).await;
+            }
+            let request = Request::Changes { target, signal };
+            let ((), changes) =
+                self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+            wire::decode::<Changes>(&changes)
+        };
+        let of = move |id| async move {
+            let stored = |table: &TableEntry| Ok(table.changes.clone());
+            Result::<_>::Ok((id, self.ask(query, id, (signal, time), stored, owned).await?))
+        };
+        let survey = |map: Arc<Map>| async move {
+            let ids = Vec::from_iter(map.overlapping(&scope.keys, time).map(|found| found.id));
+            let databases = stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect();
+            let databases = within(READ_DEADLINE, "a database's owner", databases).await??;
+            Ok(Survey { floor: map.floor, databases })
+        };
+        self.cx.witnessed(survey).await
+    }
+
+    /// Asks a database's owner, unless its manifest has all the `wanted` records.
+    ///
+    /// The caller has seen a fresh map since the query began, so any later map will do as well.
+    async fn ask<T, F: Future<Output = Result<T>>>(
+        &self,
+        query: &Query,
+        id: DatabaseId,
+        wanted: (Signal, TimeRange),
+        stored: impl Fn(&TableEntry) -> Result<T>,
+        owned: impl Fn(Lease, Target) -> F,
+    ) -> Result<T> {
+        let usual = async {
+            let mut attempts = Attempts::new(&self.cx, id);
+            loop {
+                let map = self.cx.view.map();
+                match map.holding(id) {
+                    Some(Holding::Dormant(dormant)) => {
+                        let manifest =
+                            self.manifest(id, dormant.manifest_version, Some(query)).await?;
+                        return stored(manifest.table(wanted.0));
+                    }
+                    None => return stored(&TableEntry::default()),
+                    Some(Holding::Vacant | Holding::Owned { .. }) => {}
+                }
+                if let Some(answer) = attempts.ask(&map, &owned).await? {
+                    return Ok(answer);
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = usual => answer,
+            Some(manifest) = self.ownerless.manifest_with(&self.cx, id, wanted) => stored(manifest.table(wanted.0)),
+        }
+    }
+
+    fn address(&self, lease: Lease, target: Target) -> Result<String> {
+        self.cx.view.map().address(lease.member).map(Into::into).ok_or_else(|| target.moved())
+    }
+
+    async fn ask_owner(
+        &self,
+        lease: Lease,
+        target: Target,
+        selection: &Selection,
+        query: &Query,
+    ) -> Result<Contents> {
+        if lease.member == self.cx.id {
+            return self.writer.read(target, selection, query).await;
+        }
+        let (id, signal, selection) = (target.database, selection.signal, selection.clone());
+        let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
+        let request = Request::Read { target, selection, known_version };
+        let (Listed { version, is_whole, deltas }, unflushed) =
+            self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
+        // Another query may have brought it up to date meanwhile.
+        let latest = self.with_list(id, signal, |list| list.clone().filter(|own| own.0 == version));
+        let list = match latest {
+            Some((_, list)) => list,
+            None => {
+                let (deltas, old) =
+                    (wire::decode::<Vec<Delta>>(&deltas)?, known.filter(|_| !is_whole));
+                let list =
+                    deltas.iter().try_fold(old.unwrap_or_default(), |old, own| own.apply(&old))?;
+                self.with_list(id, signal, |known| *known = Some((version, list.clone())));
+                list
+            }
+        };
+        Ok(Contents { list, unflushed, view: None })
+    }
+
+    /// A dormant database's manifest. If it has been woken meanwhile a later version is found,
+    /// whose files hold the same records or more.
+    pub async fn manifest(
+        &self,
+        id: DatabaseId,
+        version: u64,
+        query: Option<&Query>,
+    ) -> Result<Arc<Manifest>> {
+        if version == 0 {
+            return Ok(Arc::default());
+        }
+        let load = async {
+            query.inspect(|query| query.record(|stats| stats.requests += 1));
+            Stored::at_least(&self.cx.data, id, version).await.map(Arc::unwrap_or_clone)
+        };
+        // Never on disk: a bucket that is restored from a copy gives versions new meanings.
+        let identity =
+            u128::from(id.epoch) << 96 | u128::from(id.range) << 64 | u128::from(version);
+        self.cx.env.cache.get_or_load(identity, Extent::default(), load).await
+    }
+
+    fn with_list<R>(
+        &self,
+        id: DatabaseId,
+        signal: Signal,
+        action: impl FnOnce(&mut Option<(u64, FileList)>) -> R,
+    ) -> R {
+        action(&mut self.known.lock().1.entry(id).or_default()[signal as usize])
+    }
+
+    fn forget_unowned(&self, map: &Map) {
+        let (pruned_by, known) = &mut *self.known.lock();
+        if map.generation > *pruned_by {
+            known.retain(|&id, _| map.holding(id).and_then(Holding::owner).is_some());
+            *pruned_by = map.generation;
+        }
+    }
+}

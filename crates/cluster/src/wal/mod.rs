@@ -1,0 +1,129 @@
+//! A writer's write-ahead log, which all its databases share. `docs/log.md` describes it.
+//!
+//! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
+
+mod fetch;
+mod format1;
+mod log;
+mod packed;
+mod queue;
+mod scan;
+mod slot;
+mod stream;
+
+use std::{fmt, sync::Arc, time::Duration};
+
+pub(crate) use fetch::fetch;
+use log::Log;
+use object_store::path::Path;
+pub(crate) use packed::{Packed, is_text};
+use parking_lot::Mutex;
+pub(crate) use queue::Landing;
+pub(crate) use scan::{Scanner, Slot, is_seal};
+use serde::{Deserialize, Serialize};
+pub(crate) use slot::Record;
+pub(crate) use stream::{Landings, Stream};
+
+use crate::{MemberId, context::Context, layout, protocol::message::Target};
+
+/// A process starts a new log whenever its last has been sealed or has no open database.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct LogId {
+    pub member: MemberId,
+    pub number: u32,
+}
+
+impl LogId {
+    pub fn folder(self) -> Path {
+        layout::writers().join(self.to_string()).join("log")
+    }
+
+    /// The log whose folder lies in `writer`.
+    pub fn parse(writer: &Path) -> Option<Self> {
+        let (member, number) = writer.filename()?.split_once('-')?;
+        let member = MemberId(u64::from_str_radix(member, 16).ok()?);
+        Some(Self { member, number: number.parse().ok()? })
+    }
+}
+
+impl fmt::Display for LogId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.member, self.number)
+    }
+}
+
+/// Where one owner of a database logged its records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Source {
+    /// None lies before slot `from`.
+    Shared { log: LogId, from: u64 },
+    /// A log of its own, with the slot of its seal if that is known.
+    Format1 { end: Option<u64> },
+}
+
+impl Source {
+    pub fn folder(self, owner: Target) -> Path {
+        match self {
+            Self::Shared { log, .. } => log.folder(),
+            Self::Format1 { .. } => format1::folder(owner),
+        }
+    }
+
+    pub fn log(self) -> Option<LogId> {
+        if let Self::Shared { log, .. } = self { Some(log) } else { None }
+    }
+}
+
+/// This node's logs. Only the last takes new databases.
+pub(crate) struct Wal {
+    cx: Arc<Context>,
+    /// With the number of the next.
+    logs: Mutex<(Vec<Arc<Log>>, u32)>,
+}
+
+impl Wal {
+    pub fn new(cx: Arc<Context>) -> Self {
+        Self { cx, logs: Mutex::default() }
+    }
+
+    /// Gives a database its place. It may append once its manifest lists [`Stream::source`].
+    pub fn attach(&self, target: Target) -> (Stream, Landings) {
+        let (logs, next) = &mut *self.logs.lock();
+        // A log whose databases were all taken away has probably been sealed unnoticed.
+        if let Some(stream) = logs.last().and_then(|log| log.attach(target)) {
+            return stream;
+        }
+        logs.retain(|log| !log.queue.read(|queue| queue.is_finished()));
+        let (log, stream) =
+            Log::start(&self.cx, LogId { member: self.cx.id, number: *next }, target);
+        logs.push(log);
+        *next += 1;
+        stream
+    }
+
+    fn all(&self) -> Vec<Arc<Log>> {
+        self.logs.lock().0.clone()
+    }
+
+    /// The databases that have been released, and whose slots are kept for their heirs.
+    pub fn released(&self) -> Vec<Target> {
+        self.all().iter().flat_map(|log| log.queue.read(|queue| queue.released())).collect()
+    }
+
+    /// No manifest lists a released database's part of the log any more.
+    pub fn forget(&self, target: Target) {
+        self.all().iter().for_each(|log| log.queue.update(|queue| queue.forget(target)));
+    }
+
+    /// Waits until a database's release is stored, or never can be.
+    pub async fn until_released(&self, target: Target) {
+        for log in self.all() {
+            log.queue.until(|queue| !queue.awaits_release(target)).await;
+        }
+    }
+
+    /// The time between two ticks.
+    pub fn interval(&self) -> Option<Duration> {
+        self.logs.lock().0.last().map(|log| log.interval())
+    }
+}

@@ -1,0 +1,234 @@
+//! Finding one database's sections in another writer's log, and sealing that log.
+//!
+//! A database's part of a log ends at its release, or else at the first seal that no later slot
+//! knows to have been stored. Any other seal lies where a slot was trimmed.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use object_store::{ObjectMeta, path::Path};
+use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
+
+use super::{
+    LogId, Source, format1,
+    log::MAX_SLOTS_IN_FLIGHT,
+    slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
+};
+use crate::{
+    layout,
+    protocol::message::Target,
+    safeguard::{self, Safeguard},
+    store::Bucket,
+};
+
+/// Holds the footer of an index for a dozen busy databases. A longer one takes a second request.
+const USUAL_FOOTER_BYTES: u64 = 48 << 10;
+const FOOTERS_AT_ONCE: usize = 128;
+/// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
+const MOST_SEALS: u64 = 64;
+
+/// A slot that has, or may have, records of the database.
+#[derive(Clone, Debug)]
+pub(crate) struct Slot {
+    pub source: Source,
+    pub owner: Target,
+    pub number: u64,
+    /// As it was listed.
+    pub(super) size: u64,
+    /// By signal. `None` if no footer has said.
+    pub(super) spans: Option<[Option<Span>; 3]>,
+    /// Above the time of every record in it.
+    newest: Timestamp,
+}
+
+impl Slot {
+    /// A slot of which nothing else is known.
+    pub fn at(source: Source, owner: Target, number: u64) -> Self {
+        Self { source, owner, number, size: 0, spans: None, newest: Timestamp::MAX }
+    }
+
+    pub fn path(&self) -> Path {
+        layout::slot(&self.source.folder(self.owner), self.number)
+    }
+
+    /// The times that a signal's records here may cover, and about the bytes that they take.
+    pub fn extent(&self, signal: Signal) -> Option<(TimeRange, u64)> {
+        let Some(spans) = &self.spans else {
+            let bytes =
+                if self.size > 0 { self.size } else { super::queue::FULL_SLOT_BYTES as u64 };
+            return Some((TimeRange::new(Timestamp::MIN, self.newest), bytes));
+        };
+        spans[signal as usize].as_ref().map(|span| (span.time, span.bytes.end - span.bytes.start))
+    }
+}
+
+pub(crate) fn is_seal(object: &ObjectMeta) -> bool {
+    [SEAL_BYTES, format1::HEADER_BYTES].contains(&object.size)
+}
+
+/// Reads on from where it last stopped. If a call is cancelled, nothing is skipped.
+pub(crate) struct Scanner {
+    bucket: Bucket,
+    source: Source,
+    owner: Target,
+    folder: Path,
+    /// Every slot before this has been returned, or has nothing that is needed.
+    pub next: u64,
+    pub has_ended: bool,
+    /// Whether `next` was free when the log was last listed.
+    is_at_tail: bool,
+}
+
+/// What the footers that were read have said between them.
+#[derive(Default)]
+struct Index {
+    directories: BTreeMap<u64, Arc<Directory>>,
+    stored_below: u64,
+    needed_from: u64,
+    /// Of the last footer, with its slot.
+    newest: Option<(u64, Timestamp)>,
+}
+
+impl Scanner {
+    pub fn new(bucket: Bucket, source: Source, owner: Target, from: u64) -> Self {
+        let (next, has_ended) = match source {
+            Source::Shared { from: first, .. } => (from.max(first), from == u64::MAX),
+            Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
+        };
+        let folder = source.folder(owner);
+        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false }
+    }
+
+    /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
+    pub async fn seal(&mut self) -> Result<Vec<Slot>> {
+        let (mut slots, mut seals) = (Vec::new(), 1);
+        while !self.has_ended {
+            if self.is_at_tail && !safeguard::holds(Safeguard::Seal) {
+                break;
+            }
+            if self.is_at_tail {
+                let paths = (self.next..self.next + seals).map(|n| layout::slot(&self.folder, n));
+                let put = async |path| self.bucket.put_if_absent(&path, slot::seal()).await;
+                try_join_all(paths.map(put)).await?;
+                seals = (seals * 4).min(MOST_SEALS);
+            }
+            // Even if the seal was stored: its place may have been free for having been trimmed.
+            slots.extend(self.read_on().await?);
+        }
+        Ok(slots)
+    }
+
+    /// Returns the slots up to the first free one, and writes nothing.
+    pub async fn read_on(&mut self) -> Result<Vec<Slot>> {
+        if self.has_ended {
+            return Ok(Vec::new());
+        }
+        let after = self.next.checked_sub(1).map(|slot| layout::slot(&self.folder, slot));
+        let listed = self.bucket.list_after(&self.folder, after.as_ref()).await?;
+        let sizes = |seals: bool| -> BTreeMap<u64, u64> {
+            let wanted = listed.iter().filter(|object| is_seal(object) == seals);
+            wanted
+                .filter_map(|slot| Some((layout::parse_slot(&slot.location)?, slot.size)))
+                .collect()
+        };
+        let (sizes, seals) = (sizes(false), sizes(true));
+        let mut index = match self.source {
+            Source::Shared { log, .. } => self.read_footers(log, &sizes).await?,
+            Source::Format1 { end } => self.read_trailer(end, &sizes).await?,
+        };
+        if let Some((last, _)) = sizes.last_key_value() {
+            let sent_after = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
+            index.stored_below = index.stored_below.max(sent_after);
+        }
+
+        let mut slots = Vec::new();
+        self.next = self.next.max(index.needed_from);
+        while !self.has_ended && (self.next < index.stored_below || sizes.contains_key(&self.next))
+        {
+            let (number, directory) = (self.next, index.directories.get(&self.next));
+            let spans = directory.map(|directory| directory.spans(self.owner));
+            if spans.as_ref().is_none_or(|spans| spans.iter().any(Option::is_some)) {
+                let size = sizes.get(&number).copied().unwrap_or(0);
+                let newest = index.newest.filter(|last| last.0 > number).unzip().1;
+                let newest = newest.unwrap_or(Timestamp::MAX);
+                slots.push(Slot {
+                    size,
+                    spans,
+                    newest,
+                    ..Slot::at(self.source, self.owner, number)
+                });
+            }
+            self.next += 1;
+            self.has_ended = directory.is_some_and(|own| own.released.contains(&self.owner))
+                || self.source == Source::Format1 { end: Some(self.next) };
+        }
+        self.has_ended |= seals.contains_key(&self.next);
+        self.is_at_tail = true;
+        Ok(slots)
+    }
+
+    /// Reads the indexes and the slots after the last, and then any that are still not accounted for.
+    async fn read_footers(&self, log: LogId, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
+        let mut index = Index::default();
+        let last = sizes.last_key_value().map_or(0, |(&last, _)| last);
+        let is_usual = |slot: u64| {
+            slot.is_multiple_of(INDEX_EVERY) || slot / INDEX_EVERY == last / INDEX_EVERY
+        };
+        for is_first_round in [true, false] {
+            let is_unknown =
+                |slot| slot >= index.needed_from && !index.directories.contains_key(&slot);
+            let is_wanted = |&(slot, _): &(u64, u64)| match is_first_round {
+                true => is_usual(slot),
+                false => {
+                    !is_usual(slot)
+                        && (is_unknown(slot) || slot > self.next && is_unknown(slot - 1))
+                }
+            };
+            let wanted = Vec::from_iter(sizes.clone().into_iter().filter(is_wanted));
+            let footers =
+                stream::iter(wanted).map(|(slot, size)| self.read_footer(log, slot, size));
+            let footers: Vec<_> = footers.buffered(FOOTERS_AT_ONCE).try_collect().await?;
+            for footer in footers.into_iter().flatten() {
+                index.directories.extend(footer.directories());
+                index.stored_below = index.stored_below.max(footer.stored_below);
+                index.needed_from = index.needed_from.max(footer.needed_from);
+                index.newest = index.newest.max(Some((footer.slot, footer.newest)));
+            }
+        }
+        Ok(index)
+    }
+
+    async fn read_footer(&self, log: LogId, slot: u64, size: u64) -> Result<Option<Footer>> {
+        let path = layout::slot(&self.folder, slot);
+        let last =
+            async |bytes| self.bucket.download(&path, Some(size.saturating_sub(bytes)..size)).await;
+        let read = async {
+            let mut tail =
+                if size > 0 { last(USUAL_FOOTER_BYTES).await? } else { Default::default() };
+            let length = Footer::length(&tail)?;
+            if length > tail.len() as u64 && length <= size {
+                tail = last(length).await?;
+            }
+            Footer::decode(&tail, log, slot)
+        };
+        unless_damaged(read.await.map_err(|error| error.in_object(&path)))
+    }
+
+    async fn read_trailer(&self, end: Option<u64>, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
+        let mut index = Index { stored_below: end.unwrap_or(0), ..Index::default() };
+        if let (None, Some((&last, _))) = (end, sizes.last_key_value()) {
+            let slot = self.bucket.download(&layout::slot(&self.folder, last), None).await;
+            let decoded = unless_damaged(slot.and_then(|slot| format1::decode(&slot)))?;
+            index.stored_below = decoded.map_or(0, |(_, stored_below)| stored_below);
+        }
+        Ok(index)
+    }
+}
+
+/// Whoever needs a missing or damaged slot's records will report it.
+fn unless_damaged<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(None),
+        other => other.map(Some),
+    }
+}

@@ -1,0 +1,285 @@
+//! One database under three tokens, each in a log that it shares with other databases: sealing,
+//! releases, trimming and the spare manifest (`wal/` and `database/` in the cluster crate).
+//!
+//! There is no map, lease or clock here. Any token may claim at any time, and no owner ever learns
+//! from anything but the bucket that it has been replaced. A PUT that was once sent may land again
+//! at any later time, which covers hedges, lost replies and late writes.
+
+mod bucket;
+mod checks;
+
+use bucket::*;
+use stateright::{Model, Property};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Safeguard {
+    Seal,
+    /// After sealing, an heir looks again, in case that slot was free for having been trimmed.
+    SealChecked,
+    SealKept,
+    ManifestToken,
+    StoredPrefix,
+    /// A slot goes only once a later, stored one says that nothing needs it.
+    TrimAnnounced,
+    /// A writer keeps a released database's slots until no manifest lists its log.
+    ReleasedKept,
+    /// An owner shows and acknowledges nothing until it has written the spare, after its scan.
+    SpareFirst,
+    /// Slots count as flushed only once the spare says so.
+    SpareKept,
+    /// An owner that starts from the spare claims that before the manifest.
+    SpareClaimed,
+    /// An owner replaces only a spare that it knows, or one by a token whose log it lists.
+    SpareLineage,
+}
+
+struct SharedLog {
+    /// By token, the slots that it may write.
+    scripts: &'static [&'static [Content]],
+    may_lose_manifest: bool,
+    removed: Option<Safeguard>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Stage {
+    #[default]
+    Granted,
+    Scanning(Position),
+    Sealing(Position),
+    Scanned,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Owner {
+    stage: Stage,
+    /// As it last read or wrote them.
+    manifest: Option<Manifest>,
+    spare: Manifest,
+    is_claimed: bool,
+    is_confirmed: bool,
+    /// Every record that it would answer a read with.
+    visible: Records,
+    sent: [Slot; SLOTS],
+    applied_below: u8,
+    is_unpinned: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct State {
+    bucket: Bucket,
+    owners: [Owner; TOKENS],
+    acknowledged: Records,
+    has_lost_manifest: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Step {
+    /// `Replay::start`, at first or after a claim that failed.
+    Load,
+    /// `Stored::claim`, which runs beside the scan.
+    Claim,
+    /// `wal::scan`.
+    Scan,
+    Seal,
+    /// `Database::write_spare`.
+    WriteSpare,
+    /// `Queue::take_slot`.
+    Send,
+    /// A PUT lands, and nobody hears of it.
+    Land(u8),
+    /// The writer has its reply, applies the slot, and acknowledges it if it may.
+    Apply(u8),
+    Flush,
+    /// `Log::keep_trimming`.
+    Trim(u8),
+    /// `keep_unpinning`.
+    Unpin,
+    /// `keep_collecting_logs`, for this token's log.
+    Collect,
+    LoseManifest,
+}
+
+impl Owner {
+    fn newest(&self) -> Manifest {
+        self.manifest.unwrap_or_default().max(self.spare)
+    }
+
+    fn go_to_log(&mut self, log: u8, own: u8) {
+        let next = self.newest().first_needed(log).filter(|at| at.0 < own);
+        self.stage = next.map_or(Stage::Scanned, Stage::Scanning);
+    }
+
+    fn has_applied(&self, wanted: Content) -> bool {
+        let applied = &self.sent[..self.applied_below as usize];
+        applied.iter().any(|slot| matches!(slot, Slot::Data { content, .. } if *content == wanted))
+    }
+}
+
+impl SharedLog {
+    fn holds(&self, safeguard: Safeguard) -> bool {
+        self.removed != Some(safeguard)
+    }
+
+    /// `Queue::first_needed`.
+    fn first_needed(&self, owner: &Owner, token: u8) -> u8 {
+        let kept = if self.holds(Safeguard::SpareKept) { owner.spare } else { owner.newest() };
+        let is_released = owner.has_applied(Content::Release);
+        let is_free = owner.is_unpinned || is_released && !self.holds(Safeguard::ReleasedKept);
+        let pins = |&slot: &u8| {
+            let content = self.scripts[token as usize][slot as usize];
+            !is_free && content != Content::Nothing && (token, slot) >= kept.replay_from
+        };
+        (0..owner.applied_below).find(pins).unwrap_or(owner.applied_below)
+    }
+
+    fn claim(&self, bucket: &mut Bucket, owner: &mut Owner, token: u8) -> Option<()> {
+        let known = owner.newest();
+        let is_superseded = known.token > Some(token) && self.holds(Safeguard::ManifestToken);
+        if is_superseded || bucket.manifest != owner.manifest {
+            return None;
+        }
+        let next = Manifest { token: Some(token), logs: known.logs | 1 << token, ..known };
+        if owner.manifest != Some(known) && self.holds(Safeguard::SpareClaimed) {
+            (bucket.spare == owner.spare).then_some(())?;
+            (bucket.spare, owner.spare) = (next, next);
+        }
+        (bucket.manifest, owner.manifest, owner.is_claimed) = (Some(next), Some(next), true);
+        Some(())
+    }
+
+    fn step(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
+        let (bucket, owner) = (&mut state.bucket, &mut state.owners[token as usize]);
+        let is_open = owner.is_claimed && owner.stage == Stage::Scanned;
+        match (step, owner.stage) {
+            (Step::Load, _) if !owner.is_claimed => {
+                (owner.manifest, owner.spare) = (bucket.manifest, bucket.spare);
+                owner.visible = owner.newest().flushed;
+                owner.go_to_log(0, token);
+            }
+            (Step::Claim, stage) if stage != Stage::Granted && !owner.is_claimed => {
+                self.claim(bucket, owner, token)?;
+            }
+            (Step::Scan, Stage::Scanning(at)) => match bucket.scan(at) {
+                Found::Next(records, next) => {
+                    (owner.visible, owner.stage) = (owner.visible | records, Stage::Scanning(next));
+                }
+                Found::Free if self.holds(Safeguard::Seal) => owner.stage = Stage::Sealing(at),
+                Found::End | Found::Free => owner.go_to_log(at.0 + 1, token),
+                Found::Lost => return None,
+            },
+            (Step::Seal, Stage::Sealing(at)) => {
+                owner.stage = Stage::Scanning(at);
+                let is_sealed = bucket.put_if_absent(at, Slot::Seal) == Slot::Seal;
+                if is_sealed && !self.holds(Safeguard::SealChecked) {
+                    owner.go_to_log(at.0 + 1, token);
+                }
+            }
+            (Step::WriteSpare, _) if is_open => {
+                let manifest = owner.manifest?;
+                let is_forebear = match self.holds(Safeguard::SpareLineage) {
+                    true => bucket.spare.token.is_some_and(|other| manifest.lists(other)),
+                    false => bucket.spare.token < Some(token),
+                };
+                (bucket.spare == owner.spare || is_forebear).then_some(())?;
+                bucket.spare = manifest;
+                (owner.spare, owner.is_confirmed) = (bucket.spare, true);
+            }
+            (Step::Send, _) if is_open => {
+                let slot = owner.sent.iter().position(|slot| *slot == Slot::Free)?;
+                let content = *self.scripts[token as usize].get(slot)?;
+                let needed_from = self.first_needed(owner, token);
+                owner.sent[slot] =
+                    Slot::Data { content, stored_below: owner.applied_below, needed_from };
+            }
+            (Step::Land(slot), _) => {
+                _ = bucket.put_if_absent((token, slot), owner.sent[slot as usize])
+            }
+            (Step::Apply(slot), _) if slot >= owner.applied_below => {
+                let sent @ Slot::Data { content, .. } = owner.sent[slot as usize] else {
+                    return None;
+                };
+                let is_next = slot == owner.applied_below || !self.holds(Safeguard::StoredPrefix);
+                (is_next && *bucket.slot((token, slot)) == sent).then_some(())?;
+                owner.visible |=
+                    if content == Content::Section { record_at((token, slot)) } else { 0 };
+                owner.applied_below = slot + 1;
+            }
+            (Step::Flush, _) if owner.is_confirmed && !owner.has_applied(Content::Release) => {
+                let is_own = bucket.manifest == owner.manifest;
+                (is_own || !self.holds(Safeguard::ManifestToken)).then_some(())?;
+                let (replay_from, flushed) = ((token, owner.applied_below), owner.visible);
+                let old = owner.manifest?;
+                (flushed != old.flushed || old.logs != 1 << token).then_some(())?;
+                owner.manifest = Some(Manifest { replay_from, logs: 1 << token, flushed, ..old });
+                bucket.manifest = owner.manifest;
+            }
+            (Step::Trim(slot), _) => {
+                let trim_below = match owner.sent[owner.applied_below.checked_sub(1)? as usize] {
+                    Slot::Data { needed_from, .. } if self.holds(Safeguard::TrimAnnounced) => {
+                        needed_from
+                    }
+                    _ => self.first_needed(owner, token),
+                };
+                (slot < trim_below).then(|| *bucket.slot((token, slot)) = Slot::Free)?;
+            }
+            (Step::Unpin, _) if owner.has_applied(Content::Release) && !bucket.needs(token) => {
+                owner.is_unpinned = true;
+            }
+            (Step::Collect, _) if owner.is_claimed && !bucket.needs(token) => {
+                let is_end = |&slot: &u8| matches!(bucket.scan((token, slot)), Found::Free);
+                let end = (0..SLOTS as u8).find(is_end);
+                let is_sealed = bucket.slots[token as usize].contains(&Slot::Seal);
+                end.filter(|_| !is_sealed)
+                    .map(|end| bucket.put_if_absent((token, end), Slot::Seal));
+                let is_kept = |slot: &Slot| *slot == Slot::Seal && self.holds(Safeguard::SealKept);
+                let log = &mut bucket.slots[token as usize];
+                *log = log.map(|slot| if is_kept(&slot) { slot } else { Slot::Free });
+            }
+            (Step::LoseManifest, _) if self.may_lose_manifest && !state.has_lost_manifest => {
+                (bucket.manifest, state.has_lost_manifest) = (None, true);
+            }
+            _ => return None,
+        }
+        if self.is_serving(owner) {
+            let own = record_at((token, 0)) * ((1 << SLOTS) - 1);
+            state.acknowledged |= owner.visible & own;
+        }
+        Some(())
+    }
+
+    fn is_serving(&self, owner: &Owner) -> bool {
+        let is_open = owner.is_claimed && owner.stage == Stage::Scanned;
+        owner.is_confirmed || is_open && !self.holds(Safeguard::SpareFirst)
+    }
+}
+
+impl Model for SharedLog {
+    type State = State;
+    type Action = (u8, Step);
+
+    fn init_states(&self) -> Vec<State> {
+        let (manifest, spare, slots, owners) = Default::default();
+        let bucket = Bucket { manifest: Some(manifest), spare, slots };
+        vec![State { bucket, owners, acknowledged: 0, has_lost_manifest: false }]
+    }
+
+    fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
+        use Step::*;
+        actions.push((0, LoseManifest));
+        for (script, token) in self.scripts.iter().zip(0..) {
+            let of_slots = (0..script.len() as u8).flat_map(|n| [Land(n), Apply(n), Trim(n)]);
+            let steps = [Load, Claim, Scan, Seal, WriteSpare, Send, Flush, Unpin, Collect];
+            actions.extend(steps.into_iter().chain(of_slots).map(|step| (token, step)));
+        }
+    }
+
+    fn next_state(&self, last: &State, (token, step): Self::Action) -> Option<State> {
+        let mut state = *last;
+        self.step(&mut state, token, step)?;
+        (state != *last).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        checks::properties()
+    }
+}
