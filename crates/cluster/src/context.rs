@@ -25,7 +25,7 @@ use crate::{
         view::View,
     },
     store::Bucket,
-    store::PatientStore,
+    store::FileStore,
 };
 
 pub(crate) struct Context {
@@ -34,7 +34,7 @@ pub(crate) struct Context {
     pub env: Env,
     pub control: Bucket,
     pub data: Bucket,
-    pub segments: Arc<PatientStore>,
+    pub segments: Arc<FileStore>,
     pub view: View,
     pub links: Links,
     pub leases: ReadLeases,

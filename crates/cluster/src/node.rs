@@ -42,7 +42,7 @@ use crate::{
     reader::Reader,
     status,
     store::Bucket,
-    store::PatientStore,
+    store::FileStore,
     writer::Writer,
 };
 
@@ -101,7 +101,7 @@ impl Node {
         let data = Bucket::data(env.store.clone()).seeded(random.random());
         let cx = Arc::new(Context {
             id: MemberId(random.random()),
-            segments: Arc::new(PatientStore::new(&data)),
+            segments: FileStore::new(&data),
             data,
             random: Mutex::new(random),
             counters: Mutex::default(),

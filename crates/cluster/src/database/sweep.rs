@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use treering_core::{Result, Timestamp};
+use treering_core::Result;
 
 use super::{Database, Manifest, State, TableState};
 use crate::{layout, wal};
@@ -48,7 +48,7 @@ impl Database {
             if now < swept_at + config.delete_after && !may_end {
                 continue;
             }
-            self.expire(map.floor).await?;
+            self.expire().await?;
             let version = self.manifest().version;
             if may_end
                 || now >= listed_at + LIST_EVERY
@@ -68,11 +68,13 @@ impl Database {
         }
     }
 
-    async fn expire(&self, floor: Timestamp) -> Result<()> {
-        if self.manifest().expires().is_none_or(|expires| expires > floor) {
+    async fn expire(&self) -> Result<()> {
+        if self.manifest().expires().is_none_or(|expires| expires > self.cx.view.map().floor) {
             return Ok(());
         }
         let drop_expired = |next: &mut Manifest| {
+            // Only now, since the floor may have fallen, and older records been flushed.
+            let floor = self.cx.view.map().floor;
             for table in &mut next.tables {
                 table.gaps.retain(|gap| gap.time.end > floor);
                 if table.files.list().iter().any(|file| file.time.end <= floor) {

@@ -45,8 +45,7 @@ impl Logs<'_> {
         for (signal, table) in Signal::ALL.into_iter().zip(tables) {
             let Replayed::Open(table) = table else { continue };
             table.freeze();
-            let verify = |_| self.verify_frozen(signal, &*table);
-            let verified = self.checker.patiently(verify, self.files).await;
+            let verified = self.verify_frozen(signal, &*table).await;
             let part = format!("{} in the log of database {}", signal.as_str(), self.id);
             report.note(verified.map_err(|error| super::within(&part, error)))?;
         }
@@ -97,8 +96,7 @@ impl Logs<'_> {
         if matches!(table, Replayed::Nothing) && !records.is_empty() {
             let (engine, list) =
                 (&self.checker.engines[signal as usize], self.manifest.table(signal).files.list());
-            let open = |files: &Files| engine.open(files.clone(), list.clone());
-            *table = match self.checker.patiently(open, self.files).await {
+            *table = match engine.open(self.files.clone(), list.clone()).await {
                 // The check of its files will name the object.
                 Err(Error::Stale(_) | Error::Corrupt(_)) => Replayed::Broken,
                 opened => Replayed::Open(opened?),

@@ -15,7 +15,7 @@ use crate::{
     database::manifest::{Manifest, Stored, listed_logs, out_of_date},
     layout,
     protocol::bootstrap::PATIENCE,
-    store::Bucket,
+    store::{Bucket, FileStore},
 };
 
 const PARALLEL_DATABASES: usize = 8;
@@ -70,7 +70,7 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
 
     for path in bucket.list(&layout::spares()).await?.into_iter().map(|spare| spare.location) {
         if let Some(spare) = bucket.get(&path).await? {
-            report.note(layout::decode::<Map>(layout::MAP_MAGIC, &spare.bytes, &path))?;
+            report.note(Map::unframe(&spare.bytes).map_err(|error| error.in_object(path)))?;
         }
     }
 
@@ -144,7 +144,8 @@ impl Checker<'_> {
         report.problems.extend(is_lost.then(|| out_of_date(id).to_string()));
         report.problems.extend(manifest.gaps().map(|gap| gap.error().to_string()));
 
-        let files = Files::new(self.bucket.store.clone(), self.cache.clone(), layout::segments(id));
+        let files =
+            Files::new(FileStore::new(&self.bucket), self.cache.clone(), layout::segments(id));
         // First, because a running owner keeps files for longer than slots.
         let is_owned = !matches!(holding, Holding::Dormant(_));
         let turn = if is_owned { Some(self.replaying.lock().await) } else { None };
@@ -154,7 +155,7 @@ impl Checker<'_> {
             let list = manifest.table(signal).files.list();
             let problems = report.problems.len();
             let mut checks = stream::iter((0..list.len()).filter(|&index| list[index].size > 0))
-                .map(|index| self.patiently(move |files| files.verify(&list[index]), &files))
+                .map(|index| files.verify(&list[index]))
                 .buffered(PARALLEL_OBJECTS);
             while let Some(checked) = checks.next().await {
                 report.note(checked)?;
@@ -163,27 +164,11 @@ impl Checker<'_> {
             report.bytes += list.iter().map(|file| file.size).sum::<u64>();
             if report.problems.len() == problems {
                 let engine = &self.engines[signal as usize];
-                let records =
-                    self.patiently(|files| engine.verify(files, list, bounds), &files).await;
+                let records = engine.verify(&files, list, bounds).await;
                 let name = |error| within(&format!("{} of database {id}", signal.as_str()), error);
                 report.records[signal as usize] += report.note(records.map_err(name))?.unwrap_or(0);
             }
         }
         Ok(())
-    }
-
-    /// Tries long work again after a store error, with no limit on how long it may take.
-    async fn patiently<'a, T, F: Future<Output = Result<T>>>(
-        &self,
-        work: impl Fn(&'a Files) -> F,
-        files: &'a Files,
-    ) -> Result<T> {
-        for _ in 1..ATTEMPTS {
-            match work(files).await {
-                Err(Error::Unavailable(_)) => {}
-                done => return done,
-            }
-        }
-        work(files).await
     }
 }

@@ -340,14 +340,17 @@ impl Map {
         layout::encode(layout::MAP_MAGIC, self)
     }
 
-    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
-        let decoded = if bytes.starts_with(format1::MAP_MAGIC) {
+    /// Reads either format, and checks only the checksum.
+    pub(crate) fn unframe(bytes: &[u8]) -> Result<Self> {
+        if bytes.starts_with(format1::MAP_MAGIC) {
             let old = layout::unframe(format1::MAP_MAGIC, bytes);
-            old.and_then(wire::decode::<format1::Map>).map(Self::from)
-        } else {
-            layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode)
-        };
-        let map: Self = decoded.map_err(|error| match error {
+            return old.and_then(wire::decode::<format1::Map>).map(Self::from);
+        }
+        layout::unframe(layout::MAP_MAGIC, bytes).and_then(wire::decode)
+    }
+
+    pub(crate) fn decode(bytes: &[u8]) -> Result<Self> {
+        let map = Self::unframe(bytes).map_err(|error| match error {
             // Copying a spare over a sound map is no cure.
             Error::Newer(_) => error.in_object(layout::map()),
             _ => layout::damaged_map(error),

@@ -142,7 +142,7 @@ async fn victim(world: &World) -> Arc<Host> {
 }
 
 /// Causes one fault, and undoes it later. Faults overlap.
-async fn strike(world: Arc<World>) {
+pub async fn strike(world: Arc<World>) {
     let host = victim(&world).await;
     let (machine, machines) = (host.machine, world.hosts().len());
     let length = world.millis(if world.chance(0.2) { 20_000..45_000 } else { 500..10_000 });

@@ -5,6 +5,7 @@
 //! treering-cluster the_promises -- --nocapture`.
 
 mod balance;
+mod changes;
 mod chaos;
 mod clients;
 mod cluster;
@@ -14,6 +15,7 @@ mod failover;
 mod freshness;
 mod lifecycle;
 mod links;
+mod log;
 mod mistakes;
 mod recovery;
 mod scale;

@@ -41,6 +41,8 @@ pub struct Faults {
     /// That an object is absent is checked when a write is sent, and not again when it lands.
     pub checks_conditions_early: bool,
     pub refuses_if_match: bool,
+    /// Writes past this rate, and past a second's worth at once, are refused.
+    pub puts_per_second: Option<f64>,
     /// Added to every read of a slot, as on a slow link.
     pub slot_transfer: Duration,
     /// Told of the next node to write or delete a path that holds the text.
@@ -52,6 +54,9 @@ pub struct Traffic {
     pub gets: u64,
     pub puts: u64,
     pub lists: u64,
+    pub uploaded_bytes: u64,
+    /// Until when the writes that were let through have used up `puts_per_second`.
+    throttled_until: Duration,
     /// Writes of the map that came less than a second after the last.
     pub early_map_writes: u64,
     pub map_written_at: Duration,
@@ -138,6 +143,20 @@ impl Store {
         let e_tag = meta.e_tag.clone();
         objects.insert(path, (bytes, meta));
         Ok(PutResult { e_tag, version: None, extensions: Default::default() })
+    }
+
+    /// Returns whether it is throttled.
+    fn count_put(&self, now: Duration, bytes: usize) -> bool {
+        let (rate, mut traffic) = (self.faults.lock().puts_per_second, self.traffic.lock());
+        traffic.puts += 1;
+        traffic.uploaded_bytes += bytes as u64;
+        let Some(rate) = rate else { return false };
+        let is_throttled = traffic.throttled_until > now + Duration::from_secs(1);
+        if !is_throttled {
+            traffic.throttled_until =
+                traffic.throttled_until.max(now) + Duration::from_secs_f64(1.0 / rate);
+        }
+        is_throttled
     }
 
     fn list(&self, prefix: &Path) -> Vec<ObjectMeta> {
@@ -270,7 +289,11 @@ impl ObjectStore for Client {
         if store.faults.lock().checks_conditions_early && !store.objects.lock().contains_key(path) {
             options.mode = PutMode::Overwrite;
         }
-        self.world.store.traffic.lock().puts += 1;
+        if store.count_put(self.world.elapsed(), body.content_length()) {
+            let refuse =
+                |_: &World| Err(Error::Generic { store: "simulated", source: "503".into() });
+            return self.request(Some(path), refuse).await;
+        }
         let at = path.clone();
         self.request(Some(path), |world| world.store.put(world, at, body.into(), options.mode))
             .await

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use crate::rate::Rate;
 
@@ -16,33 +16,56 @@ const FALL: f32 = 0.95;
 const MAX_SLOWDOWN: f32 = 7.0;
 /// Each such stretch without a failure halves the slowdown.
 const HALVE_AFTER: Duration = Duration::from_secs(2);
+/// After this many writes in a row have been stored, a retry is likely to be too.
+const HEALTHY_STREAK: u32 = 3;
 
-/// Retries may send this share of the usual bytes, and as much again of those that get through.
-const RETRY_SHARE: f64 = 0.5;
+/// Retries may send this share of the usual bytes.
+const RETRY_SHARE: f64 = 0.7;
 const LEAST_BYTES_PER_SECOND: f64 = 4096.0;
 /// What may be spent at once, as for a few unlucky writes together.
 const BURST: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const USUAL_SECONDS: u32 = 60;
 
-/// By how much the node's logs widen their ticks.
+/// How a node's writes have lately fared. `None` until one fails.
 #[derive(Debug, Default)]
-pub(super) struct Slowdown(Mutex<Option<(f32, Instant)>>);
+pub(super) struct Congestion(Mutex<Option<Failing>>);
 
-impl Slowdown {
-    pub fn factor(&self) -> f32 {
-        self.0.lock().map_or(1.0, Self::now)
+#[derive(Clone, Copy, Debug)]
+struct Failing {
+    slowdown: f32,
+    failed_at: Instant,
+    successes_since: u32,
+}
+
+impl Failing {
+    fn slowdown(self) -> f32 {
+        let halvings = self.failed_at.elapsed().div_duration_f32(HALVE_AFTER).floor();
+        (self.slowdown / halvings.exp2()).max(1.0)
+    }
+}
+
+impl Congestion {
+    /// By how much the node's logs widen their ticks.
+    pub fn slowdown(&self) -> f32 {
+        self.0.lock().map_or(1.0, Failing::slowdown)
     }
 
-    fn now((factor, failed_at): (f32, Instant)) -> f32 {
-        let halvings = failed_at.elapsed().div_duration_f32(HALVE_AFTER).floor();
-        (factor / halvings.exp2()).max(1.0)
+    fn is_healthy(&self) -> bool {
+        self.0.lock().is_some_and(|failing| failing.successes_since >= HEALTHY_STREAK)
     }
 
-    pub fn note(&self, has_failed: bool) {
+    pub fn note_failure(&self) {
         let mut state = self.0.lock();
-        *state = match has_failed {
-            true => Some(((state.map_or(1.0, Self::now) * RISE).min(MAX_SLOWDOWN), Instant::now())),
-            false => state.map(|(factor, failed_at)| (factor * FALL, failed_at)),
-        };
+        let slowdown = (state.map_or(1.0, Failing::slowdown) * RISE).min(MAX_SLOWDOWN);
+        *state = Some(Failing { slowdown, failed_at: Instant::now(), successes_since: 0 });
+    }
+
+    pub fn note_success(&self) {
+        if let Some(failing) = &mut *self.0.lock() {
+            failing.slowdown *= FALL;
+            failing.successes_since = failing.successes_since.saturating_add(1);
+        }
     }
 }
 
@@ -55,51 +78,44 @@ pub(super) struct RetryBudget {
     state: Mutex<Spending>,
 }
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Spending {
-    /// Of the uploads that succeeded, as it was at the last, so that an outage does not wear it down.
-    usual: Rate<60>,
-    bytes_per_second: f64,
+    stored: Rate<USUAL_SECONDS>,
+    /// As it was at the last success, so that an outage does not wear it down.
+    usual_bytes_per_second: f64,
     /// Until when the budget has been spent.
-    spent_until: Instant,
+    spent_until: Duration,
 }
 
 impl RetryBudget {
     pub fn new(max_cost: Duration) -> Self {
-        let (began, usual) = (Instant::now(), Rate::default());
-        let state = Mutex::new(Spending { usual, bytes_per_second: 0.0, spent_until: began });
-        Self { began, max_cost, state }
-    }
-
-    fn cost(&self, state: &Spending, bytes: f64) -> Duration {
-        let allowed = (state.bytes_per_second * RETRY_SHARE).max(LEAST_BYTES_PER_SECOND);
-        Duration::from_secs_f64(bytes / allowed).min(self.max_cost)
+        Self { began: Instant::now(), max_cost, state: Mutex::default() }
     }
 
     pub fn note_success(&self, bytes: u64) {
         let (mut state, age) = (self.state.lock(), self.began.elapsed());
-        state.usual.add(bytes, age);
+        state.stored.add(bytes, age);
         // A young average has yet to rise to the rate.
-        let maturity = 1.0 - (-(age.as_secs_f64() + 1.0) / 60.0).exp();
-        state.bytes_per_second = state.usual.decayed(age) / maturity;
-        let refund = self.cost(&state, bytes as f64 * RETRY_SHARE);
-        state.spent_until = state.spent_until.checked_sub(refund).unwrap_or(self.began);
+        let maturity = 1.0 - (-(age.as_secs_f64() + 1.0) / f64::from(USUAL_SECONDS)).exp();
+        state.usual_bytes_per_second = state.stored.decayed(age) / maturity;
     }
 
-    /// Waits until `bytes` may be sent again. Those who wait look again at most `BURST` apart.
-    pub async fn spend(&self, bytes: u64) {
-        loop {
-            let now = Instant::now();
-            let free_at = {
-                let mut state = self.state.lock();
-                if state.spent_until <= now + BURST {
-                    state.spent_until =
-                        state.spent_until.max(now) + self.cost(&state, bytes as f64);
-                    return;
-                }
-                state.spent_until - BURST
-            };
-            sleep_until(free_at.min(now + BURST)).await;
+    /// Waits until `bytes` may be sent again, or until other writes show that the trouble is over.
+    pub async fn spend(&self, bytes: u64, congestion: &Congestion) {
+        let was_healthy = congestion.is_healthy();
+        while !self.try_spend(bytes) && (was_healthy || !congestion.is_healthy()) {
+            sleep(LOOK_EVERY).await;
         }
+    }
+
+    fn try_spend(&self, bytes: u64) -> bool {
+        let (mut state, now) = (self.state.lock(), self.began.elapsed());
+        let has_room = state.spent_until <= now + BURST;
+        if has_room {
+            let allowed = (state.usual_bytes_per_second * RETRY_SHARE).max(LEAST_BYTES_PER_SECOND);
+            let cost = Duration::from_secs_f64(bytes as f64 / allowed).min(self.max_cost);
+            state.spent_until = state.spent_until.max(now) + cost;
+        }
+        has_room
     }
 }

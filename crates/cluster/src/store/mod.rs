@@ -1,49 +1,25 @@
-//! Requests to the object store, retried and hedged until their outcome is known.
+//! The store's client: the one layer that retries and hedges requests, until their outcome is known.
 
 mod congestion;
-mod patient;
+mod files;
+mod hedge;
+mod retry;
 
-use std::{
-    collections::VecDeque,
-    ops::Range,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicU64, Ordering},
-    },
-    time::Duration,
-};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use congestion::{RetryBudget, Slowdown};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use congestion::RetryBudget;
+pub(crate) use files::FileStore;
+use futures::{StreamExt, TryStreamExt, stream};
+use hedge::Hedger;
 use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
-use parking_lot::Mutex;
-pub(crate) use patient::PatientStore;
-use rand::{Rng, SeedableRng, rngs::StdRng};
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep_until, timeout},
-};
+use retry::{Effort, Transfer};
+use tokio::time::timeout;
 use treering_core::{Error, Result, Timestamp};
 
-/// Past the slowest usual reply, so that a healthy store sees few hedges.
-const HEDGE_AFTER: Duration = Duration::from_millis(300);
-const HEDGE_BYTES_PER_MS: u64 = 40_000;
-/// So that one pause does not put off the hedges that follow it.
-const LONGEST_USUAL_SWAP: Duration = Duration::from_secs(1);
-/// Listings take several pages, and a download's size is not known beforehand.
-const HEDGE_LONG_AFTER: Duration = Duration::from_millis(1000);
-const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
-/// More slow requests than this mean a slow store, which hedges would only make slower.
-const MAX_HEDGED_REQUESTS: usize = 16;
-/// Lone failures are retried at once. A run of them means throttling or an outage.
-const IMMEDIATE_RETRIES: u32 = 2;
-const FIRST_BACKOFF: Duration = Duration::from_millis(25);
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
-const WARN_AFTER_FAILURES: u32 = 8;
 /// As do servers that compare a quoted ETag with a bare one.
 pub(crate) const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
 
@@ -60,40 +36,13 @@ pub(crate) enum Swap {
     Lost(Object),
 }
 
-#[derive(Debug, Default)]
-pub(crate) struct Effort {
-    pub hedges: AtomicU64,
-    pub retries: AtomicU64,
-    /// A moving average of the time that conditional writes take.
-    usual_swap_millis: AtomicU64,
-    slowdown: Slowdown,
-    /// When each conditional write that is under way began.
-    swaps: Mutex<VecDeque<Weak<Instant>>>,
-    /// The state of a generator for jitter, which a simulation must be able to replay.
-    jitter: AtomicU64,
-}
-
-impl Effort {
-    /// It is under way until the result is dropped.
-    fn begin_swap(&self) -> Arc<Instant> {
-        let (mut swaps, began) = (self.swaps.lock(), Arc::new(Instant::now()));
-        swaps.retain(|other| other.strong_count() > 0);
-        swaps.push_back(Arc::downgrade(&began));
-        began
-    }
-
-    fn note_swap(&self, took: Duration) {
-        let usual = self.usual_swap_millis.load(Ordering::Relaxed);
-        let took = took.min(LONGEST_USUAL_SWAP).as_millis() as u64;
-        self.usual_swap_millis.store((usual * 7 + took) / 8, Ordering::Relaxed);
-    }
-}
-
+/// Each kind of traffic has its own, so that none waits for another's hedges or retries.
 #[derive(Clone, Debug)]
 pub(crate) struct Bucket {
-    pub store: Arc<dyn ObjectStore>,
+    store: Arc<dyn ObjectStore>,
     pub effort: Arc<Effort>,
-    hedging: Arc<Semaphore>,
+    reads: Arc<Hedger>,
+    writes: Arc<Hedger>,
     retries: Arc<RetryBudget>,
     attempt_timeout: Duration,
     /// How long to keep retrying.
@@ -101,47 +50,26 @@ pub(crate) struct Bucket {
 }
 
 impl Bucket {
+    fn new(store: Arc<dyn ObjectStore>, attempt_seconds: u64, max_retry_cost: Duration) -> Self {
+        Self {
+            store,
+            effort: Arc::default(),
+            reads: Arc::new(Hedger::of_reads()),
+            writes: Arc::new(Hedger::of_writes()),
+            retries: Arc::new(RetryBudget::new(max_retry_cost)),
+            attempt_timeout: Duration::from_secs(attempt_seconds),
+            patience: Duration::MAX,
+        }
+    }
+
     /// For the map and other small objects. It never gives up.
     pub fn control(store: Arc<dyn ObjectStore>) -> Self {
-        let (attempt_timeout, patience) = (Duration::from_secs(3), Duration::MAX);
-        let hedging = Arc::new(Semaphore::new(MAX_HEDGED_REQUESTS));
-        let retries = Arc::new(RetryBudget::new(Duration::ZERO));
-        Self { store, effort: Arc::default(), hedging, retries, attempt_timeout, patience }
+        Self::new(store, 3, Duration::ZERO)
     }
 
     /// For logs and manifests. It never gives up.
     pub fn data(store: Arc<dyn ObjectStore>) -> Self {
-        let retries = Arc::new(RetryBudget::new(Duration::from_millis(1500)));
-        Self { attempt_timeout: Duration::from_secs(10), retries, ..Self::control(store) }
-    }
-
-    /// So that nodes do not back off in step.
-    pub fn seeded(self, seed: u64) -> Self {
-        self.effort.jitter.store(seed, Ordering::Relaxed);
-        self
-    }
-
-    /// How many times longer a log's tick should be, because writes are being refused.
-    pub fn slowdown(&self) -> u32 {
-        self.effort.slowdown.factor() as u32
-    }
-
-    /// The age of the oldest conditional write that is under way.
-    pub fn write_latency(&self) -> Duration {
-        let swaps = self.effort.swaps.lock();
-        swaps.iter().find_map(Weak::upgrade).map_or(Duration::ZERO, |began| began.elapsed())
-    }
-
-    pub fn is_failing(&self) -> bool {
-        self.slowdown() > 1
-    }
-
-    fn backoff(&self, failures: u32) -> Duration {
-        let immediate = if self.is_failing() { 0 } else { IMMEDIATE_RETRIES };
-        let Some(doublings) = failures.checked_sub(immediate + 1) else { return Duration::ZERO };
-        let longest = (FIRST_BACKOFF * (1 << doublings.min(8))).min(MAX_BACKOFF);
-        let seed = self.effort.jitter.fetch_add(1, Ordering::Relaxed);
-        longest.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
+        Self::new(store, 10, Duration::from_millis(1500))
     }
 
     /// A handle that returns the last error once `patience` has passed.
@@ -149,84 +77,16 @@ impl Bucket {
         Self { patience, ..self.clone() }
     }
 
-    /// Makes attempts, several at once if they are slow, until one gives anything but
-    /// [`Error::Unavailable`].
-    ///
-    /// One attempt at a time is given twice as long as the last such had, so that a transfer or
-    /// listing that is merely long gets to finish, while the others keep probing for a recovery.
-    async fn persist<T, F>(
-        &self,
-        hedge_after: Duration,
-        upload_bytes: u64,
-        attempt: impl Fn() -> F,
-    ) -> Result<T>
-    where
-        F: Future<Output = Result<T>>,
-    {
-        let started = Instant::now();
-        let mut running = FuturesUnordered::new();
-        let (mut failures, mut turn_to_hedge) = (0, None);
-        let usual_limit = self.attempt_timeout.max(hedge_after * 4);
-        let mut idle_long_limit = Some(usual_limit);
-        loop {
-            let long_limit = idle_long_limit.take();
-            let limited = timeout(long_limit.unwrap_or(usual_limit), attempt());
-            running.push(limited.map(move |finished| (finished, long_limit)));
-            let mut next_at = Instant::now() + hedge_after * running.len() as u32;
-            loop {
-                let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
-                let needs_turn = !running.is_empty() && turn_to_hedge.is_none();
-                let due = async {
-                    sleep_until(next_at).await;
-                    if needs_turn {
-                        turn_to_hedge = self.hedging.acquire().await.ok();
-                    }
-                    if upload_bytes > 0 {
-                        self.retries.spend(upload_bytes).await;
-                    }
-                };
-                let (finished, long_limit) = tokio::select! {
-                    biased;
-                    Some(finished) = running.next() => finished,
-                    () = due, if has_room => break,
-                };
-                let growth = if finished.is_err() { 2 } else { 1 };
-                idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
-                let has_failed = matches!(finished, Err(_) | Ok(Err(Error::Unavailable(_))));
-                if upload_bytes > 0 {
-                    self.effort.slowdown.note(has_failed);
-                }
-                if upload_bytes > 0 && !has_failed {
-                    self.retries.note_success(upload_bytes);
-                }
-                let cause = match finished {
-                    Ok(Err(Error::Unavailable(cause))) => cause,
-                    Ok(outcome) => return outcome,
-                    Err(_) => "the object store did not answer".into(),
-                };
-                failures += 1;
-                if failures == WARN_AFTER_FAILURES {
-                    tracing::warn!(%cause, "a store request keeps failing");
-                }
-                if started.elapsed() >= self.patience {
-                    return Err(Error::Unavailable(cause));
-                }
-                next_at = Instant::now() + self.backoff(failures);
-            }
-            let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
-            counter.fetch_add(1, Ordering::Relaxed);
-        }
-    }
-
     /// Reads a small object.
     pub async fn get(&self, path: &Path) -> Result<Option<Object>> {
-        self.persist(HEDGE_AFTER, 0, || self.get_once(path, None)).await
+        self.persist(Transfer::Read(0), || self.get_once(path, None)).await
     }
 
     /// Reads all or part of an object that must exist, and may be large.
     pub async fn download(&self, path: &Path, range: Option<Range<u64>>) -> Result<Bytes> {
-        let found =
-            self.persist(HEDGE_LONG_AFTER, 0, || self.get_once(path, range.clone())).await?;
+        let transfer =
+            range.as_ref().map_or(Transfer::Long, |own| Transfer::Read(own.end - own.start));
+        let found = self.persist(transfer, || self.get_once(path, range.clone())).await?;
         let missing = || Error::Stale(format!("object {path} is missing"));
         found.map(|object| object.bytes).ok_or_else(missing)
     }
@@ -255,13 +115,9 @@ impl Bucket {
     ) -> Result<Swap> {
         let _began = self.effort.begin_swap();
         let attempt = || async {
-            let started = Instant::now();
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
             let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
-                Ok(stored) => {
-                    self.effort.note_swap(started.elapsed());
-                    return Ok(Swap::Done(stored.into()));
-                }
+                Ok(stored) => return Ok(Swap::Done(stored.into())),
                 Err(error @ StoreError::AlreadyExists { .. }) => error,
                 Err(error @ StoreError::Precondition { .. }) => error,
                 Err(error) => return Err(unavailable(error)),
@@ -278,11 +134,7 @@ impl Bucket {
                 _ => Err(unavailable(refusal)),
             }
         };
-        let transfer = Duration::from_millis(body.content_length() as u64 / HEDGE_BYTES_PER_MS);
-        // A hedge helps a straggler. When every write is slow the link is full, and it would only add to that.
-        let usual = Duration::from_millis(self.effort.usual_swap_millis.load(Ordering::Relaxed));
-        self.persist((HEDGE_AFTER + transfer).max(usual * 2), body.content_length() as u64, attempt)
-            .await
+        self.persist(Transfer::Write(body.content_length() as u64), attempt).await
     }
 
     /// Writes `body` unless the object exists, and does not say which it was. After a conflict
@@ -294,7 +146,7 @@ impl Bucket {
                 Err(error) => Err(unavailable(error)),
             }
         };
-        self.persist(HEDGE_AFTER, body.content_length() as u64, attempt).await
+        self.persist(Transfer::Write(body.content_length() as u64), attempt).await
     }
 
     /// The objects under `folder` whose paths sort after `after`, which must be inside it:
@@ -307,7 +159,7 @@ impl Bucket {
             };
             listing.try_collect().await.map_err(unavailable)
         };
-        self.persist(HEDGE_LONG_AFTER, 0, attempt).await
+        self.persist(Transfer::Long, attempt).await
     }
 
     pub async fn list(&self, folder: &Path) -> Result<Vec<ObjectMeta>> {
@@ -319,7 +171,7 @@ impl Bucket {
             let listing = self.store.list_with_delimiter(Some(folder)).await;
             Ok(listing.map_err(unavailable)?.common_prefixes)
         };
-        self.persist(HEDGE_LONG_AFTER, 0, attempt).await
+        self.persist(Transfer::Long, attempt).await
     }
 
     /// Tries once, and returns how many went. Callers list again later and find what is left.
@@ -357,15 +209,12 @@ fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
     body.iter().all(matches) && stored.is_empty()
 }
 
-pub(crate) fn unavailable(error: StoreError) -> Error {
+fn unavailable(error: StoreError) -> Error {
     Error::Unavailable(format!("object store: {error}"))
 }
 
 #[cfg(test)]
 mod tests {
-    use futures::future::join_all;
-    use object_store::memory::InMemory;
-
     use super::*;
 
     #[test]
@@ -378,18 +227,5 @@ mod tests {
         assert!(!is_same(&of("a", None), &of("b", Some("null"))));
         // GCS compares the generation, which changes even if the bytes do not.
         assert!(!is_same(&of("a", Some("1")), &of("a", Some("2"))));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_store_that_is_slow_for_all_gets_few_hedges() {
-        let (bucket, attempts) = (Bucket::data(Arc::new(InMemory::new())), AtomicU64::new(0));
-        let attempt = || async {
-            attempts.fetch_add(1, Ordering::Relaxed);
-            tokio::time::sleep(Duration::from_secs(2)).await;
-            Ok(())
-        };
-        let outcomes = join_all((0..400).map(|_| bucket.persist(HEDGE_AFTER, 0, attempt))).await;
-        assert!(outcomes.iter().all(Result::is_ok));
-        assert!((401..450).contains(&attempts.load(Ordering::Relaxed)), "{attempts:?}");
     }
 }

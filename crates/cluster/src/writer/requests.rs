@@ -56,7 +56,9 @@ impl Writer {
         query: Query,
     ) -> Result<Bytes> {
         let (database, selection) = (database.clone(), selection.clone());
-        self.cx.run(Lane::Queries, async move { database.unflushed(&selection, &query).await }).await
+        self.cx
+            .run(Lane::Queries, async move { database.unflushed(&selection, &query).await })
+            .await
     }
 
     /// For a reader in this process.

@@ -75,10 +75,10 @@ impl Bucket {
 
     /// A client with connections of its own, which the current runtime drives for every caller.
     pub fn connect(&self, traffic: Traffic) -> Result<Arc<dyn ObjectStore>> {
-        // The cluster sets shorter limits of its own on data requests, and lengthens them at need.
+        // The cluster retries for itself. It sets shorter limits too, and lengthens them at need.
         let (max_retries, timeout) = match traffic {
             Traffic::Control => (0, "10s"),
-            Traffic::Data => (3, "300s"),
+            Traffic::Data => (0, "300s"),
             Traffic::Command => (5, "60s"),
         };
         let backoff = BackoffConfig {

@@ -41,7 +41,11 @@ fn fsck_finds_each_signals_records_in_the_log_of_another_database() {
     fsck.env("AWS_SECRET_ACCESS_KEY", treering_devstore::SECRET_ACCESS_KEY);
     let said = fsck.env("AWS_ENDPOINT", format!("http://{address}")).output().unwrap().stdout;
     let said = String::from_utf8(said).unwrap();
-    for signal in ["metrics", "logs", "traces"] {
+    assert!(
+        said.contains("log/80/000000000000 is damaged: sample") && !said.contains("spare"),
+        "{said}"
+    );
+    for signal in ["logs", "traces"] {
         assert!(said.contains(&format!("problem: {signal} in the log of database 1-1")), "{said}");
     }
 }

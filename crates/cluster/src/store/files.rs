@@ -1,9 +1,6 @@
-//! The store as engines see it: segment reads and writes that outlast errors and lost requests.
-//!
-//! A flush or compaction makes many requests, so without this it would rarely finish while some
-//! fail, and a single request that is never answered would stall a table's flushes.
+//! The store as engines see it: reads and writes of files, retried and hedged like any other.
 
-use std::{fmt, time::Duration};
+use std::{fmt, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use futures::{StreamExt, stream, stream::BoxStream};
@@ -13,22 +10,26 @@ use object_store::{
     PutResult, Result, path::Path,
 };
 
-use crate::store::{Bucket, unavailable};
+use super::{Bucket, Transfer, unavailable};
 
-const PATIENCE: Duration = Duration::from_secs(5);
-/// Late, because segments are large and `Files` hedges reads itself.
-const HEDGE_AFTER: Duration = Duration::from_secs(2);
-const HEDGE_BYTES_PER_MS: u64 = 10_000;
+/// A query should fail, and say why, before its own deadline.
+const READ_PATIENCE: Duration = Duration::from_secs(5);
+/// A flush or compaction that fails has to be computed again.
+const WRITE_PATIENCE: Duration = Duration::from_secs(60);
+const MAX_RETRY_COST: Duration = Duration::from_secs(20);
 
 #[derive(Debug)]
-pub(crate) struct PatientStore(Bucket);
+pub(crate) struct FileStore(Bucket);
 
-impl PatientStore {
-    pub fn new(bucket: &Bucket) -> Self {
-        Self(bucket.giving_up_after(PATIENCE))
+impl FileStore {
+    /// It shares `data`'s client and counters, but no hedges or retries that a log may need.
+    pub fn new(data: &Bucket) -> Arc<Self> {
+        let bucket =
+            Bucket::new(data.store.clone(), data.attempt_timeout.as_secs(), MAX_RETRY_COST);
+        Arc::new(Self(Bucket { effort: data.effort.clone(), ..bucket }))
     }
 
-    async fn persist<T, F>(&self, bytes: u64, attempt: impl Fn() -> F) -> Result<T>
+    async fn persist<T, F>(&self, transfer: Transfer, attempt: impl Fn() -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -38,15 +39,16 @@ impl PatientStore {
                 other => other.map(Ok).map_err(unavailable),
             }
         };
-        let hedge_after = HEDGE_AFTER + Duration::from_millis(bytes / HEDGE_BYTES_PER_MS);
-        let outcome = self.0.persist(hedge_after, 0, classify).await;
+        let is_upload = matches!(transfer, Transfer::Upload(_));
+        let bucket = self.0.giving_up_after(if is_upload { WRITE_PATIENCE } else { READ_PATIENCE });
+        let outcome = bucket.persist(transfer, classify).await;
         outcome.map_err(|error| Error::Generic { store: "retried", source: error.into() })?
     }
 }
 
 #[async_trait]
-impl ObjectStore for PatientStore {
-    /// Safe to repeat, because a segment's name is only ever given the same bytes.
+impl ObjectStore for FileStore {
+    /// Safe to repeat, because a file's name is only ever given the same bytes.
     async fn put_opts(
         &self,
         path: &Path,
@@ -54,13 +56,13 @@ impl ObjectStore for PatientStore {
         options: PutOptions,
     ) -> Result<PutResult> {
         let attempt = || self.0.store.put_opts(path, body.clone(), options.clone());
-        self.persist(body.content_length() as u64, attempt).await
+        self.persist(Transfer::Upload(body.content_length() as u64), attempt).await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let bytes = match &options.range {
-            Some(GetRange::Bounded(range)) => range.end.saturating_sub(range.start),
-            _ => 0,
+        let transfer = match &options.range {
+            Some(GetRange::Bounded(range)) => Transfer::Read(range.end.saturating_sub(range.start)),
+            _ => Transfer::Long,
         };
         // The body is read here, so that a connection that drops midway is retried too.
         let attempt = || async {
@@ -74,7 +76,7 @@ impl ObjectStore for PatientStore {
             let (attributes, extensions) = Default::default();
             Ok(GetResult { payload, meta, range, attributes, extensions })
         };
-        self.persist(bytes, attempt).await
+        self.persist(transfer, attempt).await
     }
 
     async fn put_multipart_opts(
@@ -105,7 +107,7 @@ impl ObjectStore for PatientStore {
     }
 }
 
-impl fmt::Display for PatientStore {
+impl fmt::Display for FileStore {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Display::fmt(&self.0.store, f)
     }
