@@ -5,6 +5,7 @@
 //! that it read. So a late record shows at once, and a flush or a compaction voids nothing.
 
 mod known;
+mod spread;
 #[cfg(test)]
 mod tests;
 mod whole;
@@ -30,6 +31,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Charge, Result, Scope, Shard, Signal, TimeRange, wire};
 use known::Known;
+pub use spread::Helpers;
 pub use whole::Whole;
 
 const TYPICAL_ENTRY_BYTES: u64 = 4 << 10;
@@ -55,6 +57,11 @@ pub trait Stepped: Serialize + Sized + Send + Sync + 'static {
     fn time(&self) -> TimeRange;
 
     fn compute(self, shard: &Shard) -> impl Future<Output = Result<Bytes>> + Send;
+
+    /// The task as its language's worker takes it, if other nodes may compute some of its steps.
+    fn encoded(self) -> Option<Bytes> {
+        None
+    }
 
     /// This task's reply from pieces of others', which share no step. A step that none has is
     /// empty. `None` if a piece says something that cannot be traced to a step.
@@ -174,7 +181,7 @@ impl Results {
         }
         match refresh().await?.cut(shard, &*task)? {
             Some(reply) => Ok(reply),
-            None => task.at(task.steps()).compute(shard).await,
+            None => shard.compute(&*task, task.steps()).await,
         }
     }
 
@@ -202,7 +209,7 @@ impl Results {
         let reply = match &old {
             Some(old) if gaps.is_empty() && old.known.steps() == steps => Some(old.reply.clone()),
             Some(old) if !is_whole && known.runs().next().is_some() => {
-                let fresh = gaps.iter().map(|gap| task.at(gap.clone()).compute(&shard));
+                let fresh = gaps.iter().map(|gap| shard.compute(&*task, gap.clone()));
                 let fresh = gaps.iter().zip(try_join_all(fresh).await?);
                 let fresh =
                     fresh.map(|(gap, reply)| Piece::of(&reply, gap, gap.clone(), steps.start));
@@ -223,7 +230,7 @@ impl Results {
             None => {
                 known.narrow_to(wanted.clone());
                 // A copy, because an encoder's buffer can be twice its contents.
-                Bytes::copy_from_slice(&task.at(wanted.clone()).compute(&shard).await?)
+                Bytes::copy_from_slice(&shard.compute(&*task, wanted.clone()).await?)
             }
         };
         known.learn(wanted, shard.query.stats().margin_nanos);
@@ -273,7 +280,7 @@ impl Shard {
     pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
         match self.databases.results() {
             Some(results) => results.reply(self, task).await,
-            None => task.compute(self).await,
+            None => self.compute(&task, task.steps()).await,
         }
     }
 }

@@ -12,7 +12,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Bounds, FileList, Files, KeySet, Query, Result, Signal, Survey, Tenant, TimeRange, View,
-    results::Results, wire,
+    results::{Helpers, Results},
+    wire,
 };
 
 /// A reply is decoded into something larger, which is then merged with the others, and printed.
@@ -107,6 +108,10 @@ pub trait Databases: Send + Sync + 'static {
 
     /// Where replies are kept, if this query may use them.
     fn results(&self) -> Option<Arc<Results>> {
+        None
+    }
+
+    fn helpers(&self) -> Option<&dyn Helpers> {
         None
     }
 }

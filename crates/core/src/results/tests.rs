@@ -18,6 +18,9 @@ struct World {
     floor: i64,
     is_cut_off: bool,
     computed: Vec<Range<i64>>,
+    /// Whether each helper is up.
+    helpers: Vec<bool>,
+    is_heavy: bool,
 }
 
 #[derive(Clone)]
@@ -78,6 +81,30 @@ impl Databases for Node {
     fn results(&self) -> Option<Arc<Results>> {
         Some(self.1.clone())
     }
+
+    fn helpers(&self) -> Option<&dyn Helpers> {
+        Some(self)
+    }
+}
+
+#[async_trait]
+impl Helpers for Node {
+    fn count(&self) -> usize {
+        self.0.lock().helpers.len()
+    }
+
+    async fn are_needed(&self, _: &Query) {
+        if !self.0.lock().is_heavy {
+            std::future::pending().await
+        }
+    }
+
+    async fn run(&self, helper: usize, _: &Query, task: Bytes) -> Result<Bytes> {
+        if !self.0.lock().helpers[helper] {
+            return Err(Error::Overloaded("busy".into()));
+        }
+        Ok(wire::encode(&self.task(wire::decode(&task)?).counts()))
+    }
 }
 
 #[derive(Clone, Serialize)]
@@ -127,6 +154,10 @@ impl Stepped for Count {
         self.world.lock().computed.push(self.steps());
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         Ok(wire::encode(&counts))
+    }
+
+    fn encoded(self) -> Option<Bytes> {
+        Some(wire::encode(&self.steps))
     }
 
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
@@ -192,4 +223,16 @@ async fn an_answer_serves_no_other_tenant_or_keys_and_is_not_given_unchecked() {
     assert_eq!(node.0.lock().computed.len(), 3);
     node.0.lock().is_cut_off = true;
     assert!(node.shard("a").reusing(node.task(1..5)).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_heavy_task_is_shared_and_its_newest_steps_and_a_busy_helpers_stay() {
+    for (is_heavy, expected) in [(false, &[(0, 100)][..]), (true, &[(0, 100), (25, 50), (75, 100)])]
+    {
+        let node = Node::new();
+        (0..1000).step_by(7).for_each(|time| node.write(time));
+        node.0.lock().helpers = vec![true, false, true];
+        node.0.lock().is_heavy = is_heavy;
+        assert_eq!(node.cost(0..100).await, expected);
+    }
 }

@@ -71,6 +71,10 @@ impl Stepped for Samples {
         Ok(wire::encode(&self.run(shard).await?))
     }
 
+    fn encoded(self) -> Option<Bytes> {
+        Some(wire::encode(&Task::Samples(self)))
+    }
+
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
         let mut all = Partials::default();
         for piece in pieces {

@@ -125,6 +125,10 @@ impl Stepped for Columns {
         columns(shard, self.scan, self.reduce).await
     }
 
+    fn encoded(self) -> Option<Bytes> {
+        Some(wire::encode(&Task::Columns(Box::new(self.scan), Box::new(self.reduce))))
+    }
+
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
         let mut parts = Vec::new();
         for piece in pieces {

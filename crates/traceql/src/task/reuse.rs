@@ -72,6 +72,10 @@ impl Stepped for Measure {
         Ok(wire::encode(&self.run(shard).await?))
     }
 
+    fn encoded(self) -> Option<Bytes> {
+        Some(wire::encode(&Task::Measure(self)))
+    }
+
     fn splice(&self, pieces: &[Piece]) -> Result<Option<Bytes>> {
         let mut all = Tally::default();
         for piece in pieces {

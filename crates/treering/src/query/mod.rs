@@ -4,8 +4,8 @@
 
 mod frontend;
 mod placement;
-mod results;
 mod scatter;
+mod task;
 mod worker;
 
 pub use self::{

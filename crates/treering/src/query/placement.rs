@@ -8,12 +8,27 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A query is about history when it meets this many dormant databases for each of its shards.
 const HISTORY_DATABASES_PER_SHARD: usize = 2;
+/// A query about no more than this is left to the owners, who have most of its records in memory.
+const RECENT_NANOS: i64 = 20 * 60 * 1_000_000_000;
 
 /// A querier's address, which outlasts its restarts, and its id.
 type Worker<'a> = (&'a str, MemberId);
 
-/// One shard for each worker, other than the `failed` ones. They follow the scope's newest epoch.
-pub fn shards(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<(KeySet, Option<MemberId>)> {
+/// One worker's part in a query. Without a worker, it is the querier's.
+pub struct Share {
+    pub keys: KeySet,
+    pub worker: Option<MemberId>,
+    pub helpers: Vec<MemberId>,
+}
+
+impl Share {
+    pub fn new(keys: KeySet, worker: Option<MemberId>) -> Self {
+        Self { keys, worker, helpers: Vec::new() }
+    }
+}
+
+/// One for each worker, other than the `failed` ones. They follow the scope's newest epoch.
+pub fn shares(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<Share> {
     if map.epochs.is_empty() {
         return Vec::new();
     }
@@ -22,28 +37,43 @@ pub fn shards(map: &Map, scope: &Scope, failed: &[MemberId]) -> Vec<(KeySet, Opt
     // A leaving owner keeps its shards, or their successors would fetch its files and unflushed
     // records just when they need their links to take over.
     let owns = |id| ranges.iter().any(|range| range.holding.owner() == Some(id));
-    let workers = (map.members.iter())
+    let mut workers: Vec<_> = (map.members.iter())
         .filter(|&(&id, member)| member.roles.querier && (!member.leaving || owns(id)))
         .filter(|(id, _)| !failed.contains(id))
-        .map(|(&id, member)| (member.address.as_str(), id));
+        .map(|(&id, member)| (member.address.as_str(), id))
+        .collect();
+    workers.sort_unstable();
     let dormant = map.overlapping(&scope.keys, scope.time).filter(|d| d.holding.owner().is_none());
     let mut by_worker = BTreeMap::<_, Vec<KeyRange>>::new();
-    for (keys, worker) in place(&scope.keys, &ranges, workers.collect(), dormant) {
+    for (keys, worker) in place(&scope.keys, &ranges, &workers, dormant) {
         by_worker.entry(worker).or_default().extend(keys.ranges());
     }
-    by_worker.into_iter().map(|(worker, keys)| (keys.into_iter().collect(), worker)).collect()
+    let share = |(worker, keys)| Share::new(KeySet::from_iter(keys), worker);
+    let mut shares: Vec<_> = by_worker.into_iter().map(share).collect();
+    if scope.time.start < map.time.plus_nanos(-RECENT_NANOS) {
+        deal_helpers(&mut shares, &workers);
+    }
+    shares
+}
+
+/// Deals out the workers that have no share, the same way each time, so that their caches serve again.
+fn deal_helpers(shares: &mut [Share], workers: &[Worker<'_>]) {
+    let is_idle = |&id: &MemberId| shares.iter().all(|share| share.worker != Some(id));
+    let idle: Vec<_> = workers.iter().map(|&(_, id)| id).filter(is_idle).collect();
+    for (helper, at) in idle.into_iter().zip((0..shares.len()).cycle()) {
+        shares[at].helpers.push(helper);
+    }
 }
 
 fn place(
     keys: &KeySet,
     ranges: &[Placement],
-    mut workers: Vec<Worker<'_>>,
+    workers: &[Worker<'_>],
     mut dormant: impl Iterator,
 ) -> Vec<(KeySet, Option<MemberId>)> {
     let is_wide_history = (1..ranges.len()).contains(&workers.len())
         && ranges.iter().all(|range| keys.overlaps(range.bounds.keys))
         && dormant.nth(HISTORY_DATABASES_PER_SHARD * ranges.len() - 1).is_some();
-    workers.sort_unstable();
     let shards = ranges.iter().enumerate().filter(|(_, range)| keys.overlaps(range.bounds.keys));
     let placed = shards.map(|(index, range)| {
         // Older databases straddle the shards' boundaries. With neighbouring shards on one worker,
@@ -51,7 +81,7 @@ fn place(
         let worker = if is_wide_history {
             workers.get(index * workers.len() / ranges.len())
         } else {
-            usual_worker(&workers, range)
+            usual_worker(workers, range)
         };
         (keys.clip(range.bounds.keys), worker.map(|&(_, id)| id))
     });
@@ -76,7 +106,7 @@ mod tests {
 
     use super::*;
 
-    const WORKERS: [Worker<'_>; 3] = [("c", MemberId(2)), ("a", MemberId(0)), ("b", MemberId(1))];
+    const WORKERS: [Worker<'_>; 3] = [("a", MemberId(0)), ("b", MemberId(1)), ("c", MemberId(2))];
 
     /// Each shard's worker, over 16 ranges that were dealt in turn to three members.
     fn chosen(keys: &KeySet, workers: &[Worker<'_>], dormant: usize) -> Vec<u64> {
@@ -91,7 +121,7 @@ mod tests {
                 successor: None,
             },
         };
-        let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers.into(), 0..dormant);
+        let shards = place(keys, &Vec::from_iter((0..16).map(range)), workers, 0..dormant);
         assert_eq!(shards.iter().fold(KeySet::default(), |all, (own, _)| all.union(own)), *keys);
         assert!(shards.is_sorted_by(|a, b| a.0.ranges()[0].last < b.0.ranges()[0].first));
         shards.iter().map(|(_, worker)| worker.unwrap().0).collect()
@@ -123,7 +153,7 @@ mod tests {
 
     #[test]
     fn the_shards_of_an_owner_that_takes_no_queries_go_to_the_others() {
-        let chosen = chosen(&KeySet::all(), &WORKERS[..2], 0);
+        let chosen = chosen(&KeySet::all(), &[WORKERS[0], WORKERS[2]], 0);
         assert!(
             chosen.iter().zip(0..).all(|(&id, range)| id != 1 && [1, id].contains(&(range % 3)))
         );

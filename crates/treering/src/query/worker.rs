@@ -1,56 +1,50 @@
 //! Runs a query's task on this node, for its own querier or another's.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use treering_cluster::Node;
 use treering_core::{
-    Databases, Error, KeySet, Query, QueryLimits, Result, Shard, Signal, Stats, Tenant,
-    budget::Account, results::Results, wire,
+    Databases, Error, Query, Result, Scope, Selection, Shard, Snapshot, Stats, Survey,
+    budget::Account,
+    results::{Helpers, Results},
+    wire,
 };
+use treering_rpc::Client;
 
-use super::results::WithResults;
+use super::task::{Assignment, Reply};
 use crate::signals;
 
 /// How often a task starts over after meeting a deleted file or an outdated map.
 const MAX_RESTARTS: usize = 3;
+/// A task is shared with helpers once its query has used this much here, in CPU or its worth of
+/// fetches. That work is lost, and the helpers' caches are cold.
+const USE_BEFORE_HELP: Duration = Duration::from_secs(1);
+const USE_CHECK: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct Worker {
-    node: Arc<Node>,
-    with_results: Arc<WithResults>,
+    pub node: Node,
+    pub peers: Arc<Client>,
+    pub results: Arc<Results>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Assignment {
-    pub tenant: Tenant,
-    pub limits: QueryLimits,
-    pub signal: Signal,
-    pub keys: KeySet,
-    pub task: Bytes,
-    pub may_reuse_results: bool,
-}
-
-#[derive(Serialize, Deserialize)]
-pub(super) struct Reply {
-    pub result: Result<Bytes>,
-    pub stats: Stats,
+/// What a task sees of its node.
+struct Surroundings {
+    worker: Worker,
+    assignment: Assignment,
 }
 
 impl Worker {
-    pub fn new(node: Node, results: Arc<Results>) -> Self {
-        Self { with_results: Arc::new(WithResults(node.clone(), results)), node: Arc::new(node) }
-    }
-
     /// Runs a task that another node sent, on the current account.
-    pub async fn handle(&self, request: Bytes) -> Bytes {
+    pub async fn handle(self, request: Bytes) -> Bytes {
         let reply = match wire::decode_tagged::<Assignment>(&request) {
             Ok(assignment) => {
                 let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
                 let query = Query::new(tenant, limits).on(Account::current());
                 // Its querier cancels it, unless that is cut off or paused.
-                let result = query.until_deadline(self.run(&query, &assignment)).await;
+                let result = query.until_deadline(self.run(query.clone(), assignment)).await;
                 Reply { result: result.flatten(), stats: query.stats() }
             }
             Err(error) => Reply { result: Err(error), stats: Stats::default() },
@@ -58,20 +52,64 @@ impl Worker {
         wire::encode_tagged(&reply)
     }
 
-    pub(super) async fn run(&self, query: &Query, assignment: &Assignment) -> Result<Bytes> {
-        let mut restarts = 0;
+    pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
+        let surroundings = Arc::new(Surroundings { worker: self, assignment });
+        let (Surroundings { worker, assignment }, mut restarts) = (&*surroundings, 0);
         loop {
-            let databases: Arc<dyn Databases> = match assignment.may_reuse_results {
-                true => self.with_results.clone(),
-                false => self.node.clone(),
-            };
-            let shard = Shard { query: query.for_task(), keys: assignment.keys.clone(), databases };
+            let (keys, databases) = (assignment.keys.clone(), surroundings.clone());
+            let shard = Shard { query: query.for_task(), keys, databases };
             let result = signals::worker(assignment.signal)(shard, assignment.task.clone()).await;
             let stale = matches!(result, Err(Error::Stale(_)));
-            if !stale || restarts == MAX_RESTARTS || self.node.refresh_map().await.is_err() {
+            if !stale || restarts == MAX_RESTARTS || worker.node.refresh_map().await.is_err() {
                 return result;
             }
             restarts += 1;
         }
+    }
+}
+
+#[async_trait]
+impl Databases for Surroundings {
+    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
+        self.worker.node.snapshots(query, selection).await
+    }
+
+    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
+        self.worker.node.changes(query, scope).await
+    }
+
+    fn results(&self) -> Option<Arc<Results>> {
+        self.assignment.may_reuse_results.then(|| self.worker.results.clone())
+    }
+
+    fn helpers(&self) -> Option<&dyn Helpers> {
+        Some(self as _).filter(|_| !self.assignment.helpers.is_empty())
+    }
+}
+
+#[async_trait]
+impl Helpers for Surroundings {
+    fn count(&self) -> usize {
+        self.assignment.helpers.len()
+    }
+
+    async fn are_needed(&self, query: &Query) {
+        let before = query.rank().used;
+        while query.rank().used < before + USE_BEFORE_HELP {
+            tokio::time::sleep(USE_CHECK).await;
+        }
+    }
+
+    async fn run(&self, helper: usize, query: &Query, task: Bytes) -> Result<Bytes> {
+        metrics::counter!("treering_query_tasks_shared_total").increment(1);
+        let Self { worker: Worker { node, peers, .. }, assignment } = self;
+        // The whole reply is kept here.
+        let piece = Assignment {
+            task,
+            may_reuse_results: false,
+            helpers: Vec::new(),
+            ..assignment.clone()
+        };
+        piece.send(node, peers, assignment.helpers[helper], query).await
     }
 }

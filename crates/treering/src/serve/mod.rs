@@ -97,8 +97,9 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     ));
     caches.attach_disk(disk, &node);
 
-    let worker = Worker::new(node.clone(), caches.results.clone());
-    let scatter = Arc::new(Scatter::new(node.clone(), peers.clone(), worker.clone()));
+    let worker =
+        Worker { node: node.clone(), peers: peers.clone(), results: caches.results.clone() };
+    let scatter = Arc::new(Scatter(worker.clone()));
     let admin = Admin::new(node.clone(), env.clone(), threads.budget.clone(), telemetry);
     let incoming = Incoming { node: node.clone(), worker };
     let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());

@@ -39,6 +39,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
+    ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from a kept result or a shared run."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),

@@ -1,0 +1,56 @@
+//! A task and its reply as they travel between nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use treering_cluster::{MemberId, Node};
+use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
+use treering_rpc::{Channel, Client};
+
+/// How often a caller looks whether its worker can still be reached.
+const MEMBERSHIP_CHECK: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Assignment {
+    pub tenant: Tenant,
+    pub limits: QueryLimits,
+    pub signal: Signal,
+    pub keys: KeySet,
+    pub task: Bytes,
+    pub may_reuse_results: bool,
+    /// Nodes with which the worker may share the task, if it proves heavy.
+    pub helpers: Vec<MemberId>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Reply {
+    pub result: Result<Bytes>,
+    pub stats: Stats,
+}
+
+impl Assignment {
+    pub async fn send(
+        &self,
+        node: &Node,
+        peers: &Arc<Client>,
+        worker: MemberId,
+        query: &Query,
+    ) -> Result<Bytes> {
+        let lost = || Error::Unavailable("a query's worker is out of reach".into());
+        let address = node.direct_address(worker).ok_or_else(lost)?;
+        let is_lost = async {
+            loop {
+                tokio::time::sleep(MEMBERSHIP_CHECK).await;
+                if node.direct_address(worker).is_none() {
+                    return Err(lost());
+                }
+            }
+        };
+        let call = peers.call(&address, Channel::Tasks, vec![wire::encode_tagged(self)], query);
+        let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost }?;
+        let Reply { result, stats } = wire::decode_tagged(&reply)?;
+        query.record(|total| total.merge(stats));
+        result
+    }
+}
