@@ -1,35 +1,49 @@
 //! Counts every request to the store, retries included, since each is on the bill.
 
+use std::collections::HashMap;
+
 use async_trait::async_trait;
 use axum::http::{Method, StatusCode};
 use metrics::counter;
 use object_store::{
     ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService,
-        SpawnedReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpService, SpawnedReqwestConnector,
     },
 };
-use tokio::runtime::Handle;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, Id};
 
 #[derive(Debug)]
-pub struct MeteredConnector(SpawnedReqwestConnector);
-
-impl MeteredConnector {
-    /// Connections are pooled. If a busy query thread drove one, a log PUT could wait behind it.
-    pub fn here() -> Self {
-        Self(SpawnedReqwestConnector::new(Handle::current()))
-    }
-}
+pub struct MeteredConnector;
 
 impl HttpConnector for MeteredConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Metered(self.0.connect(options)?)))
+        let metered = Metered { options: options.clone(), clients: Mutex::default() };
+        metered.client()?;
+        Ok(HttpClient::new(metered))
     }
 }
 
 #[derive(Debug)]
-struct Metered(HttpClient);
+struct Metered {
+    options: ClientOptions,
+    clients: Mutex<HashMap<Id, HttpClient>>,
+}
+
+impl Metered {
+    /// Each runtime drives connections of its own, so that files' bytes take no time from writes,
+    /// and a log's PUT never waits for a thread that is busy with them.
+    fn client(&self) -> object_store::Result<HttpClient> {
+        let runtime = Handle::current();
+        if let Some(client) = self.clients.lock().get(&runtime.id()) {
+            return Ok(client.clone());
+        }
+        let client = SpawnedReqwestConnector::new(runtime.clone()).connect(&self.options)?;
+        Ok(self.clients.lock().entry(runtime.id()).or_insert(client).clone())
+    }
+}
 
 #[async_trait]
 impl HttpService for Metered {
@@ -43,7 +57,9 @@ impl HttpService for Metered {
             _ => "delete",
         };
         counter!("treering_store_requests_total", "operation" => operation).increment(1);
-        let response = self.0.execute(request).await;
+        let client =
+            self.client().map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
+        let response = client.execute(request).await;
         if response.as_ref().map_or(true, |response| is_failure(response.status())) {
             counter!("treering_store_failures_total", "operation" => operation).increment(1);
         }

@@ -73,7 +73,7 @@ impl Bucket {
         Self { settings: Some(builder.into()), ..self }
     }
 
-    /// A client with connections of its own, which the current runtime drives for every caller.
+    /// A client with connections of its own.
     pub fn connect(&self, traffic: Traffic) -> Result<Arc<dyn ObjectStore>> {
         // The cluster retries for itself. It sets shorter limits too, and lengthens them at need.
         let (max_retries, timeout) = match traffic {
@@ -98,14 +98,14 @@ impl Bucket {
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(GoogleConfigKey::Client(key), timeout);
-                let builder = builder.with_http_connector(MeteredConnector::here());
+                let builder = builder.with_http_connector(MeteredConnector);
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
             _ => {
                 let builder = MicrosoftAzureBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
-                let builder = builder.with_http_connector(MeteredConnector::here());
+                let builder = builder.with_http_connector(MeteredConnector);
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
@@ -120,7 +120,7 @@ impl Bucket {
 
     fn connect_s3(mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
         // Every object carries its own checksums, so hashing it again for the signature only costs CPU.
-        builder = builder.with_unsigned_payload(true).with_http_connector(MeteredConnector::here());
+        builder = builder.with_unsigned_payload(true).with_http_connector(MeteredConnector);
         let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
         else {

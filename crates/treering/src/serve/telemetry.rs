@@ -130,6 +130,7 @@ fn start_at_zero() {
         }
     }
     _ = counter!("treering_query_task_retries_total");
+    _ = counter!("treering_query_tasks_shared_total");
     _ = counter!("treering_rule_failures_total");
     _ = counter!("treering_rule_group_times_missed_total");
     _ = counter!("treering_alerts_dropped_total");

@@ -15,6 +15,7 @@ mod otlp_metrics;
 mod otlp_transports;
 mod overload;
 mod page;
+mod queries;
 mod reads;
 mod remote_write;
 mod rules;
