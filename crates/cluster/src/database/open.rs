@@ -173,7 +173,7 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
     let mut text = String::new();
     for (signal, table) in Signal::ALL.map(Signal::as_str).into_iter().zip(tables) {
         let [loaded, done] =
-            [table.loaded_at, table.done_at].map(|at| (at - started_at).as_millis());
+            [table.loaded_at, table.done_at].map(|at| at.saturating_sub(started_at).as_millis());
         let _ = write!(
             text,
             "{signal} loaded {loaded} ms, {} MiB replayed {done} ms; ",
