@@ -95,7 +95,7 @@ def run(nodes: Cluster, manager: str, storm: int) -> None:
 
     os.kill(nodes.nodes.pop().pid, signal.SIGKILL)
     measure("after a kill", nodes, 60)
-    flood = nodes.bench(f"{shape} --seed 2 --duration 70s --dashboards {storm}") if storm else None
+    flood = nodes.bench(f"{shape} --duration 70s --dashboards {storm}") if storm else None
     measure("in a storm" if storm else "later", nodes, 90)
     if flood:
         print(

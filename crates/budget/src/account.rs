@@ -119,7 +119,8 @@ impl Usage {
     pub fn place(&self) -> Place {
         let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
         let used = Duration::from_nanos(self.used_nanos.load(Relaxed) / discount);
-        let level = (used.as_millis() + 1).ilog2() + u32::from(!self.is_rule);
+        // Every rule of a class is before all else in it, or newcomers would starve one that has begun.
+        let level = (used.as_millis() + 1).ilog2() + if self.is_rule { 0 } else { u64::BITS };
         let (class, level) = if self.refusal().is_some() {
             (Class::Cheap, 0)
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {

@@ -50,7 +50,7 @@ async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
     let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
-    let ranks = [(0, false, 60), (0, false, 10), (0, false, 0), (0, true, 0), (7, false, 90)];
+    let ranks = [(0, false, 60), (0, false, 10), (0, false, 0), (0, true, 300), (7, false, 90)];
     let tasks = ranks.map(|(tenant, is_rule, used)| {
         let rank = Rank { tenant, is_rule, used: Duration::from_millis(used), ..Rank::default() };
         let order = order.clone();
@@ -58,7 +58,7 @@ async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
     });
     drop(release);
     join_all(tasks).await;
-    assert_eq!(*order.lock(), [(90, false), (0, true), (0, false), (10, false), (60, false)]);
+    assert_eq!(*order.lock(), [(90, false), (300, true), (0, false), (10, false), (60, false)]);
 }
 
 #[tokio::test]

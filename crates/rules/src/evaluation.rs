@@ -15,7 +15,8 @@ use crate::{
     rule::{Alerting, Outcome, Rule},
 };
 
-/// A query that fails for a passing reason is tried again after each of these.
+/// A query that fails for a passing reason is tried again after each of these, and then after the
+/// last until the group's next time is due.
 const RETRY_WAITS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
 
@@ -142,8 +143,10 @@ impl Evaluator {
                 return Ok(answer);
             }
             self.ruler.config.host.evaluators().await?;
-            let Some(wait) = waits.next() else { return Ok(answer) };
-            sleep(wait).await;
+            let has_time = self.ruler.now_millis() < time + self.stored.group.interval_ms();
+            let wait = waits.next().or(RETRY_WAITS.last().copied().filter(|_| has_time));
+            let Some(wait) = wait else { return Ok(answer) };
+            sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
         }
     }
 
