@@ -1,5 +1,7 @@
 # Spans: trees, and a dictionary that learns in one pass
 
+[spans-by-service.md](spans-by-service.md) later changed the order of spans, and what a flush writes.
+
 **Problem.** One byte a span costs $24 a month at Larkspur's rate, and a microsecond a span $10. So it pays to spend 1 us to
 save 0.4 byte, and no more. A search must still read one attribute without decoding the rest.
 

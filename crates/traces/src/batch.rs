@@ -1,7 +1,10 @@
 //! An OTLP request, checked and shredded at the gateway.
 
 use bytes::Bytes;
-use treering_core::{Batch, Key, Refusals, Result, Signal, Tenant, Timestamp};
+use treering_core::{
+    Batch, Key, Refusals, Result, Signal, Tenant, Timestamp,
+    proto::{Fields, Value},
+};
 
 use crate::{
     otlp::shred::{Fault, Shredder, check_text, repeated},
@@ -30,6 +33,8 @@ struct Decoder<'a> {
     buffer: Vec<u8>,
     /// For each layout, whether its keys are UTF-8, once that is known.
     sound_layouts: Vec<Option<bool>>,
+    /// A request repeats its scopes, and often its resources, byte for byte.
+    origins: foldhash::HashMap<(&'static str, [&'a [u8]; 2]), Origin>,
 }
 
 impl SpanBatch {
@@ -44,13 +49,12 @@ impl SpanBatch {
             places: Vec::new(),
             buffer: Vec::with_capacity(body.len() / 2),
             sound_layouts: Vec::new(),
+            origins: Default::default(),
         };
         for of_resource in repeated(&body, 1) {
-            let shredded = decoder.shredder.resource(of_resource?);
-            let resource = decoder.origin("its resource", shredded);
+            let resource = decoder.origin("its resource", of_resource?, Shredder::resource);
             for of_scope in repeated(of_resource?, 2) {
-                let shredded = decoder.shredder.scope(of_scope?);
-                let scope = decoder.origin("its scope", shredded);
+                let scope = decoder.origin("its scope", of_scope?, Shredder::scope);
                 for span in repeated(of_scope?, 2) {
                     let span = span?;
                     match decoder.span(span, resource, scope) {
@@ -69,9 +73,20 @@ impl SpanBatch {
 }
 
 impl<'a> Decoder<'a> {
-    fn origin(&mut self, subject: &'static str, shredded: Result<(), Fault>) -> Origin {
-        shredded.map_err(|fault| (subject, fault))?;
-        Ok(self.rows.catalog.add_origin(self.shredder.out.record()))
+    fn origin(
+        &mut self,
+        subject: &'static str,
+        message: &'a [u8],
+        shred: impl FnOnce(&mut Shredder<'a>, &'a [u8]) -> Result<(), Fault>,
+    ) -> Origin {
+        let add = || {
+            shred(&mut self.shredder, message).map_err(|fault| (subject, fault))?;
+            Ok(self.rows.catalog.add_origin(self.shredder.out.record()))
+        };
+        match spelling(message) {
+            Some(spelling) => *self.origins.entry((subject, spelling)).or_insert_with(add),
+            None => add(),
+        }
     }
 
     fn span(
@@ -96,6 +111,19 @@ impl<'a> Decoder<'a> {
         self.places.push((key, header.start));
         Ok(())
     }
+}
+
+/// The resource or scope of a message and its schema's URL, if they are spelled in the usual way.
+fn spelling(message: &[u8]) -> Option<[&[u8]; 2]> {
+    let mut pieces = [None; 2];
+    for field in Fields(message) {
+        if let (number @ (1 | 3), Value::Bytes(bytes)) = field.ok()?
+            && pieces[number as usize / 2].replace(bytes).is_some()
+        {
+            return None;
+        }
+    }
+    Some(pieces.map(Option::unwrap_or_default))
 }
 
 fn shown_name(span: &[u8]) -> String {

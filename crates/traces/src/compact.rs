@@ -34,7 +34,9 @@ const FETCH_BYTES: usize = 24 << 20;
 const BATCH_SPANS: usize = 16 << 10;
 /// Past this, a service is written in pieces, and repeats between them are left to readers.
 const MAX_HELD_BYTES: usize = 16 << 20;
-const SPANS_PER_YIELD: usize = 2048;
+/// A piece is one trace's spans of one service.
+const PREFETCHED_PIECES: usize = 32;
+const ROUNDS_PER_YIELD: usize = 16;
 
 /// Writes one segment with every span of `inputs`. `next` gives its level and sequence.
 pub(crate) async fn merge_files(
@@ -251,20 +253,30 @@ impl Pool<'_> {
         let end = frontier.map_or(u64::MAX, |frontier| u64::from(frontier) + u64::from(is_large));
         let mut ready = self.waiting.extract_if(.., |(order, _)| *order >> 32 < end).collect_vec();
         ready.sort_unstable_by_key(|&(order, _)| order);
-        let (mut spans, mut unyielded) = (Vec::new(), 0);
-        for piece in ready.chunk_by(|a, b| a.0 == b.0) {
-            spans.clear();
-            spans.extend(piece.iter().map(|(_, row)| self.all.span(row)));
-            sort_and_drop_repeats(&self.all.catalog, &mut spans, |span| *span);
-            self.out.write(
-                &self.all.catalog,
-                (late, service(piece[0].0)),
-                piece[0].0 as u32,
-                &spans,
+        let (mut spans, mut rows, pieces) =
+            (Vec::new(), Vec::new(), ready.chunk_by(|a, b| a.0 == b.0).collect_vec());
+        for (round, pieces) in pieces.chunks(PREFETCHED_PIECES).enumerate() {
+            self.ids.prefetch(pieces.iter().map(|piece| piece[0].0 as u32));
+            rows.clear();
+            rows.extend(
+                pieces
+                    .iter()
+                    .flat_map(|piece| piece.iter().take(PREFETCHED_PIECES))
+                    .map(|&(_, row)| row),
             );
-            unyielded += piece.len();
-            if unyielded >= SPANS_PER_YIELD {
-                unyielded = 0;
+            self.all.prefetch(&rows);
+            for piece in pieces {
+                spans.clear();
+                spans.extend(piece.iter().map(|(_, row)| self.all.span(row)));
+                sort_and_drop_repeats(&self.all.catalog, &mut spans, |span| *span);
+                self.out.write(
+                    &self.all.catalog,
+                    (late, service(piece[0].0)),
+                    piece[0].0 as u32,
+                    &spans,
+                );
+            }
+            if round.is_multiple_of(ROUNDS_PER_YIELD) {
                 tokio::task::yield_now().await;
             }
         }

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use treering_columns::cursor::{
     damaged, put_bytes, put_varint, take, take_bytes, take_count, take_version,
 };
-use treering_core::{Key, Result, Tenant, TimeRange, Timestamp};
+use treering_core::{Key, Result, Tenant, TimeRange, Timestamp, varint};
 
 use crate::{
     rows::{Catalog, HEADER_BYTES, Header, Row, Rows, Shared},
+    value::take_sized,
     values::Values,
 };
 
@@ -201,10 +202,15 @@ pub(crate) struct Lists<'a> {
 
 #[inline(always)]
 fn take_number(input: &mut &[u8], bound: usize) -> Result<usize> {
-    match take_count(input, usize::MAX)? {
-        number if number < bound => Ok(number),
+    match varint::take(input) {
+        Some(number) if number < bound as u64 => Ok(number as usize),
         _ => Err(damaged("a span's layout, resource or scope")),
     }
+}
+
+#[inline(always)]
+fn take_piece<'a>(input: &mut &'a [u8]) -> Result<&'a [u8]> {
+    take_sized(input).ok_or_else(|| damaged("the length of a span, layout or origin"))
 }
 
 impl<'a> Lists<'a> {
@@ -212,12 +218,12 @@ impl<'a> Lists<'a> {
         let count = take_count(input, input.len())?;
         let mut layouts = Vec::with_capacity(count);
         for _ in 0..count {
-            layouts.push((take_bytes(input)?, UNSEEN));
+            layouts.push((take_piece(input)?, UNSEEN));
         }
         let count = take_count(input, input.len())?;
         let mut origins = Vec::with_capacity(count);
         for _ in 0..count {
-            origins.push((take_number(input, layouts.len())?, take_bytes(input)?, UNSEEN));
+            origins.push((take_number(input, layouts.len())?, take_piece(input)?, UNSEEN));
         }
         Ok(Self { layouts, origins })
     }
@@ -227,7 +233,7 @@ impl<'a> Lists<'a> {
         let resource = take_number(input, self.origins.len())?;
         let scope = take_number(input, self.origins.len())?;
         let layout = take_number(input, self.layouts.len())?;
-        Ok(([resource, scope, layout], take_bytes(input)?))
+        Ok(([resource, scope, layout], take_piece(input)?))
     }
 
     /// A row that begins with a header.

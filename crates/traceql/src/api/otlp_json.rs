@@ -1,18 +1,21 @@
 //! Writes spans and values as protobuf's JSON, which leaves out every field that has its default.
 
 use base64::{Engine, prelude::BASE64_STANDARD};
+use bytes::Bytes;
 use itertools::Itertools;
 use opentelemetry_proto::tonic::{
     common::v1::{AnyValue, EntityRef, KeyValue, any_value::Value as Otlp},
-    trace::v1::{ResourceSpans, ScopeSpans, Span, TracesData, span::SpanKind, status::StatusCode},
+    trace::v1::{ResourceSpans, ScopeSpans, Span, span::SpanKind, status::StatusCode},
 };
 use prost::Message;
 use serde_json::{Value as Json, json};
-use treering_core::{Error, Result};
+use treering_core::{Error, Query, Result, proto::Fields};
 use treering_eval::json::push_list;
 
 use super::push_array;
 use crate::value::Datum;
+
+const BYTES_PER_YIELD: usize = 128 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dialect {
@@ -22,10 +25,28 @@ pub enum Dialect {
     Otlp,
 }
 
-pub fn decode_trace(encoded: &[u8]) -> Result<Vec<ResourceSpans>> {
-    let data = TracesData::decode(encoded)
-        .map_err(|error| Error::Corrupt(format!("cannot decode a trace: {error}")))?;
-    Ok(data.resource_spans)
+/// Appends a JSON array, to which `push` adds one or more items for each `ResourceSpans` of some
+/// encoded traces. Only one of those is held decoded at a time.
+pub async fn push_batches(
+    out: &mut String,
+    query: &Query,
+    traces: &[Bytes],
+    mut push: impl FnMut(&mut String, &ResourceSpans),
+) -> Result<()> {
+    let (mut counted, mut separator) = (out.len(), "");
+    out.push('[');
+    for batch in traces.iter().flat_map(|trace| Fields(trace).repeated(1)).collect_vec() {
+        let batch = ResourceSpans::decode(batch?)
+            .map_err(|error| Error::Corrupt(format!("cannot decode a trace: {error}")))?;
+        out.push_str(std::mem::replace(&mut separator, ","));
+        push(out, &batch);
+        if out.len() - counted >= BYTES_PER_YIELD {
+            query.charge(out.len() - std::mem::replace(&mut counted, out.len()))?;
+            tokio::task::yield_now().await;
+        }
+    }
+    out.push(']');
+    query.charge(out.len() - counted)
 }
 
 /// An object of the members that are not at their defaults.
@@ -130,8 +151,13 @@ fn open_with(out: &mut String, object: &Json, last_member: &str) {
 
 impl Dialect {
     /// Appends an array of `ResourceSpans`.
-    pub fn push_trace(self, out: &mut String, trace: &[ResourceSpans]) {
-        push_list(out, ["[", "]"], trace, |out, batch| {
+    pub async fn push_traces(
+        self,
+        out: &mut String,
+        query: &Query,
+        traces: &[Bytes],
+    ) -> Result<()> {
+        push_batches(out, query, traces, |out, batch| {
             let resource = batch.resource.as_ref().map(|resource| {
                 message([
                     ("attributes", attributes(&resource.attributes)),
@@ -143,7 +169,8 @@ impl Dialect {
             let head = message([("resource", resource.into()), ("schemaUrl", schema)]);
             open_with(out, &head, "scopeSpans");
             push_list(out, ["[", "]}"], &batch.scope_spans, |out, s| self.push_scope(out, s));
-        });
+        })
+        .await
     }
 
     fn push_scope(self, out: &mut String, batch: &ScopeSpans) {
@@ -213,6 +240,3 @@ impl Dialect {
         ])
     }
 }
-
-/// A trace's JSON and its decoded form take about this many times its protobuf.
-pub const JSON_BYTES_PER_PROTOBUF_BYTE: usize = 10;

@@ -13,11 +13,7 @@ use prost::Message;
 use treering_core::Result;
 use treering_eval::http::json_reply;
 
-use super::{
-    Reply,
-    otlp_json::{Dialect, JSON_BYTES_PER_PROTOBUF_BYTE, decode_trace},
-    trace_id, usage,
-};
+use super::{Reply, otlp_json::Dialect, trace_id, usage};
 use crate::task::Querier;
 
 const PROTOBUF: &str = "application/protobuf";
@@ -39,10 +35,9 @@ async fn fetch(querier: &Querier, id: &str) -> Result<Option<Bytes>> {
     Ok(querier.fetch(&[trace_id(id)?]).await?.pop().map(|(_, trace)| trace))
 }
 
-fn as_json(querier: &Querier, trace: &[u8], [before, after]: [&str; 2]) -> Result<Response> {
-    querier.query.charge(trace.len() * JSON_BYTES_PER_PROTOBUF_BYTE)?;
+async fn as_json(querier: &Querier, trace: Bytes, [before, after]: [&str; 2]) -> Result<Response> {
     let mut body = before.to_owned();
-    Dialect::Tempo.push_trace(&mut body, &decode_trace(trace)?);
+    Dialect::Tempo.push_traces(&mut body, &querier.query, &[trace]).await?;
     Ok(json_reply(body + after))
 }
 
@@ -53,7 +48,7 @@ pub async fn v1(querier: Querier, Path(id): Path<String>, headers: HeaderMap) ->
     if wants_protobuf(&headers) {
         return Ok(([(CONTENT_TYPE, PROTOBUF)], trace).into_response());
     }
-    Ok(as_json(&querier, &trace, ["{\"batches\":", "}"])?)
+    Ok(as_json(&querier, trace, ["{\"batches\":", "}"]).await?)
 }
 
 /// An unknown id gives an empty trace: Grafana takes a 404 to mean that this route is missing.
@@ -67,5 +62,5 @@ pub async fn v2(querier: Querier, Path(id): Path<String>, headers: HeaderMap) ->
     if trace.is_empty() {
         return Ok(json_reply(format!("{{\"trace\":{{{after}")));
     }
-    Ok(as_json(&querier, &trace, ["{\"trace\":{\"resourceSpans\":", &after])?)
+    Ok(as_json(&querier, trace, ["{\"trace\":{\"resourceSpans\":", &after]).await?)
 }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use treering_core::{Result, Shard, TimeRange};
+use treering_core::{Result, Scope, Shard, Signal, TimeRange, wire};
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};
@@ -12,9 +12,16 @@ type Found = Vec<(TraceId, Bytes)>;
 impl Querier {
     /// Those of the traces that exist, in the order asked, each as an encoded `TracesData`.
     pub async fn fetch(&self, ids: &[TraceId]) -> Result<Found> {
-        let task = Task::Fetch(ids.to_vec());
-        let replies: Vec<Found> = self.scatter(self.keys_of(ids), TimeRange::ALL, task).await?;
-        let mut found: HashMap<_, _> = replies.into_iter().flatten().collect();
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let scope = Scope { signal: Signal::Traces, keys: self.keys_of(ids), time: TimeRange::ALL };
+        let (task, mut found) = (wire::encode(&Task::Fetch(ids.to_vec())), HashMap::default());
+        // Unlike other replies, these are no larger when decoded.
+        for reply in self.backend.scatter(&self.query, scope, task).await? {
+            self.query.charge(reply.len())?;
+            found.extend(wire::decode::<Found>(&reply)?);
+        }
         Ok(ids.iter().filter_map(|id| found.remove_entry(id)).collect())
     }
 }

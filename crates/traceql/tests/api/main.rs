@@ -6,5 +6,6 @@ mod generated;
 mod grafana;
 mod jaeger;
 mod language;
+mod large;
 mod peer;
 mod server;

@@ -269,7 +269,18 @@ impl<'a> Shredder<'a> {
         if place.in_origin() {
             check_text(key)?;
         }
-        let kind = put_value(&mut self.out.values, value, MAX_NESTING)?;
+        let kind = match value {
+            // A short string, with its length, is stored as it is spelled.
+            [0x0a, sized @ ..]
+                if let [length @ ..0x80, text @ ..] = sized
+                    && text.len() == usize::from(*length) =>
+            {
+                check_text(text)?;
+                self.out.values.extend_from_slice(sized);
+                Type::Str
+            }
+            _ => put_value(&mut self.out.values, value, MAX_NESTING)?,
+        };
         self.out.slot(place, kind, key);
         Ok(())
     }
@@ -326,6 +337,13 @@ pub(crate) fn check_text(text: &[u8]) -> Shredded<&[u8]> {
 
 #[inline(always)]
 fn key_and_value(pair: &[u8]) -> Shredded<(&[u8], &[u8])> {
+    if let [0x0a, length @ ..0x80, rest @ ..] = pair
+        && let Some((key, [0x12, length @ ..0x80, value @ ..])) =
+            rest.split_at_checked(usize::from(*length))
+        && value.len() == usize::from(*length)
+    {
+        return Ok((key, value));
+    }
     let [mut key, mut value] = [&b""[..]; 2];
     for field in Fields(pair) {
         match field? {

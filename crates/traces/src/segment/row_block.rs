@@ -5,12 +5,10 @@ use std::sync::Arc;
 
 use treering_columns::{
     Encoder,
-    cursor::{
-        damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count, take_signed,
-    },
+    cursor::{damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count},
     decode_bytes,
 };
-use treering_core::{Error, Key, Result};
+use treering_core::{Error, Key, Result, varint};
 
 use crate::{
     Column, Field, Place,
@@ -77,6 +75,11 @@ pub(crate) fn encode(
     [front, values]
 }
 
+#[inline(always)]
+fn take_number(input: &mut &[u8]) -> Result<u64> {
+    varint::take(input).ok_or_else(|| damaged("a block's front"))
+}
+
 /// A block's front, as a source of the two fields that it has.
 pub(crate) struct Front {
     pub frame: Frame,
@@ -111,17 +114,18 @@ impl Front {
             let rows = run(input, frame.len())?;
             let id = take(input, 16)?.try_into().expect("sixteen bytes");
             for row in rows.clone() {
-                frame.parents.push(match take_count(input, 2 * NEAR_ROWS + 2)? as u64 {
+                frame.parents.push(match take_number(input)? {
                     ROOT => NO_PARENT,
                     SPELLED_OUT => (ids.len() as u32 / 8, ids.extend_from_slice(take(input, 8)?)).0,
+                    near if near > 2 * NEAR_ROWS as u64 + 2 => return Err(damaged("a parent")),
                     near => {
                         (row.saturating_sub(NEAR_ROWS).max(rows.start) as u64 + near - 2) as u32
                     }
                 });
-                start = start.wrapping_add(take_signed(input)?);
+                start = start.wrapping_add(varint::unzigzag(take_number(input)?));
                 frame.starts.push(start);
-                frame.ends.push(start.wrapping_add(take_signed(input)?));
-                let status = take_signed(input)?;
+                frame.ends.push(start.wrapping_add(varint::unzigzag(take_number(input)?)));
+                let status = varint::unzigzag(take_number(input)?);
                 codes.push(match usual.get_mut(status as usize) {
                     Some(code @ &mut NO_VALUE) => (*code = intern(status), *code).1,
                     Some(code) => *code,

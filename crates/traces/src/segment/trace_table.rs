@@ -243,6 +243,12 @@ impl SpanIds {
         &self.ids[spans.start as usize..spans.end as usize]
     }
 
+    /// Brings some traces' ids into the processor's cache, in loads that overlap.
+    pub fn prefetch(&self, numbers: impl Iterator<Item = u32>) {
+        let ends = numbers.map(|number| self.of(number)).flat_map(|ids| [ids.first(), ids.last()]);
+        std::hint::black_box(ends.flatten().fold(0, |sum, id| sum ^ id));
+    }
+
     pub fn span_count(&self) -> usize {
         self.ids.len()
     }

@@ -1,6 +1,7 @@
 //! Span storage, tested through its public interface.
 
 mod damage;
+mod indexes;
 mod model;
 mod random;
 mod requests;

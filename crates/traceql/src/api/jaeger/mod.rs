@@ -5,15 +5,12 @@ mod v1;
 mod v3;
 
 use axum::{Router, routing::get};
-use bytes::Bytes;
 use futures::future::try_join_all;
-use opentelemetry_proto::tonic::trace::v1::ResourceSpans;
 use treering_core::{Error, Result, TimeRange};
 use treering_traces::TraceId;
 
 use super::{
     Shared, check_trace_limit,
-    otlp_json::{JSON_BYTES_PER_PROTOBUF_BYTE, decode_trace},
     search::{check_tags_length, typed_readings},
 };
 use crate::{
@@ -139,12 +136,4 @@ fn json_tags(name: &str, text: &str) -> Result<Vec<(String, String)>> {
     let plain =
         |value: serde_json::Value| value.as_str().map_or_else(|| value.to_string(), Into::into);
     Ok(tags.into_iter().map(|(key, value)| (key, plain(value))).collect())
-}
-
-async fn fetch(querier: &Querier, ids: &[TraceId]) -> Result<Vec<(TraceId, Vec<ResourceSpans>)>> {
-    let decode = |(id, trace): (TraceId, Bytes)| {
-        querier.query.charge(trace.len() * JSON_BYTES_PER_PROTOBUF_BYTE)?;
-        Ok((id, decode_trace(&trace)?))
-    };
-    querier.fetch(ids).await?.into_iter().map(decode).collect()
 }

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use opentelemetry_proto::tonic::{
     common::v1::{AnyValue, InstrumentationScope, KeyValue, any_value::Value as Otlp},
@@ -12,9 +13,11 @@ use opentelemetry_proto::tonic::{
     },
 };
 use serde_json::{Map, Value as Json, json};
+use treering_core::{Query, Result};
+use treering_eval::json::push_list;
 
 use super::kind_name;
-use crate::api::{plain_json, push_array};
+use crate::api::{otlp_json::push_batches, plain_json};
 
 const SERVICE: &str = "service.name";
 /// The name that OpenTelemetry's own translator gives a resource without one.
@@ -30,23 +33,25 @@ pub fn trace_id(id: &[u8]) -> String {
     hex::encode(id.strip_prefix(&[0; 8]).unwrap_or(id))
 }
 
-pub fn push_trace(out: &mut String, id: &[u8], trace: &[ResourceSpans]) {
+pub async fn push_trace(out: &mut String, query: &Query, id: &[u8], trace: Bytes) -> Result<()> {
     let (mut processes, mut known) = (Map::new(), HashMap::default());
-    let spans = trace.iter().flat_map(|batch| {
+    _ = write!(out, "{{\"traceID\":\"{}\",\"spans\":", trace_id(id));
+    let push = |out: &mut String, batch: &ResourceSpans| {
         let process = process(batch.resource.as_ref().map_or(&[], |resource| &resource.attributes));
         let process_id = known.entry(process.to_string()).or_insert_with(|| {
             let process_id = format!("p{}", processes.len() + 1);
             processes.insert(process_id.clone(), process);
             process_id
         });
-        let process_id = process_id.clone();
         let scoped =
             batch.scope_spans.iter().flat_map(|s| s.spans.iter().map(|span| (span, &s.scope)));
-        scoped.map(move |(one, scope)| span(one, scope.as_ref(), &process_id))
-    });
-    _ = write!(out, "{{\"traceID\":\"{}\",\"spans\":", trace_id(id));
-    push_array(out, spans);
+        push_list(out, ["", ""], scoped, |out, (one, scope)| {
+            _ = write!(out, "{}", span(one, scope.as_ref(), process_id))
+        });
+    };
+    push_batches(out, query, &[trace], push).await?;
     _ = write!(out, ",\"processes\":{},\"warnings\":null}}", Json::Object(processes));
+    Ok(())
 }
 
 fn text_of<'a>(attributes: &'a [KeyValue], key: &str) -> Option<&'a str> {

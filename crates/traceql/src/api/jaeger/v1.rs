@@ -9,10 +9,7 @@ use axum::{
 use itertools::Itertools;
 use serde_json::{Value as JsonValue, json};
 use treering_core::{Error, Result, TimeRange, Timestamp};
-use treering_eval::{
-    http::{Params, json_reply, now, status},
-    json::push_list,
-};
+use treering_eval::http::{Params, json_reply, now, status};
 use treering_traces::TraceId;
 
 use super::{Criteria, is_text, json_tags, model, service_required, texts};
@@ -75,15 +72,18 @@ pub async fn dependencies(querier: Querier, params: Params) -> Reply {
 
 /// The reply, and whether it has any trace.
 async fn traces(querier: &Querier, ids: &[TraceId]) -> Result<(Response, bool)> {
-    let found = super::fetch(querier, ids).await?;
-    let mut body = String::from("{\"data\":");
-    push_list(&mut body, ["[", "]"], &found, |out, (id, trace)| model::push_trace(out, id, trace));
+    let found = querier.fetch(ids).await?;
+    let mut body = String::from("{\"data\":[");
+    for (position, (id, trace)) in found.iter().enumerate() {
+        body.push_str(if position == 0 { "" } else { "," });
+        model::push_trace(&mut body, &querier.query, id, trace.clone()).await?;
+    }
     // What was found is in the order of `ids`.
     let mut found_ids = found.iter().map(|(id, _)| id).peekable();
     let missing = ids.iter().unique().filter(|id| found_ids.next_if_eq(id).is_none());
     let errors = missing.map(|id| json!({ "msg": NOT_FOUND, "traceID": model::trace_id(id) }));
     let errors = json!(Some(errors.collect_vec()).filter(|errors| !errors.is_empty()));
-    let body = format!("{body},\"total\":0,\"limit\":0,\"offset\":0,\"errors\":{errors}}}");
+    body += &format!("],\"total\":0,\"limit\":0,\"offset\":0,\"errors\":{errors}}}");
     Ok((json_reply(body), !found.is_empty()))
 }
 

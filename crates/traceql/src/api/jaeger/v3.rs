@@ -67,13 +67,13 @@ pub async fn operations(querier: Querier, params: Params) -> Reply {
 }
 
 async fn traces(querier: &Querier, ids: &[TraceId]) -> Reply {
-    let found = super::fetch(querier, ids).await?;
+    let found = querier.fetch(ids).await?;
     if found.is_empty() {
         return Err(Failure(StatusCode::NOT_FOUND, "No traces found".into()));
     }
     let mut body = String::from("{\"result\":{\"resourceSpans\":");
-    Dialect::Otlp
-        .push_trace(&mut body, &found.into_iter().flat_map(|(_, trace)| trace).collect_vec());
+    let traces = found.into_iter().map(|(_, trace)| trace).collect_vec();
+    Dialect::Otlp.push_traces(&mut body, &querier.query, &traces).await?;
     Ok(json_reply(body + "}}"))
 }
 

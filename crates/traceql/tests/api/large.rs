@@ -1,0 +1,84 @@
+//! Very large traces, and searches across many shards. `TREERING_LARGE` runs the first at full size.
+
+use serde_json::json;
+use treering_core::{Phase, Timestamp};
+
+use crate::server::*;
+
+/// The sizes of traces and of a query's memory are divided by this.
+fn divisor() -> u64 {
+    if std::env::var_os("TREERING_LARGE").is_some() { 1 } else { 25 }
+}
+
+/// Trace 1 has `count` spans, and trace 2 one that starts in their midst.
+async fn server_with(count: u64) -> Server {
+    let mut server = Server::new().await;
+    server.limits.memory_bytes /= divisor();
+    for first in (1..=count).step_by(count as usize / 10) {
+        let spans = (first..first + count / 10).map(|id| Span {
+            attributes: json!({ "db.query.text": "SELECT id, state FROM orders WHERE id = $1", "row": id }),
+            ..span(1, id, id / 4, ["batch", "worker", "store"][id as usize % 3], "step")
+        });
+        for spans in Vec::from_iter(spans).chunks(10_000) {
+            server.write(spans).await;
+        }
+        if first + count / 10 <= count {
+            server.local.flush().await.unwrap();
+        }
+        if first == 1 + count / 2 {
+            server.write(&[span(2, count / 2, 0, "cart", "checkout")]).await;
+            server.local.compact(Phase::Closed).await.unwrap();
+        }
+    }
+    server
+}
+
+#[tokio::test]
+async fn a_trace_of_half_a_million_spans_is_returned_by_every_api() {
+    let count = 500_000 / divisor();
+    let server = server_with(count).await;
+    for (path, id) in [
+        ("/api/traces/1", "\"spanId\""),
+        ("/api/v2/traces/1", "\"spanId\""),
+        ("/jaeger/api/traces/1", "\"operationName\""),
+        ("/jaeger/api/v3/traces/1", "\"spanId\""),
+    ] {
+        let (status, body) = server.text(path, &[]).await;
+        assert_eq!((status, body.matches(id).count() as u64), (200, count), "{path}: {body:.200}");
+    }
+}
+
+#[tokio::test]
+async fn searches_beside_a_trace_of_three_million_spans_are_answered() {
+    let count = 3_000_000 / divisor();
+    let server = server_with(count).await;
+    for (query, traces) in [
+        ("{}", 2),
+        ("{ name = `checkout` }", 1),
+        ("{ span.row = 77 }", 1),
+        ("{ resource.service.name = `batch` } > { span.row = 12 }", 1),
+        ("{} | count() < 5", 1),
+    ] {
+        let reply = server.json("/api/search", &[("q", query)]).await;
+        assert_eq!(items(&reply["traces"]).len(), traces, "{query}");
+    }
+    assert_eq!(server.instant("{} | count_over_time()").await, count as f64 + 1.0);
+}
+
+#[tokio::test]
+async fn the_newest_traces_are_found_although_one_shard_has_more_than_its_share() {
+    let server = Server::new().await;
+    server.local.scale(Timestamp::MIN, 16).await.unwrap();
+    let seed = server.tenant.seed();
+    let in_first_shard =
+        |id: &u128| treering_core::Key::trace(seed, &id.to_be_bytes()).0 >> 60 == 0;
+    let newest: Vec<_> = (1000..).filter(in_first_shard).take(30).collect();
+    let spans = (1..200).chain(newest.clone()).map(|id| span(id, id as u64, 0, "cart", "work"));
+    server.write(&Vec::from_iter(spans)).await;
+    for limit in [1, 20, 30] {
+        let reply = server.json("/api/search", &[("q", "{}"), ("limit", &limit.to_string())]).await;
+        assert!(
+            span_ids(&reply).into_iter().map(u128::from).eq(newest[30 - limit..].iter().copied())
+        );
+    }
+}

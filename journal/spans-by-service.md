@@ -1,0 +1,85 @@
+# Spans lie with their service, and are modelled once
+
+**Problem.** Spans lay in the order of trace ids, so a search by service or for one order id read every span: 6 GB for five
+minutes of the incident. Each span was also run through the model twice, in a flush and in a compaction, and a flush met all
+6,000 services at random, which made the model wait for memory.
+
+**Roofline.** A service's search needs its own spans, and the ids of their traces. A value's search needs one probe in each file.
+A byte a span costs $24 a month at Larkspur's rate, a microsecond $10 by use, and one GET a second $1.
+
+## Layouts, weighed on paper
+
+| Option | Why not |
+| --- | --- |
+| Keep the order of traces, and list each service's blocks | A service with a 6,000th of the spans is in nearly every block of 32,000. |
+| Keep it, and fetch columns apart | A service's durations need every span's times, which are a fifth of the bytes. |
+| Cluster traces by their root's service | One gateway is the root of everything in many systems. |
+| A second copy by service of start, duration and status | 8 bytes a span or more, a third of the total. |
+| Sort by service, with each piece spelling out its trace and parent | A trace has about five pieces, at 28 bytes each: 8 bytes a span. |
+
+The last was built, with its cost taken out again. A table has each trace's id once, and blocks have its number. A parent in
+another service is stored as its rank among the trace's span ids: a few bits for eight bytes. Only a reader of the whole trace can
+resolve a rank, and only such a reader needs to, apart from `span:parentID`, which now reads those traces. The price is a first
+pass over ids in each compaction. Traces are numbered by start and not by key, so that five minutes need five minutes of the table.
+
+A flush no longer models anything. It sorts rows by service and compresses them with LZ4. At 300,000 spans a flush, a dictionary
+had about four spans to a shape, so it cost much and saved little that would last.
+
+## Figures
+
+`cargo run --release -p treering-traces --example span_stages`: 4.8M generated spans of 6,000 services, in 16 flushes and one
+compaction. CPU time on one thread of a busy machine, without link-time optimisation, where runs differ by up to 30%.
+
+| | Format 1 | Format 2 |
+| --- | --- | --- |
+| Bytes a span: flushed, compacted with all indexes | 38.6, 24.67 | 74.5, 25.43 |
+| Flush, compaction: ns a span | 2,020, 2,848 | 1,067 to 1,323, 1,802 to 2,386 |
+
+| Compacted, through an empty cache | Format 1 | Format 2: share of bytes, requests, CPU | While only flushed |
+| --- | --- | --- | --- |
+| A small service's spans | all | 4.6%, 6, 5 ms | 0.25%, 32, 3 ms |
+| Its slow spans | all, 750 ms | 0.95%, 8, 3.5 ms | 0.19%, 21, 2 ms |
+| One message id | all | 0.6%, 7, 2.5 ms | 0.32%, 33, 5 ms |
+| A trace by id | 3.1 MB, 4 requests, 85 ms | 0.7%, 7, 5 ms | 0.22%, 24, 4 ms |
+| Every span | 910 ms; 170 warm | 91%, 102, 850 ms; 390 warm | 93%, 345, 840 ms |
+| Whole traces with an error | 990 ms; 58 warm | 96%, 67, 780 ms; 320 warm | 109%, 610, 1.4 s |
+
+The searches were measured with the spans in two segments, at 26.33 bytes. The changes were made together, so only the totals are known.
+
+## What each index costs
+
+The total is measured: 0.76 byte a span, or $18 a month. The parts are arithmetic. Sorting by service wins most of them back,
+because a block's values are more alike.
+
+| Index | Bytes a span | A month | Spares |
+| --- | --- | --- | --- |
+| Values: about one entry a span, at 10 bits | 1.2 | $29 | 99% of the bytes of a search for a value |
+| Blocks of each trace, and the locator | 0.35 | $8 | Reading every block for a trace by id |
+| Numbers of traces, ranks, and starts of tops | 0.8 | $19 | The price of the order by service |
+| Each service's longest span and last error, by block | 0.02 | $0.50 | Most blocks of a search for slow or failed spans |
+
+A Bloom filter for each block takes the same bits for the same false hits, but a search must read every block's. Postings are cut
+by hash, so it reads one page. Small numbers are ports and sizes, and would have added half again, so a zone stops indexing them.
+
+## Unflushed spans
+
+Indexes are built by the first reader to want one, for each chunk of 16,000 spans, and never by a write. A head that nobody reads
+costs nothing more, and replay only lists records. A reader used to seal the open chunk for good, so steady searches left a chunk
+for each tick. Those small chunks are now joined, at the price of parsing a span twice. On 300,000 unflushed spans, warm, a look-up
+of an absent trace went from 530 to 10 us, one service's slow spans from 367 to 23 us, and a value takes 95 us.
+
+## Stopping early
+
+Every shard used to find all 20 winners, so 48 shards found 960. Keys are hashes, so a shard now looks for its mean share plus two
+standard deviations and one: 3 of 20 among 48. One whose whole share wins is asked again, for the times that can still win. Within
+a shard, the directory bounds each block's last match, so blocks are read newest first and most never are.
+
+## Wrong guesses, and what is left
+
+- The order by service was expected to cost 10% more bytes, and costs 3%.
+- Rows were expected to flush in 400 ns. LZ4, the index of values and moving each row to its place take over twice that.
+- A compaction's profile is flat: no function has over a sixth of it. The next large gain is to skip a stage, not to tune one.
+- Metrics of a small service read the whole table of trace ids, 16 bytes a trace, though only exemplars and repeats need ids. That
+  is the 4.6%, and with fewer than 16 spans to a trace it passes 5%.
+- Warm scans of everything got slower, since a trace's pieces are sorted together to drop repeats.
+- Flushed files are twice as large as before, so the cache holds half as many minutes. Zstandard was not tried on them.
