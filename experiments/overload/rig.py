@@ -82,7 +82,7 @@ def cluster(
         flags = f"dev --nodes {nodes} --dir {name} --port {port} --store-latency 20ms..200ms"
         quiet = subprocess.DEVNULL
         dev = subprocess.Popen(
-            [binary, *flags.split(), *dev_flags.split()], stdout=quiet, stderr=quiet
+            [binary, *flags.split(), *dev_flags.split()], stdout=quiet
         )
         try:
             while not (folder / "cluster.json").exists():
