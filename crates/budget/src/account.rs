@@ -17,6 +17,8 @@ use crate::{Budget, Class};
 
 /// A query is heavy once it has used this much.
 const CHEAP_TIME: Duration = Duration::from_millis(100);
+/// Queries that have used less than this go in order of arrival, and most end within it.
+const FIRST_LEVEL: Duration = Duration::from_millis(4);
 /// What a rule uses counts for this many times less.
 const RULE_DISCOUNT: u64 = 4;
 /// Fetching counts as work, so that 32 MB make a query heavy.
@@ -120,7 +122,8 @@ impl Usage {
         let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
         let used = Duration::from_nanos(self.used_nanos.load(Relaxed) / discount);
         // Every rule of a class is before all else in it, or newcomers would starve one that has begun.
-        let level = (used.as_millis() + 1).ilog2() + if self.is_rule { 0 } else { u64::BITS };
+        let level = (used.as_micros() / FIRST_LEVEL.as_micros() + 1).ilog2()
+            + if self.is_rule { 0 } else { u64::BITS };
         let (class, level) = if self.refusal().is_some() {
             (Class::Cheap, 0)
         } else if used > CHEAP_TIME || self.was_large.load(Relaxed) {

@@ -156,7 +156,7 @@ impl Budget {
             let may_start = is_due || ahead < *count;
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
-            let is_of_oldest = state.queue.is_turn_of_oldest();
+            let is_of_oldest = state.queue.is_turn_of_oldest(class);
             state.polls.push(Poll { worker, class, started: now, is_of_oldest });
             Some(runnable)
         })
@@ -248,9 +248,7 @@ impl State {
         if used > LONG_POLL {
             self.used[index].unyielding += used;
         }
-        if class == Class::Heavy {
-            self.queue.end_turn(is_of_oldest, used);
-        }
+        self.queue.end_turn(class, is_of_oldest, used);
     }
 
     /// Lets other cheap queries start beside them, until that would take too many threads.

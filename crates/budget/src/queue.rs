@@ -1,8 +1,8 @@
 //! Which task of a class runs next, and which queries have waited too long.
 //!
 //! Tenants take turns. Of a tenant's queries the least used goes first, so that one which needs
-//! little never waits for one which needs more. Every other turn of its heavy queries goes to the
-//! oldest instead, so that some finish however many arrive.
+//! little never waits for one which needs more. Some turns go to the oldest instead, or a flood of
+//! like queries would all be begun and none finished.
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, VecDeque, btree_map},
@@ -22,6 +22,9 @@ const BURST: Duration = Duration::from_secs(4);
 /// A query that has then waited this long is refused.
 const PATIENCE: Duration = Duration::from_secs(1);
 
+/// The share of the cheap and of the heavy queries' time that goes to the oldest.
+const SHARE_OF_OLDEST: [f64; 2] = [0.3, 0.5];
+
 type Id = u64;
 
 pub(crate) struct Queue {
@@ -35,8 +38,8 @@ pub(crate) struct Queue {
     last_tenant: [u64; 5],
     /// Oldest first, whether or not they are ready.
     heavy: BTreeSet<(Instant, Id)>,
-    /// How much longer the oldest heavy queries have run than the least used, in seconds.
-    lead_of_oldest: f64,
+    /// By class, how far the oldest queries are ahead of their share, in seconds.
+    lead_of_oldest: [f64; 5],
     backlog_age: Duration,
 }
 
@@ -65,7 +68,7 @@ impl Queue {
             ready: BTreeMap::new(),
             last_tenant: [0; 5],
             heavy: BTreeSet::new(),
-            lead_of_oldest: 0.0,
+            lead_of_oldest: [0.0; 5],
             backlog_age: Duration::ZERO,
         }
     }
@@ -124,25 +127,24 @@ impl Queue {
         let earlier = self.ready.range((class, 0)..=(class, last));
         let mut tenants = later.filter(|((_, tenant), _)| *tenant != last).chain(earlier);
         tenants.find_map(|(_, Ready { by_use, by_age })| {
-            if class == Class::Cheap {
-                return by_use.first().map(|&(_, id)| id);
-            }
-            let may_run = memory.may_run(self.heavy());
-            let may_run = |id: &Id| may_run(&self.queries[id].usage);
-            match self.is_turn_of_oldest() {
+            let may_run = (class == Class::Heavy).then(|| memory.may_run(self.heavy()));
+            let may_run = |id: &Id| may_run.is_none_or(|may_run| may_run(&self.queries[id].usage));
+            match self.is_turn_of_oldest(class) {
                 true => by_age.iter().map(|&(_, id)| id).find(may_run),
                 false => by_use.iter().map(|&(_, id)| id).find(may_run),
             }
         })
     }
 
-    pub fn is_turn_of_oldest(&self) -> bool {
-        self.lead_of_oldest <= 0.0
+    pub fn is_turn_of_oldest(&self, class: Class) -> bool {
+        self.lead_of_oldest[class as usize] < 0.0
     }
 
-    /// Notes how long a heavy query's poll took, and whose turn that was.
-    pub fn end_turn(&mut self, was_of_oldest: bool, time: Duration) {
-        self.lead_of_oldest += time.as_secs_f64() * if was_of_oldest { 1.0 } else { -1.0 };
+    /// Notes how long a poll took, and whose turn that was.
+    pub fn end_turn(&mut self, class: Class, was_of_oldest: bool, time: Duration) {
+        let share = SHARE_OF_OLDEST[usize::from(class == Class::Heavy)];
+        let lead = &mut self.lead_of_oldest[class as usize];
+        *lead += time.as_secs_f64() * (f64::from(was_of_oldest) - share);
     }
 
     fn entry(&mut self, id: Id) -> &mut Entry {
@@ -197,12 +199,7 @@ impl Queue {
     pub fn shed(&mut self, running: [usize; 5], for_link: &[Id], time: Duration) {
         let for_cores = self.ready.iter().flat_map(|(&(class, _), ready)| {
             let seats = self.seats.saturating_sub(running[class as usize]);
-            // Old cheap queries are the ones that newcomers pass, so age earns them no seat.
-            let by_use =
-                ready.by_use.iter().map(|&(_, id)| id).filter(move |_| class == Class::Cheap);
-            let by_age =
-                ready.by_age.iter().map(|&(_, id)| id).filter(move |_| class == Class::Heavy);
-            by_use.chain(by_age).skip(seats)
+            ready.by_age.iter().map(|&(_, id)| id).skip(seats)
         });
         let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));

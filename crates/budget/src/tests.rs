@@ -50,6 +50,7 @@ async fn rules_go_first_then_the_least_used_and_tenants_take_turns() {
     let (budget, order) = (budget(Config::default()), Arc::new(Mutex::new(Vec::new())));
     let _no_spare_thread = block(&query(&budget, 1000)).await;
     let release = block(&query(&budget, 0)).await;
+    budget.with_queue(|queue| queue.end_turn(Class::Cheap, true, Duration::from_secs(1)));
     let ranks = [(0, false, 60), (0, false, 10), (0, false, 0), (0, true, 300), (7, false, 90)];
     let tasks = ranks.map(|(tenant, is_rule, used)| {
         let rank = Rank { tenant, is_rule, used: Duration::from_millis(used), ..Rank::default() };
@@ -218,4 +219,20 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
         budget.download_window_bytes() / MIB
     };
     assert_eq!([after(0, 0), after(10, 1), after(1, 50), after(10, 1)], [8, 64, 32, 35]);
+}
+
+#[tokio::test]
+async fn the_oldest_query_finishes_while_newcomers_take_all_that_they_can() {
+    let budget = budget(Config::default());
+    let old = query(&budget, 50);
+    let newcomers = (0..8).map(|_| async {
+        loop {
+            query(&budget, 0).spawn(compute(2)).await;
+        }
+    });
+    tokio::select! {
+        biased;
+        _ = join_all(newcomers) => unreachable!(),
+        finished = old.run(compute(20)) => assert_eq!(finished, Ok(())),
+    }
 }

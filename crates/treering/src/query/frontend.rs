@@ -74,6 +74,7 @@ async fn govern(
     let outcome = frontend.run(&query, request, next).await;
     let mut response = outcome.unwrap_or_else(|error| refusal(api, &error));
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
+        tracing::debug!(api, rank = ?query.rank(), stats = ?query.stats(), "a query got a 503");
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
     let status = response.status().as_str().to_owned();

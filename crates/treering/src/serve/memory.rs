@@ -77,7 +77,9 @@ pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()>
                 give_back_free_pages(&runtimes);
                 workers.on_each_idle_thread(allocator::give_back);
             }
-            let affordable = (cache.used_bytes() + comfortable).saturating_sub(slack.needed(live));
+            // Queries give way before the cache does, or they would all have to fetch more.
+            let lasting = slack.needed(live).saturating_sub(workers.query_bytes());
+            let affordable = (cache.used_bytes() + comfortable).saturating_sub(lasting);
             cache.resize(affordable.clamp(cache_bytes / 4, cache_bytes));
             cache.drop_unread(UNREAD_FILES_STAY);
             metrics::gauge!("treering_memory_headroom_bytes").set(headroom.bytes() as f64);
