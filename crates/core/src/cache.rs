@@ -1,26 +1,29 @@
 //! A node's caches of what is in the bucket. Entries are keyed by immutable identity, so none can
 //! go stale.
 
+mod written;
+
 use std::{
     any::{Any, TypeId},
-    collections::VecDeque,
     sync::{
         Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 use quick_cache::{Weighter, sync};
-use tokio::time::Instant;
 
 use crate::{Extent, Result, files::Fetcher};
+use written::Written;
 
 const TYPICAL_ENTRY_BYTES: u64 = 32 << 10;
 const ENTRY_OVERHEAD_BYTES: u64 = 128;
+/// Written files may take this much of the capacity. Blocks have whatever those leave.
+const WRITTEN_PERCENT: u64 = 60;
 /// Few, because no entry can be larger than its shard.
 const SHARDS: usize = 4;
 /// A node that goes on writing keeps a file of its own this long, unless a query reads it.
@@ -41,18 +44,6 @@ pub trait Disk: Send + Sync + 'static {
     fn put(&self, key: u128, block: &[u8]);
 
     async fn clear(&self);
-}
-
-/// A file just as this node stored it.
-pub(crate) struct WholeFile {
-    pub bytes: Bytes,
-    pub was_queried: AtomicBool,
-}
-
-impl Weigh for WholeFile {
-    fn weight_bytes(&self) -> usize {
-        self.bytes.len()
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -103,8 +94,8 @@ struct Tiers {
     memory: sync::Cache<Slot, Entry, ByBytes>,
     disk: OnceLock<Arc<dyn Disk>>,
     fetcher: Arc<Fetcher>,
-    /// The whole files that are still on trial, oldest first.
-    written: Mutex<VecDeque<(Instant, u128)>>,
+    written: RwLock<Written>,
+    capacity_bytes: AtomicU64,
 }
 
 impl Cache {
@@ -118,7 +109,13 @@ impl Cache {
         let (hasher, lifecycle) = Default::default();
         let memory = sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
         let (disk, fetcher, written) = Default::default();
-        Self(Arc::new(Tiers { memory, disk, fetcher, written }))
+        Self(Arc::new(Tiers {
+            memory,
+            disk,
+            fetcher,
+            written,
+            capacity_bytes: capacity_bytes.into(),
+        }))
     }
 
     /// Adds the second tier, once. It comes late because it must know which cluster this is.
@@ -128,30 +125,44 @@ impl Cache {
 
     /// Evicts what no longer fits.
     pub fn resize(&self, capacity_bytes: u64) {
-        self.0.memory.set_capacity(capacity_bytes);
+        self.0.capacity_bytes.store(capacity_bytes, Ordering::Relaxed);
+        self.change_written(|_| {});
     }
 
     /// Evicts the files that this node wrote over `age` ago, if no query has read them. Otherwise
     /// they would fill the cache of a node that nobody asks.
     pub fn drop_unread(&self, age: Duration) {
-        let mut written = self.0.written.lock();
-        while let Some((_, file)) = written.pop_front_if(|(at, _)| at.elapsed() > age) {
-            let whole = self.get::<WholeFile>(file, Extent::default());
-            if whole.is_some_and(|whole| !whole.was_queried.load(Ordering::Relaxed)) {
-                self.remove::<WholeFile>(file, Extent::default());
-            }
-        }
+        self.change_written(|written| written.drop_unread(age));
     }
 
-    pub(crate) fn keep_written(&self, file: u128, bytes: Bytes) {
-        self.drop_unread(UNREAD_FILES_STAY);
-        self.0.written.lock().push_back((Instant::now(), file));
-        let whole = WholeFile { bytes, was_queried: false.into() };
-        self.insert(file, Extent::default(), Arc::new(whole));
+    pub(crate) fn keep_written(&self, file: u128, bytes: Bytes, is_flush: bool) {
+        self.change_written(|written| {
+            written.drop_unread(UNREAD_FILES_STAY);
+            written.insert(file, bytes, is_flush);
+        });
+    }
+
+    pub(crate) fn forget_written(&self, file: u128) {
+        self.change_written(|written| written.remove(file));
+    }
+
+    /// A file just as this node stored it.
+    pub(crate) fn written(&self, file: u128, is_query: bool) -> Option<Bytes> {
+        self.0.written.read().get(file, is_query)
+    }
+
+    fn change_written(&self, change: impl FnOnce(&mut Written)) {
+        let (mut written, capacity) =
+            (self.0.written.write(), self.0.capacity_bytes.load(Ordering::Relaxed));
+        change(&mut written);
+        written.shrink_to(capacity / 100 * WRITTEN_PERCENT);
+        let left = capacity - written.bytes;
+        drop(written);
+        self.0.memory.set_capacity(left);
     }
 
     pub fn used_bytes(&self) -> u64 {
-        self.0.memory.weight()
+        self.0.memory.weight() + self.0.written.read().bytes
     }
 
     /// Whether something that may never be wanted can be added without evicting anything.
@@ -161,6 +172,7 @@ impl Cache {
 
     pub fn clear_memory(&self) {
         self.0.memory.clear();
+        self.change_written(|written| written.shrink_to(0));
     }
 
     pub async fn clear_disk(&self) {
@@ -187,10 +199,6 @@ impl Cache {
 
     pub(crate) fn insert<T: Weigh>(&self, object: u128, extent: Extent, value: Arc<T>) {
         self.0.memory.insert(Slot::of::<T>(object, extent), Entry::new(value));
-    }
-
-    pub(crate) fn remove<T: Weigh>(&self, object: u128, extent: Extent) {
-        self.0.memory.remove(&Slot::of::<T>(object, extent));
     }
 
     pub(crate) fn disk(&self) -> Option<&dyn Disk> {

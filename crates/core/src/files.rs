@@ -1,5 +1,6 @@
 //! Reads and writes one database's files: checksummed, cached, coalesced and hedged.
 
+mod coalesce;
 mod fetch;
 #[cfg(test)]
 mod tests;
@@ -14,6 +15,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use coalesce::coalesce;
 pub(crate) use fetch::Fetcher;
 use fetch::Flight;
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
@@ -22,14 +24,10 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use crate::{
     Cache, Disk, Error, Extent, FileBuilder, FileMeta, Query, Result, Weigh, budget,
-    cache::WholeFile,
     file::{CHECKSUM_BYTES, open_block, strip_checksum},
 };
 
-/// Blocks this close are read in one request: a GET costs more than the bytes between them.
-const COALESCE_GAP_BYTES: u64 = 256 << 10;
-const MAX_REQUEST_BYTES: u64 = 16 << 20;
-const PARALLEL_REQUESTS: usize = 16;
+const PARALLEL_REQUESTS: usize = 64;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
 
@@ -190,7 +188,7 @@ impl Files {
 
     /// Frees the cached copy of a file that no manifest lists any more.
     pub fn forget(&self, file: &FileMeta) {
-        self.cache.remove::<WholeFile>(self.identity(file), Extent::default());
+        self.cache.forget_written(self.identity(file));
     }
 
     /// Takes each block from memory, the disk or the store. Those from the last two are left in
@@ -213,12 +211,9 @@ impl Files {
             return Err(self.blame(file, Error::Corrupt(cause.into())));
         }
         self.count(|stats| stats.blocks_read += extents.len() as u64);
-        if let Some(whole) = self.cache.get::<WholeFile>(identity, Extent::default()) {
-            if self.query.is_some() {
-                whole.was_queried.store(true, Ordering::Relaxed);
-            }
+        if let Some(whole) = self.cache.written(identity, self.query.is_some()) {
             // These bytes have never left the process.
-            let cut = |&extent| cut(&whole.bytes, 0, extent).map(strip_checksum);
+            let cut = |&extent| cut(&whole, 0, extent).map(strip_checksum);
             let blocks = extents.iter().map(cut).collect::<Result<_>>();
             return blocks.map_err(|error| self.blame(file, error));
         }
@@ -368,25 +363,6 @@ fn disk_key(identity: u128, extent: Extent) -> u128 {
     xxh3_128_with_seed(&identity.to_le_bytes(), place)
 }
 
-/// Groups the extents at `indexes`, which are in file order, into requests.
-fn coalesce(extents: &[Extent], indexes: Vec<usize>) -> Vec<(Range<u64>, Vec<usize>)> {
-    let mut requests: Vec<(Range<u64>, Vec<usize>)> = Vec::new();
-    for index in indexes {
-        let next = extents[index].range();
-        match requests.last_mut() {
-            Some((range, members))
-                if next.start <= range.end + COALESCE_GAP_BYTES
-                    && next.end - range.start <= MAX_REQUEST_BYTES =>
-            {
-                range.end = range.end.max(next.end);
-                members.push(index);
-            }
-            _ => requests.push((next, vec![index])),
-        }
-    }
-    requests
-}
-
 /// Stores the files of one flush or compaction. They count only once a manifest lists them.
 pub struct FileWriter {
     files: Files,
@@ -407,7 +383,7 @@ impl FileWriter {
         let files = &self.files;
         let (store, path, body) = (files.store.clone(), files.path(&meta), bytes.clone());
         budget::upload(meta.size, async move { store.put(&path, body.into()).await }).await?;
-        files.cache.keep_written(files.identity(&meta), bytes);
+        files.cache.keep_written(files.identity(&meta), bytes, meta.level == 0);
         Ok(meta)
     }
 }

@@ -1,6 +1,9 @@
 //! Label matchers, as PromQL and LogQL selectors write them.
 
-use std::fmt;
+use std::{
+    fmt,
+    sync::{Arc, LazyLock},
+};
 
 use regex::Regex;
 use serde::{Deserialize, Serialize};
@@ -43,7 +46,22 @@ enum Test {
     OneOf(Vec<String>),
     Prefix(String),
     NotEmpty,
-    Regex(Regex),
+    Regex(Arc<Regex>),
+}
+
+/// Rules use the same few patterns over and over, and each node that a query reaches compiles them.
+fn compiled(pattern: &str) -> Result<Arc<Regex>> {
+    const MAX_KEPT_BYTES: usize = 128;
+    static KEPT: LazyLock<quick_cache::sync::Cache<String, Arc<Regex>>> =
+        LazyLock::new(|| quick_cache::sync::Cache::new(64));
+    if let Some(regex) = KEPT.get(pattern) {
+        return Ok(regex);
+    }
+    let regex = Arc::new(re2::compile_anchored(pattern)?);
+    if pattern.len() <= MAX_KEPT_BYTES && !re2::is_costly(pattern) {
+        KEPT.insert(pattern.to_owned(), regex.clone());
+    }
+    Ok(regex)
 }
 
 impl Test {
@@ -57,7 +75,7 @@ impl Test {
             }
             (_, Some(mut prefix)) if prefix.len() == 1 => Self::Prefix(prefix.remove(0)),
             _ if pattern == ".+" => Self::NotEmpty,
-            _ => Self::Regex(re2::compile_anchored(pattern)?),
+            _ => Self::Regex(compiled(pattern)?),
         })
     }
 }

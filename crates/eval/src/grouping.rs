@@ -95,11 +95,29 @@ impl<T> Groups<T> {
         labels: LabelsRef<'_>,
         new: impl FnOnce() -> T,
     ) -> &mut T {
+        let position = self.position_of(grouping, labels, new);
+        self.at(position)
+    }
+
+    /// The state at a position that [`Self::position_of`] gave.
+    #[inline]
+    pub fn at(&mut self, position: usize) -> &mut T {
+        &mut self.entries[position].1
+    }
+
+    /// Like [`Self::group`], but says where the state is. That never changes.
+    #[inline]
+    pub fn position_of(
+        &mut self,
+        grouping: &Grouping,
+        labels: LabelsRef<'_>,
+        new: impl FnOnce() -> T,
+    ) -> usize {
         let mut packed = std::mem::take(&mut self.index.scratch);
         grouping.pack(labels, &mut packed);
         let position = self.position(&packed, || (Labels::from_packed(&packed), new()));
         self.index.scratch = packed;
-        &mut self.entries[position].1
+        position
     }
 
     /// Adds another's groups. `combine` joins the states of a group that both have.

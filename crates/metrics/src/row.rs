@@ -14,6 +14,7 @@ use crate::{
         damaged, histograms, quick,
     },
     histogram::Flat,
+    samples::Millis,
 };
 
 const FLAG: u8 = 0x80;
@@ -144,6 +145,93 @@ impl Decoded {
             true => take_histogram(cursor).map(Sample::Histogram),
             false => Ok(Sample::Float(self.float(base))),
         }
+    }
+}
+
+/// What a control byte says, laid out for [`append_floats`].
+#[derive(Clone, Copy)]
+struct Control {
+    time_mask: u64,
+    value_mask: u64,
+    rise: i64,
+    time_bytes: u8,
+    all_bytes: u8,
+}
+
+static CONTROLS: [Control; 128] = {
+    let mut all =
+        [Control { time_mask: 0, value_mask: 0, rise: 0, time_bytes: 0, all_bytes: 0 }; 128];
+    let mut control = 0;
+    while control < 128u8 {
+        let (time_bytes, class) = (TIME_BYTES[(control >> TIME_SHIFT) as usize], control & 31);
+        let value_bytes = if class < HISTOGRAM { class } else { 0 };
+        all[control as usize] = Control {
+            time_mask: !(u64::MAX << (8 * time_bytes)),
+            value_mask: !u64::MAX.unbounded_shl(8 * value_bytes as u32),
+            rise: class.saturating_sub(HISTOGRAM) as i64,
+            time_bytes,
+            all_bytes: 1 + time_bytes + value_bytes,
+        };
+        control += 1;
+    }
+    all
+};
+
+/// Appends a chain's floats in `window`. This is the inner loop of every
+/// query about the present, so it keeps the value as an integer, and has no branch that varies
+/// within a series.
+#[inline]
+pub fn append_floats(
+    codes: &[u8],
+    base_ms: i64,
+    window: Millis,
+    times: &mut Vec<i64>,
+    values: &mut Vec<f64>,
+) {
+    let word = |at: usize| codes[at..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
+    let (end, start) = (codes.len().saturating_sub(PADDING.len()), times.len());
+    times.reserve(end);
+    values.reserve(end);
+    let mut slots = times.spare_capacity_mut().iter_mut().zip(values.spare_capacity_mut());
+    let (mut at, mut count, mut time_ms, mut step_ms) = (0, 0, 0i64, 0i64);
+    let (mut integer, mut bits) = (0i64, 0u64);
+    while at < end {
+        let (byte, control) = (codes[at], &CONTROLS[usize::from(codes[at] & !FLAG)]);
+        let step = unzigzag(word(at + 1) & control.time_mask);
+        let payload = word(at + 1 + usize::from(control.time_bytes)) & control.value_mask;
+        at += usize::from(control.all_bytes);
+        if byte & FLAG == 0 {
+            step_ms = step_ms.wrapping_add(step);
+            time_ms = time_ms.wrapping_add(step_ms);
+        } else {
+            std::hint::cold_path();
+            (time_ms, step_ms, integer, bits) = (base_ms.wrapping_add(step), 0, 0, 0);
+        }
+        if byte & 31 == HISTOGRAM {
+            std::hint::cold_path();
+            let mut rest = Cursor(&codes[at..]);
+            at = rest.bytes().map_or(end, |_| codes.len() - rest.0.len());
+            continue;
+        } else if control.value_mask == u64::MAX {
+            (integer, bits) = (f64::from_bits(payload) as i64, payload);
+        } else {
+            integer = integer.wrapping_add(unzigzag(payload)).wrapping_add(control.rise);
+            bits =
+                std::hint::select_unpredictable(byte & 31 == 0, bits, (integer as f64).to_bits());
+        }
+        if window.contains(time_ms)
+            && let Some((time, value)) = slots.next()
+        {
+            time.write(time_ms);
+            value.write(f64::from_bits(bits));
+            count += 1;
+        }
+    }
+    assert_eq!(values.len(), start);
+    // SAFETY: both lists had `start` items, and the first `count` spare slots of each were written.
+    unsafe {
+        times.set_len(start + count);
+        values.set_len(start + count);
     }
 }
 

@@ -150,7 +150,10 @@ impl<V> Pieces<V> {
     pub fn add_any(&mut self, append: impl FnOnce(&mut Vec<i64>, &mut Vec<V>)) {
         let start = self.times.len().saturating_sub(1);
         append(&mut self.times, &mut self.values);
-        self.overlap |= !self.times[start..].is_sorted_by(|a, b| a < b);
+        // Times lie within 2^44 of zero, and this has no branch.
+        let steps =
+            self.times[start..].array_windows().map(|[a, b]| b.wrapping_sub(*a).wrapping_sub(1));
+        self.overlap |= steps.fold(0, |all, step| all | step) < 0;
     }
 
     /// Drops the samples outside a window. They must be in order.

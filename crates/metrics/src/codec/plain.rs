@@ -67,6 +67,7 @@ struct Numbers<'a> {
     least: i64,
     width: usize,
     shift: u32,
+    count: usize,
     /// Goes on for at least a word past the last step.
     packed: &'a [u8],
 }
@@ -79,25 +80,27 @@ impl<'a> Numbers<'a> {
         let shift = if head & SHIFTED == 0 { 0 } else { cursor.byte()? % 64 };
         let (width, packed) = (usize::from(head & !SHIFTED), cursor.0);
         cursor.take((width * (count - 1)).div_ceil(8))?;
-        if cursor.0.len() < PADDING.len() {
+        if cursor.0.len() < PADDING.len() || width > 64 {
             return Err(damaged("a series without padding"));
         }
-        Ok(Self { first, least, width, shift: shift.into(), packed })
+        Ok(Self { first, least, width, shift: shift.into(), count, packed })
     }
 
-    /// The numbers at some positions, which must be below the count that it was taken with.
+    /// The numbers at some positions.
     #[inline(always)]
-    fn at(self, positions: Range<usize>) -> impl Iterator<Item = i64> {
-        let Self { first, least, width, shift, packed } = self;
-        let mask = !u64::MAX.unbounded_shl(width as u32);
+    fn at<const IS_SHIFTED: bool>(self, positions: Range<usize>) -> impl Iterator<Item = i64> {
+        let Self { first, least, width, shift, count, packed } = self;
+        let (mask, end) = (!u64::MAX.unbounded_shl(width as u32), positions.end.min(count));
         let step = move |position: usize| {
             let bit = position * width;
-            let word = packed[bit / 8..].first_chunk().map_or(0, |own| u64::from_le_bytes(*own));
-            least.wrapping_add(((word >> (bit % 8) & mask) << shift) as i64)
+            // SAFETY: the position is below `count`, and `take` saw a word after `count - 1` steps.
+            let word = unsafe { packed.as_ptr().add(bit / 8).cast::<u64>().read_unaligned() };
+            let excess = u64::from_le(word) >> (bit % 8) & mask;
+            least.wrapping_add(if IS_SHIFTED { excess << shift } else { excess } as i64)
         };
-        let mut sum = (0..positions.start).map(step).fold(first, i64::wrapping_add);
+        let mut sum = (0..positions.start.min(end)).map(step).fold(first, i64::wrapping_add);
         // The step after the last number is read from the padding, and never used.
-        positions.map(move |position| {
+        (positions.start..end).map(move |position| {
             let next = sum.wrapping_add(step(position));
             std::mem::replace(&mut sum, next)
         })
@@ -179,7 +182,7 @@ impl Opened<f64> for Plain {
                 let count = cursor.varint()?.clamp(1, MAX_SAMPLES) as usize;
                 let times = Numbers::take(&mut cursor, count, self.base_ms)?;
                 self.times.clear();
-                self.times.extend(times.at(0..count));
+                self.times.extend(times.at::<true>(0..count));
                 self.kept = self.window.among(&self.times);
                 self.timed.insert((timed, self.records.len() - cursor.0.len())).1
             }
@@ -192,8 +195,10 @@ impl Opened<f64> for Plain {
         let values = Numbers::take(&mut cursor, self.times.len(), 0)?;
         if (values.width, values.least, digits) == (0, 0, 0) {
             out.values.resize(out.values.len() + self.kept.len(), values.first as f64);
+        } else if (values.shift, digits) == (0, 0) {
+            append_floats(values.at::<false>(self.kept.clone()), 0, &mut out.values);
         } else {
-            append_floats(values.at(self.kept.clone()), digits, &mut out.values);
+            append_floats(values.at::<true>(self.kept.clone()), digits, &mut out.values);
         }
         out.times.extend_from_slice(&self.times[self.kept.clone()]);
         Ok(())

@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use hashbrown::{HashTable, hash_table::Entry};
 use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result};
 
-use super::plan::{Page, Place, Plan, is_worth_hashing, waves};
+use super::plan::{Page, Place, Plan, has_replicas, waves};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -37,8 +37,10 @@ pub struct Hit {
     pub series: u32,
     /// Rises with the name of the replica, and is 0 for none.
     pub replica: u32,
+    /// The number of its labels' text, which series may share if they show only some labels.
+    pub labels: u32,
     /// That of its series' first hit.
-    prefix: u64,
+    group: u32,
 }
 
 /// The series that one pass takes, by the top of their hashes.
@@ -71,7 +73,7 @@ pub struct Joined {
     /// By series, in the order of their ids, and then by replica and source.
     pub hits: Vec<Hit>,
     labels: String,
-    /// Where each series' labels end.
+    /// Where each text of labels ends.
     label_ends: Vec<u32>,
     pub pass: Pass,
     pub has_replicas: bool,
@@ -82,8 +84,10 @@ pub struct Joined {
 struct Joiner<'a> {
     plan: &'a Plan,
     joined: Joined,
-    /// Each series' hash, of its labels as the result shows them, and the prefix of its first hit.
-    hashes: Vec<(u128, u64)>,
+    /// Each series' hash, of its labels as the result shows them, and its first hit.
+    hashes: Vec<([u64; 2], u32)>,
+    /// The texts that were made from one block, by their pairs.
+    texts: HashMap<u64, u32>,
     numbers: HashTable<u32>,
     replicas: HashMap<String, u32>,
     replica_bytes: usize,
@@ -111,7 +115,12 @@ impl Joined {
                         Page::New(page) => joiner.add_new(place.source, page, prefixes)?,
                     }
                     rows += place.series;
-                    let bytes = joiner.held_bytes();
+                    let (bytes, found) = (joiner.held_bytes(), joiner.hashes.len());
+                    if found * 2 > joiner.numbers.capacity() && rows < all_rows {
+                        // The rest are taken to match as often, up to what a pass has room for.
+                        let most = plan.share_bytes(SHARES) / BYTES_PER_HIT;
+                        joiner.reserve((found * all_rows / rows).min(most).saturating_sub(found));
+                    }
                     if bytes > plan.share_bytes(SHARES)
                         && let Some(narrow) =
                             joiner.joined.pass.narrowed(rows as f64 / all_rows as f64)
@@ -131,11 +140,18 @@ impl Joined {
     }
 
     #[inline]
-    pub fn labels(&self, series: u32) -> LabelsRef<'_> {
-        let start = series.checked_sub(1).map_or(0, |before| self.label_ends[before as usize]);
+    pub fn labels(&self, text: u32) -> LabelsRef<'_> {
+        let start = text.checked_sub(1).map_or(0, |before| self.label_ends[before as usize]);
         LabelsRef::from_packed(
-            &self.labels[start as usize..self.label_ends[series as usize] as usize],
+            &self.labels[start as usize..self.label_ends[text as usize] as usize],
         )
+    }
+
+    /// Ends a text that was appended to `labels`, and returns its number.
+    #[inline]
+    fn close_text(&mut self) -> u32 {
+        self.label_ends.push(self.labels.len() as u32);
+        self.label_ends.len() as u32 - 1
     }
 
     /// The first position from `at` on at which a series starts, or the end.
@@ -153,8 +169,8 @@ impl<'a> Joiner<'a> {
         let (hits, labels, label_ends, has_replicas) = Default::default();
         let charge = Charge::new(&plan.query);
         let joined = Joined { hits, labels, label_ends, pass, has_replicas, charge };
-        let (hashes, numbers, replicas, replica_bytes, scratch) = Default::default();
-        Self { plan, joined, hashes, numbers, replicas, replica_bytes, scratch }
+        let (hashes, texts, numbers, replicas, replica_bytes, scratch) = Default::default();
+        Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch }
     }
 
     fn held_bytes(&self) -> usize {
@@ -163,7 +179,7 @@ impl<'a> Joiner<'a> {
 
     fn add_block(&mut self, source: u32, block: &Dictionary, prefixes: &KeySet) {
         let rows = self.plan.matching(source, block, prefixes);
-        if rows.is_empty() || !is_worth_hashing(block, rows.len()) {
+        if rows.is_empty() || has_replicas(block) {
             let mut stored = mem::take(&mut self.scratch[0]);
             for row in rows {
                 block.stored(row as usize, &mut stored);
@@ -171,19 +187,36 @@ impl<'a> Joiner<'a> {
             }
             return self.scratch[0] = stored;
         }
-        let (hashes, names) = (block.hashes(), self.plan.needs.labels.as_ref());
-        let columns: Option<Vec<_>> =
-            names.map(|names| names.iter().map(|n| block.column(n)).collect());
+        let (hashes, mut texts) = (block.hashes(), mem::take(&mut self.texts));
+        let names = self.plan.needs.labels.as_ref();
+        let is_shown = names.map(|names| {
+            let mut is_shown = vec![false; block.pair_count()];
+            names
+                .iter()
+                .flat_map(|name| block.column(name))
+                .for_each(|pair| is_shown[pair as usize] = true);
+            is_shown
+        });
+        let pair_bits = usize::BITS - block.pair_count().leading_zeros();
+        let has_keys = names.is_some_and(|names| names.len() as u32 * pair_bits <= u64::BITS);
+        texts.clear();
         for row in rows {
-            self.add(source, block.ids[row as usize], hashes[row as usize], 0, |out| {
-                for &pair in block.labels(row) {
-                    if columns.as_ref().is_none_or(|own| own.iter().any(|own| own.contains(&pair)))
-                    {
-                        out.push_str(block.packed(pair));
-                    }
+            let pairs = block.labels(row).iter().copied();
+            let shown =
+                pairs.filter(|&pair| is_shown.as_ref().is_none_or(|own| own[pair as usize]));
+            self.add(source, block.ids[row as usize], hashes[row as usize], 0, |joined| {
+                let mut spell = || {
+                    shown.clone().for_each(|pair| joined.labels.push_str(block.packed(pair)));
+                    joined.close_text()
+                };
+                if !has_keys {
+                    return spell();
                 }
+                let key = shown.clone().fold(0, |key, pair| key << pair_bits | u64::from(pair + 1));
+                *texts.entry(key).or_insert_with(spell)
             });
         }
+        self.texts = texts;
     }
 
     fn add_new(&mut self, number: u32, page: usize, prefixes: &KeySet) -> Result<()> {
@@ -209,18 +242,27 @@ impl<'a> Joiner<'a> {
         }
         let shown = mem::take(shown);
         packed = if is_replica { &shown } else { packed };
-        self.add(source, id, series_hash(tenant, packed), replica, |out| {
+        self.add(source, id, series_hash(tenant, packed), replica, |joined| {
             match &plan.needs.labels {
-                None => out.push_str(packed),
+                None => joined.labels.push_str(packed),
                 Some(names) => LabelsRef::from_packed(packed)
                     .filter(|(name, _)| names.iter().any(|own| own == name))
-                    .for_each(|(name, value)| Labels::pack(out, name, value)),
+                    .for_each(|(name, value)| Labels::pack(&mut joined.labels, name, value)),
             }
+            joined.close_text()
         });
         self.scratch[1] = shown;
     }
 
-    /// Adds a hit, and has `label` append its labels if it is its series' first.
+    /// Makes room for so many more series at once, which saves moving them again and again.
+    fn reserve(&mut self, series: usize) {
+        let Self { joined, hashes, numbers, .. } = self;
+        numbers.reserve(series, |&own| spread(hashes[own as usize].0));
+        hashes.reserve(series);
+        joined.hits.reserve(series);
+    }
+
+    /// Adds a hit. If it is its series' first, `label` gives the number of its labels' text.
     #[inline]
     fn add(
         &mut self,
@@ -228,29 +270,28 @@ impl<'a> Joiner<'a> {
         id: Id,
         hash: u128,
         replica: u32,
-        label: impl FnOnce(&mut String),
+        label: impl FnOnce(&mut Joined) -> u32,
     ) {
         let Self { joined, hashes, numbers, .. } = self;
         if !joined.pass.takes(hash) {
             return;
         }
-        // The bits that choose keys and passes are much alike here.
-        let spread = |hash: u128| (hash >> 28) as u64;
-        let hash_of = |&series: &u32| hashes[series as usize].0;
-        let series = match numbers.entry(
-            spread(hash),
-            |own| hash_of(own) == hash,
-            |own| spread(hash_of(own)),
-        ) {
-            Entry::Occupied(known) => *known.get(),
+        let (hash, hash_of) =
+            ([hash as u64, (hash >> 64) as u64], |&own: &u32| hashes[own as usize].0);
+        let entry =
+            numbers.entry(spread(hash), |own| hash_of(own) == hash, |own| spread(hash_of(own)));
+        let hit = match entry {
+            Entry::Occupied(known) => {
+                let first = joined.hits[hashes[*known.get() as usize].1 as usize];
+                Hit { id, source, replica, ..first }
+            }
             Entry::Vacant(place) => {
-                label(&mut joined.labels);
-                joined.label_ends.push(joined.labels.len() as u32);
-                hashes.push((hash, id.prefix()));
-                *place.insert(hashes.len() as u32 - 1).get()
+                let series = *place.insert(hashes.len() as u32).get();
+                hashes.push((hash, joined.hits.len() as u32));
+                Hit { id, source, series, replica, labels: label(joined), group: id.group }
             }
         };
-        joined.hits.push(Hit { id, source, series, replica, prefix: hashes[series as usize].1 });
+        joined.hits.push(hit);
     }
 
     fn finish(self) -> Joined {
@@ -263,11 +304,17 @@ impl<'a> Joiner<'a> {
             joined.hits.iter_mut().for_each(|hit| hit.replica = ranks[hit.replica as usize]);
         }
         // Each file's hits are a sorted run.
-        joined.hits.sort_by_key(|hit| (hit.prefix, hit.series, hit.replica));
+        joined.hits.sort_by_key(|hit| (hit.id.family, hit.group, hit.series, hit.replica));
         if joined.hits.len() > self.hashes.len() {
             // A flush can put a series in both a file and the unflushed data.
             joined.hits.dedup_by_key(|hit| (hit.source, hit.id));
         }
         joined
     }
+}
+
+/// The bits that choose keys and passes are much alike in one join, and lie at the hash's ends.
+#[inline]
+fn spread([low, high]: [u64; 2]) -> u64 {
+    high << 32 | low >> 32
 }

@@ -129,6 +129,10 @@ impl Load {
         (!blocks.is_empty()).then(|| Fetched::plan(segment, blocks, window))
     }
 
+    pub fn is_small(&self) -> bool {
+        self.weight + self.opened_weight < MIN_PART_WEIGHT
+    }
+
     fn stored_bytes(&self) -> usize {
         let all = self.sources.iter().flat_map(|own| own.floats.iter().chain(&own.histograms));
         all.map(Fetched::stored_bytes).sum()

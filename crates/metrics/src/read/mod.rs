@@ -17,8 +17,8 @@ mod windows;
 use std::sync::Arc;
 
 use futures::{
-    StreamExt, TryStreamExt,
-    future::try_join_all,
+    FutureExt, StreamExt, TryStreamExt,
+    future::{BoxFuture, try_join_all},
     stream::{self, BoxStream},
 };
 use treering_core::{KeySet, METRIC_NAME, Matcher, Result, Shard, Tenant, TimeRange, budget};
@@ -61,10 +61,10 @@ pub async fn select(
     needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
     let plan = Arc::new(Plan::new(shard, matchers, time, Detail::All, needs).await?);
-    let slices = plan.slices().into_iter();
-    let first_passes =
-        slices.map(move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL });
-    let first_passes = stream::iter(first_passes).map(|slice| budget::spawn(slice.join()));
+    let slices = plan.slices();
+    let is_alone = slices.len() == 1;
+    let slice = move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL };
+    let first_passes = stream::iter(slices).map(move |own| run(slice(own).join(), is_alone));
     let passes = first_passes.buffered(SLICES_AHEAD).map_ok(|(loads, rest)| {
         let later = stream::try_unfold(rest, async |rest: Option<Slice>| match rest {
             Some(rest) => rest.join().await.map(Some),
@@ -73,9 +73,20 @@ pub async fn select(
         stream::iter([Ok(loads)]).chain(later)
     });
     let loads = passes.try_flatten().map_ok(|loads| stream::iter(loads).map(Ok)).try_flatten();
-    let parts =
-        loads.map_ok(|load: Load| budget::spawn(load.into_parts())).try_buffered(LOADS_AHEAD);
+    let fetch = move |load: Load| {
+        let is_inline = is_alone && load.is_small();
+        run(load.into_parts(), is_inline)
+    };
+    let parts = loads.map_ok(fetch).try_buffered(LOADS_AHEAD);
     Ok(parts.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten().boxed())
+}
+
+/// Runs work in a task of its own, which goes on while its reader is busy, unless it `is_inline`.
+fn run<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+    is_inline: bool,
+) -> BoxFuture<'static, T> {
+    if is_inline { work.boxed() } else { budget::spawn(work).boxed() }
 }
 
 /// What is left to read of the series that have some prefixes.

@@ -36,6 +36,8 @@ pub struct Part {
 #[derive(Clone, Debug)]
 pub struct Series<'a> {
     pub labels: LabelsRef<'a>,
+    /// Series of one part that have the same number have the same `labels`.
+    pub labels_number: u32,
     pub times: &'a [i64],
     pub values: &'a [f64],
     /// The floats that summaries stand for, in rising time. Empty unless those were allowed.
@@ -69,6 +71,7 @@ struct Readers<'a> {
     floats: Vec<Reader<f64>>,
     histograms: Vec<Reader<Flat>>,
     unflushed: Option<table::Reader<'a>>,
+    has_unflushed_histograms: bool,
 }
 
 #[derive(Default)]
@@ -80,6 +83,11 @@ struct Buffers {
 impl Part {
     pub(super) fn new(load: Arc<Load>, hits: Range<usize>) -> Self {
         Self { load, hits }
+    }
+
+    /// Whether it is so little work that a task of its own would cost more than it could save.
+    pub fn is_small(&self) -> bool {
+        self.load.is_small()
     }
 
     pub fn read(&self) -> SeriesReader<'_> {
@@ -109,6 +117,7 @@ impl<'a> Readers<'a> {
             floats: blocks.floats.iter().map(|_| Reader::default()).collect(),
             histograms: blocks.histograms.iter().map(|_| Reader::default()).collect(),
             unflushed: (!source.unflushed.is_empty()).then(|| source.unflushed.reader()),
+            has_unflushed_histograms: source.unflushed.has_histograms(),
         });
         readers.collect()
     }
@@ -144,7 +153,7 @@ impl<'a> SeriesReader<'a> {
             let hits;
             (hits, self.hits) = self.hits.split_at(count);
             if self.read(hits)? {
-                return self.show(first.series).map(Some);
+                return self.show(first.labels).map(Some);
             }
         }
     }
@@ -224,7 +233,7 @@ impl<'a> SeriesReader<'a> {
             if let Some(unflushed) = &mut readers.unflushed {
                 let source = &self.selected.plan.sources[number];
                 floats.add_any(|times, out| unflushed.floats(hit.id, source.window, times, out));
-                if source.unflushed.has_histograms() {
+                if readers.has_unflushed_histograms {
                     histograms.add_any(|times, out| {
                         unflushed.histograms(hit.id, source.window, times, out)
                     });
@@ -297,14 +306,15 @@ impl<'a> SeriesReader<'a> {
     }
 
     #[inline]
-    fn show(&mut self, series: u32) -> Result<Series<'_>> {
+    fn show(&mut self, labels_number: u32) -> Result<Series<'_>> {
         let Buffers { floats, histograms } = &self.series;
         self.histograms.clear();
         for flat in &histograms.values {
             self.histograms.push(unflatten(flat)?);
         }
         Ok(Series {
-            labels: self.selected.joined.labels(series),
+            labels: self.selected.joined.labels(labels_number),
+            labels_number,
             times: &floats.times,
             values: &floats.values,
             skipped: &floats.skipped,

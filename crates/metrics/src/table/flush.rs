@@ -3,7 +3,11 @@
 use treering_core::{FileMeta, FileWriter, Result};
 
 use super::{chunks::decode, ending::Marked, generation::Generation};
-use crate::{row::take_histogram, stored::Flush};
+use crate::{
+    row::{append_floats, take_histogram},
+    samples::Millis,
+    stored::Flush,
+};
 
 /// Few enough that their lines are still in the first-level cache when they are copied.
 const WARM_AT_ONCE: usize = 64;
@@ -43,12 +47,23 @@ pub async fn write(
         std::hint::black_box(few.iter().fold(0, |all, &(_, line)| all ^ chunks.warm(line)));
         for &(id, line) in few {
             chunks.copy(chunks.published(line), &mut codes);
-            decode(
+            append_floats(
                 &codes,
                 chunks.base_ms(),
-                |ms, value| floats.push(ms, value),
-                |ms, mut cursor| take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat)),
-            )?;
+                Millis::ALL,
+                &mut floats.times,
+                &mut floats.values,
+            );
+            if chunks.has_histograms() {
+                decode(
+                    &codes,
+                    chunks.base_ms(),
+                    |_, _| {},
+                    |ms, mut cursor| {
+                        take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat))
+                    },
+                )?;
+            }
             floats.drain(|times, values| flush.floats(id, times, values));
             histograms.drain(|times, values| flush.histograms(id, times, values));
             pause(&mut flush, codes.len()).await?;

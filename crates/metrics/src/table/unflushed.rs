@@ -11,7 +11,11 @@ use super::{
     message::{Chains, Message, Place, TURN_SERIES, visit_frame},
 };
 use crate::{
-    codec::cursor::Cursor, histogram::Flat, id::Id, identity::ids_of, row::take_histogram,
+    codec::cursor::Cursor,
+    histogram::Flat,
+    id::Id,
+    identity::ids_of,
+    row::{append_floats, take_histogram},
     samples::Millis,
 };
 
@@ -153,13 +157,7 @@ impl Reader<'_> {
 
     #[inline]
     pub fn floats(&mut self, id: Id, window: Millis, times: &mut Vec<i64>, out: &mut Vec<f64>) {
-        let mut float = |time_ms, value| {
-            if window.contains(time_ms) {
-                times.push(time_ms);
-                out.push(value);
-            }
-        };
-        self.read(id, window, &mut float, |_, _| Ok(()));
+        self.visit(id, window, |codes, base_ms| append_floats(codes, base_ms, window, times, out));
     }
 
     pub fn histograms(
@@ -169,35 +167,30 @@ impl Reader<'_> {
         times: &mut Vec<i64>,
         out: &mut Vec<Flat>,
     ) {
-        let histogram = |time_ms, mut cursor: Cursor<'_>| {
+        let mut histogram = |time_ms, mut cursor: Cursor<'_>| {
             if window.contains(time_ms) {
                 times.push(time_ms);
                 out.push(take_histogram(&mut cursor)?);
             }
             Ok(())
         };
-        self.read(id, window, |_, _| {}, histogram);
+        self.visit(id, window, |codes, base_ms| {
+            decode(codes, base_ms, |_, _| {}, &mut histogram).expect("a table wrote the codes");
+        });
     }
 
+    /// Visits each of a series' chains, with its base time.
     #[inline]
-    fn read(
-        &mut self,
-        id: Id,
-        window: Millis,
-        mut float: impl FnMut(i64, f64),
-        mut histogram: impl FnMut(i64, Cursor<'_>) -> Result<()>,
-    ) {
+    fn visit(&mut self, id: Id, window: Millis, mut visit: impl FnMut(&[u8], i64)) {
         for (reader, _) in self.chunks.iter().filter(|(_, time)| time.overlaps(window)) {
             if let Some(tail) = reader.find(id) {
                 reader.chunks.copy(tail, &mut self.codes);
-                decode(&self.codes, reader.chunks.base_ms(), &mut float, &mut histogram)
-                    .expect("a table wrote the codes");
+                visit(&self.codes, reader.chunks.base_ms());
             }
         }
         for (copy, place) in self.copies.iter_mut().filter(|(copy, _)| copy.time.overlaps(window)) {
             if let Some(codes) = copy.codes(id, place) {
-                decode(codes, copy.base_ms, &mut float, &mut histogram)
-                    .expect("a table wrote the codes");
+                visit(codes, copy.base_ms);
             }
         }
     }

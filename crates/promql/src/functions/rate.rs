@@ -44,7 +44,7 @@ impl Change {
         let floats = samples.floats;
         let falls = |&[before, now]: &[f64; 2]| now < before;
         let mut resets = Vec::new();
-        if self.is_counter() && floats.array_windows().fold(false, |any, pair| any | falls(pair)) {
+        if self.is_counter() && !samples.never_falls {
             resets.extend(floats.array_windows().enumerate().filter(|x| falls(x.1)).map(|x| x.0));
         }
         let (mut resets, mut added) = (resets.as_slice(), 0);

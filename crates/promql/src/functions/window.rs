@@ -17,6 +17,8 @@ use crate::{
 pub struct Samples<'a> {
     pub times: &'a [i64],
     pub floats: &'a [f64],
+    /// Known to be true of the floats: none is less than the one before.
+    pub never_falls: bool,
     /// Floats that were left out, for a function that needs only their count and sum.
     pub skipped: &'a [Skipped],
     pub histogram_times: &'a [i64],
@@ -30,6 +32,7 @@ impl<'a> Samples<'a> {
             times: &self.times[floats.clone()],
             floats: &self.floats[floats],
             skipped: self.skipped,
+            never_falls: self.never_falls,
             histogram_times: &self.histogram_times[histograms.clone()],
             histograms: &self.histograms[histograms],
         }

@@ -33,6 +33,8 @@ use crate::{Points, functions::rate::Frames, notes::Notes, values::Values};
 /// Enough parts to keep the cores busy.
 const PARTS_IN_FLIGHT: usize = 16;
 const STRIPES: usize = 32;
+/// A task remembers the groups of about this many of the latest labels.
+const KNOWN_GROUPS: usize = 128;
 
 #[derive(Serialize, Deserialize)]
 pub enum Task {
@@ -161,7 +163,11 @@ async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
     let parts = metrics::select(shard, &scan.source.matchers, scan.source.time(), needs).await?;
     let (query, (idle, shared)) = (shard.query.clone(), Default::default());
     let job = Arc::new(Job { query, scan, empty, idle, shared });
-    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, |part| spawn(job.clone().run(part))).await?;
+    let run = |part: Part| match part.is_small() {
+        true => job.clone().run(part).boxed(),
+        false => spawn(job.clone().run(part)).boxed(),
+    };
+    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, run).await?;
 
     let (mut all, mut notes, idle) =
         (job.empty.clone(), Notes::default(), std::mem::take(&mut *job.idle.lock()));
@@ -189,14 +195,25 @@ impl Job {
         let (mut reduce, mut context) =
             idle.unwrap_or_else(|| (empty.clone(), Context::new(query)));
         let (mut values, mut reader) = (Values::default(), part.read());
+        let mut known = vec![None::<(u32, usize)>; KNOWN_GROUPS];
         while let Some(series) = reader.next().await? {
             scan.source.read(&series, &mut values, &mut context).await?;
             for stage in &scan.stages {
                 stage.apply(&series.labels, &mut values, &mut context).await?;
             }
             let (values, notes) = (&mut values, &mut context.notes);
+            let (number, known) =
+                (series.labels_number, &mut known[series.labels_number as usize % KNOWN_GROUPS]);
+            if let Some((_, group)) = known.filter(|known| known.0 == number) {
+                reduce.add_at(query, group, values, notes)?;
+                continue;
+            }
             match reduce.overflow(&series.labels) {
-                None => reduce.add(query, series.labels, values, notes)?,
+                None => {
+                    *known = reduce
+                        .add(query, series.labels, values, notes)?
+                        .map(|group| (number, group))
+                }
                 Some(hash) => {
                     let mut stripe = self.shared[hash % STRIPES].lock();
                     let stripe = stripe.get_or_insert_with(|| Box::new(empty.clone()));

@@ -87,27 +87,51 @@ impl Reduce {
         Some(kept.fold(0, |hash, (_, value)| xxh3_64_with_seed(value.as_bytes(), hash)) as usize)
     }
 
-    /// Takes in one series. What is left in `values` is scrap.
+    /// Takes in a series that belongs to the group at a position that [`Self::add`] gave.
+    #[inline]
+    pub fn add_at(
+        &mut self,
+        query: &Query,
+        group: usize,
+        values: &Values,
+        notes: &mut Notes,
+    ) -> Result<()> {
+        if let Some(fold) = self.fold.as_ref().filter(|_| values.has_any()) {
+            let bytes =
+                self.groups.at(group).add(fold.aggregation, values, notes.at(self.position));
+            self.charge(query, bytes)?;
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn charge(&mut self, query: &Query, bytes: usize) -> Result<()> {
+        self.charged_bytes += bytes;
+        if bytes > 0 { query.charge(bytes) } else { Ok(()) }
+    }
+
+    /// Takes in one series, and returns its group's position if it has one. What is left in
+    /// `values` is scrap.
     pub fn add(
         &mut self,
         query: &Query,
         labels: LabelsRef<'_>,
         values: &mut Values,
         notes: &mut Notes,
-    ) -> Result<()> {
+    ) -> Result<Option<usize>> {
         if !values.has_any() {
-            return Ok(());
+            return Ok(None);
         }
-        let (notes, mut bytes) = (notes.at(self.position), 0);
+        let (notes, mut bytes, mut position) = (notes.at(self.position), 0, None);
         if let Some(Fold { aggregation, grouping }) = &self.fold {
             let text_bytes = labels.packed().len();
-            let group = self.groups.group(grouping, labels, || {
+            let own = self.groups.position_of(grouping, labels, || {
                 let floats = Accumulator::new(*aggregation, values.steps());
                 let group = Group { floats, histograms: Vec::new(), drops_name: false };
                 bytes = text_bytes + group.memory_bytes();
                 group
             });
-            bytes += group.add(*aggregation, values, notes);
+            bytes += self.groups.at(*position.insert(own)).add(*aggregation, values, notes);
         } else {
             if let Some(top) = self.top.as_ref().filter(|_| values.has_histograms()) {
                 let name = if top.order == Order::Descending { "topk" } else { "bottomk" };
@@ -118,11 +142,7 @@ impl Reduce {
             bytes = series_bytes(&series);
             self.series.push(series);
         }
-        if bytes > 0 {
-            self.charged_bytes += bytes;
-            query.charge(bytes)?;
-        }
-        Ok(())
+        self.charge(query, bytes).map(|()| position)
     }
 
     #[inline]

@@ -162,11 +162,17 @@ impl Buffer {
             });
             before = Some(histogram);
         }
-        if !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
+        // Most series pass this one test, which also rules out a stale marker, since that is a NaN.
+        let never_falls = series
+            .values
+            .array_windows()
+            .fold(series.values.len() > 1, |all, [a, b]| all & (a <= b));
+        if never_falls || !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
             return Ok(Samples {
                 times: series.times,
                 floats: series.values,
                 skipped: series.skipped,
+                never_falls,
                 ..self.samples()
             });
         }
@@ -207,6 +213,6 @@ impl Buffer {
 
     fn samples(&self) -> Samples<'_> {
         let Self { times, floats, histogram_times, histograms } = self;
-        Samples { times, floats, skipped: &[], histogram_times, histograms }
+        Samples { times, floats, never_falls: false, skipped: &[], histogram_times, histograms }
     }
 }

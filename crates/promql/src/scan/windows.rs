@@ -94,10 +94,13 @@ impl Windows {
     ) -> Result<()> {
         let Extent { ends, width, edges, .. } = self.extent;
         let (metric, notes) = (metric_name(labels), notes.at(self.position));
-        let name = self.function.map(|function| function.name);
-        out.drops_name |= !matches!(name, None | Some("first_over_time" | "last_over_time"));
+        let evaluation = self.function.as_ref().map(|function| &function.evaluation);
+        let rate = if let Some(&Evaluation::Rate(kind)) = evaluation { Some(kind) } else { None };
+        let keeps_name =
+            |function: Function| matches!(function.name, "first_over_time" | "last_over_time");
+        out.drops_name |= rate.is_some() || !self.function.is_none_or(keeps_name);
         out.reset(ends.len);
-        if let Some(Evaluation::Rate(kind)) = self.function.as_ref().map(|own| &own.evaluation)
+        if let Some(kind) = rate
             && edges == Edges::Plain
             && all.histograms.is_empty()
         {
@@ -112,7 +115,7 @@ impl Windows {
         if budget.spend(ends.len) {
             budget.pause(0).await?;
         }
-        if matches!(name, Some("rate" | "increase"))
+        if matches!(rate, Some(Change::Rate | Change::Increase))
             && !(metric.is_empty()
                 || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
             && !out.floats.iter().all(|&value| is_absent(value))

@@ -215,11 +215,6 @@ impl Dictionary {
         }
     }
 
-    /// Whether [`Self::hashes`] costs nothing any more.
-    pub fn is_hashed(&self) -> bool {
-        self.hashes.get().is_some()
-    }
-
     /// Each row's series hash.
     pub fn hashes(&self) -> &[u128] {
         self.hashes.get_or_init(|| {
