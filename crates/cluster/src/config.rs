@@ -2,26 +2,9 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use treering_core::Headroom;
 
-use crate::Settings;
-
-/// The kinds of work that a node takes on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Roles {
-    pub gateway: bool,
-    pub writer: bool,
-    pub querier: bool,
-    pub compactor: bool,
-    /// May be elected to write the map. A cluster needs at least one such node.
-    pub coordinator: bool,
-}
-
-impl Roles {
-    pub const ALL: Self =
-        Self { gateway: true, writer: true, querier: true, compactor: true, coordinator: true };
-}
+use crate::{Roles, Settings};
 
 #[derive(Clone, Debug)]
 pub struct Config {

@@ -27,19 +27,18 @@ mod reader;
 mod safeguard;
 #[cfg(test)]
 mod sim;
-mod status;
 mod store;
 mod wal;
 mod watched;
 mod writer;
 
-pub use config::{Config, Roles};
+pub use config::Config;
 pub use env::{Clock, Engines, Env, Lane, Spawner, SystemClock, Transport};
 pub use fsck::{FsckReport, fsck};
 pub use node::Node;
 pub use protocol::bootstrap::init;
 pub use protocol::map::{
-    Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Scaling, Token,
+    Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Roles, Scaling, Token,
 };
 pub use protocol::report::{
     Counters, DatabaseState, DatabaseStatus, EpochStatus, MemberStatus, Status, Usage,

@@ -6,16 +6,24 @@ use std::time::Duration;
 pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
     per_second: f64,
     at: Duration,
+    first_at: Option<Duration>,
 }
 
 impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
     pub fn add(&mut self, amount: u64, now: Duration) {
         self.per_second = self.decayed(now) + amount as f64 / f64::from(MEMORY_SECONDS);
         self.at = now;
+        self.first_at.get_or_insert(now);
     }
 
     pub fn per_second(&self, now: Duration) -> u64 {
         self.decayed(now) as u64
+    }
+
+    /// Over the time since the first amount, where the plain average counts the time before as idle.
+    pub fn per_second_so_far(&self, now: Duration) -> u64 {
+        let age = now.saturating_sub(self.first_at.unwrap_or(now)).as_secs_f64().max(1.0);
+        (self.decayed(now) / (1.0 - (-age / f64::from(MEMORY_SECONDS)).exp())) as u64
     }
 
     pub fn decayed(&self, now: Duration) -> f64 {

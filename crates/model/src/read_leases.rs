@@ -1,5 +1,5 @@
 //! Read leases: when a lost owner's successor may skip the grant wait (`protocol/lease.rs`,
-//! `protocol/freshness.rs` and `coordinator/leases.rs`).
+//! `context/freshness.rs` and `coordinator/leases.rs`).
 //!
 //! The map names a grantor for the owner: the coordinator, or the deputy if the owner is the
 //! coordinator. Both cases are a request stamped by the owner, and a renewal that echoes the stamp.

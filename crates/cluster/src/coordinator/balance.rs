@@ -4,8 +4,6 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use treering_core::DatabaseId;
-
 use super::{leases::progress, roster::Roster};
 use crate::{Holding, Lease, Map, MemberId, Token, protocol::message::Progress};
 
@@ -14,58 +12,8 @@ const SETTLE_IN: Duration = Duration::from_secs(2);
 /// While writers are still joining, each takes one database, or the first would have to pass most
 /// of its own on again.
 const JOINING_FOR: Duration = Duration::from_secs(4);
-/// A new owner's measure of load starts from nothing, and is low for about this long.
-const WARM_UP: Duration = Duration::from_secs(45);
-/// Writers that all have work are compared this seldom, so that a burst moves nothing.
-const CALM_PASS_EVERY: Duration = Duration::from_secs(20);
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
 const IDLE_SHARE: u64 = 1000;
-
-/// Each owned database's bytes a second, which outlast a change of owner.
-#[derive(Default)]
-pub(super) struct Loads {
-    /// With the token under which it is measured, and since when.
-    by_database: BTreeMap<DatabaseId, (u64, Token, Option<Duration>)>,
-    last_calm_pass: Option<Duration>,
-}
-
-impl Loads {
-    pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
-        let mut known = std::mem::take(&mut self.by_database);
-        for database in map.databases() {
-            let Some(lease) = database.holding.leases().next() else { continue };
-            let reported = roster.report(database.id, lease).map(|r| r.load_bytes_per_second);
-            let entry = match known.remove(&database.id) {
-                Some((load, token, _)) if token != lease.token => (load, lease.token, Some(now)),
-                Some((load, token, Some(moved_at))) if now < moved_at + WARM_UP => {
-                    (load.max(reported.unwrap_or(0)), token, Some(moved_at))
-                }
-                _ => match reported {
-                    Some(load) => (load, lease.token, None),
-                    None => continue,
-                },
-            };
-            self.by_database.insert(database.id, entry);
-        }
-    }
-
-    pub fn take_calm_pass(&mut self, now: Duration) -> bool {
-        let is_due = now >= *self.last_calm_pass.get_or_insert(now) + CALM_PASS_EVERY;
-        if is_due {
-            self.last_calm_pass = Some(now);
-        }
-        is_due
-    }
-
-    /// The load of each of an epoch's ranges. One that has not been measured gets the mean.
-    pub fn of_epoch(&self, map: &Map, index: usize) -> Vec<u64> {
-        let load = |id| self.by_database.get(&id).map(|&(load, ..)| load);
-        let loads: Vec<_> = map.databases_of(index).map(|database| load(database.id)).collect();
-        let measured = loads.iter().flatten();
-        let mean = measured.clone().sum::<u64>() / measured.count().max(1) as u64;
-        loads.into_iter().map(|load| load.unwrap_or(mean)).collect()
-    }
-}
 
 /// A writer's databases, counting those that are on their way to it but not those leaving it.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -102,8 +50,11 @@ impl<'a> Balancer<'a> {
 
     /// Counts the shares of one epoch, and returns its ranges' weights.
     fn weigh(&mut self, map: &Map, index: usize) -> Vec<u64> {
-        let mut weights = self.roster.loads.of_epoch(map, index);
-        weights.iter_mut().for_each(|weight| *weight += self.idle_weight);
+        let (epoch, idle) = (&map.epochs[index], self.idle_weight);
+        let weights = match self.roster.loads.steady(epoch) {
+            Some(loads) => loads.iter().map(|load| load + idle).collect(),
+            None => vec![idle; epoch.firsts.len()],
+        };
         self.shares.values_mut().for_each(|share| share.weight_in_epoch = 0);
         for (&holding, weight) in map.epochs[index].holdings.iter().zip(&weights) {
             self.share_of(holding).into_iter().for_each(|share| share.weight_in_epoch += weight);
@@ -173,11 +124,15 @@ impl<'a> Balancer<'a> {
             }
         }
         let is_joining = self.shares.values().any(|share| share.steady_for.0 < JOINING_FOR);
-        let is_short = |share: Share| share.weight_in_epoch < mean * 3 / 5;
         let may_take = |share: Share| {
             share.steady_for.0 >= SETTLE_IN && (share.weight_in_epoch == 0 || !is_joining)
         };
-        if !is_calm_pass && !self.shares.values().any(|&share| is_short(share) && may_take(share)) {
+        // A new coordinator that has yet to measure must not undo what the last one balanced.
+        let is_measured = self.roster.loads.steady(&map.epochs[index]).is_some();
+        let enough = if is_measured { (mean * 3 / 5).max(1) } else { 1 };
+        let is_short = |share: Share| share.weight_in_epoch < enough;
+        let has_short = self.shares.values().any(|&share| is_short(share) && may_take(share));
+        if !(has_short || is_calm_pass && is_measured) {
             return;
         }
         loop {

@@ -14,7 +14,7 @@ use crate::{
     protocol::{
         heartbeat::Ballot,
         message::Request,
-        timers::{ELECT_AFTER, FRESH_FOR, HEARTBEAT_EVERY, MAP_WRITE_GAP, SUSPECT_AFTER},
+        timers::{ELECT_AFTER, FRESH_FOR, HEARTBEAT_EVERY, LEASE, MAP_WRITE_GAP, SUSPECT_AFTER},
         view::Seen,
     },
 };
@@ -95,9 +95,13 @@ impl Coordinator {
 
     fn cause(&self, seen: &Seen, delay: Duration) -> Option<Cause> {
         let (cx, map, now) = (&self.cx, &seen.map, self.cx.now());
-        // A coordinator at this address was this node's last process.
+        // A coordinator at this address was this node's last process. Its deputy goes first, since
+        // that can skip the grant wait.
+        let is_late = map.deputy.is_none() || self.membership.silence().0 >= LEASE + DROPPED_WITHIN;
         let is_predecessor = |lease: Lease| {
-            lease.member != cx.id && map.address(lease.member) == Some(&cx.config.address)
+            is_late
+                && lease.member != cx.id
+                && map.address(lease.member) == Some(&cx.config.address)
         };
         let is_vacant = map.coordinator.is_none_or(is_predecessor);
         let gap = if map.members.is_empty() { Duration::ZERO } else { MAP_WRITE_GAP };

@@ -6,7 +6,7 @@ use treering_core::DatabaseId;
 
 use super::{balance::Balancer, roster::Roster};
 use crate::{
-    Holding, Lease, Map, MemberId,
+    Holding, Lease, Map, MemberId, Token,
     protocol::{message::Progress, view::nanos},
 };
 
@@ -92,7 +92,10 @@ fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) ->
         };
     };
     match (owner, progress(map, roster, database, successor)) {
-        // The owner may have stopped for good, so even it would need a new token.
+        // The owner may have stopped for good, so even it needs a new token.
+        (Serving | HandedOver, Failed) if !map.members[&lease.member].leaving => {
+            Holding::Owned { lease: Lease { token: Token(map.generation), ..lease }, successor: None }
+        }
         (_, Failed) => Holding::Vacant,
         (Opening | Serving | HandedOver, Opening) => holding,
         _ => Holding::Owned { lease: successor, successor: None },
@@ -100,7 +103,8 @@ fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) ->
 }
 
 /// Marks the new owners that need no grant wait: each node that `base` let answer `has_stopped`,
-/// and no map from before the last owner's grant is still fresh.
+/// and no map from before the last owner's grant is still fresh. A successor that already serves
+/// has made sure of both, which its own heir may need to know.
 pub(super) fn mark_exclusive(
     map: &mut Map,
     base: &Map,
@@ -109,20 +113,22 @@ pub(super) fn mark_exclusive(
     has_stopped: impl Fn(MemberId) -> bool,
 ) {
     let owner = |map: &Map, id| map.holding(id).and_then(|holding| holding.leases().next());
+    let is_settled = |id, lease| settled.is_some_and(|settled| owner(settled, id) == Some(lease));
     let mut exclusive = std::mem::take(&mut map.exclusive);
     exclusive.retain(|&(id, token)| {
-        let lease = owner(map, id).filter(|lease| lease.token == token);
-        lease.is_some_and(|lease| progress(map, roster, id, lease) != Progress::Serving)
+        owner(map, id).is_some_and(|lease| lease.token == token && !is_settled(id, lease))
     });
     for database in base.databases() {
         let (id, old) = (database.id, database.holding);
         let (Some(last), Some(new)) = (old.leases().next(), owner(map, id)) else { continue };
         let is_out = |member| map.members.get(&member).is_none_or(|found| found.cordon.is_some());
-        let mut replaced = old.leases().filter(|&lease| lease != new);
+        // A node's own last lease ends when it sees this map.
+        let mut replaced = old.leases().filter(|lease| lease.member != new.member);
+        let is_handed_over = progress(map, roster, id, new) == Progress::Serving;
         if last != new
-            && (base.exclusive.contains(&(id, last.token))
-                || settled.is_some_and(|settled| owner(settled, id) == Some(last)))
-            && replaced.all(|lease| is_out(lease.member) && has_stopped(lease.member))
+            && (is_handed_over
+                || (base.exclusive.contains(&(id, last.token)) || is_settled(id, last))
+                    && replaced.all(|lease| is_out(lease.member) && has_stopped(lease.member)))
         {
             exclusive.insert((id, new.token));
         }

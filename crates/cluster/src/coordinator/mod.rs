@@ -9,6 +9,7 @@ mod health;
 mod heirs;
 mod janitor;
 mod leases;
+mod loads;
 mod roster;
 mod scaling;
 mod spare;

@@ -9,7 +9,7 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp};
 
-use super::balance::Loads;
+use super::loads::Loads;
 use crate::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     protocol::{
@@ -24,8 +24,9 @@ use crate::{
 const FINDING_TIME: Duration = Duration::from_millis(1300);
 /// The roster is looked at far more often, so a longer gap is this node's own pause.
 const OWN_STALL: Duration = Duration::from_millis(300);
-/// A heartbeat is late after this, and so is its reply.
 const LATE_AFTER: Duration = Duration::from_millis(450);
+/// A little under the time between two heartbeats.
+const DEAF_AFTER: Duration = Duration::from_millis(200);
 /// Most members falling silent together may mean that this node is cut off. They get this long to
 /// elect another.
 const MAJORITY_GRACE: Duration = Duration::from_millis(1500);
@@ -38,6 +39,10 @@ const LEAD_MEMORY: Duration = Duration::from_secs(600);
 pub(super) struct Peer {
     pub last: Heartbeat,
     pub heard_at: Duration,
+    /// When its last heartbeat came, though that may not have counted.
+    arrived_at: Duration,
+    /// Since when its heartbeats have said that they get no reply.
+    deaf_since: Option<Duration>,
     /// Since when it has been heard without losing its lease.
     pub steady_since: Duration,
     pub lapses: Lapses,
@@ -121,9 +126,16 @@ impl Roster {
         if let Some(time) = heartbeat.waiting_record {
             self.requests.waiting_record = self.requests.waiting_record.max(Some(time));
         }
-        // A member that hears no replies can serve nobody.
-        if heartbeat.unanswered_for >= LATE_AFTER {
-            return false;
+        // A member that steadily sends heartbeats and hears no replies can serve nobody. After a
+        // pause on either side they look the same, but only for a moment.
+        if let Some(peer) = self.peers.get_mut(&from) {
+            let gap = now.saturating_sub(std::mem::replace(&mut peer.arrived_at, now));
+            let is_deaf = heartbeat.unanswered_for >= DEAF_AFTER;
+            let since = peer.deaf_since.filter(|_| gap < LATE_AFTER).unwrap_or(now);
+            peer.deaf_since = is_deaf.then_some(since);
+            if is_deaf && now >= since + DEAF_AFTER {
+                return false;
+            }
         }
         !self.admit(heartbeat, now).is_failing() && !self.cordons.contains_key(&from)
     }
@@ -138,6 +150,8 @@ impl Roster {
         let peer = self.peers.entry(heartbeat.from).or_insert_with(|| Peer {
             last: heartbeat.clone(),
             heard_at: now,
+            arrived_at: now,
+            deaf_since: None,
             steady_since: now,
             lapses: Lapses::default(),
             is_reachable: false,

@@ -72,7 +72,7 @@ impl Scaler {
         drop(reports);
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 
-        let loads = roster.loads.of_epoch(map, index);
+        let loads = roster.loads.latest(map, index);
         let (hottest, total) =
             (loads.iter().copied().max().unwrap_or(0), loads.iter().sum::<u64>());
         let is_loaded = has_begun && total > usual_load / TELLING_SHARE;

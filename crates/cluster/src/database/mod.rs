@@ -156,7 +156,7 @@ impl Database {
     }
 
     pub fn load_bytes_per_second(&self) -> u64 {
-        self.load.lock().per_second(self.cx.now())
+        self.load.lock().per_second_so_far(self.cx.now())
     }
 
     /// What flushes leave in its largest table, as a dictionary of dead series does.

@@ -46,7 +46,7 @@ impl ReadLease {
 }
 
 impl ReadLeases {
-    pub(super) fn accept(&self, renewal: ReadLease) {
+    pub fn accept(&self, renewal: ReadLease) {
         let mut held = self.held.lock();
         if held.is_none_or(|held| held.asked_at < renewal.asked_at) {
             *held = Some(renewal);

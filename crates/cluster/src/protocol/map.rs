@@ -19,7 +19,7 @@ use super::{
     settings::{DEFAULT_RANGES_PER_WRITER, Settings, Votes},
 };
 use crate::{
-    Roles, layout,
+    layout,
     safeguard::{self, Safeguard},
 };
 
@@ -42,6 +42,22 @@ impl fmt::Display for MemberId {
 /// A fence token: the generation of the map that granted a lease.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Token(pub u64);
+
+/// The kinds of work that a node takes on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roles {
+    pub gateway: bool,
+    pub writer: bool,
+    pub querier: bool,
+    pub compactor: bool,
+    /// May be elected to write the map. A cluster needs at least one such node.
+    pub coordinator: bool,
+}
+
+impl Roles {
+    pub const ALL: Self =
+        Self { gateway: true, writer: true, querier: true, compactor: true, coordinator: true };
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Member {

@@ -1,11 +1,9 @@
-//! What nodes agree on and say to each other: the map, the right to answer from it, and messages.
+//! What nodes agree on and say to each other: the map, leases, and messages.
 
 pub(crate) mod bootstrap;
 mod format1;
-pub(crate) mod freshness;
 pub(crate) mod heartbeat;
 pub(crate) mod lease;
-pub(crate) mod links;
 pub(crate) mod map;
 pub(crate) mod message;
 pub(crate) mod report;

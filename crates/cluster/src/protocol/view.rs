@@ -12,8 +12,8 @@ use treering_core::{Error, Result, TimeRange};
 
 use crate::{
     Clock, Map, MemberId, layout,
-    protocol::message::Hint,
     protocol::{
+        message::Hint,
         store_clock::StoreClock,
         timers::{FRESH_FOR, GRANT_WAIT, POLL_EVERY, POLL_GAP, STALL},
     },

@@ -11,7 +11,7 @@ use super::{
     simulate,
     toy::Record,
 };
-use crate::{Config, Holding, Scaling};
+use crate::{Config, Scaling};
 
 impl Cluster {
     /// Half of them lie in the lowest eighth of the key space.
@@ -24,7 +24,9 @@ impl Cluster {
     async fn under_skewed_load(&self, action: impl Future) {
         let load = async {
             loop {
-                let (clients, records) = (self.clients.clone(), self.skewed(200));
+                // Ranges are cut by the first records, and a few hundred each would be too noisy.
+                let count = if self.world.elapsed() < seconds(25) { 1000 } else { 200 };
+                let (clients, records) = (self.clients.clone(), self.skewed(count));
                 tokio::spawn(async move { clients.send(Signal::Logs, records).await });
                 sleep(Duration::from_millis(193)).await;
             }
@@ -84,7 +86,8 @@ fn twelve_writers_are_even_in_a_minute_grow_to_48_in_20_s_and_shrink_again() {
                 println!("48 writers share the load after {:?}", world.elapsed() - began);
                 sleep(seconds(60)).await;
                 assert!(matches!(cluster.spread(), (48, ..1.25)), "{:?}", cluster.spread());
-                assert_eq!(cluster.total(|counters| counters.handoffs) as usize, moved(&cluster));
+                let taken = (12..48).map(|machine| cluster.node(machine).counters().handoffs);
+                assert_eq!(taken.collect::<Vec<_>>(), [1; 36], "no database moves twice");
 
                 let leave = |host: &std::sync::Arc<super::world::Host>| {
                     let node = host.node().unwrap();
@@ -98,21 +101,11 @@ fn twelve_writers_are_even_in_a_minute_grow_to_48_in_20_s_and_shrink_again() {
             cluster.under_skewed_load(story).await;
             let longest = clients.history.lock().waits.iter().copied().max().unwrap();
             println!("the longest write from 12 writers to 48 and back: {longest:?}");
-            assert!(longest < Duration::from_millis(1500));
+            assert!(longest < Duration::from_millis(500));
             assert_eq!((cluster.ranges(), cluster.client_errors()), (vec![48, 48], 0));
             cluster.audit(0).await;
         });
     }
-}
-
-/// All handoffs so far, if no database of the second epoch has moved twice.
-fn moved(cluster: &Cluster) -> usize {
-    let map = cluster.world.store.map().unwrap();
-    assert!(
-        map.databases().all(|d| !matches!(d.holding, Holding::Owned { successor: Some(_), .. }))
-    );
-    let old = (0..12).map(|machine| cluster.node(machine).counters().handoffs as usize);
-    old.sum::<usize>() + 36
 }
 
 #[test]

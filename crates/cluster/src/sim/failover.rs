@@ -65,6 +65,39 @@ fn no_write_fails_or_waits_over_3_5_s_when_any_node_is_killed_or_paused() {
 }
 
 #[test]
+fn nor_when_it_is_started_again_at_once() {
+    let scenario = async |seed| {
+        let cluster = Cluster::usual(seed, 5).await;
+        let machine = cluster.victim(seed).machine;
+        cluster.wait_through(&[machine], || drop(cluster.world.boot(machine))).await
+    };
+    assert!(worst_of("restarted", scenario) <= FAILOVER);
+}
+
+#[test]
+fn nor_when_it_is_giving_or_taking_databases() {
+    let scenario = async |seed| {
+        let cluster = Cluster::usual(seed, 4).await;
+        let world = &cluster.world;
+        let victim = if seed % 2 == 0 { 4 } else { cluster.victim(seed).machine };
+        cluster.clients.avoided.lock().extend([4, victim]);
+        let join_and_crash = async {
+            world.add_machines(1);
+            while cluster.leases().len() == 16 {
+                sleep(Duration::from_millis(10)).await;
+            }
+            sleep(world.millis(0..3000)).await;
+            world.hosts()[victim].kill();
+            sleep(seconds(12)).await;
+        };
+        let wait = cluster.longest_wait(join_and_crash).await;
+        cluster.audit(usize::from(victim == 0)).await;
+        wait
+    };
+    assert!(worst_of("killed in a handoff", scenario) <= FAILOVER);
+}
+
+#[test]
 fn no_write_waits_over_7_s_when_a_node_is_cut_off_one_way() {
     for name in ["takes no calls", "sends nothing", "receives nothing"] {
         let scenario = async |seed| {

@@ -4,6 +4,7 @@
 mod access;
 mod clients;
 mod commands;
+mod coordination;
 mod copies;
 mod damage;
 mod deploy;

@@ -1,12 +1,17 @@
 //! What every part of a node shares: its surroundings, its view of the map, and its tasks.
 
+mod freshness;
+mod links;
+
 use std::{
     sync::{Arc, OnceLock, Weak},
     time::Duration,
 };
 
 use bytes::Bytes;
+use freshness::Witnessing;
 use futures::FutureExt;
+pub(crate) use links::Links;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rand::{Rng, rngs::StdRng};
@@ -18,9 +23,7 @@ use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 use crate::{
     Config, Counters, Env, Lane, MemberId, Transport, layout,
     protocol::{
-        freshness::Witnessing,
         lease::ReadLeases,
-        links::Links,
         message::{self, Request},
         view::View,
     },

@@ -19,12 +19,16 @@ use serde::de::DeserializeOwned;
 use tokio::time::{sleep, timeout};
 use treering_core::{Error, Result};
 
-use super::{
-    map::Map,
-    message::{self, Request},
-    timers::{CALL_TIMEOUT, PING_TIMEOUT},
+use super::Context;
+use crate::{
+    layout,
+    protocol::{
+        map::Map,
+        message::{self, Request},
+        timers::{CALL_TIMEOUT, PING_TIMEOUT},
+    },
+    watched::Watched,
 };
-use crate::{context::Context, layout, watched::Watched};
 
 /// Longer than a write waits for its log, so that a healthy member is seldom probed.
 const PROBE_AFTER: Duration = Duration::from_secs(1);

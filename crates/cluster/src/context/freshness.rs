@@ -6,15 +6,15 @@ use futures::future::{join, pending};
 use tokio::time::sleep;
 use treering_core::{Error, Result};
 
-use super::{
-    lease::ReadLease,
-    map::{Map, MemberId},
-    message::{Request, Target},
-    timers::{FRESH_FOR, GRANT_WAIT, READ_DEADLINE},
-    view::Seen,
-};
+use super::{Context, within};
 use crate::{
-    context::{Context, within},
+    protocol::{
+        lease::ReadLease,
+        map::{Map, MemberId},
+        message::{Request, Target},
+        timers::{FRESH_FOR, GRANT_WAIT, READ_DEADLINE},
+        view::Seen,
+    },
     safeguard::{self, Safeguard},
     watched::Watched,
 };

@@ -1,11 +1,12 @@
 //! A running node: its roles put together, and the requests that reach them.
 
-use std::{
-    sync::{
-        Arc, OnceLock, Weak,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::Duration,
+mod commands;
+mod lifecycle;
+mod status;
+
+use std::sync::{
+    Arc, OnceLock, Weak,
+    atomic::{AtomicBool, Ordering},
 };
 
 use async_trait::async_trait;
@@ -13,50 +14,30 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::Serialize;
-use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use treering_core::{
-    Batch, Databases, Error, Query, Refusals, Result, Scope, Selection, Signal, Sink, Snapshot,
-    Survey, Tenant, Timestamp, wire,
+    Batch, Databases, Query, Refusals, Result, Scope, Selection, Signal, Sink, Snapshot, Survey,
+    Tenant, Timestamp, wire,
 };
 
 use crate::{
-    Config, Cordon, Counters, Env, Holding, Lane, Lease, Map, MemberId, Placement, Scaling,
-    SettingsChange, Status, Transport,
-    context::{Context, within},
+    Config, Counters, Env, Lane, Map, MemberId, Status, Transport,
+    context::{Context, Links, within},
     coordinator::{self, Coordinator},
     database::keep_unpinning,
     gateway::Gateway,
     membership::Membership,
     protocol::{
         bootstrap::{self, PATIENCE},
-        links::Links,
-        message::{self, NodeReport, Request, ScaleRequest},
-        settings::check_ranges,
+        message::{self, NodeReport, Request},
         store_clock::StoreClock,
-        timers::{
-            CALL_TIMEOUT, POLL_EVERY, READ_DEADLINE, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR,
-        },
-        view::{View, nanos},
+        timers::READ_DEADLINE,
+        view::View,
     },
     reader::Reader,
-    status,
-    store::Bucket,
-    store::FileStore,
+    store::{Bucket, FileStore},
     writer::Writer,
 };
-
-/// Generations come at least a second apart, so a lease this many old has served its wait.
-const OPENING_GENERATIONS: u64 = 3;
-const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
-const FLOOR_SLACK: Duration = Duration::from_secs(300);
-/// The steps of a shutdown, which together fit the 30 s that Kubernetes allows by default.
-const HAND_OVER_WITHIN: Duration = Duration::from_secs(16);
-/// But an owner that is killed while it waits for a successor costs little more than one that
-/// gives up on it, so that wait may go on for this much longer.
-const AWAIT_HANDOFFS_FOR: Duration = Duration::from_secs(80);
-const FLUSH_WITHIN: Duration = Duration::from_secs(5);
-const LEAVE_WITHIN: Duration = Duration::from_secs(3);
 
 /// A handle on a running node. Its tasks end when the last handle is dropped.
 #[derive(Clone)]
@@ -194,100 +175,6 @@ impl Node {
         self.map().secret.0
     }
 
-    /// Whether this node can take writes and reads now, or else why not.
-    pub fn ready(&self) -> Result<()> {
-        let (cx, map) = (&self.0.cx, self.map());
-        if let Some(damage) = cx.view.damage() {
-            return Err(Error::Unavailable(format!("the node is not ready: {damage}")));
-        }
-        let current = map.epoch_at(map.time).map(|index| map.databases_of(index));
-        // Only at first, or every takeover would take every node out of its load balancer.
-        let (was_ready, settled) = (self.0.was_ready.load(Ordering::Relaxed), cx.view.settled());
-        let is_open = |database: Placement| {
-            database.holding.leases().next().is_some_and(|Lease { token, .. }| {
-                was_ready
-                    || token.0 + OPENING_GENERATIONS <= map.generation
-                    || settled.as_ref().is_some_and(|settled| settled.grants(database.id, token))
-            })
-        };
-        let cordon = map.members.get(&cx.id).and_then(|member| member.cordon);
-        // A short outage of the whole store must not take every node out of its load balancer.
-        let is_alone = cordon.is_some() || self.0.membership.silence().0 > SUSPECT_AFTER;
-        let obstacle = if self.0.membership.is_leaving() {
-            "it is shutting down"
-        } else if cordon == Some(Cordon::Unreachable) {
-            "no other node can call it: check --advertise, and any firewall"
-        } else if cx.view.age() > if is_alone { STORE_LEASE } else { WRITABLE_FOR } {
-            "it cannot read the map from the object store"
-        } else if !map.members.contains_key(&cx.id) {
-            "no coordinator has admitted it yet"
-        } else if !cx.links.are_all_proven(&map) {
-            "the map lists a member that has not been seen to use this bucket"
-        } else if !current.is_some_and(|mut databases| databases.all(is_open)) {
-            "the current epoch has a range whose writer is missing or still opening it"
-        } else if map.horizon <= self.surely_reached() {
-            "the horizon is behind: most nodes' clocks must agree with the object store's"
-        } else {
-            self.0.was_ready.store(true, Ordering::Relaxed);
-            return Ok(());
-        };
-        Err(Error::Unavailable(format!("the node is not ready: {obstacle}")))
-    }
-
-    /// Returns the first map that holds the change. If fixed, its last epoch is the one asked for.
-    pub async fn scale(&self, scaling: Scaling) -> Result<Arc<Map>> {
-        if let Scaling::Fixed(ranges) = scaling {
-            check_ranges(ranges)?;
-        }
-        let cx = &self.0.cx;
-        let scale = async {
-            cx.view.refreshed().await;
-            let after_epoch = cx.view.find(|seen| Some(seen.map.epochs.last()?.id)).await;
-            let is_done = |map: &Map| {
-                let is_new = map.epochs.last().is_some_and(|last| last.id > after_epoch);
-                map.scaling == scaling && (scaling == Scaling::Automatic || is_new)
-            };
-            self.command(&Request::Scale(ScaleRequest { scaling, after_epoch }), is_done).await
-        };
-        within(COMMAND_DEADLINE, "the coordinator", scale).await?
-    }
-
-    /// Changes the cluster's settings, and returns the first map that holds the change.
-    pub async fn configure(&self, change: SettingsChange) -> Result<Arc<Map>> {
-        let configure = async {
-            let before = self.0.cx.view.refreshed().await;
-            // The floor follows the slowest of the clocks, which may be a little behind.
-            let floor = change.delete_before.map(|time| time.plus_nanos(-nanos(FLOOR_SLACK)));
-            let is_done = |map: &Map| {
-                let due = map.time.plus_nanos(-nanos(map.retention + FLOOR_SLACK));
-                map.generation > before.generation
-                    && map.has_settings(&change.settings)
-                    && floor.is_none_or(|floor| map.floor >= floor.min(due))
-            };
-            self.command(&Request::Configure(change), is_done).await
-        };
-        let awaited = "the coordinator, and for most nodes' clocks to agree with the store's";
-        within(COMMAND_DEADLINE, awaited, configure).await?
-    }
-
-    /// Sends a request to whichever node coordinates, until the map shows that it `is_done`.
-    async fn command(&self, request: &Request, is_done: impl Fn(&Map) -> bool) -> Result<Arc<Map>> {
-        let cx = &self.0.cx;
-        loop {
-            let map = cx.view.map();
-            if let Some(address) = map.coordinator.and_then(|lease| map.address(lease.member))
-                && let Err(refusal @ Error::Invalid(_)) =
-                    cx.call::<()>(address, request, CALL_TIMEOUT).await
-            {
-                return Err(refusal);
-            }
-            let done = cx.view.poll_until(|seen| is_done(&seen.map));
-            if let Ok(map) = timeout(CALL_TIMEOUT, done).await {
-                return Ok(map);
-            }
-        }
-    }
-
     /// Goes on without an object that is missing or damaged, and says what is lost with it.
     pub async fn accept_loss(&self, object: &str) -> Result<Vec<String>> {
         crate::accept_loss::accept_loss(&self.0.cx, &self.0.membership, object).await
@@ -301,39 +188,6 @@ impl Node {
 
     pub fn counters(&self) -> Counters {
         self.0.report().counters
-    }
-
-    /// Hands over every database and leaves the map. Keep calling `handle` until it returns.
-    ///
-    /// The node can still route writes and reads afterwards, so that its last requests finish.
-    pub async fn shutdown(&self) {
-        let Parts { cx, writer, membership, .. } = &*self.0;
-        membership.start_leaving();
-        let has_handed_over = |map: &Map| {
-            let mut leases = map.databases().flat_map(|database| database.holding.leases());
-            let mut members = map.members.values();
-            let is_marked = map.members.get(&cx.id).is_none_or(|member| member.leaving);
-            is_marked
-                && (leases.all(|lease| lease.member != cx.id)
-                    || members.all(|member| member.leaving || !member.roles.writer))
-        };
-        let _ = timeout(HAND_OVER_WITHIN, cx.view.until(has_handed_over)).await;
-        // A successor that went away would cost the owner its lease too.
-        let is_moving = |holding: Holding| {
-            holding.leases().count() > 1 && holding.leases().any(|lease| lease.member == cx.id)
-        };
-        let is_awaited =
-            |map: &Map| !has_handed_over(map) && map.databases().any(|d| is_moving(d.holding));
-        let handoffs = async {
-            while cx.view.age() < STORE_LEASE && is_awaited(&cx.view.map()) {
-                let _ = timeout(POLL_EVERY, cx.view.until(|map| !is_awaited(map))).await;
-            }
-        };
-        let _ = timeout(AWAIT_HANDOFFS_FOR, handoffs).await;
-        let _ = timeout(FLUSH_WITHIN, writer.close_all()).await;
-        membership.finish_leaving();
-        let has_left = |map: &Map| !map.members.contains_key(&cx.id);
-        let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
     }
 }
 

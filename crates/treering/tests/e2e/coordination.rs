@@ -1,0 +1,72 @@
+//! Leases and settings on real processes: joining, a sick writer, and retention.
+
+use std::{collections::BTreeSet, process::Command, time::Instant};
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, TREERING, eventually, free_ports, get_json, now_millis, only_value,
+        promql, treering,
+    },
+    senders::{count_all_signals, deliver, remote_write, series, write_all_signals},
+};
+
+const DAY_MILLIS: i64 = 86_400_000;
+
+fn owners(url: &str) -> BTreeSet<String> {
+    let status = get_json(url, "/admin/status", &[]);
+    let databases = status["epochs"][0]["databases"].as_array().unwrap();
+    databases.iter().filter_map(|database| Some(database["owner"].as_str()?.to_owned())).collect()
+}
+
+#[test]
+fn a_new_node_takes_ranges_with_no_epoch_and_one_that_cannot_put_loses_them() {
+    let cluster = Cluster::start(2, &[]);
+    let (url, address) = (cluster.url(0), format!("127.0.0.1:{}", free_ports(1)));
+    write_all_signals(url, 0..100, now_millis());
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
+    let _node = Running::start(serve.envs(&cluster.nodes[0].env).env("AWS_ACCESS_KEY_ID", "new"));
+    let newcomer = format!("http://{address}");
+    eventually("the new node to own a range", || owners(url).contains(&newcomer).then_some(()));
+
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let rule = json!({"fault": "internal_error", "key_id": "new", "operations": ["put"]});
+    HTTP.put(&faults).json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+    let began = Instant::now();
+    write_all_signals(url, 100..200, now_millis());
+    println!("writes waited {:?}", began.elapsed());
+    assert!(!owners(url).contains(&newcomer));
+    assert!(treering(&["status", "--url", url]).contains(&format!("{newcomer} is cordoned")));
+    assert_eq!(count_all_signals(&newcomer, now_millis()), [200; 3]);
+    assert_eq!(get_json(url, "/admin/status", &[])["epochs"].as_array().unwrap().len(), 1);
+    HTTP.delete(&faults).send().unwrap();
+}
+
+#[test]
+fn retention_is_raised_and_shortened_by_command_and_a_fast_clock_is_accepted() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let write = |at| deliver(remote_write(url, vec![series(&[("__name__", "m")], &[(at, 1.0)])])).0;
+    let count = || only_value(&promql(url, "count_over_time(m[500d])", now + DAY_MILLIS));
+    let settings = |args: &[&str]| treering(&[&["settings", "--url", url], args].concat());
+    assert_eq!([write(now + 540_000), write(now + 900_000)], [204, 400]);
+    assert_eq!(write(now - 100 * DAY_MILLIS), 400);
+
+    assert!(settings(&["--retention", "400d"]).starts_with("retention 400d, floor "));
+    assert_eq!((write(now - 100 * DAY_MILLIS), count()), (204, 2.0));
+
+    let mut shorten = Command::new(TREERING);
+    let refused = shorten.args(["settings", "--url", url, "--retention", "7d"]).output().unwrap();
+    let said = String::from_utf8(refused.stderr).unwrap();
+    assert!(!refused.status.success() && said.contains("--delete-older"), "{said}");
+    assert_eq!(count(), 2.0);
+
+    settings(&["--retention", "7d", "--delete-older"]);
+    assert_eq!(count(), 1.0);
+    assert!(treering(&["status", "--url", url]).contains("retention 7d, floor "));
+    let status: Value = get_json(url, "/admin/status", &[]);
+    let floor_age = now - status["floor"].as_i64().unwrap() / 1_000_000;
+    assert!((floor_age - 7 * DAY_MILLIS).abs() < 120_000, "{floor_age}");
+}
