@@ -31,10 +31,14 @@ impl<'a> Filter<'a> {
     pub fn encode(hashes: &mut Vec<u64>, out: &mut Vec<u8>) {
         hashes.sort_unstable();
         hashes.dedup();
+        Self::encode_distinct(hashes, out);
+    }
+
+    pub(crate) fn encode_distinct(hashes: &[u64], out: &mut Vec<u8>) {
         if hashes.is_empty() {
             return out.push(EMPTY);
         }
-        let fuse = (hashes.len() >= FUSE_FROM_MEMBERS).then(|| BinaryFuse8::try_from(&*hashes));
+        let fuse = (hashes.len() >= FUSE_FROM_MEMBERS).then(|| BinaryFuse8::try_from(hashes));
         if let Some(Ok(filter)) = fuse {
             let mut descriptor = [0; BinaryFuse8::DESCRIPTOR_LEN];
             filter.dma_copy_descriptor_to(&mut descriptor);
@@ -42,7 +46,7 @@ impl<'a> Filter<'a> {
             out.extend(descriptor);
             put_bytes(out, filter.dma_fingerprints());
         } else {
-            let filter = Xor8::from(&*hashes);
+            let filter = Xor8::from(hashes);
             out.push(XOR);
             out.extend(filter.seed.to_le_bytes());
             put_bytes(out, &filter.fingerprints);

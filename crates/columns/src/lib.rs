@@ -4,6 +4,7 @@
 //! read back from one cursor. Row counts are the caller's to store. Decoders return
 //! [`treering_core::Error::Corrupt`] on damaged bytes.
 
+mod classes;
 mod compress;
 pub mod cursor;
 mod filter;

@@ -14,6 +14,7 @@ use treering_core::Result;
 
 use crate::{
     Filter, Strings,
+    classes::Classes,
     needle::{is_mixed, is_word},
     token_hash,
 };
@@ -22,13 +23,15 @@ const ID_LANES: usize = 4;
 const WORD_LANE: usize = ID_LANES;
 pub const LANES: usize = ID_LANES + 1;
 
-/// The last group of a UUID.
+/// The last group of a UUID, and the shortest run that [`Classes::each_id`] gives.
 const MIN_ID_BYTES: usize = 12;
 /// A longer id is a blob.
 const MAX_ID_BYTES: usize = 40;
 const ID_SPAN_BYTES: usize = 16;
 const BLOB_SPAN_BYTES: usize = 32;
 const MINIMIZER_BYTES: usize = 7;
+const SPREAD: u64 = 0x9e37_79b9_7f4a_7c15;
+const RECENT_IDS: usize = 256;
 const GRAM_BYTES: usize = 4;
 /// The word filter is left out if it would have more keys than this, and more than one for
 /// every `BYTES_PER_GRAM` of the encoded text.
@@ -43,29 +46,63 @@ pub struct Sieve {
     pub longest_id: u32,
 }
 
+/// Collects the keys of rows' ids.
+pub(crate) struct IdKeys<'a> {
+    longest: usize,
+    lanes: [Vec<u64>; ID_LANES],
+    /// Neighbouring lines share ids, which need to be keyed only once.
+    recent: [&'a [u8]; RECENT_IDS],
+    ranks: Vec<u64>,
+}
+
+impl<'a> IdKeys<'a> {
+    pub fn new() -> Self {
+        let (longest, lanes, ranks) = Default::default();
+        Self { longest, lanes, recent: [&[]; RECENT_IDS], ranks }
+    }
+
+    #[inline]
+    pub fn add(&mut self, row: &'a [u8], classes: &Classes) {
+        let mut add = |key| self.lanes[lane_of(key)].push(key);
+        classes.each_id(|place| {
+            let id = &row[place.clone()];
+            self.longest = self.longest.max(id.len());
+            if id.len() < ID_SPAN_BYTES || row[..place.start].ends_with(b"-") {
+                add(start_key(id));
+            }
+            let end = id.last_chunk().map_or(0, |end| u64::from_le_bytes(*end));
+            let recent = &mut self.recent[(end.wrapping_mul(SPREAD) >> 56) as usize % RECENT_IDS];
+            if std::mem::replace(recent, id) != id {
+                let span = if id.len() > MAX_ID_BYTES { BLOB_SPAN_BYTES } else { ID_SPAN_BYTES };
+                minimizers(id, span, &mut self.ranks).for_each(&mut add);
+            }
+        });
+    }
+
+    pub fn finish(self) -> Sieve {
+        let mut sieve = Sieve { longest_id: self.longest as u32, ..Sieve::default() };
+        let mut seen = HashSet::new();
+        for (mut keys, lane) in self.lanes.into_iter().zip(&mut sieve.lanes) {
+            seen.clear();
+            seen.reserve(keys.len());
+            keys.retain(|&key| seen.insert(key));
+            if !keys.is_empty() {
+                Filter::encode_distinct(&keys, lane);
+            }
+        }
+        sieve
+    }
+}
+
 impl Sieve {
     /// Filters that rule out ids alone.
     pub fn of_ids(rows: &Strings) -> Self {
-        let (mut sieve, mut keys) = (Self::default(), <[Vec<u64>; ID_LANES]>::default());
-        let mut add = |key| keys[lane_of(key)].push(key);
-        let mut previous: &[u8] = &[];
+        let (mut keys, mut classes) = (IdKeys::new(), Classes::default());
         for row in rows.iter() {
-            for (at, id) in ids(row) {
-                sieve.longest_id = sieve.longest_id.max(id.len() as u32);
-                if id.len() < ID_SPAN_BYTES || row[..at].ends_with(b"-") {
-                    add(start_key(id));
-                }
-                if std::mem::replace(&mut previous, id) != id {
-                    let span =
-                        if id.len() > MAX_ID_BYTES { BLOB_SPAN_BYTES } else { ID_SPAN_BYTES };
-                    minimizers(id, span, &mut add);
-                }
-            }
+            classes.read(row);
+            keys.add(row, &classes);
         }
-        for (keys, lane) in keys.iter_mut().zip(&mut sieve.lanes).filter(|(k, _)| !k.is_empty()) {
-            Filter::encode(keys, lane);
-        }
-        sieve
+        keys.finish()
     }
 
     pub(crate) fn add_words<'a>(
@@ -87,42 +124,6 @@ impl Sieve {
     }
 }
 
-/// The runs of letters and digits that have both and are long enough, and where each starts.
-fn ids(text: &[u8]) -> impl Iterator<Item = (usize, &[u8])> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        loop {
-            // Looking from a window's far end skips most of the text.
-            let window = text.get(start..start + MIN_ID_BYTES)?;
-            if let Some(gap) = window.iter().rposition(|&byte| !is_alphanumeric(byte)) {
-                start += gap + 1;
-                continue;
-            }
-            let rest = &text[start + MIN_ID_BYTES..];
-            let more = rest.iter().position(|&byte| !is_alphanumeric(byte)).unwrap_or(rest.len());
-            let (at, run) = (start, &text[start..start + MIN_ID_BYTES + more]);
-            start += run.len() + 1;
-            if run.iter().any(u8::is_ascii_digit) && run.iter().any(u8::is_ascii_alphabetic) {
-                return Some((at, run));
-            }
-        }
-    })
-}
-
-/// A table has no branch to mispredict on random ids.
-#[inline(always)]
-fn is_alphanumeric(byte: u8) -> bool {
-    static TABLE: [bool; 256] = {
-        let (mut table, mut byte) = ([false; 256], 0);
-        while byte < 256 {
-            table[byte] = (byte as u8).is_ascii_alphanumeric();
-            byte += 1;
-        }
-        table
-    };
-    TABLE[usize::from(byte)]
-}
-
 fn lane_of(key: u64) -> usize {
     key as usize % ID_LANES
 }
@@ -131,28 +132,33 @@ fn start_key(id: &[u8]) -> u64 {
     token_hash(&id[..MIN_ID_BYTES], 0)
 }
 
-/// Gives the key of every `span` bytes of `id`, once for each stretch that shares it.
+/// The key of every `span` bytes of `id`, once for each stretch that shares it.
 #[inline]
-fn minimizers(id: &[u8], span: usize, mut give: impl FnMut(u64)) {
-    const MOST_WINDOWS: usize = BLOB_SPAN_BYTES.next_power_of_two();
-    let windows = span - MINIMIZER_BYTES + 1;
-    // A window's rank has its position in the low byte, so one `min` finds both.
-    let (mut ranks, mut recent, mut least) = ([u64::MAX; MOST_WINDOWS], 0u64, u64::MAX);
-    for (end, &byte) in id.iter().enumerate() {
-        recent = recent << 8 | u64::from(byte);
-        let Some(at) = end.checked_sub(MINIMIZER_BYTES - 1) else { continue };
-        let rank = (recent << 8).wrapping_mul(0x9e37_79b9_7f4a_7c15) | u64::from(at as u8);
-        ranks[at % MOST_WINDOWS] = rank;
-        let before = least;
-        least = least.min(rank);
-        if usize::from((at as u8).wrapping_sub(least as u8)) >= windows {
-            least =
-                (at + 1 - windows..=at).fold(rank, |least, at| least.min(ranks[at % MOST_WINDOWS]));
-        }
-        if at + 1 == windows || at + 1 > windows && least != before {
-            give(token_hash(&(least >> 8).to_le_bytes(), 0));
-        }
+fn minimizers(id: &[u8], span: usize, ranks: &mut Vec<u64>) -> impl Iterator<Item = u64> {
+    let (start, rest) = id.split_at(MINIMIZER_BYTES - 1);
+    let shift_in = |recent: u64, &byte: &u8| (recent | u64::from(byte)) << 8;
+    let mut recent = start.iter().fold(0, shift_in);
+    ranks.clear();
+    ranks.extend(rest.iter().map(|byte| {
+        recent = shift_in(recent, byte);
+        recent.wrapping_mul(SPREAD)
+    }));
+    // Each becomes the least of twice as many as before, which takes no branch on random bytes.
+    let (windows, mut covered) = (span - MINIMIZER_BYTES + 1, 1);
+    while covered < windows {
+        let reach = covered.min(windows - covered);
+        let (count, all) = (ranks.len().saturating_sub(reach), ranks.as_mut_slice());
+        (0..count).for_each(|at| all[at] = all[at].min(all[at + reach]));
+        ranks.truncate(count);
+        covered += reach;
     }
+    let (mut kept, mut before) = (0, 1);
+    for at in 0..ranks.len() {
+        let rank = ranks[at];
+        ranks[kept] = rank;
+        kept += usize::from(std::mem::replace(&mut before, rank) != rank);
+    }
+    ranks[..kept].iter().map(|least| token_hash(&(least >> 8).to_le_bytes(), 0))
 }
 
 /// The windows that lie whole in fixed text or a word variable, wherever they occur.
@@ -180,15 +186,15 @@ enum Question<'a> {
 
 impl Probe {
     pub fn new(needle: &[u8]) -> Self {
-        let mut ids: Vec<_> = ids(needle).collect();
+        let (mut ids, mut classes) = (Vec::new(), Classes::default());
+        classes.read(needle);
+        classes.each_id(|place| ids.push((place.start, &needle[place])));
         ids.sort_by_key(|(_, id)| std::cmp::Reverse(id.len()));
         let mut id_keys = Vec::new();
         for &(at, id) in &ids {
             // An id's start is often a constant or a time.
             let end_key = |span| {
-                let mut key = None;
-                minimizers(&id[id.len().saturating_sub(span)..], span, |own| key = Some(own));
-                key
+                minimizers(&id[id.len().saturating_sub(span)..], span, &mut Vec::new()).next()
             };
             let is_whole = at > 0 && at + id.len() < needle.len();
             let up_to = |longest| if is_whole { usize::MAX } else { longest };

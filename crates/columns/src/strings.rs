@@ -42,7 +42,7 @@ impl Encoder {
         }
         let start = out.len();
         out.push(TEMPLATES);
-        template::Split::new(distinct, &[]).encode(self, out);
+        template::Split::new(distinct, &[], |_, _| ()).encode(self, out);
         if distinct.iter().map(|value| value.len()).sum::<usize>() <= TRY_BOTH_BYTES {
             let mut plain = Vec::new();
             self.plain_strings(USUAL_LEVEL, distinct, &mut plain);

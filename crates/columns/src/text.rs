@@ -5,6 +5,7 @@ use treering_core::{Result, Weigh};
 use crate::{
     Dictionary, Encoder, FieldNames, Needle, Sieve, Strings, Verdict,
     cursor::{damaged, take_byte},
+    sieve::IdKeys,
     strings::decode_plain,
     template::{Split, Templates, is_always_one_piece},
 };
@@ -20,9 +21,10 @@ impl Encoder {
     /// Writes a column and returns its filters. `times` has each
     /// row's time in nanoseconds: a timestamp in the text is stored as its distance from that.
     pub fn text(&mut self, rows: &Strings, times: &[i64], out: &mut Vec<u8>) -> Sieve {
-        let mut sieve = Sieve::of_ids(rows);
+        let mut ids = IdKeys::new();
         let rows = &rows.iter().collect::<Vec<_>>();
-        let (split, start) = (Split::new(rows, times), out.len());
+        let split = Split::new(rows, times, |row, classes| ids.add(row, classes));
+        let (mut sieve, start) = (ids.finish(), out.len());
         out.push(TEMPLATES);
         split.encode(self, out);
         if self.may_gain_from_whole_rows(rows, out.len() - start) {

@@ -11,7 +11,7 @@ use crate::{
     index::{BlockEntry, RunEntry},
     levels::Levels,
     page::Page,
-    part::StreamEntries,
+    part::Service,
     prefilter::escapes_in,
     rows::{Times, second_of},
     stream::Stream,
@@ -61,22 +61,22 @@ pub(crate) type Encoded = Finished<[Bytes; COLUMNS]>;
 
 impl Draft {
     pub fn with_capacity(rows: usize, text_bytes: usize) -> Self {
-        Self { texts: Strings::with_capacity(rows, text_bytes), ..Self::default() }
+        let mut draft = Self { texts: Strings::with_capacity(rows, text_bytes), ..Self::default() };
+        draft.times.nanos.reserve(rows);
+        draft.levels.kinds.reserve(rows);
+        draft
     }
 
     /// The even blocks of a service that has enough entries for blocks of its own.
-    pub fn settled<'a>(
-        service: &'a [StreamEntries<'_>],
-    ) -> Option<impl Iterator<Item = Self> + Send + 'a> {
-        let entries = || service.iter().flat_map(|(_, entries)| entries);
-        let (rows, bytes) = (entries().count(), entries().map(|e| e.text.len()).sum::<usize>());
+    pub fn settled<'a>(service: &'a Service<'_>) -> Option<impl Iterator<Item = Self> + Send + 'a> {
+        let rows = service.entries.len();
+        let bytes: usize = service.entries.iter().map(|entry| entry.text.len()).sum();
         if rows < SETTLED_ROWS && bytes < SETTLED_TEXT_BYTES {
             return None;
         }
         let blocks = rows.div_ceil(MAX_ROWS).max(bytes.div_ceil(MAX_TEXT_BYTES * 7 / 8));
         let room = Room { rows: rows.div_ceil(blocks), ..Room::MOST };
-        let streams = service.iter().filter(|(_, entries)| !entries.is_empty());
-        let mut streams = streams.map(|(stream, entries)| (stream, &entries[..])).peekable();
+        let mut streams = service.iter().filter(|(_, entries)| !entries.is_empty()).peekable();
         Some(std::iter::from_fn(move || {
             streams.peek()?;
             let mut draft = Self::with_capacity(room.rows, bytes / blocks * 9 / 8);

@@ -1,6 +1,6 @@
 //! Merges files or unflushed blocks in service order: settled blocks move as they are, and loose ones are regrouped.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_columns::Strings;
@@ -10,8 +10,9 @@ use crate::{
     block::{COLUMNS, Encoded, Finished, TEXT},
     entry::Entry,
     overlap::{self, Opened, StreamNumbers},
+    part::Service,
     piece::Piece,
-    rows::Columns,
+    rows::{Columns, Times},
     source::{Held, Source},
     stream::Stream,
     summary::Summary,
@@ -79,7 +80,7 @@ pub(crate) async fn merge(
                 Fetched::Moved(block) => writer.add_block(*block).await?,
                 Fetched::Opened(opened) => {
                     repeats += opened.repeats.len() as u64;
-                    pending.add(piece, &opened)?;
+                    pending.add(piece, opened)?;
                 }
             }
             give_way().await;
@@ -141,68 +142,68 @@ async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<
 
 /// Decoded entries whose service may yet get more.
 #[derive(Default)]
-struct Pending {
-    streams: BTreeMap<Stream, Vec<DecodedRun>>,
+struct Pending<'a> {
+    services: BTreeMap<u32, Vec<DecodedRun<'a>>>,
     bytes: usize,
 }
 
-struct DecodedRun {
-    texts: Arc<Strings>,
-    /// Each entry's time, ordinal and place in `texts`.
-    entries: Vec<(i64, u64, u32)>,
+struct DecodedRun<'a> {
+    stream: &'a Stream,
+    rows: Range<usize>,
+    block: Arc<DecodedBlock>,
 }
 
-impl DecodedRun {
+struct DecodedBlock {
+    texts: Strings,
+    times: Arc<Times>,
+    repeats: Vec<u32>,
+}
+
+impl DecodedRun<'_> {
     fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        let entries = self.entries.iter();
-        entries.map(|&(time, ordinal, row)| Entry {
-            time,
-            ordinal,
-            text: self.texts.get(row as usize),
+        let DecodedBlock { texts, times, repeats } = &*self.block;
+        let kept = self.rows.clone().filter(|&row| repeats.binary_search(&(row as u32)).is_err());
+        kept.map(|row| Entry {
+            time: times.nanos[row],
+            ordinal: times.ordinal(row),
+            text: texts.get(row),
         })
     }
 
     fn bytes(&self) -> usize {
-        self.entries().map(|entry| entry.text.len() + size_of::<Entry<'_>>()).sum()
+        let (texts, Range { start, end }) = (&self.block.texts, self.rows.clone());
+        texts.span(end - 1).end - texts.span(start).start + self.rows.len() * size_of::<Entry<'_>>()
     }
 }
 
-impl Pending {
-    fn add(&mut self, piece: &Piece, Opened { rows, repeats }: &Opened) -> Result<()> {
-        let texts = Arc::new(rows.all_texts().map_err(|error| piece.source.blame(error))?);
-        for run in piece.picks.iter().map(|pick| piece.run(pick)) {
-            let kept = run.rows().filter(|&row| repeats.binary_search(&(row as u32)).is_err());
-            let entries = kept
-                .map(|row| (rows.times.nanos[row], rows.times.ordinal(row), row as u32))
-                .collect();
-            let decoded = DecodedRun { texts: texts.clone(), entries };
+impl<'a> Pending<'a> {
+    fn add(&mut self, piece: &'a Piece, Opened { rows, repeats }: Opened) -> Result<()> {
+        let texts = rows.all_texts().map_err(|error| piece.source.blame(error))?;
+        let block = Arc::new(DecodedBlock { texts, times: rows.times, repeats });
+        for run in piece.runs() {
+            let stream = piece.source.index.stream_of(run);
+            let decoded = DecodedRun { stream, rows: run.rows(), block: block.clone() };
             self.bytes += decoded.bytes();
-            self.streams
-                .entry(piece.source.index.stream_of(run).clone())
-                .or_default()
-                .push(decoded);
+            self.services.entry(stream.id.service()).or_default().push(decoded);
         }
         Ok(())
     }
 
     async fn write_before(&mut self, end: u32, writer: &mut SegmentWriter<'_>) -> Result<()> {
-        while let Some(service) = self.streams.keys().next().map(|stream| stream.id.service())
-            && service < end
-        {
-            let mut runs = Vec::new();
-            while let Some(next) = self.streams.first_entry()
-                && next.key().id.service() == service
-            {
-                runs.push(next.remove_entry());
+        while let Some(first) = self.services.first_entry().filter(|first| *first.key() < end) {
+            let mut runs = first.remove();
+            self.bytes -= runs.iter().map(DecodedRun::bytes).sum::<usize>();
+            runs.sort_by_key(|run| run.stream);
+            let mut service = Service::default();
+            service.entries.reserve(runs.iter().map(|run| run.rows.len()).sum());
+            for runs in runs.chunk_by(|a, b| a.stream == b.stream) {
+                let start = service.entries.len();
+                runs.iter().for_each(|run| service.entries.extend(run.entries()));
+                service.entries[start..].sort_by_key(|entry| entry.time);
+                service.streams.push((runs[0].stream.clone(), service.entries.len()));
             }
-            self.bytes -=
-                runs.iter().flat_map(|(_, runs)| runs).map(DecodedRun::bytes).sum::<usize>();
-            let streams = runs.iter().map(|(stream, runs)| {
-                let mut entries: Vec<_> = runs.iter().flat_map(DecodedRun::entries).collect();
-                entries.sort_by_key(|entry| entry.time);
-                (stream.clone(), entries)
-            });
-            writer.add_service(&streams.collect::<Vec<_>>()).await?;
+            writer.add_service(&service).await?;
+            give_way().await;
         }
         Ok(())
     }

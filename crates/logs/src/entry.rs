@@ -55,9 +55,10 @@ pub(crate) fn labels_of(after_line: &[u8]) -> impl Iterator<Item = (&[u8], &[u8]
     })
 }
 
-/// Sorts one stream's entries by time and drops repeats, which it counts. Those of one nanosecond
-/// keep their order, which is all that holds a stack trace together when the clock is coarse.
-pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) -> usize {
+/// Sorts the entries from `start` on by time, and drops repeats, which it counts. Those of one
+/// nanosecond keep their order, which is all that holds a stack trace together when the clock is coarse.
+pub(crate) fn sort_and_deduplicate(all: &mut Vec<Entry<'_>>, start: usize) -> usize {
+    let entries = &mut all[start..];
     if entries.is_sorted_by(|a, b| a.time < b.time) {
         return 0;
     }
@@ -75,5 +76,5 @@ pub(crate) fn sort_and_deduplicate(entries: &mut Vec<Entry<'_>>) -> usize {
             kept += 1;
         }
     }
-    entries.drain(kept..).len()
+    all.drain(start + kept..).len()
 }

@@ -12,12 +12,12 @@ use crate::{
     block::{Draft, Finished, Room},
     entry::sort_and_deduplicate,
     index::IndexBuilder,
-    part::{Body, Section, StreamEntries},
+    part::{Body, Section, Service},
     source::{Held, Source},
     stream::{Stream, StreamId},
 };
 
-/// A reader of one small service decompresses a whole page, which at this size takes about 50 µs.
+/// A reader of one small service decompresses a whole page, which at this size takes about 20 µs.
 const PAGE_TEXT_BYTES: usize = 48 << 10;
 const PAGE_ROOM: Room = Room { rows: 4096, text_bytes: 128 << 10 };
 
@@ -53,10 +53,10 @@ impl<'a> Gathered<'a> {
         let known = earlier.iter().flat_map(|source| &source.index.streams);
         let known: HashMap<_, _> = known.map(|stream| (stream.id, stream)).collect();
         let mut order: Vec<_> = self.0.iter().collect();
-        order.sort_by_key(|section| section.0);
+        order.sort_by_cached_key(|section| section.0);
 
         let mut packer = Packer { is_compressed: purpose == Purpose::Keep, ..Packer::default() };
-        let (mut tenant, mut streams) = (Tenant::default(), Vec::new());
+        let (mut tenant, mut streams) = (Tenant::default(), Service::default());
         for service in order.chunk_by(|a, b| a.0.service() == b.0.service()) {
             streams.clear();
             for sections in service.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
@@ -69,10 +69,14 @@ impl<'a> Gathered<'a> {
                     packer.packed.memory_bytes += body.labels.packed().len();
                     Labels::from_packed(body.labels.packed())
                 });
-                let entries = sections.iter().flat_map(|section| section.2.clone());
-                let mut entries: Vec<_> = entries.collect::<Result<_>>()?;
-                packer.packed.repeats += sort_and_deduplicate(&mut entries) as u64;
-                streams.push((Stream { id, tenant: tenant.clone(), labels }, entries));
+                let (stream, entries) =
+                    (Stream { id, tenant: tenant.clone(), labels }, &mut streams.entries);
+                let start = entries.len();
+                for (.., body) in sections {
+                    body.clone().try_for_each(|entry| entry.map(|entry| entries.push(entry)))?;
+                }
+                packer.packed.repeats += sort_and_deduplicate(entries, start) as u64;
+                streams.streams.push((stream, entries.len()));
             }
             match (purpose != Purpose::Read).then(|| Draft::settled(&streams)).flatten() {
                 Some(drafts) => {
@@ -100,9 +104,8 @@ struct Packer {
 }
 
 impl Packer {
-    async fn add_to_pages(&mut self, service: &[StreamEntries<'_>]) {
-        for (stream, entries) in service {
-            let mut entries = entries.as_slice();
+    async fn add_to_pages(&mut self, service: &Service<'_>) {
+        for (stream, mut entries) in service.iter() {
             while self.page.fill(stream, &mut entries, PAGE_ROOM) {
                 self.close_page();
                 give_way().await;

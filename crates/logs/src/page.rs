@@ -1,28 +1,16 @@
 //! A small block of unflushed entries. Only its text is compressed, and it never reaches a file.
 
-use std::{
-    cell::RefCell,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, Ordering},
-    },
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering},
 };
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_columns::{Sieve, Strings, cursor::damaged};
 use treering_core::{Result, Weigh};
-use zstd::bulk::{Compressor, Decompressor};
 
 use crate::{levels::Levels, rows::Times};
-
-const LEVEL: i32 = 1;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(LEVEL).expect("the level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Page {
@@ -41,9 +29,9 @@ impl Page {
     pub fn new(mut times: Times, levels: Levels, texts: Strings, is_compressed: bool) -> Self {
         let (mut text, mut ends) = texts.into_parts();
         if is_compressed {
-            let frame = COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(&text));
+            let frame = lz4::block::compress(&text, None, false);
             // A copy, because the frame's buffer is as large as its input.
-            text = frame.expect("the buffer fits any frame").as_slice().into();
+            text = frame.expect("a page is small").as_slice().into();
             times.nanos.shrink_to_fit();
             ends.shrink_to_fit();
         }
@@ -55,7 +43,7 @@ impl Page {
     pub fn texts(&self) -> Result<Strings> {
         let length = self.ends.last().map_or(0, |&end| end as usize);
         let text = match self.is_compressed {
-            true => DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(&self.text, length)).ok(),
+            true => lz4::block::decompress(&self.text, Some(length as i32)).ok(),
             false => Some(self.text.to_vec()),
         };
         Strings::from_parts(text.ok_or_else(|| damaged("a page"))?, self.ends.clone())

@@ -182,5 +182,26 @@ impl<'a> Iterator for Body<'a> {
     }
 }
 
-/// One stream's entries, by time and without repeats.
-pub(crate) type StreamEntries<'a> = (Stream, Vec<Entry<'a>>);
+/// One service's entries. Keep one for many services.
+#[derive(Default)]
+pub(crate) struct Service<'a> {
+    /// Each with the place where its entries end.
+    pub streams: Vec<(Stream, usize)>,
+    /// By stream, and then by time, without repeats.
+    pub entries: Vec<Entry<'a>>,
+}
+
+impl<'a> Service<'a> {
+    pub fn clear(&mut self) {
+        self.streams.clear();
+        self.entries.clear();
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&Stream, &[Entry<'a>])> + Send {
+        let mut start = 0;
+        let streams = self.streams.iter();
+        streams.map(move |(stream, end)| {
+            (stream, &self.entries[std::mem::replace(&mut start, *end)..*end])
+        })
+    }
+}

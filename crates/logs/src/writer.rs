@@ -17,7 +17,7 @@ use treering_core::{
 use crate::{
     block::{Draft, Encoded, Finished, Room, TEXT},
     index::IndexBuilder,
-    part::StreamEntries,
+    part::Service,
     summary::{Directory, KIND, Partition, Summary},
 };
 
@@ -65,15 +65,14 @@ impl<'a> SegmentWriter<'a> {
         Self { out, meta, loose, encoding, file, directory, written }
     }
 
-    pub async fn add_service(&mut self, streams: &[StreamEntries<'_>]) -> Result<()> {
-        if let Some(drafts) = Draft::settled(streams) {
+    pub async fn add_service(&mut self, service: &Service<'_>) -> Result<()> {
+        if let Some(drafts) = Draft::settled(service) {
             for draft in drafts {
                 self.encode(draft, true).await?;
             }
             return Ok(());
         }
-        for (stream, entries) in streams {
-            let mut entries = entries.as_slice();
+        for (stream, mut entries) in service.iter() {
             while self.loose.fill(stream, &mut entries, Room::MOST) {
                 self.close_loose().await?;
             }

@@ -6,12 +6,13 @@ use hashbrown::{DefaultHashBuilder, HashTable};
 
 use super::{
     END,
-    ids::put_ids,
+    ids::{push_binary, put_ids},
     scan::{cuts, next_variable},
     variable::{Kind, MAX_CLOCK_SCALE, POWERS},
 };
 use crate::{
     Encoder,
+    classes::Classes,
     compress::{USUAL_LEVEL, put_raw},
     cursor::{put_bytes, put_varint},
     integers::estimate_bits,
@@ -61,8 +62,9 @@ struct Column<'a> {
     /// The numbers, less what the rows' times predict.
     residuals: Vec<i64>,
     references: Vec<Reference>,
-    /// The pooled values that first appeared here.
+    /// The words that first appeared here, or else the ids, as binary.
     fresh: Vec<&'a [u8]>,
+    fresh_ids: Vec<u8>,
     /// In the templates, the pieces that follow this column's variable.
     successors: Vec<Reference>,
 }
@@ -85,8 +87,12 @@ pub(crate) struct Split<'a> {
 }
 
 impl<'a> Split<'a> {
-    /// `times` has each row's time in nanoseconds, or is empty.
-    pub fn new(rows: &[&'a [u8]], times: &[i64]) -> Self {
+    /// `times` has each row's time in nanoseconds, or is empty. `visit` is shown each row while it is at hand.
+    pub fn new(
+        rows: &[&'a [u8]],
+        times: &[i64],
+        mut visit: impl FnMut(&'a [u8], &Classes),
+    ) -> Self {
         let mut split = Self {
             hasher: DefaultHashBuilder::default(),
             text_bytes: rows.iter().map(|row| row.len()).sum(),
@@ -102,8 +108,11 @@ impl<'a> Split<'a> {
             rows: Vec::with_capacity(rows.len()),
         };
         split.names.refer(ColumnName { word: &[], after: None, kind: Kind::End });
+        let mut classes = Classes::default();
         for (index, row) in rows.iter().enumerate() {
-            split.add_row(row, times.get(index).copied());
+            classes.read(row);
+            visit(row, &classes);
+            split.add_row(row, &classes, times.get(index).copied());
         }
         split
     }
@@ -118,18 +127,20 @@ impl<'a> Split<'a> {
         columns.filter(|(name, _)| name.kind == Kind::Word).flat_map(|(_, c)| &c.fresh).copied()
     }
 
-    fn add_row(&mut self, row: &'a [u8], time: Option<i64>) {
+    fn add_row(&mut self, row: &'a [u8], classes: &Classes, time: Option<i64>) {
         let (first, known_pieces) = (self.template_pieces.len(), self.pieces.len() as u32);
         let (mut at, mut previous) = (0, END);
-        while let Some(variable) = next_variable(row, at) {
+        while let Some(variable) = next_variable(row, classes, at) {
             previous = self.add_text(&row[at..variable.start], variable.kind, previous);
             let column = &mut self.columns[previous as usize];
             if variable.kind.is_pooled() {
                 let text = &row[variable.start..variable.end];
                 let reference = self.pool.refer(text);
                 column.references.push(reference);
-                if reference.is_new() {
-                    column.fresh.push(text);
+                match variable.kind {
+                    _ if !reference.is_new() => {}
+                    Kind::Word => column.fresh.push(text),
+                    _ => push_binary(text, &mut column.fresh_ids),
                 }
             } else {
                 column.add_number(variable.kind, variable.value as i64, time);
@@ -141,11 +152,16 @@ impl<'a> Split<'a> {
     }
 
     /// Adds the text before a variable to the row's template, and returns the variable's column.
-    #[inline]
-    fn add_text(&mut self, text: &'a [u8], kind: Kind, mut previous: u32) -> u32 {
+    #[inline(always)]
+    fn add_text(&mut self, text: &'a [u8], kind: Kind, previous: u32) -> u32 {
         if let Some(column) = self.add_piece(text, kind, previous, self.piece_bytes < UNCUT_BYTES) {
             return column;
         }
+        self.add_cut_text(text, kind, previous)
+    }
+
+    #[inline(never)]
+    fn add_cut_text(&mut self, text: &'a [u8], kind: Kind, mut previous: u32) -> u32 {
         let mut start = 0;
         for (end, kind) in cuts(text).map(|end| (end, Kind::Cut)).chain([(text.len(), kind)]) {
             previous = self.add_piece(&text[start..end], kind, previous, true).unwrap_or(END);
@@ -155,7 +171,7 @@ impl<'a> Split<'a> {
     }
 
     /// Adds a piece that is known, or new if `may_be_new`, and returns its column.
-    #[inline]
+    #[inline(always)]
     fn add_piece(
         &mut self,
         text: &'a [u8],
@@ -305,9 +321,12 @@ impl Column<'_> {
             out.push(dropped.map_or(0, |dropped| dropped as u8 + 1));
             return encoder.integers(dropped.map_or(&self.numbers, |_| &self.residuals), out);
         }
-        put_varint(out, self.fresh.len() as u64);
-        if let Some((digits, _)) = kind.hex_digits() {
-            put_ids(&self.fresh, digits.div_ceil(2), encoder, out);
+        match kind.hex_digits().map(|(digits, _)| digits.div_ceil(2)) {
+            Some(width) => {
+                put_varint(out, (self.fresh_ids.len() / width) as u64);
+                put_ids(&self.fresh_ids, width, encoder, out);
+            }
+            None => put_varint(out, self.fresh.len() as u64),
         }
         encoder.references(&self.references, out);
     }

@@ -15,34 +15,41 @@ use crate::{
 const UUID_GROUPS: [(usize, usize, usize); 5] =
     [(0, 0, 8), (8, 9, 4), (12, 14, 4), (16, 19, 4), (20, 24, 12)];
 
-/// Writes hex ids as binary, one byte position at a time, so that a position which holds a
-/// counter, a time or a version compresses and a random one is left alone.
-pub(super) fn put_ids(ids: &[&[u8]], width: usize, encoder: &mut Encoder, out: &mut Vec<u8>) {
-    const MIN_PLANE_ROWS: usize = 64;
-    let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
-    let mut planes = vec![0; ids.len() * width];
-    for (row, &id) in ids.iter().enumerate() {
-        let undashed;
-        let digits = match id.as_array::<UUID_BYTES>() {
-            Some(uuid) if uuid[8] == b'-' => {
-                undashed = undash(uuid);
-                &undashed
-            }
-            _ => id,
-        };
-        let (pairs, odd) = digits.as_chunks();
-        let mut at = row;
-        for &[high, low] in pairs {
-            planes[at] = nibble(high) << 4 | nibble(low);
-            at += ids.len();
+/// Appends a hex id or a UUID as binary. An odd last digit fills both halves of its byte.
+#[inline]
+pub(super) fn push_binary(id: &[u8], out: &mut Vec<u8>) {
+    const ONES: u64 = u64::MAX / 255;
+    let undashed;
+    let digits = match id.as_array::<UUID_BYTES>() {
+        Some(uuid) if uuid[8] == b'-' => {
+            undashed = undash(uuid);
+            &undashed
         }
-        if let &[last] = odd {
-            planes[at] = nibble(last) << 4 | nibble(last);
-        }
+        _ => id,
+    };
+    let (eights, rest) = digits.as_chunks();
+    for eight in eights {
+        let word = u64::from_le_bytes(*eight);
+        let nibbles = (word & (ONES * 15)) + 9 * (word >> 6 & ONES);
+        let bytes = (nibbles << 4 | nibbles >> 8) & 0x00ff_00ff_00ff_00ff;
+        let pairs = (bytes | bytes >> 8) & 0x0000_ffff_0000_ffff;
+        out.extend_from_slice(&((pairs | pairs >> 16) as u32).to_le_bytes());
     }
-    let split = ids.len() >= MIN_PLANE_ROWS;
+    let nibble = |digit: u8| (digit & 15) + 9 * (digit >> 6);
+    out.extend(rest.chunks(2).map(|pair| nibble(pair[0]) << 4 | nibble(pair[pair.len() - 1])));
+}
+
+/// Writes binary ids one byte position at a time, so that a position which holds a counter, a time
+/// or a version compresses and a random one is left alone.
+pub(super) fn put_ids(ids: &[u8], width: usize, encoder: &mut Encoder, out: &mut Vec<u8>) {
+    const MIN_PLANE_ROWS: usize = 64;
+    let (count, mut planes) = (ids.len() / width, Vec::with_capacity(ids.len()));
+    for position in 0..width {
+        planes.extend(ids.chunks_exact(width).map(|id| id[position]));
+    }
+    let split = count >= MIN_PLANE_ROWS;
     out.push(split.into());
-    for plane in planes.chunks(if split { ids.len() } else { planes.len().max(1) }) {
+    for plane in planes.chunks(if split { count } else { planes.len().max(1) }) {
         if split && looks_random(plane) {
             put_raw(plane, out)
         } else {

@@ -1,4 +1,4 @@
-//! Finds the variables in a row. Each has a digit, so fixed text is skipped a word at a time.
+//! Finds the variables in a row. Each has a digit, so fixed text is skipped without being read.
 //!
 //! Searches rely on two rules:
 //! 1. A run of letters is never split between fixed text and a variable.
@@ -6,6 +6,7 @@
 //!    variable, except that a date ends before a `T`.
 
 use super::variable::{Kind, MAX_CLOCK_SCALE, MAX_DIGITS, POWERS, UUID_BYTES, UUID_DASHES};
+use crate::classes::Classes;
 
 const MIN_HEX_DIGITS: usize = 8;
 /// A shorter run of hex digits is more likely a number and its unit.
@@ -41,43 +42,38 @@ pub(super) struct Variable {
     pub value: u64,
 }
 
-/// The first variable that starts at or after `from`.
-#[inline]
-pub(super) fn next_variable(row: &[u8], from: usize) -> Option<Variable> {
-    let digit = next_digit(row, from)?;
-    let (mut start, mut classes) = (digit, 0);
-    while start > from && class(row, start - 1) != 0 {
-        start -= 1;
-        classes |= class(row, start);
-    }
-    let (digits_end, value) = digits(row, digit);
-    let (mut end, mut after) = (digits_end, 0);
-    while class(row, end) != 0 {
-        after |= class(row, end);
-        end += 1;
-    }
-    classes |= after;
-
-    let length = end - start;
+/// The first variable that starts at or after `from`. `runs` has read the row.
+#[inline(always)]
+pub(super) fn next_variable(row: &[u8], runs: &Classes, from: usize) -> Option<Variable> {
+    let digit = runs.next_digit(from)?;
+    let (start, end) = (runs.run_start(digit).max(from), runs.run_end(digit));
+    let (length, digits_end) = (end - start, runs.digits_end(digit));
+    let classes = match length == digits_end - digit {
+        true => 0,
+        false => classes_of(&row[start..end]),
+    };
     let hex =
         classes & OTHER_LETTER == 0 && classes & (LOWER_HEX | UPPER_HEX) != LOWER_HEX | UPPER_HEX;
     let pooled = |end, kind| Some(Variable { start, end, kind, value: 0 });
-    if hex
-        && length == UUID_DASHES[0]
+    if length == UUID_DASHES[0]
+        && hex
         && let Some(upper) = uuid_case(&row[start..])
     {
         return pooled(start + UUID_BYTES, Kind::Uuid { upper });
     }
-    if digits_end - digit == 4
-        && let Some(date) = date(row, digit, value)
-        && start == digit
-    {
-        return Some(date);
-    }
-    let has_unit = start == digit && after & DIGIT == 0 && end - digits_end <= MAX_UNIT_LETTERS;
-    let hex_word = hex && classes != 0 && length >= MIN_HEX_WORD;
-    if (digits_end == end || has_unit) && !hex_word && digits_end - digit <= MAX_DIGITS {
-        return Some(numeric(row, digit, digits_end, value));
+    // Asked first, since where an id has its first digit is a matter of chance.
+    let is_hex_word = hex && classes != 0 && length >= MIN_HEX_WORD;
+    if !is_hex_word && digits_end - digit <= MAX_DIGITS {
+        let has_unit = || {
+            start == digit
+                && end - digits_end <= MAX_UNIT_LETTERS
+                && !row[digits_end..end].iter().any(u8::is_ascii_digit)
+        };
+        if digits_end == end || has_unit() {
+            let value = digits(row, digit).1;
+            let date = (classes == 0 && length == 4).then(|| date(row, digit, value)).flatten();
+            return date.or_else(|| Some(numeric(row, digit, digits_end, value)));
+        }
     }
     match u8::try_from(length) {
         Ok(digits) if hex && length >= MIN_HEX_DIGITS => {
@@ -103,25 +99,38 @@ fn class(row: &[u8], at: usize) -> u8 {
     row.get(at).map_or(0, |&byte| CLASSES[usize::from(byte)])
 }
 
+/// The classes of the letters in a run.
 #[inline(always)]
-fn next_digit(row: &[u8], mut at: usize) -> Option<usize> {
-    const ONES: u64 = u64::MAX / 255;
-    while let Some(chunk) = row[at..].first_chunk() {
-        // Digits become 0 to 9, the only bytes whose top bit stays clear.
-        let word = u64::from_le_bytes(*chunk) ^ (ONES * u64::from(b'0'));
-        let found = !(((word & (ONES * 0x7f)) + ONES * 0x76) | word) & (ONES * 0x80);
-        if found != 0 {
-            return Some(at + found.trailing_zeros() as usize / 8);
-        }
-        at += 8;
-    }
-    Some(at + row[at..].iter().position(u8::is_ascii_digit)?)
+fn classes_of(run: &[u8]) -> u8 {
+    let of_byte = |&byte: &u8| CLASSES[usize::from(byte)];
+    let of_eight = |bytes: &[u8; 8]| bytes.iter().map(of_byte).fold(0, |all, own| all | own);
+    let classes = match run.last_chunk() {
+        Some(last) => run.as_chunks().0.iter().map(of_eight).fold(of_eight(last), |a, b| a | b),
+        None => run.iter().map(of_byte).fold(0, |all, own| all | own),
+    };
+    classes & !DIGIT
 }
 
 /// Where the digits at `at` end, and their value if they are few enough.
 #[inline(always)]
 fn digits(row: &[u8], mut at: usize) -> (usize, u64) {
+    const ONES: u64 = u64::MAX / 255;
     let mut value = 0u64;
+    while let Some(chunk) = row.get(at..).and_then(<[u8]>::first_chunk) {
+        // Digits become 0 to 9, the only bytes whose top bit stays clear.
+        let word = u64::from_le_bytes(*chunk) ^ (ONES * u64::from(b'0'));
+        let others = (((word & (ONES * 0x7f)) + ONES * 0x76) | word) & (ONES * 0x80);
+        let length = others.trailing_zeros() as usize / 8;
+        // Pairs, then fours, then all eight, with no branch on the length.
+        let word = word << (4 * (8 - length)) << (4 * (8 - length));
+        let pairs = (word.wrapping_mul(2561) >> 8) & 0x00ff_00ff_00ff_00ff;
+        let fours = (pairs.wrapping_mul(6_553_601) >> 16) & 0x0000_ffff_0000_ffff;
+        let own = fours.wrapping_mul(42_949_672_960_001) >> 32;
+        (at, value) = (at + length, value.wrapping_mul(POWERS[length]).wrapping_add(own));
+        if length < 8 {
+            return (at, value);
+        }
+    }
     while let Some(digit @ ..10) = row.get(at).map(|byte| byte.wrapping_sub(b'0')) {
         value = value.wrapping_mul(10).wrapping_add(digit.into());
         at += 1;
