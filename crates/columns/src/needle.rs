@@ -4,6 +4,8 @@ use std::{borrow::Cow, cell::RefCell};
 
 use memchr::memmem::Finder;
 
+use crate::Strings;
+
 /// More words than this add little.
 const MAX_WORDS: usize = 8;
 
@@ -74,6 +76,24 @@ impl Needle {
             }),
         };
         found.is_some_and(|at| !self.scope(&row[..at]).1)
+    }
+
+    /// Whether each row has it. One search passes over all the rows that do not.
+    pub(crate) fn search(&self, rows: &Strings) -> Vec<Verdict> {
+        let (text, mut verdicts) = (self.folded(rows.as_bytes()), vec![Verdict::No; rows.len()]);
+        let mut row = 0;
+        while row < rows.len()
+            && let from = rows.span(row).start
+            && let Some(at) = self.finder.find(&text[from..])
+        {
+            let end = from + at + self.finder.needle().len();
+            while rows.span(row).end < end {
+                row += 1;
+            }
+            verdicts[row] = self.is_in(rows.get(row)).into();
+            row += 1;
+        }
+        verdicts
     }
 
     /// `text` as the finders expect it.

@@ -89,7 +89,7 @@ impl Text {
     pub fn search(&self, needle: &Needle) -> Result<Vec<Verdict>> {
         match &self.0 {
             Form::Templates { templates, variables } => templates.search(variables, needle),
-            Form::Decoded(rows) => Ok(rows.iter().map(|row| needle.is_in(row).into()).collect()),
+            Form::Decoded(rows) => Ok(needle.search(rows)),
         }
     }
 

@@ -84,6 +84,11 @@ impl FileBuilder {
         Extent { offset: start as u32, length: end - start as u32 }
     }
 
+    /// Spares the copies of a buffer that grows.
+    pub fn reserve(&mut self, bytes: usize) {
+        self.0.reserve_exact(bytes);
+    }
+
     pub fn size(&self) -> usize {
         self.0.len()
     }

@@ -7,7 +7,7 @@ use treering_columns::Strings;
 use treering_core::{FileMeta, FileWriter, Files, Result, budget::give_way, tiers};
 
 use crate::{
-    block::{COLUMNS, Encoded, Finished, TEXT},
+    block::{COLUMNS, Encoded, Finished},
     entry::Entry,
     overlap::{self, Opened, StreamNumbers},
     part::Service,
@@ -20,7 +20,7 @@ use crate::{
 };
 
 const PARALLEL_INDEXES: usize = 16;
-/// How many stored bytes of text are fetched at once.
+/// How many stored bytes are fetched at once.
 const WINDOW_BYTES: usize = 8 << 20;
 /// Past this much decoded text, services are written before all their entries are in.
 const MAX_PENDING_BYTES: usize = 48 << 20;
@@ -59,14 +59,19 @@ pub(crate) async fn merge(
     drop(numbers);
     pieces.sort_by_cached_key(first_service);
 
-    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta), 0);
+    let stored_bytes = |Piece { source, block, .. }: &Piece| {
+        let stored =
+            source.index.blocks[*block].columns.iter().map(|own| own.length as usize).sum();
+        source.held().get(*block).map_or(stored, Held::memory_bytes)
+    };
+    let expected_bytes = pieces.iter().map(stored_bytes).sum();
+    let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, expected_bytes), 0);
     let (mut pending, mut rest) = (Pending::default(), pieces.as_slice());
     while !rest.is_empty() {
         let mut bytes = 0;
-        let count = rest.iter().take_while(|Piece { source, block, .. }| {
+        let count = rest.iter().take_while(|piece| {
             let fits = bytes < WINDOW_BYTES;
-            let stored = source.index.blocks[*block].columns[TEXT].length as usize;
-            bytes += source.held().get(*block).map_or(stored, Held::memory_bytes);
+            bytes += stored_bytes(piece);
             fits
         });
         let window;

@@ -33,6 +33,8 @@ pub(crate) struct SegmentWriter<'a> {
     out: &'a FileWriter,
     /// The level and sequence of every file.
     meta: FileMeta,
+    /// About how much is left to write.
+    expected_bytes: usize,
     loose: Draft,
     encoding: VecDeque<budget::Task<Encoded>>,
     file: OpenFile,
@@ -60,9 +62,9 @@ impl OpenFile {
 }
 
 impl<'a> SegmentWriter<'a> {
-    pub fn new(out: &'a FileWriter, meta: FileMeta) -> Self {
+    pub fn new(out: &'a FileWriter, meta: FileMeta, expected_bytes: usize) -> Self {
         let (loose, encoding, file, directory, written) = Default::default();
-        Self { out, meta, loose, encoding, file, directory, written }
+        Self { out, meta, expected_bytes, loose, encoding, file, directory, written }
     }
 
     pub async fn add_service(&mut self, service: &Service<'_>) -> Result<()> {
@@ -108,6 +110,11 @@ impl<'a> SegmentWriter<'a> {
         }
         let (Finished { mut entry, runs, content: [columns @ .., text] }, file) =
             (block, &mut self.file);
+        if file.columns.is_empty() {
+            let bytes = self.expected_bytes.min(FILE_BYTES);
+            self.expected_bytes -= bytes;
+            file.bytes.reserve(bytes + bytes / 8);
+        }
         entry.columns = Default::default();
         entry.columns[TEXT] = file.bytes.push(&text);
         if file.partitions.last().is_none_or(IndexBuilder::is_full) {
