@@ -1,6 +1,6 @@
 //! General-purpose compression, for bytes with no structure that a typed codec could use.
 
-use std::cell::RefCell;
+use std::{borrow::Cow, cell::RefCell};
 
 use treering_core::Result;
 
@@ -56,9 +56,13 @@ pub(crate) fn put_raw(bytes: &[u8], out: &mut Vec<u8>) {
 
 /// Takes what [`Encoder::bytes`] wrote from the front of `input`.
 pub fn decode_bytes(input: &mut &[u8]) -> Result<Vec<u8>> {
+    take_blob(input).map(Cow::into_owned)
+}
+
+pub(crate) fn take_blob<'a>(input: &mut &'a [u8]) -> Result<Cow<'a, [u8]>> {
     let tag = take_byte(input)?;
     if tag == RAW {
-        return Ok(take_bytes(input)?.to_vec());
+        return Ok(take_bytes(input)?.into());
     }
     let length = take_count(input, MAX_BYTES)?;
     let packed = take_bytes(input)?;
@@ -69,5 +73,8 @@ pub fn decode_bytes(input: &mut &[u8]) -> Result<Vec<u8>> {
         ZSTD => ZSTD_CONTEXT.with_borrow_mut(|zstd| zstd.decompress(packed, length).ok()),
         _ => None,
     };
-    bytes.filter(|bytes| bytes.len() == length).ok_or_else(|| damaged("compressed bytes"))
+    bytes
+        .filter(|bytes| bytes.len() == length)
+        .map(Cow::Owned)
+        .ok_or_else(|| damaged("compressed bytes"))
 }

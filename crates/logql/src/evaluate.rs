@@ -7,7 +7,7 @@ use itertools::Itertools;
 use treering_core::{Error, Labels, MatchOp, Matcher, Result, budget::give_way};
 use treering_eval::{
     ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Order,
-    OverTime, Series, merge_duplicates, sort_by_value, top_k,
+    OverTime, Series, merge_duplicates, sort_by_value, top_k_paced,
 };
 
 use crate::{
@@ -135,8 +135,8 @@ async fn aggregate(
             }
             aggregator.finish()
         }
-        VectorOp::Top(order) => top_k(all, grouping, order, |_| k),
-        VectorOp::ApproxTop => top_k(all, grouping, Order::Descending, |_| k),
+        VectorOp::Top(order) => top_k_paced(all, grouping, order, |_| k).await,
+        VectorOp::ApproxTop => top_k_paced(all, grouping, Order::Descending, |_| k).await,
         VectorOp::Sort(order) => {
             sort_by_value(&mut all, order);
             all

@@ -65,7 +65,8 @@ fn has_coarse_clock(rows: &[Row]) -> bool {
         let own = rows.iter().filter(|row| is_whole(row) == wanted);
         own.map(|row| row.time).collect::<hashbrown::HashSet<_>>().len()
     });
-    whole * finer_instants > 2 * (rows.len() - whole) * seconds
+    // One dense second may be a fine clock's burst, such as a stack trace.
+    seconds >= 2 && whole * finer_instants > 2 * (rows.len() - whole) * seconds
 }
 
 /// The latest second that an earlier request may have begun: the first one sent, or as much later

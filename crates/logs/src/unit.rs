@@ -6,12 +6,12 @@ use treering_columns::{FieldNames, Strings, Verdict};
 use treering_core::{Result, TimeRange, Timestamp};
 
 use crate::{
-    Block, Run,
+    Block, Order, Run,
     ordinal::SECOND_NANOS,
     output::{Kept, Projection},
     overlap::{self, Opened},
     piece::Piece,
-    prefilter::StreamTest,
+    prefilter::{StreamTest, Test},
     rows::Columns,
     scan::Context,
 };
@@ -210,24 +210,53 @@ impl Blocks {
 
     /// The wanted rows, as far as their times, levels and templates tell.
     fn candidates(&self, piece: &Piece, opened: &Opened) -> Result<Candidates<'_>> {
-        let (Context { query, search, .. }, Opened { rows, repeats }) = (&*self.context, opened);
+        let (Context { query, search, .. }, rows) = (&*self.context, &opened.rows);
         let (index, test) = (&piece.source.index, &search.test);
-        let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), self.time)));
-        let spans: Vec<_> = spans.filter(|(_, span)| !span.is_empty()).collect();
-        let scanned: usize = spans.iter().map(|(_, span)| span.len()).sum();
+        let scanned: usize = piece.runs().map(|run| rows.within(run, self.time).len()).sum();
         query.record(|stats| stats.records_scanned += scanned as u64);
 
         let leaves = test.leaves.iter().filter(|_| scanned > 0);
         let verdicts = leaves.map(|leaf| leaf.search(&index.blocks[piece.block], rows));
         let verdicts = verdicts.collect::<Result<Vec<_>>>()?;
+        let pick_rows = |time| Self::pick_rows(piece, opened, (test, &verdicts), time);
+        let all = pick_rows(self.time);
+        let Some(limit) =
+            search.select.limit.filter(|&limit| limit.max(1) < all.rows.len() - all.doubts.len())
+        else {
+            return Ok(all);
+        };
+        // Rows behind so many that are sure to pass need not be put together.
+        let mut doubts = all.doubts.iter().peekable();
+        let sure = (0..).zip(&all.rows).filter(|(at, _)| doubts.next_if_eq(&at).is_none());
+        let mut times: Vec<_> = sure.map(|(_, &row)| rows.times.nanos[row as usize]).collect();
+        let (TimeRange { start, end }, beyond) = (self.time, times.len() - limit.max(1));
+        Ok(pick_rows(match search.order {
+            Order::OldestFirst => TimeRange::inclusive(
+                start,
+                Timestamp(*times.select_nth_unstable(limit.max(1) - 1).1),
+            ),
+            Order::NewestFirst => {
+                TimeRange::new(Timestamp(*times.select_nth_unstable(beyond).1), end)
+            }
+        }))
+    }
+
+    fn pick_rows<'a>(
+        piece: &Piece,
+        Opened { rows, repeats }: &Opened,
+        (test, verdicts): (&'a Test, &[Vec<Verdict>]),
+        time: TimeRange,
+    ) -> Candidates<'a> {
         let (mut runs, mut kept, mut doubts) = (Vec::new(), Vec::new(), Vec::new());
-        for (pick, span) in spans {
-            let test = test.for_stream(&index.stream_of(piece.run(pick)).labels.iter());
+        let spans = piece.picks.iter().map(|pick| (pick, rows.within(piece.run(pick), time)));
+        for (pick, span) in spans.filter(|(_, span)| !span.is_empty()) {
+            let test =
+                test.for_stream(&piece.source.index.stream_of(piece.run(pick)).labels.iter());
             let start = kept.len();
             if repeats.is_empty() && test.verdict(|_| Verdict::Maybe) == Verdict::Yes {
                 kept.extend(span.start as u32..span.end as u32);
             } else {
-                for (row, verdict) in span.clone().zip(test.verdicts(&verdicts, span)) {
+                for (row, verdict) in span.clone().zip(test.verdicts(verdicts, span)) {
                     if verdict != Verdict::No && repeats.binary_search(&(row as u32)).is_err() {
                         doubts.extend((verdict == Verdict::Maybe).then_some(kept.len() as u32));
                         kept.push(row as u32);
@@ -236,7 +265,7 @@ impl Blocks {
             }
             runs.push((Run { stream: pick.stream as usize, rows: start..kept.len() }, test));
         }
-        Ok(Candidates { runs, rows: kept, doubts })
+        Candidates { runs, rows: kept, doubts }
     }
 }
 

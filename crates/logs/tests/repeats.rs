@@ -69,8 +69,8 @@ async fn a_line_that_goes_on_with_a_second_is_kept() {
         [&[(0, 0, 1), (0, 3000, 1)], &[(0, 2000, 2), (0, 3000, 1), (0, 1000, 2)]],
         // Among lines that the agent dated.
         [
-            &[(0, 0, 1), (0, 0, 2), (0, 0, 3), (0, 250, 4)],
-            &[(0, 0, 1), (0, 0, 2), (0, 0, 3), (0, 750, 4)],
+            &[(0, 0, 1), (0, 0, 2), (0, 0, 3), (0, 250, 4), (0, 1000, 1), (0, 1000, 2)],
+            &[(0, 1000, 1), (0, 1000, 2), (0, 1750, 4), (0, 2000, 1), (0, 2000, 2), (0, 2000, 3)],
         ],
     ];
     for requests in cases {
@@ -87,4 +87,10 @@ async fn finer_times_count_once_however_they_are_split() {
             assert_eq!(count(sizes.iter().flat_map(|&size| log.chunks(size))).await, 30);
         }
     }
+}
+
+#[tokio::test]
+async fn a_fine_clocks_burst_on_a_whole_second_counts_once() {
+    let log = [(0, 999, 0), (0, 1000, 1), (0, 1000, 2), (0, 1000, 2), (0, 1001, 0), (0, 1002, 0)];
+    assert_eq!(count([&log[..], &log[..1], &log[1..5], &log[5..]]).await, 6);
 }

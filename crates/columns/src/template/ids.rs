@@ -6,9 +6,8 @@ use treering_core::Result;
 use super::variable::{Kind, UUID_BYTES};
 use crate::{
     Encoder,
-    compress::put_raw,
+    compress::{put_raw, take_blob},
     cursor::{damaged, take_byte},
-    decode_bytes,
 };
 
 /// Where each group starts without and with dashes, and its length.
@@ -73,12 +72,16 @@ fn looks_random(plane: &[u8]) -> bool {
     seen.iter().filter(|&&seen| seen).count() >= 50
 }
 
-/// One column's ids, decoded.
+/// One column's ids, as binary.
 pub(super) struct Ids {
     pub count: usize,
     is_uuid: bool,
     digits: usize,
-    /// Every id's digits, padded to an even number.
+    /// What turns the digit after 9 into the first letter.
+    to_letters: u8,
+    /// Every id's first byte, then every id's second, and so on.
+    planes: Vec<u8>,
+    /// Every id's digits, padded to an even number. Empty until [`Self::spell_all`].
     text: Vec<u8>,
 }
 
@@ -87,9 +90,9 @@ impl Ids {
         let (digits, upper) = kind.hex_digits().ok_or_else(|| damaged("a kind of id"))?;
         let width = digits.div_ceil(2);
         let parts = if take_byte(input)? == 0 { count.min(1) } else { width };
-        let mut planes = Vec::new();
+        let mut planes = Vec::with_capacity((count * width).min(input.len()));
         for _ in 0..parts {
-            planes.extend(decode_bytes(input)?);
+            planes.extend_from_slice(&take_blob(input)?);
             if planes.len() > count * width {
                 break;
             }
@@ -97,28 +100,36 @@ impl Ids {
         if planes.len() != count * width {
             return Err(damaged("ids"));
         }
-        let mut binary = vec![0; planes.len()];
-        for (position, plane) in planes.chunks(count.max(1)).enumerate() {
+        let to_letters = if upper { b'A' } else { b'a' } - 10 - b'0';
+        let is_uuid = matches!(kind, Kind::Uuid { .. });
+        Ok(Self { count, is_uuid, digits, to_letters, planes, text: Vec::new() })
+    }
+
+    #[inline(always)]
+    fn spell(&self, byte: u8) -> [u8; 2] {
+        let nibbles = u16::from(byte >> 4) | u16::from(byte & 15) << 8;
+        let letters = ((nibbles + 0x0606) >> 4 & 0x0101) * u16::from(self.to_letters);
+        (nibbles + 0x3030 + letters).to_le_bytes()
+    }
+
+    /// Is quicker than spelling the ids one by one, if most are wanted.
+    pub fn spell_all(&mut self) {
+        let (mut binary, width) = (vec![0; self.planes.len()], self.digits.div_ceil(2));
+        for (position, plane) in self.planes.chunks(self.count.max(1)).enumerate() {
             binary.chunks_exact_mut(width).zip(plane).for_each(|(id, &byte)| id[position] = byte);
         }
-        let to_letters = u16::from(if upper { b'A' } else { b'a' } - 10 - b'0');
-        let mut text = vec![[0; 2]; binary.len()];
-        for (pair, &byte) in text.iter_mut().zip(&binary) {
-            let nibbles = u16::from(byte >> 4) | u16::from(byte & 15) << 8;
-            let letters = ((nibbles + 0x0606) >> 4 & 0x0101) * to_letters;
-            *pair = (nibbles + 0x3030 + letters).to_le_bytes();
-        }
-        Ok(Self {
-            count,
-            is_uuid: matches!(kind, Kind::Uuid { .. }),
-            digits,
-            text: text.into_flattened(),
-        })
+        self.text = Vec::from_iter(binary.iter().map(|&byte| self.spell(byte))).into_flattened();
     }
 
     #[inline]
     pub fn write(&self, index: usize, out: &mut Vec<u8>) {
-        let digits = &self.text[index * self.digits.next_multiple_of(2)..][..self.digits];
+        let spelt: Vec<_>;
+        let digits = if self.text.is_empty() {
+            spelt = self.bytes_of(index).map(|byte| self.spell(byte)).collect();
+            &spelt.as_flattened()[..self.digits]
+        } else {
+            &self.text[index * self.digits.next_multiple_of(2)..][..self.digits]
+        };
         if !self.is_uuid {
             return out.extend_from_slice(digits);
         }
@@ -129,9 +140,26 @@ impl Ids {
         out.extend_from_slice(&uuid);
     }
 
+    fn bytes_of(&self, index: usize) -> impl Iterator<Item = u8> {
+        self.planes[index..].iter().step_by(self.count).copied()
+    }
+
     /// The rising positions of the ids that may contain a run of letters and digits.
-    pub fn containing(&self, run: &Finder<'_>) -> Vec<usize> {
-        let stride = self.digits.next_multiple_of(2);
+    pub fn containing(&mut self, run: &Finder<'_>) -> Vec<usize> {
+        let (stride, sought) = (self.digits.next_multiple_of(2), run.needle());
+        if sought.len() > self.digits || !sought.iter().all(u8::is_ascii_hexdigit) {
+            return Vec::new();
+        } else if sought.len() == self.digits && !self.is_uuid {
+            // A whole id is found by its last byte, which is the least likely to be constant.
+            let mut binary = Vec::new();
+            push_binary(sought, &mut binary);
+            let last_plane = &self.planes[self.planes.len() - self.count..];
+            let alike = memchr::memchr_iter(binary[binary.len() - 1], last_plane);
+            return alike
+                .filter(|&index| self.bytes_of(index).eq(binary.iter().copied()))
+                .collect();
+        }
+        self.spell_all();
         let (mut found, mut from) = (Vec::new(), 0);
         while let Some(at) = run.find(&self.text[from..]) {
             let index = (from + at) / stride;

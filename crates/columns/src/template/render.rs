@@ -17,6 +17,8 @@ use crate::{
     references::References,
 };
 
+const FEW_ROWS_ONE_IN: usize = 6;
+
 /// One column's values, and how many of them the rows so far have used.
 enum Values {
     /// There is no variable, or the numbers are not wanted.
@@ -85,7 +87,8 @@ impl Templates {
                 used: 0,
             });
         }
-        Ok(Cursor { templates: self, columns, pool: Vec::new() })
+        let spans = vec![UNLISTED; self.of_rows().1];
+        Ok(Cursor { templates: self, columns, pool: Vec::new(), spans, active: Vec::new() })
     }
 
     /// Rules out the rows in which no pooled variable contains `run`. `None` if that is all.
@@ -95,9 +98,9 @@ impl Templates {
         run: &Finder<'_>,
     ) -> Result<Option<Vec<Verdict>>> {
         let mut cursor = self.cursor(variables, |_| false)?;
-        let holders = cursor.columns.iter().map(|column| match column {
+        let holders = cursor.columns.iter_mut().map(|column| match column {
             Values::Pooled { fresh: Fresh::Ids(ids), .. } => ids.containing(run),
-            &Values::Pooled { fresh: Fresh::Words { first, count }, .. } => {
+            &mut Values::Pooled { fresh: Fresh::Words { first, count }, .. } => {
                 let holds = |&index: &usize| run.find(self.words.get(first + index)).is_some();
                 (0..count).filter(holds).collect()
             }
@@ -199,12 +202,25 @@ impl Templates {
         &self,
         variables: &[u8],
         times: &[i64],
-        rows: impl ExactSizeIterator<Item = usize>,
+        rows: impl ExactSizeIterator<Item = usize> + Clone,
     ) -> Result<Strings> {
         if rows.len() == 0 {
             return Ok(Strings::default());
         }
-        let mut cursor = self.cursor(variables, |_| true)?;
+        // Of a few rows, only their own numbers are decoded, and only their own ids spelt.
+        let are_few = FEW_ROWS_ONE_IN * rows.len() < self.rows.len();
+        let mut is_read = vec![!are_few; self.kinds.len()];
+        for template in rows.clone().filter(|_| are_few).map(|row| self.rows[row] as usize) {
+            for &piece in self.pieces_of(template) {
+                is_read[self.piece_columns[piece as usize] as usize] = true;
+            }
+        }
+        let mut cursor = self.cursor(variables, |column| is_read[column])?;
+        for column in cursor.columns.iter_mut().filter(|_| !are_few) {
+            if let Values::Pooled { fresh: Fresh::Ids(ids), .. } = column {
+                ids.spell_all();
+            }
+        }
         let expected_bytes = (self.text_bytes / self.rows.len() + 1) * rows.len() + 64;
         let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
         for row in rows {
@@ -226,7 +242,13 @@ struct Cursor<'a> {
     columns: Vec<Values>,
     /// Where each pooled value so far first appeared.
     pool: Vec<Origin>,
+    /// For each template that has been passed over, its place in `active`.
+    spans: Vec<(u32, u32)>,
+    /// Templates' columns, without those that have no values.
+    active: Vec<u32>,
 }
+
+const UNLISTED: (u32, u32) = (u32::MAX, 0);
 
 /// A column, and a place in its [`Fresh`].
 type Origin = (u32, u32);
@@ -250,9 +272,20 @@ impl Cursor<'_> {
     /// Passes over a row, and shows `visit` its pooled values.
     #[inline]
     fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
-        let templates = self.templates;
-        for &piece in templates.pieces_of(templates.rows[row] as usize) {
-            let column = templates.piece_columns[piece as usize];
+        let (templates, template) = (self.templates, self.templates.rows[row] as usize);
+        if self.spans[template] == UNLISTED {
+            let columns = templates
+                .pieces_of(template)
+                .iter()
+                .map(|&piece| templates.piece_columns[piece as usize]);
+            let start = self.active.len() as u32;
+            self.active.extend(
+                columns.filter(|&column| !matches!(self.columns[column as usize], Values::None)),
+            );
+            self.spans[template] = (start, self.active.len() as u32);
+        }
+        let (start, end) = self.spans[template];
+        for &column in &self.active[start as usize..end as usize] {
             match &mut self.columns[column as usize] {
                 Values::None => {}
                 Values::Numbers { used, .. } => *used += 1,
