@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use crate::{Labels, METRIC_NAME, Matcher, Result, SERVICE_NAME};
+use crate::{Labels, LabelsRef, METRIC_NAME, Matcher, Result, SERVICE_NAME};
 
 pub const EXEMPLARS: &str = "exemplars";
 pub const METADATA: &str = "metadata";
@@ -27,6 +27,12 @@ pub struct Exemplar {
 }
 
 impl Exemplar {
+    /// A label whose value storing the exemplar would overwrite.
+    pub fn reserved_label(series: &LabelsRef<'_>, labels: &LabelsRef<'_>) -> Option<&'static str> {
+        let mut taken = [(series, OWN_SERVICE), (labels, VALUE_BITS)].into_iter();
+        taken.find_map(|(labels, name)| labels.get(name).map(|_| name))
+    }
+
     pub fn stream(&self) -> Labels {
         let value = |name| self.series.get(name).unwrap_or_default();
         self.series.with(OWN_SERVICE, value(SERVICE_NAME)).with(SERVICE_NAME, value(METRIC_NAME))
@@ -85,7 +91,7 @@ impl<'a> Metadata<'a> {
     }
 
     pub fn from_line(line: &'a str) -> Option<Self> {
-        let get = |name| crate::LabelsRef::from_packed(line).get(name);
+        let get = |name| LabelsRef::from_packed(line).get(name);
         Some(Self {
             metric: get("metric")?,
             kind: get("kind")?,

@@ -163,6 +163,9 @@ impl<'a> Samples<'a> {
     ) -> Result<()> {
         if let Err(refused) = check_label_limits(labels, labels.clone().count()) {
             self.refuse_exemplar(refused);
+        } else if let Some(name) = Exemplar::reserved_label(series, labels) {
+            let cause = format!("an exemplar cannot be stored with the label {name}");
+            self.refuse_exemplar((Reason::Unsupported, cause));
         } else if self.accepts(millis) {
             let owned = |labels: &LabelsRef<'_>| Labels::from_packed(labels.packed());
             let exemplar = Exemplar { series: owned(series), labels: owned(labels), value };
@@ -180,11 +183,13 @@ impl<'a> Samples<'a> {
     /// Stores a metric's metadata, unless this gateway did so lately.
     pub fn describe(&mut self, metadata: Metadata<'_>) -> Result<()> {
         let Context { tenant, now, seen_metadata, .. } = self.context;
-        let help = &metadata.help[..metadata.help.floor_char_boundary(MAX_LABELS_BYTES)];
-        if metadata.metric.len() + metadata.unit.len() > MAX_LABELS_BYTES {
+        if metadata.help.len().max(metadata.metric.len() + metadata.unit.len()) > MAX_LABELS_BYTES {
+            let metric = excerpt(metadata.metric);
+            self.refusals.add(Reason::TooLarge, 1, || {
+                format!("the metadata of {metric:?} is over {MAX_LABELS_BYTES} bytes")
+            });
             return Ok(());
         }
-        let metadata = Metadata { help, ..metadata };
         let period = now.millis() / annex::METADATA_PERIOD.as_millis() as i64;
         let hash = FixedState::default().hash_one((tenant, period, metadata));
         if self.described.insert(hash) && seen_metadata.get(&hash).is_none() {

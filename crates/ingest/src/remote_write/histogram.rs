@@ -10,7 +10,16 @@ use treering_metrics::{CounterResetHint, Histogram, Span};
 use crate::{native, samples::Samples};
 
 pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
-    let message = Fields(message);
+    match read(Fields(message)) {
+        Ok((millis, histogram)) => samples.histogram(millis, &histogram),
+        Err(Malformed) => {
+            samples.refuse_sample(super::unreadable("a native histogram"));
+            Ok(())
+        }
+    }
+}
+
+fn read(message: Fields<'_>) -> Result<(i64, Histogram), Malformed> {
     let (mut histogram, mut millis) = (Histogram::default(), 0);
     for field in message.clone() {
         match field? {
@@ -27,6 +36,8 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
             (14, Value::Varint(2)) => histogram.counter_reset_hint = CounterResetHint::NotReset,
             (14, Value::Varint(3)) => histogram.counter_reset_hint = CounterResetHint::Gauge,
             (15, Value::Varint(time)) => millis = time as i64,
+            // Skipping a value of another type would store a zero.
+            (1..=8 | 11 | 15, _) => return Err(Malformed),
             _ => {}
         }
     }
@@ -34,7 +45,7 @@ pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
     histogram.positive_buckets = buckets(&message, 12, 13)?;
     histogram.custom_values = message.fixed64s(16)?.into_iter().map(f64::from_bits).collect();
     native::coarsen(&mut histogram);
-    samples.histogram(millis, &histogram)
+    Ok((millis, histogram))
 }
 
 fn span(message: &[u8]) -> Result<Span, Malformed> {
