@@ -173,6 +173,11 @@ impl Files {
         Err(self.blame(file, Error::Corrupt("it differs from its manifest entry".into())))
     }
 
+    /// Fails if the store has no such object, whatever the caches hold.
+    pub async fn check_presence(&self, file: &FileMeta) -> Result<()> {
+        Ok(self.store.head(&self.path(file)).await.map(drop)?)
+    }
+
     /// Fails on a file of none of the `known` kinds, since to skip it would hide its records.
     pub fn check_kinds(&self, list: &[FileMeta], known: &[u8]) -> Result<()> {
         match list.iter().find(|file| !known.contains(&file.kind)) {

@@ -139,7 +139,8 @@ pub trait Table: Send + Sync + 'static {
     fn freeze(&self);
 
     /// Writes the frozen records as files. `sequence` rises with each flush of the database.
-    /// Called again after a failure.
+    /// Called again after a failure. Besides new files it may return changed entries of listed
+    /// ones: see [`with_flushed`].
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>>;
 
     /// The manifest now lists `list`, and readers already see it. If `flushed`, it holds the
@@ -162,6 +163,12 @@ pub trait Table: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Checks that the files are there without which new records could not be read. It is called
+    /// now and then while records arrive. Returns whether the table should be flushed at once.
+    async fn audit(&self) -> Result<bool> {
+        Ok(false)
+    }
+
     /// The memory that the table holds.
     fn memory_bytes(&self) -> usize;
 
@@ -172,6 +179,17 @@ pub trait Table: Send + Sync + 'static {
 
 /// A table's unflushed records at one moment, in a type that only its own signal knows.
 pub type View = Arc<dyn Any + Send + Sync>;
+
+/// A list with what [`Table::flush`] returned. An entry for a file of another stem
+/// gives that file a new time, if it is still listed.
+pub fn with_flushed(list: &[FileMeta], flushed: Vec<FileMeta>, stem: &str) -> FileList {
+    let (new, changed): (Vec<_>, Vec<_>) = flushed.into_iter().partition(|own| own.name.strip_prefix(stem).is_some_and(|rest| rest.starts_with('-')));
+    let current = |file: &FileMeta| {
+        let changed = changed.iter().find(|own| own.name == file.name);
+        FileMeta { time: changed.map_or(file.time, |own| own.time), ..file.clone() }
+    };
+    list.iter().map(current).chain(new).collect()
+}
 
 /// What is left of applying a record after [`Table::prepare_replay`].
 pub type Replay = Box<dyn FnOnce() -> Result<()> + Send>;

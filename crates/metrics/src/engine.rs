@@ -12,7 +12,7 @@ use crate::{
     codec::Value,
     compact::merge,
     histogram::Flat,
-    life::{Mark, holds_ended, holds_living},
+    life::{Mark, holds_ended, holds_living, is_cut_off},
     retire,
     table::{SampleTable, SeriesLimit},
     verify::verify,
@@ -84,6 +84,12 @@ impl Engine for MetricsEngine {
         }
         groups.extend(tier(LABEL_TIERS, holds_ended));
         groups.into_iter().map(|inputs| Job { inputs, detail: wire::encode(&phase) }).collect()
+    }
+
+    /// The table must know of the ids that the file had, and that its series are not to be found.
+    fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
+        let is_needed = holds_living(lost) || is_cut_off(lost) || Mark::holds(lost);
+        is_needed.then(|| FileMeta { size: 0, ..lost.clone() })
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {

@@ -107,9 +107,15 @@ pub fn by_series(rows: &[(Id, i64, Mark)]) -> impl Iterator<Item = (Id, Vec<i64>
     })
 }
 
+/// Whether a file of living series or of marks was given an end in time because it was lost. It
+/// stays as it is until retention takes it, even if it is restored.
+pub fn is_cut_off(file: &FileMeta) -> bool {
+    file.time.start == TimeRange::ALL.start && file.time != TimeRange::ALL
+}
+
 /// Whether a file has the labels of series that have ended. Only those have an end in time.
 pub fn holds_ended(file: &FileMeta) -> bool {
-    Labels::holds(file) && file.time != TimeRange::ALL
+    Labels::holds(file) && file.time != TimeRange::ALL && !is_cut_off(file)
 }
 
 /// Whether a file has the labels of series that had not ended when it was written.

@@ -5,7 +5,7 @@ use treering_core::{FileMeta, FileWriter, Files, Labels, Phase, Result, tiers};
 
 use crate::{
     codec::{Effort, Value},
-    life::{Mark, Marks, Tick, by_series, holds_living},
+    life::{Mark, Marks, Tick, by_series, holds_living, is_cut_off},
     samples::Run,
     segment::{Merge, notes, write::SegmentWriter},
 };
@@ -16,13 +16,14 @@ const LIVING_PER_MARK: u64 = 8;
 const KEPT_LEVEL: u8 = 100;
 
 pub fn holds_pending_marks(file: &FileMeta) -> bool {
-    Mark::holds(file) && file.level != KEPT_LEVEL
+    Mark::holds(file) && file.level != KEPT_LEVEL && !is_cut_off(file)
 }
 
 /// Every file of living labels and of marks, if the job is due.
 pub fn plan(list: &[FileMeta], phase: Phase) -> Option<Vec<FileMeta>> {
-    let living = list.iter().filter(|file| holds_living(file));
-    let marks = list.iter().filter(|file| Mark::holds(file));
+    let sound = list.iter().filter(|file| file.size > 0 && !is_cut_off(file));
+ let living = sound.clone().filter(|file| holds_living(file));
+    let marks = sound.filter(|file| Mark::holds(file));
     let series: u64 = living.clone().map(|file| notes(file).series).sum();
     let pending = marks.clone().filter(|file| holds_pending_marks(file));
     let marked: u64 = pending.map(|file| notes(file).series).sum();

@@ -9,7 +9,7 @@ use crate::{
     histogram::Flat,
     id::{Id, group_of},
     identity::{Hasher, family_of, unpack_stored},
-    life::Marks,
+    life::{Marks, is_cut_off},
     samples::{Millis, Pieces, Run},
     segment::{Fetched, Segment, index::Block},
 };
@@ -34,7 +34,9 @@ pub async fn verify(files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<
     .await?;
     // Retention may take an ended series' labels before its last file of samples.
     let extremes = marks.extremes();
+    let has_losses = list.iter().any(|file| file.size == 0 || is_cut_off(file));
     let life_of = |id: Id| match (lives.get(&id), extremes) {
+        _ if has_losses => Millis::ALL,
         (Some(&(_, life)), _) => life,
         (None, Some([(highest, _), (_, last)])) if id.ordinal <= highest.ordinal => {
             Millis { first: i64::MIN, last }

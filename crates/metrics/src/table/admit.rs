@@ -86,6 +86,9 @@ impl State {
             stored: String::new(),
         };
         self.active.cover(part.time);
+        if !part.labelled.is_empty() {
+ self.relabel(part, &mut out);
+}
         let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             if (row as usize).is_multiple_of(WARM_AT_ONCE) {
@@ -187,13 +190,30 @@ impl State {
         let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
         (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
         let id = Id { family: new.family, group: group_of(new.packed), ordinal };
+        self.store_labels((id, first_ms), tenant, new, out);
+        let slot = self.series.push(new.hash, id, first_ms, self.tenants.add_series(tenant));
+        self.series.hot_mut(slot).set(Hot::TOUCHED, true);
+        Some(slot)
+    }
+
+    fn store_labels(&mut self, (id, first_ms): (Id, i64), tenant: &str, new: &Labelled<'_>, out: &mut Admission) {
         out.stored.clear();
         pack_stored(&mut out.stored, tenant, new.packed);
         out.record.series(id, first_ms, &out.stored);
         self.active.postings.add(id, first_ms, &out.stored);
-        let slot = self.series.push(new.hash, id, first_ms, self.tenants.add_series(tenant));
-        self.series.hot_mut(slot).set(Hot::TOUCHED, true);
-        Some(slot)
+    }
+
+    /// Stores again the labels that were lost.
+    fn relabel(&mut self, part: &ParsedPart<'_>, out: &mut Admission) {
+        for series in 0..part.series.len() {
+            if let Some((slot, labels)) = out.slots[series].zip(part.labels_of(series))
+                && self.series.hot(slot).has(Hot::NEEDS_LABELS)
+            {
+                let known = (self.series.id(slot), self.series.cold(slot).first.first_ms());
+                self.store_labels(known, part.tenant, labels, out);
+                self.series.hot_mut(slot).set(Hot::NEEDS_LABELS, false);
+            }
+        }
     }
 
     /// Judges one series' late rows, which are in order of time and then of arrival.

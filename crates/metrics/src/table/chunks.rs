@@ -148,7 +148,7 @@ impl Chunks {
 #[inline]
 fn probe(id: Id) -> Probe {
     let mixed =
-        (u64::from(id.family) << 32 | u64::from(id.ordinal)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        (id.prefix() ^ u64::from(id.ordinal)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     Probe { start: id.ordinal, step: (mixed >> 32) as u32 }
 }
 

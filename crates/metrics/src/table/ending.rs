@@ -7,7 +7,7 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{Staged, State, series::Hot};
+use super::{Staged, State, series::{Cold, Hot}};
 use crate::{
     id::Id,
     life::{Mark, Tick},
@@ -92,7 +92,7 @@ impl State {
             series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
             let is_idle = hot.newest_ms() <= now_ms.saturating_sub(ACTIVE_MS);
             let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);
-            if ends {
+            if ends && series.cold(slot).tenant != Cold::NO_TENANT {
                 ending.end(series.id(slot), hot.newest_ms());
                 tenants.remove_series(series.cold(slot).tenant);
             }

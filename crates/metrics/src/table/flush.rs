@@ -3,11 +3,8 @@
 use treering_core::{FileMeta, FileWriter, Result};
 
 use super::{chunks::decode, ending::Marked, generation::Generation};
-use crate::{
-    row::{append_floats, take_histogram},
-    samples::Millis,
-    stored::Flush,
-};
+use foldhash::HashMap;
+use crate::{id::Id, row::{append_floats, take_histogram}, samples::Millis, stored::Flush};
 
 /// Few enough that their lines are still in the first-level cache when they are copied.
 const WARM_AT_ONCE: usize = 64;
@@ -17,6 +14,7 @@ const TURN_BYTES: usize = 128 << 10;
 pub async fn write(
     Generation { chunks, postings }: &Generation,
     marks: &[Marked],
+    adopted: &HashMap<Id, Id>,
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
@@ -41,33 +39,29 @@ pub async fn write(
     }
 
     let mut series: Vec<_> = chunks.reader().series().collect();
+    if !adopted.is_empty() {
+ series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
+}
     series.sort_unstable_by_key(|(id, _)| *id);
     let (mut codes, mut floats, mut histograms) = (Vec::new(), Run::default(), Run::default());
-    for few in series.chunks(WARM_AT_ONCE) {
-        std::hint::black_box(few.iter().fold(0, |all, &(_, line)| all ^ chunks.warm(line)));
-        for &(id, line) in few {
-            chunks.copy(chunks.published(line), &mut codes);
-            append_floats(
-                &codes,
-                chunks.base_ms(),
-                Millis::ALL,
-                &mut floats.times,
-                &mut floats.values,
-            );
-            if chunks.has_histograms() {
-                decode(
-                    &codes,
-                    chunks.base_ms(),
-                    |_, _| {},
-                    |ms, mut cursor| {
-                        take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat))
-                    },
-                )?;
-            }
+    for (at, &(id, line)) in series.iter().enumerate() {
+        if at % WARM_AT_ONCE == 0 {
+            let few = series[at..].iter().take(WARM_AT_ONCE);
+            std::hint::black_box(few.fold(0, |all, &(_, line)| all ^ chunks.warm(line)));
+        }
+        chunks.copy(chunks.published(line), &mut codes);
+        append_floats(&codes, chunks.base_ms(), Millis::ALL, &mut floats.times, &mut floats.values);
+        if chunks.has_histograms() {
+            decode(&codes, chunks.base_ms(), |_, _| {}, |ms, mut cursor| {
+                take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat))
+            })?;
+        }
+        // An orphan's series may have a second chain.
+        if series.get(at + 1).is_none_or(|next| next.0 != id) {
             floats.drain(|times, values| flush.floats(id, times, values));
             histograms.drain(|times, values| flush.histograms(id, times, values));
-            pause(&mut flush, codes.len()).await?;
         }
+        pause(&mut flush, codes.len()).await?;
     }
     flush.finish().await
 }

@@ -10,6 +10,7 @@ mod flush;
 mod generation;
 mod index;
 mod limit;
+mod loss;
 mod message;
 mod past;
 mod postings;
@@ -28,7 +29,7 @@ use std::{
     },
 };
 
-use arc_swap::ArcSwap;
+use arc_swap::{ArcSwap, ArcSwapOption};
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -44,6 +45,7 @@ use ending::Ending;
 use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
 use limit::Tenants;
+use loss::Losses;
 use past::Pasts;
 use recover::Names;
 use series::{Hot, SeriesSet};
@@ -70,6 +72,7 @@ struct State {
     pasts: Pasts,
     /// How many series gateways have been asked to introduce to the next epoch.
     introduced: usize,
+    losses: Losses,
 }
 
 pub struct SampleTable {
@@ -84,6 +87,8 @@ pub struct SampleTable {
     staged: Mutex<VecDeque<Vec<Staged>>>,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
+    /// Until orphans are flushed, reads that reach back to this time fail so.
+    hidden: ArcSwapOption<(i64, Error)>,
     /// What `state` holds apart from the generations.
     series_bytes: AtomicUsize,
     /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
@@ -101,10 +106,10 @@ impl SampleTable {
     pub async fn open(files: Files, list: FileList, limit: Arc<SeriesLimit>) -> Result<Self> {
         let state = recover::state(&files.passing(), &list, limit).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
-        let (appending, staged, series_bytes, share_to_introduce) = Default::default();
+        let (appending, staged, hidden, series_bytes, share_to_introduce) = Default::default();
         let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
         let table =
-            Self { files, appending, state, staged, generations, series_bytes, share_to_introduce };
+            Self { files, appending, state, staged, generations, hidden, series_bytes, share_to_introduce };
         table.measure(&table.state.lock());
         Ok(table)
     }
@@ -163,7 +168,9 @@ impl SampleTable {
     async fn search_pasts(&self, survey: Survey) -> Result<()> {
         let (list, forgotten_ms) = {
             let state = self.state.lock();
-            (self.generations.load().list.clone(), state.ending.forgotten_ms)
+            // A repeat that only a lost file could reveal is stored again, and read once.
+ let list = &self.generations.load().list;
+            (Vec::from_iter(list.iter().filter(|own| !state.losses.has(own)).cloned()), state.ending.forgotten_ms)
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
         let found = past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
@@ -179,6 +186,9 @@ impl SampleTable {
     fn replay(&self, record: record::Record) -> Result<()> {
         let mut state = self.state.lock();
         state.replay(record)?;
+        if let Some(hidden) = state.losses.hidden(&self.files) {
+ self.hidden.store(Some(hidden.into()));
+}
         self.measure(&state);
         Ok(())
     }
@@ -236,6 +246,7 @@ impl Table for SampleTable {
             hot.set(Hot::CONTINUES, false);
         }
         state.freeze_marks(&self.staged);
+        state.losses.freeze();
 
         // What is not yet durable stays hidden in the frozen generation, and goes in the next.
         state.active = GenerationWriter::new(frozen.active.chunks.series_count());
@@ -251,9 +262,14 @@ impl Table for SampleTable {
     }
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let Some(frozen) = self.generations.load().frozen.clone() else { return Ok(Vec::new()) };
-        let marks = self.state.lock().ending.frozen.clone();
-        flush::write(&frozen, &marks, sequence, out).await
+        let all = self.generations.load_full();
+        let Some(frozen) = &all.frozen else { return Ok(Vec::new()) };
+        let (marks, (cut_off, orphans)) = {
+            let state = self.state.lock();
+            (state.ending.frozen.clone(), state.losses.frozen.clone())
+        };
+        let adopted = loss::adopt(&self.files.passing(), &all.list, &orphans).await?;
+        Ok([cut_off, flush::write(frozen, &marks, &adopted, sequence, out).await?].concat())
     }
 
     fn committed(&self, list: FileList, flushed: bool) {
@@ -266,7 +282,8 @@ impl Table for SampleTable {
             list,
         }));
         if flushed {
-            state.ending.frozen = Arc::default();
+            (state.ending.frozen, state.losses.frozen) = Default::default();
+            self.hidden.store(None);
         }
         // Freeing a generation takes a while.
         drop(state);
@@ -274,11 +291,20 @@ impl Table for SampleTable {
     }
 
     fn view(&self) -> Option<View> {
-        Some(self.generations.load_full())
+        self.hidden.load().is_none().then(|| self.generations.load_full() as View)
     }
 
     async fn unflushed(&self, selection: &Selection, query: &Query) -> Result<Bytes> {
+        if let Some((until_ms, error)) = self.hidden.load_full().as_deref()
+            && Millis::within(selection.time).first <= *until_ms
+        {
+            return Err(error.clone());
+        }
         message::encode(&self.generations.load_full(), &self.files, selection, query).await
+    }
+
+    async fn audit(&self) -> Result<bool> {
+        self.audit_labels().await
     }
 
     fn pace_introductions(&self, share: f32) {

@@ -24,7 +24,7 @@ const WHOLE_ID: u64 = 0;
 const TYPICAL_ROW_BYTES: usize = 6;
 
 /// How a record names a series.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Name {
     Ordinal(u32),
     Whole(Id),

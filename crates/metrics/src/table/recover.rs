@@ -12,6 +12,7 @@ use super::{
     ending::Ending,
     generation::GenerationWriter,
     limit::{SeriesLimit, Tenants},
+    loss::{self, Losses},
     past::Pasts,
     record::{LoggedSeries, Name, Record},
     series::{Hot, SeriesSet},
@@ -83,6 +84,22 @@ struct Known {
 }
 
 pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) -> Result<State> {
+    let accepted = loss::at_opening(files, list, false).await?;
+    match state_without(files, list, accepted.clone(), limit.clone()).await {
+        Err(error) if loss::is_loss(&error) => match loss::at_opening(files, list, true).await? {
+            lost if lost == accepted => Err(error),
+            lost => state_without(files, list, lost, limit).await,
+        },
+        opened => opened,
+    }
+}
+
+async fn state_without(
+    files: &Files,
+    list: &[FileMeta],
+    lost: Vec<FileMeta>,
+    limit: Arc<SeriesLimit>,
+) -> Result<State> {
     let samples = list.iter().filter(|file| stored::holds_samples(file));
     let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
     let mut state = State {
@@ -94,9 +111,11 @@ pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) ->
         ending: Ending::new(now_ms, i64::MIN),
         pasts: Pasts::default(),
         introduced: 0,
+        losses: Losses::of(lost, now_ms),
     };
+    let sound = Vec::from_iter(list.iter().filter(|file| !state.losses.has(file)).cloned());
     let (mut names, newest) =
-        futures::try_join!(state.load(files, list), stored::newest(files, list).map(Ok))?;
+        futures::try_join!(state.load(files, &sound), stored::newest(files, list).map(Ok))?;
     let (unread_ms, newest) = match newest {
         Err(error @ Error::Unavailable(_)) => return Err(error),
         // Only speed rests on these files. Whatever needs a damaged one will name it.
@@ -113,6 +132,7 @@ pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) ->
         }
         tokio::task::yield_now().await;
     }
+    state.next_ordinal = loss::free_ordinal(list, &state.losses, state.next_ordinal);
     state.names = Some(names);
     Ok(state)
 }
@@ -200,10 +220,9 @@ impl State {
         let mut slots = Vec::with_capacity(WARM_AT_ONCE);
         for few in rows.chunks(WARM_AT_ONCE) {
             slots.clear();
-            for (name, ..) in few {
-                slots.push(
-                    names.slot(&self.series, *name).ok_or_else(|| damaged("an unknown series"))?,
-                );
+            for &(name, time_ms, _) in few {
+                let slot = names.slot(&self.series, name).or_else(|| self.orphan(name, time_ms));
+                slots.push(slot.ok_or_else(|| damaged("an unknown series"))?);
             }
             let words =
                 slots.iter().map(|&slot| self.active.chunks.warm(self.series.hot(slot).tail));

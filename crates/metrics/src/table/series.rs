@@ -47,6 +47,8 @@ impl Hot {
     pub const SAMPLED: u16 = 1 << 5;
     /// Another family has its ordinal too, as in format 1.
     pub const SHARES_ORDINAL: u16 = 1 << 6;
+    /// Its labels were in a file that is lost.
+    pub const NEEDS_LABELS: u16 = 1 << 7;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {
@@ -86,6 +88,11 @@ pub struct Cold {
     /// No sample is earlier.
     pub first: Tick,
     pub tenant: u32,
+}
+
+impl Cold {
+    /// The tenant of a slot that only holds orphans.
+    pub const NO_TENANT: u32 = u32::MAX;
 }
 
 struct Page {
@@ -236,16 +243,28 @@ impl SeriesSet {
     /// Adds a series that has had no sample, and returns its slot.
     #[inline]
     pub fn push(&mut self, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) -> u32 {
-        let slot = self.count as u32;
+        let slot = self.new_slot();
+        self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize].insert(hash.prefix, slot);
+        self.reset(slot, hash, id, first_ms, tenant);
+        slot
+    }
+
+    /// Adds a slot that no hash leads to.
+    pub fn push_orphan(&mut self, id: Id) -> u32 {
+        let slot = self.new_slot();
+        self.reset(slot, ShortHash::default(), id, i64::MIN, Cold::NO_TENANT);
+        slot
+    }
+
+    #[inline]
+    fn new_slot(&mut self) -> u32 {
         if self.count.is_multiple_of(PAGE_SERIES) {
             let cold = Cold { family: 0, group: 0, first: Tick(0), tenant: 0 };
             let page = Page { hot: [Hot::default(); PAGE_SERIES], cold: [cold; PAGE_SERIES] };
             self.pages.push(Box::new(page));
         }
         self.count += 1;
-        self.shards[(hash.prefix >> (32 - SHARD_BITS)) as usize].insert(hash.prefix, slot);
-        self.reset(slot, hash, id, first_ms, tenant);
-        slot
+        self.count as u32 - 1
     }
 
     /// Gives a slot to a series with the same prefix.

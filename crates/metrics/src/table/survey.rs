@@ -121,6 +121,9 @@ impl State {
             if let Some(slot) = out.slots[series as usize] {
                 let hot = self.series.hot_mut(slot);
                 hot.set(Hot::TOUCHED, true);
+                if hot.has(Hot::NEEDS_LABELS) && part.labels_of(series as usize).is_none() {
+                    out.incomplete.push(part.series[series as usize].first_row);
+                }
                 if time_ms <= hot.newest_ms() {
                     if matches!(sample, Sample::Float(value) if hot.is_newest(time_ms, *value)) {
                         out.repeats.push(row);

@@ -79,7 +79,7 @@ impl Stepped {
     pub async fn list_flush(&self, sequence: u64) -> FileList {
         let added = self.table.flush(sequence, &self.files.writer(sequence.to_string())).await;
         let mut list = self.list.lock();
-        *list = list.iter().cloned().chain(added.unwrap()).collect();
+        *list = treering_core::with_flushed(&list, added.unwrap(), &sequence.to_string());
         list.clone()
     }
 

@@ -5,6 +5,7 @@ mod damage;
 mod durability;
 mod hot_names;
 mod introductions;
+mod losses;
 mod model;
 mod reading;
 mod volume;
