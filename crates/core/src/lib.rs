@@ -43,7 +43,9 @@ pub use matcher::{MatchOp, Matcher};
 pub use overrides::{Overrides, TenantLimits};
 pub use query::{Charge, Query, QueryLimits, Stats};
 pub use shard::{Backend, DatabaseId, Databases, Scope, Selection, Shard, Snapshot, Worker};
-pub use table::{with_flushed, Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table, View};
+pub use table::{
+    Bounds, Engine, Job, Log, Outcome, Phase, Replay, Signal, Table, View, with_flushed,
+};
 pub use tenant::Tenant;
 pub use time::{TimeRange, Timestamp};
 pub use treering_budget::{self as budget, Headroom};

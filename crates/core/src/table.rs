@@ -67,8 +67,7 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens a table over its committed files. The log is replayed into it next.
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
 
-    /// One part with the rows of several, in their order, if they can be joined. This suits only a
-    /// table that wants no row again, and refuses a part's rows for one reason.
+    /// One part with the rows of several, in their order, if they can be joined.
     fn join(&self, _parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
         None
     }
@@ -183,7 +182,9 @@ pub type View = Arc<dyn Any + Send + Sync>;
 /// A list with what [`Table::flush`] returned. An entry for a file of another stem
 /// gives that file a new time, if it is still listed.
 pub fn with_flushed(list: &[FileMeta], flushed: Vec<FileMeta>, stem: &str) -> FileList {
-    let (new, changed): (Vec<_>, Vec<_>) = flushed.into_iter().partition(|own| own.name.strip_prefix(stem).is_some_and(|rest| rest.starts_with('-')));
+    let (new, changed): (Vec<_>, Vec<_>) = flushed
+        .into_iter()
+        .partition(|own| own.name.strip_prefix(stem).is_some_and(|rest| rest.starts_with('-')));
     let current = |file: &FileMeta| {
         let changed = changed.iter().find(|own| own.name == file.name);
         FileMeta { time: changed.map_or(file.time, |own| own.time), ..file.clone() }
@@ -209,7 +210,23 @@ pub struct Outcome {
     /// Positions, among the part's rows, of those to encode as complete. If any are named,
     /// nothing was stored or waited for, and the gateway sends the whole part again.
     pub incomplete: Vec<u32>,
+    /// If an incomplete part was joined: the join of those in it that have no such row. The writer
+    /// goes on with that, so only the others are sent again.
+    #[serde(skip)]
+    pub rest: Option<Bytes>,
     /// Positions, among the part's rows, of those whose series the next epoch should be told of,
     /// so that they are not all new there at once. Only speed rests on it.
     pub introduce: Vec<u32>,
+}
+
+impl Outcome {
+    /// The share of one of the parts that were joined.
+    #[must_use]
+    pub fn within(&self, rows: std::ops::Range<u32>) -> Self {
+        let own = |all: &[u32]| {
+            all.iter().filter(|row| rows.contains(row)).map(|row| row - rows.start).collect()
+        };
+        let (incomplete, introduce) = (own(&self.incomplete), own(&self.introduce));
+        Self { refusals: self.refusals.within(rows), incomplete, rest: None, introduce }
+    }
 }

@@ -24,6 +24,10 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
             *bytes = rest;
             Some(byte.into())
         }
+        (&low, [high @ ..0x80, rest @ ..]) => {
+            *bytes = rest;
+            Some(u64::from(low & 0x7f) | u64::from(*high) << 7)
+        }
         _ => prost::encoding::decode_varint(bytes).ok(),
     }
 }

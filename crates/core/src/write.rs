@@ -89,6 +89,8 @@ pub struct Refusals {
     by_reason: Vec<Refusal>,
     /// Which rows of a batch or part they were, in no order.
     pub rows: Vec<u32>,
+    /// Each of those rows' reason.
+    reasons: Vec<Reason>,
 }
 
 impl Refusals {
@@ -102,28 +104,37 @@ impl Refusals {
     pub fn add_row(&mut self, reason: Reason, row: u32, example: impl FnOnce() -> String) {
         self.add(reason, 1, example);
         self.rows.push(row);
+        self.reasons.push(reason);
     }
 
     /// Merges the refusals of a part that was made of these `rows` of the batch.
     pub fn merge_part(&mut self, part: Self, rows: &[u32]) {
-        self.rows.extend(part.rows.iter().filter_map(|&position| rows.get(position as usize)));
-        self.merge(Self { rows: Vec::new(), ..part });
+        for (&position, &reason) in part.rows.iter().zip(&part.reasons) {
+            if let Some(&row) = rows.get(position as usize) {
+                self.rows.push(row);
+                self.reasons.push(reason);
+            }
+        }
+        self.merge(Self { by_reason: part.by_reason, ..Self::default() });
     }
 
-    /// The share of one of the parts that were joined, whose rows were refused for one reason.
+    /// The share of one of the parts that were joined. An example may be of another's rows.
     #[must_use]
     pub fn within(&self, rows: Range<u32>) -> Self {
         let mut own = Self::default();
-        if let Some(Refusal { reason, example, .. }) = self.by_reason.first() {
-            for row in self.rows.iter().filter(|row| rows.contains(row)) {
-                own.add_row(*reason, row - rows.start, || example.clone());
-            }
+        for (row, &reason) in self.rows.iter().zip(&self.reasons).filter(|own| rows.contains(own.0))
+        {
+            let refusal = self.by_reason.iter().find(|refusal| refusal.reason == reason);
+            own.add_row(reason, row - rows.start, || {
+                refusal.map_or_else(String::new, |own| own.example.clone())
+            });
         }
         own
     }
 
     pub fn merge(&mut self, other: Self) {
         self.rows.extend(other.rows);
+        self.reasons.extend(other.reasons);
         for refusal in other.by_reason {
             self.add(refusal.reason, refusal.count, || refusal.example);
         }

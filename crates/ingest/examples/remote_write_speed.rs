@@ -31,7 +31,12 @@ const VERSIONS: [(Encoding, &str, &str); 2] = [
 struct Stages(BTreeMap<&'static str, (Duration, usize)>);
 
 impl Stages {
-    async fn time<T>(&mut self, name: &'static str, count: usize, work: impl Future<Output = T>) -> T {
+    async fn time<T>(
+        &mut self,
+        name: &'static str,
+        count: usize,
+        work: impl Future<Output = T>,
+    ) -> T {
         let (start, result) = (ProcessTime::now(), work.await);
         let stage = self.0.entry(name).or_default();
         *stage = (stage.0 + start.elapsed(), stage.1 + count);
@@ -68,13 +73,16 @@ async fn main() -> Result<()> {
         let (encoding, stage, message) = VERSIONS[scrape % 2];
         let from_ns = start_ns + scrape as i64 * interval_ns;
         for first in (0..pods).step_by(agent_pods) {
-            let (sources, window_ns) = (first..pods.min(first + agent_pods), from_ns..from_ns + interval_ns);
+            let (sources, window_ns) =
+                (first..pods.min(first + agent_pods), from_ns..from_ns + interval_ns);
             for plain in (Batch { sources, window_ns, request_records }).encode(&world, encoding) {
-                let body = snap::raw::Encoder::new().compress_vec(&plain.body).expect("it is small");
+                let body =
+                    snap::raw::Encoder::new().compress_vec(&plain.body).expect("it is small");
                 let request = Request::post("/api/v1/write")
                     .header("content-type", format!("application/x-protobuf;proto={message}"))
                     .extension(Tenant::default());
-                let post = router.clone().oneshot(request.body(Body::from(body)).expect("it is valid"));
+                let post =
+                    router.clone().oneshot(request.body(Body::from(body)).expect("it is valid"));
                 let stage = if scrape == 0 { "write 1.0, new series" } else { stage };
                 let Ok(reply) = stages.time(stage, plain.records, post).await;
                 assert!(reply.status().is_success(), "{}", reply.status());

@@ -54,7 +54,10 @@ impl Encoding {
             Self::Snappy => {
                 let length = snap::raw::decompress_len(&body).map_err(|e| invalid(&e))?;
                 check_size(length, max_bytes)?;
-                permit.grow(length)?;
+                permit.grow(length + body.len())?;
+                if let Some(plain) = crate::snappy::decompress(&body) {
+                    return Ok(plain);
+                }
                 let plain = snap::raw::Decoder::new().decompress_vec(&body);
                 return Ok(plain.map_err(|e| invalid(&e))?.into());
             }

@@ -21,7 +21,7 @@ pub(crate) struct Context<'a> {
     pub otlp_promoted: &'a [String],
     /// What came of the claims of an earlier decoding.
     pub moves: &'a Moves,
-    /// Those of `--replica-labels` that the request may have.
+    /// Those of `--replica-labels` that a series must list.
     pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,

@@ -20,6 +20,7 @@ mod otlp;
 mod remote_write;
 mod samples;
 mod service;
+mod snappy;
 
 pub use http::refuse;
 pub use ledger::{Ledger, TenantUsage};

@@ -26,6 +26,11 @@ const METADATA_ENTRY_BYTES: usize = 100;
 
 pub(crate) type Refused = (Reason, String);
 
+#[inline]
+pub(crate) fn length_bit(length: usize) -> u64 {
+    1 << (length % 64)
+}
+
 pub(crate) struct Samples<'a> {
     context: &'a Context<'a>,
     batch: SampleBatch,
@@ -43,6 +48,8 @@ pub(crate) struct Samples<'a> {
     refused: Option<Refused>,
     /// The current series' labels with the list of its replica labels, if it has any.
     listed: String,
+    /// The [`length_bit`] of each replica label.
+    replica_lengths: u64,
 }
 
 impl<'a> Samples<'a> {
@@ -60,6 +67,10 @@ impl<'a> Samples<'a> {
             expanded_bytes: 0,
             refused: None,
             listed: String::new(),
+            replica_lengths: context
+                .replica_labels
+                .iter()
+                .fold(0, |all, name| all | length_bit(name.len())),
         }
     }
 
@@ -71,6 +82,17 @@ impl<'a> Samples<'a> {
     /// Starts the series that the next samples belong to. It has at most `count` labels.
     #[inline]
     pub fn series(&mut self, labels: &LabelsRef<'_>, count: usize) -> Result<()> {
+        self.series_of_lengths(labels, count, u64::MAX)
+    }
+
+    /// The same, given the [`length_bit`] of each name, which rules out most searches.
+    #[inline]
+    pub fn series_of_lengths(
+        &mut self,
+        labels: &LabelsRef<'_>,
+        count: usize,
+        lengths: u64,
+    ) -> Result<()> {
         let leads = labels.packed().starts_with("\x08__name__");
         let name = (leads || labels.get(METRIC_NAME).is_some()).then_some(()).ok_or_else(|| {
             (Reason::Malformed, format!("the series {} has no {METRIC_NAME}", describe(labels)))
@@ -79,7 +101,9 @@ impl<'a> Samples<'a> {
             Ok(()) => {
                 self.refused = None;
                 let names = self.context.replica_labels;
-                if !names.is_empty() && list_replica_labels(labels, names, &mut self.listed) {
+                if lengths & self.replica_lengths != 0
+                    && list_replica_labels(labels, names, &mut self.listed)
+                {
                     self.batch.series(LabelsRef::from_packed(&self.listed));
                 } else {
                     self.batch.series(labels.clone());

@@ -225,7 +225,9 @@ impl Ingest {
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
         let permit = RefCell::new(permit);
-        let replica_labels = replica_labels(&self.config.replica_labels, format, &body);
+        let replica_labels = self.config.replica_labels.iter().map(String::as_str);
+        let replica_labels: Vec<_> =
+            replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
         let context = Context {
             tenant: &tenant,
             take_memory: &|bytes| permit.borrow_mut().grow(bytes),
@@ -255,16 +257,4 @@ impl Ingest {
         // Whatever went wrong past decoding is not the sender's fault, so it must try again.
         self.sink.write(batch).await.map_err(|error| Error::Unavailable(error.to_string()))
     }
-}
-
-/// One search of a remote write spares its series a search each. OTLP's names are translated.
-fn replica_labels<'a>(names: &'a [String], format: Format, body: &[u8]) -> Vec<&'a str> {
-    let may_occur = |name: &&str| match format {
-        _ if *name == treering_metrics::REPLICA_LABEL => false,
-        Format::RemoteWrite1 | Format::RemoteWrite2 => {
-            memchr::memmem::find(body, name.as_bytes()).is_some()
-        }
-        _ => true,
-    };
-    names.iter().map(String::as_str).filter(may_occur).collect()
 }

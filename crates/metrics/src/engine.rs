@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
+use bytes::Bytes;
 use treering_core::{
     Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result, Signal,
     Table, tiers::Tiers, wire,
@@ -68,6 +69,10 @@ impl Engine for MetricsEngine {
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
         files.check_kinds(&list, KINDS)?;
         Ok(Arc::new(SampleTable::open(files, list, self.limit.clone()).await?))
+    }
+
+    fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+        crate::part::join(parts)
     }
 
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {

@@ -5,14 +5,18 @@
 //! every hash in it, which the writer compares with that of the series it found.
 //!
 //! ```text
-//! bytes tenant, varint series, varint rows
-//! for each series: 4 bytes of hash          for each group of series: 8 bytes of checksum
-//! varint series with labels, and for each: varint position, bytes of packed labels
-//! for each row: a code, flagged if it starts the next series, and any histogram
+//! bytes tenant
+//! for each of the parts that were joined, or the only one:
+//!     varint series, varint rows
+//!     for each series: 4 bytes of hash          for each group of series: 8 bytes of checksum
+//!     varint series with labels, and for each: varint position, bytes of packed labels
+//!     for each row: a code, flagged if it starts the next series, and any histogram
 //! 8 zero bytes
 //! ```
 //!
 //! A part with no rows introduces its series.
+
+use std::ops::Range;
 
 use bytes::Bytes;
 use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
@@ -25,13 +29,15 @@ use crate::{
 };
 
 /// The series that share a checksum.
-pub const GROUP_SERIES: usize = 128;
+const GROUP_SERIES: usize = 128;
 const TYPICAL_ROW_BYTES: usize = 6;
+/// A part that carries labels has far fewer rows than its size suggests.
+const MAX_RESERVED_ROWS: usize = 4 << 10;
 
-/// What a series adds to its group's checksum. The factor tells two series that changed places.
+/// What a series adds to its group's checksum, by its position there. The factor tells two series that changed places.
 #[inline]
 pub fn checksum_term(position: usize, check: u64) -> u64 {
-    check.wrapping_mul(2 * (position % GROUP_SERIES) as u64 + 1)
+    check.wrapping_mul(2 * position as u64 + 1)
 }
 
 #[derive(Default)]
@@ -66,7 +72,7 @@ impl PartWriter {
             self.checksums.push(0);
         }
         let checksum = &mut self.checksums[position / GROUP_SERIES];
-        *checksum = checksum.wrapping_add(checksum_term(position, hash.check));
+        *checksum = checksum.wrapping_add(checksum_term(position % GROUP_SERIES, hash.check));
         self.prefixes.extend_from_slice(&hash.prefix.to_le_bytes());
         (self.starts_series, self.value) = (true, 0.0);
     }
@@ -116,6 +122,23 @@ impl PartWriter {
     }
 }
 
+/// One part with the rows of several, if they are of one tenant.
+pub fn join(parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
+    let (mut tenant, mut pieces) = (None, Vec::new());
+    for part in parts {
+        let mut cursor = Cursor(part);
+        let own = cursor.bytes().ok()?;
+        pieces.push(cursor.0.strip_suffix(&PADDING).filter(|_| *tenant.get_or_insert(own) == own)?);
+    }
+    Some(assemble(tenant?, &pieces))
+}
+
+fn assemble(tenant: &[u8], pieces: &[&[u8]]) -> Bytes {
+    let mut start = Vec::new();
+    start.put_bytes(tenant);
+    [&[&start[..]], pieces, &[&PADDING]].concat().concat().into()
+}
+
 pub struct Row {
     /// A position in [`ParsedPart::series`].
     pub series: u32,
@@ -141,11 +164,13 @@ pub struct Labelled<'a> {
 pub struct ParsedPart<'a> {
     pub tenant: &'a str,
     pub series: Vec<PartSeries>,
-    /// For each [`GROUP_SERIES`] of `series`.
-    pub checksums: &'a [[u8; 8]],
+    /// Stretches of `series`, each with its checksum.
+    pub groups: Vec<(Range<usize>, u64)>,
     pub labelled: Vec<Labelled<'a>>,
     pub rows: Vec<Row>,
     pub time: Millis,
+    /// The rows and bytes of each of the parts that were joined.
+    pieces: Vec<(Range<u32>, &'a [u8])>,
 }
 
 impl<'a> ParsedPart<'a> {
@@ -153,47 +178,61 @@ impl<'a> ParsedPart<'a> {
     /// Any other series had its key checked when the database first saw it.
     pub fn parse(part: &'a [u8], bounds: Bounds) -> Result<Self> {
         let mut cursor = Cursor(part);
-        let (tenant, series_count, row_count) = (cursor.text()?, cursor.count()?, cursor.count()?);
-        let prefixes = cursor.take(4 * series_count)?.as_chunks().0.iter();
-        let unlabelled =
-            |&bytes| PartSeries { prefix: u32::from_le_bytes(bytes), labelled: None, first_row: 0 };
-        let mut this = Self {
-            tenant,
-            series: prefixes.map(unlabelled).collect(),
-            checksums: cursor.take(8 * series_count.div_ceil(GROUP_SERIES))?.as_chunks().0,
-            labelled: Vec::new(),
-            rows: Vec::with_capacity(row_count),
-            time: Millis::EMPTY,
-        };
-        this.take_labels(&mut cursor, bounds)?;
-        this.take_rows(&mut cursor, row_count)?;
-        for time_ms in [this.time.first, this.time.last].into_iter().take(row_count) {
+        let (tenant, guess) = (cursor.text()?, (part.len() / 7).min(MAX_RESERVED_ROWS));
+        let (series, rows) = (Vec::with_capacity(guess), Vec::with_capacity(guess));
+        let (groups, labelled, pieces) = Default::default();
+        let mut this = Self { tenant, series, groups, labelled, rows, time: Millis::EMPTY, pieces };
+        while cursor.0 != PADDING {
+            this.take_piece(&mut cursor, bounds)?;
+        }
+        for time_ms in [this.time.first, this.time.last].into_iter().take(this.rows.len()) {
             bounds.check(bounds.keys.first, Timestamp::from_millis(time_ms))?;
         }
-        if cursor.0 == PADDING { Ok(this) } else { Err(malformed()) }
+        Ok(this)
     }
 
-    fn take_labels(&mut self, cursor: &mut Cursor<'a>, bounds: Bounds) -> Result<()> {
+    fn take_piece(&mut self, cursor: &mut Cursor<'a>, bounds: Bounds) -> Result<()> {
+        let (bytes, first_series, first_row) =
+            (cursor.0, self.series.len(), self.rows.len() as u32);
+        let (series_count, row_count) = (cursor.count()?, cursor.count()?);
+        let unlabelled =
+            |&bytes| PartSeries { prefix: u32::from_le_bytes(bytes), labelled: None, first_row: 0 };
+        self.series.extend(cursor.take(4 * series_count)?.as_chunks().0.iter().map(unlabelled));
+        for start in (first_series..self.series.len()).step_by(GROUP_SERIES) {
+            let end = self.series.len().min(start + GROUP_SERIES);
+            self.groups.push((start..end, u64::from_le_bytes(cursor.array()?)));
+        }
+        self.take_labels(cursor, first_series, bounds)?;
+        self.take_rows(cursor, first_series, row_count)?;
+        self.pieces
+            .push((first_row..self.rows.len() as u32, &bytes[..bytes.len() - cursor.0.len()]));
+        Ok(())
+    }
+
+    fn take_labels(&mut self, cursor: &mut Cursor<'a>, first: usize, bounds: Bounds) -> Result<()> {
         let mut hasher = None;
-        for number in 0..cursor.count()? as u32 {
+        for _ in 0..cursor.count()? {
             let (position, packed) = (cursor.varint()? as usize, cursor.text()?);
             let found = hasher.get_or_insert_with(|| Hasher::new(self.tenant)).identify(packed);
             Bounds { keys: bounds.keys, ..Bounds::ALL }.check(found.key, Timestamp(0))?;
-            self.series.get_mut(position).ok_or_else(malformed)?.labelled = Some(number);
+            let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
             let (hash, family) = (ShortHash::of(found.hash), family_of(found.key.0));
-            self.series[position].prefix = hash.prefix;
+            (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
             self.labelled.push(Labelled { hash, family, packed });
         }
         Ok(())
     }
 
-    fn take_rows(&mut self, cursor: &mut Cursor<'a>, count: usize) -> Result<()> {
-        let (mut started, mut time_ms, mut value) = (0usize, 0i64, 0.0);
-        for row in 0..count as u32 {
+    fn take_rows(&mut self, cursor: &mut Cursor<'a>, first: usize, count: usize) -> Result<()> {
+        let (mut started, mut time_ms, mut value) = (first, 0i64, 0.0);
+        for _ in 0..count {
             let code = Decoded::take(cursor)?;
             if code.flag {
-                self.series.get_mut(started).ok_or_else(malformed)?.first_row = row;
+                self.series.get_mut(started).ok_or_else(malformed)?.first_row =
+                    self.rows.len() as u32;
                 (started, value) = (started + 1, 0.0);
+            } else if started == first {
+                return Err(malformed());
             }
             time_ms = checked_time(time_ms + code.step_ms)?;
             self.time = self.time.include(time_ms);
@@ -201,10 +240,21 @@ impl<'a> ParsedPart<'a> {
             if let Sample::Float(own) = sample {
                 value = own;
             }
-            let series = started.checked_sub(1).ok_or_else(malformed)? as u32;
-            self.rows.push(Row { series, time_ms, sample });
+            self.rows.push(Row { series: started as u32 - 1, time_ms, sample });
         }
         if count == 0 || started == self.series.len() { Ok(()) } else { Err(malformed()) }
+    }
+
+    /// The join of those of its parts that have none of these rows, which rise.
+    pub fn without(&self, rows: &[u32]) -> Option<Bytes> {
+        let has_none = |own: &Range<u32>| {
+            rows.get(rows.partition_point(|&row| row < own.start)).is_none_or(|&row| row >= own.end)
+        };
+        let pieces = self.pieces.iter().filter(|piece| has_none(&piece.0)).map(|piece| piece.1);
+        let pieces: Vec<_> = pieces.collect();
+        (1..self.pieces.len())
+            .contains(&pieces.len())
+            .then(|| assemble(self.tenant.as_bytes(), &pieces))
     }
 
     #[inline]

@@ -22,7 +22,7 @@ pub fn holds_pending_marks(file: &FileMeta) -> bool {
 /// Every file of living labels and of marks, if the job is due.
 pub fn plan(list: &[FileMeta], phase: Phase) -> Option<Vec<FileMeta>> {
     let sound = list.iter().filter(|file| file.size > 0 && !is_cut_off(file));
- let living = sound.clone().filter(|file| holds_living(file));
+    let living = sound.clone().filter(|file| holds_living(file));
     let marks = sound.filter(|file| Mark::holds(file));
     let series: u64 = living.clone().map(|file| notes(file).series).sum();
     let pending = marks.clone().filter(|file| holds_pending_marks(file));

@@ -93,9 +93,10 @@ fn settle(map: &Map, roster: &Roster, database: DatabaseId, holding: Holding) ->
     };
     match (owner, progress(map, roster, database, successor)) {
         // The owner may have stopped for good, so even it needs a new token.
-        (Serving | HandedOver, Failed) if !map.members[&lease.member].leaving => {
-            Holding::Owned { lease: Lease { token: Token(map.generation), ..lease }, successor: None }
-        }
+        (Serving | HandedOver, Failed) if !map.members[&lease.member].leaving => Holding::Owned {
+            lease: Lease { token: Token(map.generation), ..lease },
+            successor: None,
+        },
         (_, Failed) => Holding::Vacant,
         (Opening | Serving | HandedOver, Opening) => holding,
         _ => Holding::Owned { lease: successor, successor: None },

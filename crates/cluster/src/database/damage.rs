@@ -85,7 +85,7 @@ impl Database {
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[signal as usize];
             table.gaps.retain(|other| other.object != gap.object);
-            table.files.set(table.files.list().iter().cloned().chain(files).collect());
+            table.files.set(treering_core::with_flushed(table.files.list(), files, stem));
             next.next_sequence = next.next_sequence.max(next_sequence);
         };
         self.commit_repair(signal, gap.time, change).await?;

@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use tokio::time::sleep;
-use treering_core::{FileMeta, Result, Signal, Table};
+use treering_core::{FileMeta, Result, Signal, Table, with_flushed};
 
 use super::{
     Database, State, TableState,
@@ -18,6 +18,7 @@ const FIRST_RETRY: Duration = Duration::from_millis(100);
 const LAST_RETRY: Duration = Duration::from_secs(10);
 /// About the most that a table holds for each byte of its log.
 const MEMORY_PER_LOG_BYTE: u64 = 2;
+const AUDITS_PER_INTERVAL: u32 = 5;
 const TIDY_EVERY_BYTES: u64 = 1 << 20;
 /// A node with more tables than this flushes the small ones less often, so that its PUTs do not
 /// follow the number of its databases.
@@ -40,6 +41,24 @@ impl Database {
             self.state.until(|state| applied_bytes(state) >= due_bytes).await;
             self.tables[signal as usize].tidy().await?;
             self.measure_memory();
+        }
+    }
+
+    pub(super) async fn keep_auditing(self: Arc<Self>, signal: Signal) -> Result<()> {
+        let index = signal as usize;
+        loop {
+            self.state.until(|state| state.tables[index].flush_at.is_some()).await;
+            match self.tables[index].audit().await {
+                Ok(false) => {}
+                Ok(true) => {
+                    tracing::error!(database = %self.target.database, "a file of labels is lost: run treering fsck");
+                    self.state.update(|state| state.tables[index].flush_now());
+                }
+                Err(error) => {
+                    tracing::warn!(database = %self.target.database, %error, "an audit failed")
+                }
+            }
+            tokio::time::sleep(self.cx.config.flush_interval / AUDITS_PER_INTERVAL).await;
         }
     }
 
@@ -106,7 +125,7 @@ impl Database {
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[index];
             if has_records {
-                table.files.set(table.files.list().iter().cloned().chain(files).collect());
+                table.files.set(with_flushed(table.files.list(), files, &stem));
                 next.last_flush = Some(time);
             }
             for gap in &mut gaps {

@@ -161,6 +161,7 @@ impl Database {
             }
             self.spawn(Lane::Flush, self.clone().keep_flushing(signal));
             self.spawn(Lane::Flush, self.clone().keep_tidying(signal));
+            self.spawn(Lane::Flush, self.clone().keep_auditing(signal));
             self.spawn(Lane::Flush, self.clone().keep_compacting(signal));
             self.spawn(Lane::Flush, self.clone().keep_mending(signal));
         }

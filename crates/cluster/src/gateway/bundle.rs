@@ -79,17 +79,23 @@ impl Bundle {
         self.waiters.get(position as usize).is_some_and(|waiters| !waiters.is_empty())
     }
 
-    /// Only a part's first outcome counts.
+    /// Only a sender's first outcome counts. Where some senders of a joined part must send more,
+    /// the others wait for the outcome of their rows alone: see [`Outcome::rest`].
     pub fn settle(&mut self, position: u32, outcome: &Result<Outcome>) {
-        let waiters = self.waiters.get_mut(position as usize).map(std::mem::take);
-        for ((tally, part), rows) in waiters.into_iter().flatten() {
-            let own = match (outcome, rows) {
-                (Ok(all), Some(rows)) => {
-                    Ok(Outcome { refusals: all.refusals.within(rows), ..Outcome::default() })
-                }
-                _ => outcome.clone(),
+        let Some(waiting) = self.waiters.get_mut(position as usize) else { return };
+        let mut gone_rows = 0;
+        for ((tally, part), rows) in std::mem::take(waiting) {
+            let (Ok(all), Some(rows)) = (outcome, rows) else {
+                tally.settle(part, outcome.clone());
+                continue;
             };
-            tally.settle(part, own);
+            let own = all.within(rows.clone());
+            if own.incomplete.is_empty() && !all.incomplete.is_empty() {
+                waiting.push(((tally, part), Some(rows.start - gone_rows..rows.end - gone_rows)));
+            } else {
+                gone_rows += rows.end - rows.start;
+                tally.settle(part, Ok(own));
+            }
         }
     }
 

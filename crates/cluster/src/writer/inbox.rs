@@ -63,13 +63,22 @@ impl Writer {
     /// Writes the parts in one task, which runs to its end even if this future is dropped.
     pub async fn write_parts(self: &Arc<Self>, parts: Vec<(PartHead, Bytes)>) -> Result<Written> {
         let (unfinished, now) = (parts.len(), self.cx.now());
-        let write = |((head, part), position)| {
-            let outcome = self.write(head, part, now);
-            async move { (position, outcome.await) }
-        };
-        let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
         let outcomes = Vec::with_capacity(unfinished);
         let pending = Arc::new(Watched::new(Progress { receipt: None, outcomes, unfinished }));
+        let write = |((head, part), position)| {
+            let (first, writer, progress) =
+                (self.write(head, part, now), self.clone(), pending.clone());
+            async move {
+                let mut outcome = first.await;
+                while let Some(rest) = outcome.as_mut().ok().and_then(|own| own.rest.take()) {
+                    progress.update(|progress| progress.outcomes.push((position, outcome)));
+                    let head = PartHead { length: rest.len() as u64, is_compressed: false, ..head };
+                    outcome = writer.write(head, rest, now).await;
+                }
+                (position, outcome)
+            }
+        };
+        let writes: FuturesUnordered<_> = parts.into_iter().zip(0..).map(write).collect();
         let (writer, progress) = (self.clone(), pending.clone());
         self.cx.spawn(Lane::Ingest, async move {
             let mut batches = writes.ready_chunks(unfinished.max(1));

@@ -9,7 +9,6 @@ use treering_core::{
     Error, LabelsRef, METRIC_NAME, Reason, Result,
     annex::Metadata,
     proto::{Fields, Malformed, Value},
-    varint,
 };
 
 use crate::{
@@ -24,6 +23,7 @@ const KINDS: [&str; 8] =
     ["unknown", "counter", "gauge", "histogram", "gaugehistogram", "summary", "info", "stateset"];
 /// Room is made for at most this many series before they are checked.
 const MAX_RESERVED_SERIES: usize = 16 << 10;
+const SAMPLED_SERIES: usize = 32;
 const TYPICAL_LABEL_BYTES: usize = 256;
 
 fn unreadable(what: &str) -> Refused {
@@ -32,9 +32,13 @@ fn unreadable(what: &str) -> Refused {
 
 pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let mut samples = Samples::new(context);
-    let count = Fields(body).take(MAX_RESERVED_SERIES).count();
+    // Counting all would take a walk of its own.
+    let mut rest = Fields(body);
+    let seen = rest.by_ref().take(SAMPLED_SERIES).count();
+    let count = seen * body.len() / (body.len() - rest.0.len()).max(1);
+    let count = (count + count / 4).min(MAX_RESERVED_SERIES);
     samples.reserve(count, body.len() * 7 / 8);
-    let (mut packer, mut exemplar_packer) = (Packer::new(body), Packer::new(body));
+    let (mut packer, mut exemplar_packer) = (Packer::new(body, &[]), Packer::new(body, &[]));
     for field in Fields(body) {
         match field? {
             (1, Value::Bytes(series)) => {
@@ -87,7 +91,7 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     }
     let (mut samples, count) = (Samples::new(context), count.min(MAX_RESERVED_SERIES));
     samples.reserve(count, count * TYPICAL_LABEL_BYTES);
-    let (mut packer, mut exemplar_packer) = (Packer::new(body), Packer::new(body));
+    let (mut packer, mut exemplar_packer) = (Packer::new(body, &symbols), None);
     let mut described = (String::new(), &[][..]);
     for field in all.into_iter().flatten() {
         let series = match field? {
@@ -98,15 +102,16 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
             }
             _ => continue,
         };
-        packer.read_v2(series, &symbols);
+        packer.read_v2(series);
         let labels = packer.start_series(&mut samples)?;
         for field in Fields(series) {
             match field {
                 Ok((2, Value::Bytes(sample))) => push_float(&mut samples, sample),
                 Ok((3, Value::Bytes(message))) => histogram::push(&mut samples, message)?,
                 Ok((4, Value::Bytes(exemplar))) => {
-                    exemplar_packer.read_v2(exemplar, &symbols);
-                    push_exemplar(&mut samples, &labels, &mut exemplar_packer, exemplar)?;
+                    let packer = exemplar_packer.get_or_insert_with(|| Packer::new(body, &symbols));
+                    packer.read_v2(exemplar);
+                    push_exemplar(&mut samples, &labels, packer, exemplar)?;
                 }
                 Ok((5, Value::Bytes(metadata @ [_, ..]))) => {
                     let name = labels.get(METRIC_NAME).unwrap_or_default();
@@ -175,9 +180,12 @@ fn read_float(mut sample: &[u8]) -> Result<(u64, u64), Malformed> {
     {
         (bits, sample) = (u64::from_le_bytes(*value), rest);
     }
-    if let [0x10, rest @ ..] = sample {
-        sample = rest;
-        millis = varint::take(&mut sample).ok_or(Malformed)?;
+    // Any time from 1971 to 2109.
+    if let [0x10, a, b, c, d, e, f @ ..0x80] = *sample
+        && a & b & c & d & e >= 0x80
+    {
+        let groups = [f, e, d, c, b, a].into_iter();
+        return Ok((groups.fold(0, |all, group| all << 7 | u64::from(group & 0x7f)), bits));
     }
     for field in Fields(sample) {
         match field? {

@@ -12,7 +12,7 @@ use crate::{
     decoded::excerpt,
     label_set::{Clash, LabelSet},
     lines::text,
-    samples::{Refused, Samples},
+    samples::{Refused, Samples, length_bit},
 };
 
 /// Packing stops here, far past the limit on labels, however often 2.0 repeats a long symbol.
@@ -41,6 +41,13 @@ pub(super) struct Packer<'a> {
     length: usize,
     packed: Vec<u8>,
     count: usize,
+    /// The [`length_bit`] of each name.
+    name_lengths: u64,
+    /// The fast path took every label, and found them ASCII.
+    is_ascii: bool,
+    /// Every symbol of 2.0 is ASCII.
+    is_table_ascii: bool,
+    symbols: &'a [&'a [u8]],
     previous: &'a [u8],
     flaw: Flaw,
     slow: LabelSet,
@@ -53,17 +60,40 @@ fn head_of(padded: &[u8], length: usize) -> u64 {
     head & !u64::MAX.unbounded_shr(8 * length as u32)
 }
 
+/// Has no branch that depends on the bytes, or on a last few of them.
+#[inline]
+fn is_ascii(bytes: &[u8]) -> bool {
+    let Some(last) = bytes.last_chunk::<32>() else { return bytes.is_ascii() };
+    let merge = |all: [u8; 32], own: &[u8; 32]| std::array::from_fn(|at| all[at] | own[at]);
+    bytes.as_chunks().0.iter().fold(*last, merge).is_ascii()
+}
+
 impl<'a> Packer<'a> {
-    pub fn new(body: &'a [u8]) -> Self {
-        let (length, packed, count, previous, slow) = Default::default();
+    pub fn new(body: &'a [u8], symbols: &'a [&'a [u8]]) -> Self {
+        let is_table_ascii = symbols.iter().all(|symbol| symbol.is_ascii());
+        let (length, packed, count, name_lengths, is_ascii, previous, slow) = Default::default();
         let (quick, flaw) = ([0; QUICK_BYTES + WINDOW_BYTES], Flaw::None);
-        Self { body, quick, length, packed, count, previous, flaw, slow }
+        Self {
+            body,
+            quick,
+            length,
+            packed,
+            count,
+            name_lengths,
+            is_ascii,
+            is_table_ascii,
+            symbols,
+            previous,
+            flaw,
+            slow,
+        }
     }
 
     #[inline]
     fn clear(&mut self) {
         self.packed.clear();
         (self.length, self.count, self.previous, self.flaw) = (0, 0, &[], Flaw::None);
+        (self.name_lengths, self.is_ascii) = (0, false);
     }
 
     #[inline(always)]
@@ -72,12 +102,16 @@ impl<'a> Packer<'a> {
     }
 
     /// Packs one short label, from a name and a value with what follows each in the body. Copying
-    /// all that takes no call and no branch. Returns the new length.
+    /// all that takes no call. Returns the new length.
     #[inline(always)]
     fn put_quick(&mut self, mut at: usize, texts: [(&[u8], usize); 2]) -> usize {
         for (padded, length) in texts {
             self.quick[at] = length as u8;
-            self.quick[at + 1..][..SHORT_TEXT_BYTES].copy_from_slice(&padded[..SHORT_TEXT_BYTES]);
+            let (out, half) = (&mut self.quick[at + 1..][..SHORT_TEXT_BYTES], SHORT_TEXT_BYTES / 2);
+            out[..half].copy_from_slice(&padded[..half]);
+            if length > half {
+                out[half..].copy_from_slice(&padded[half..SHORT_TEXT_BYTES]);
+            }
             at += 1 + length;
         }
         at
@@ -89,33 +123,38 @@ impl<'a> Packer<'a> {
     fn take_quick_v1(&mut self, message: &'a [u8]) -> &'a [u8] {
         let (body, start) = (self.body, self.offset_of(message));
         let (mut at, end, mut length, mut count) = (start, start + message.len(), 0, 0);
-        let (mut last_head, mut last_name) = (0, &body[..0]);
+        let (mut last_head, mut last_name, mut name_lengths) = (0, &body[..0], 0);
         while let Some(window) = body.get(at..).and_then(<[u8]>::first_chunk::<WINDOW_BYTES>)
             && length < QUICK_BYTES
         {
-            let name = usize::from(window[3]) % SHORT_TEXT_BYTES;
-            let value = usize::from(window[5 + name]) % SHORT_TEXT_BYTES;
-            let (whole, head) = (name + value + 4, head_of(&window[4..], name));
-            let is_usual = (window[..4] == [0x0a, whole as u8, 0x0a, name as u8])
-                & (window[4 + name..][..2] == [0x12, value as u8])
-                & (whole < 0x80)
-                & (value > 0)
-                & (at + 2 + whole <= end);
-            if !is_usual || (head <= last_head && window[4..4 + name] <= *last_name) {
+            // The next label's place rests on one load, so that the work on several overlaps.
+            let (whole, name) = (usize::from(window[1]), usize::from(window[3]) % SHORT_TEXT_BYTES);
+            let (value, next) = (whole.wrapping_sub(name + 4), at + 2 + whole);
+            let tags = u32::from_le_bytes([window[0], window[1], window[2], window[3]]);
+            if tags & 0xc0ff_80ff != 0x000a_000a
+                || !(1..SHORT_TEXT_BYTES).contains(&value)
+                || window[4 + name..][..2] != [0x12, value as u8]
+                || next > end
+            {
+                break;
+            }
+            let head = head_of(&window[4..], name);
+            if head <= last_head && window[4..4 + name] <= *last_name {
                 break;
             }
             length = self.put_quick(length, [(&window[4..], name), (&window[6 + name..], value)]);
             (last_head, last_name) = (head, &window[4..4 + name]);
-            (at, count) = (at + 2 + whole, count + 1);
+            (at, count, name_lengths) = (next, count + 1, name_lengths | length_bit(name));
         }
         (self.length, self.count, self.previous) = (length, count, last_name);
+        (self.name_lengths, self.is_ascii) = (name_lengths, is_ascii(&body[start..at]));
         &body[at..end]
     }
 
     /// The same for the references of a 2.0 message.
     #[inline]
-    fn take_quick_v2<'r>(&mut self, mut references: &'r [u8], symbols: &[&'a [u8]]) -> &'r [u8] {
-        let (body, mut length, mut count) = (self.body, 0, 0);
+    fn take_quick_v2<'r>(&mut self, mut references: &'r [u8]) -> &'r [u8] {
+        let (body, symbols, mut length, mut count) = (self.body, self.symbols, 0, 0);
         let (mut last_head, mut last_name) = (0, &body[..0]);
         let short = |references: &mut &[u8]| {
             let symbol = symbols.get(varint::take(references)? as usize)?;
@@ -131,15 +170,18 @@ impl<'a> Packer<'a> {
                 break;
             }
             length = self.put_quick(length, [name, value]);
+            self.name_lengths |= length_bit(name.1);
             (last_head, last_name, references, count) = (head, &name.0[..name.1], rest, count + 1);
         }
         (self.length, self.count, self.previous) = (length, count, last_name);
+        self.is_ascii = self.is_table_ascii;
         references
     }
 
     fn push(&mut self, name: &'a [u8], value: &[u8]) {
         self.packed.extend_from_slice(&self.quick[..std::mem::take(&mut self.length)]);
         self.count += 1;
+        (self.name_lengths, self.is_ascii) = (self.name_lengths | length_bit(name.len()), false);
         if self.packed.len() < MAX_PACKED_BYTES {
             if self.flaw == Flaw::None && (self.previous >= name || value.is_empty()) {
                 self.flaw = Flaw::Irregular;
@@ -185,28 +227,29 @@ impl<'a> Packer<'a> {
     }
 
     #[inline]
-    pub fn read_v2(&mut self, message: &[u8], symbols: &[&'a [u8]]) {
+    pub fn read_v2(&mut self, message: &[u8]) {
         self.clear();
-        if self.take_v2(message, symbols).is_err() {
+        if self.take_v2(message).is_err() {
             self.flaw = Flaw::Unreadable;
         }
     }
 
     #[inline]
-    fn take_v2(&mut self, message: &[u8], symbols: &[&'a [u8]]) -> Result<(), Malformed> {
+    fn take_v2(&mut self, message: &[u8]) -> Result<(), Malformed> {
         let mut name = None;
-        let take = |packer: &mut Self, name: &mut Option<&'a [u8]>, reference: u64| {
-            match (symbols.get(reference as usize), name.take()) {
-                (Some(value), Some(name)) => packer.push(name, value),
-                (Some(&symbol), None) => *name = Some(symbol),
-                (None, _) => packer.flaw = Flaw::BadReference,
-            }
+        let take = |packer: &mut Self, name: &mut Option<&'a [u8]>, reference: u64| match (
+            packer.symbols.get(reference as usize),
+            name.take(),
+        ) {
+            (Some(value), Some(name)) => packer.push(name, value),
+            (Some(&symbol), None) => *name = Some(symbol),
+            (None, _) => packer.flaw = Flaw::BadReference,
         };
         for field in Fields(message) {
             match field? {
                 (1, Value::Bytes(mut references)) => {
                     if self.count == 0 && name.is_none() {
-                        references = self.take_quick_v2(references, symbols);
+                        references = self.take_quick_v2(references);
                     }
                     while !references.is_empty() {
                         take(self, &mut name, varint::take(&mut references).ok_or(Malformed)?);
@@ -229,16 +272,27 @@ impl<'a> Packer<'a> {
 
     #[inline]
     pub fn labels(&mut self) -> Result<LabelsRef<'_>, Refused> {
+        if self.is_ascii && self.flaw == Flaw::None {
+            // SAFETY: these bytes are lengths below 64, and text that was found to be ASCII.
+            return Ok(LabelsRef::from_packed(unsafe {
+                str::from_utf8_unchecked(&self.quick[..self.length])
+            }));
+        }
         let malformed = |cause: String| Err((Reason::Malformed, cause));
         let packed = if self.packed.is_empty() { &self.quick[..self.length] } else { &self.packed };
         if self.flaw == Flaw::Unreadable {
             return Err(unreadable("a label, or its series,"));
         }
         if self.flaw == Flaw::BadReference {
-            return malformed("label references are odd in number, or past the symbol table".into());
+            return malformed(
+                "label references are odd in number, or past the symbol table".into(),
+            );
         }
         if packed.len() >= MAX_PACKED_BYTES {
-            return Err((Reason::TooLarge, format!("labels come to over {MAX_PACKED_BYTES} bytes")));
+            return Err((
+                Reason::TooLarge,
+                format!("labels come to over {MAX_PACKED_BYTES} bytes"),
+            ));
         }
         let Ok(packed) = simdutf8::basic::from_utf8(packed) else {
             return malformed(format!("labels are not UTF-8: {:?}", excerpt(&text(packed))));
@@ -262,13 +316,13 @@ impl<'a> Packer<'a> {
 
     #[inline]
     pub fn start_series(&mut self, samples: &mut Samples<'_>) -> Result<LabelsRef<'_>> {
-        let (count, copied) = (self.count, self.copied_bytes());
+        let (count, lengths, copied) = (self.count, self.name_lengths, self.copied_bytes());
         match self.labels() {
             Ok(labels) => {
                 if copied > labels.packed().len() {
                     samples.expand(copied - labels.packed().len())?;
                 }
-                samples.series(&labels, count).map(|()| labels)
+                samples.series_of_lengths(&labels, count, lengths).map(|()| labels)
             }
             Err(refused) => {
                 samples.expand(copied)?;

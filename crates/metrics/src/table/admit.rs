@@ -87,8 +87,8 @@ impl State {
         };
         self.active.cover(part.time);
         if !part.labelled.is_empty() {
- self.relabel(part, &mut out);
-}
+            self.relabel(part, &mut out);
+        }
         let (mut repeats, mut late) = (survey.repeats.into_iter().peekable(), Vec::new());
         for (row, &Row { series, time_ms, ref sample }) in (0..).zip(&part.rows) {
             if (row as usize).is_multiple_of(WARM_AT_ONCE) {
@@ -196,7 +196,13 @@ impl State {
         Some(slot)
     }
 
-    fn store_labels(&mut self, (id, first_ms): (Id, i64), tenant: &str, new: &Labelled<'_>, out: &mut Admission) {
+    fn store_labels(
+        &mut self,
+        (id, first_ms): (Id, i64),
+        tenant: &str,
+        new: &Labelled<'_>,
+        out: &mut Admission,
+    ) {
         out.stored.clear();
         pack_stored(&mut out.stored, tenant, new.packed);
         out.record.series(id, first_ms, &out.stored);

@@ -147,8 +147,7 @@ impl Chunks {
 /// Series that came together have neighbouring ordinals, and are read together.
 #[inline]
 fn probe(id: Id) -> Probe {
-    let mixed =
-        (id.prefix() ^ u64::from(id.ordinal)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mixed = (id.prefix() ^ u64::from(id.ordinal)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     Probe { start: id.ordinal, step: (mixed >> 32) as u32 }
 }
 

@@ -7,7 +7,10 @@ use std::{collections::VecDeque, mem, sync::Arc};
 
 use parking_lot::Mutex;
 
-use super::{Staged, State, series::{Cold, Hot}};
+use super::{
+    Staged, State,
+    series::{Cold, Hot},
+};
 use crate::{
     id::Id,
     life::{Mark, Tick},

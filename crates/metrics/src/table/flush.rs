@@ -3,8 +3,13 @@
 use treering_core::{FileMeta, FileWriter, Result};
 
 use super::{chunks::decode, ending::Marked, generation::Generation};
+use crate::{
+    id::Id,
+    row::{append_floats, take_histogram},
+    samples::Millis,
+    stored::Flush,
+};
 use foldhash::HashMap;
-use crate::{id::Id, row::{append_floats, take_histogram}, samples::Millis, stored::Flush};
 
 /// Few enough that their lines are still in the first-level cache when they are copied.
 const WARM_AT_ONCE: usize = 64;
@@ -40,8 +45,8 @@ pub async fn write(
 
     let mut series: Vec<_> = chunks.reader().series().collect();
     if !adopted.is_empty() {
- series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
-}
+        series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
+    }
     series.sort_unstable_by_key(|(id, _)| *id);
     let (mut codes, mut floats, mut histograms) = (Vec::new(), Run::default(), Run::default());
     for (at, &(id, line)) in series.iter().enumerate() {
@@ -52,9 +57,12 @@ pub async fn write(
         chunks.copy(chunks.published(line), &mut codes);
         append_floats(&codes, chunks.base_ms(), Millis::ALL, &mut floats.times, &mut floats.values);
         if chunks.has_histograms() {
-            decode(&codes, chunks.base_ms(), |_, _| {}, |ms, mut cursor| {
-                take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat))
-            })?;
+            decode(
+                &codes,
+                chunks.base_ms(),
+                |_, _| {},
+                |ms, mut cursor| take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat)),
+            )?;
         }
         // An orphan's series may have a second chain.
         if series.get(at + 1).is_none_or(|next| next.0 != id) {

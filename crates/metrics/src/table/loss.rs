@@ -58,7 +58,8 @@ impl Losses {
     pub fn freeze(&mut self) {
         let time = TimeRange::inclusive(Timestamp::MIN, Timestamp::from_millis(self.until_ms));
         let files = self.files.drain(..).map(|file| FileMeta { time, ..file }).collect();
-        (self.frozen, self.orphan_slots) = ((files, std::mem::take(&mut self.orphans)), HashMap::default());
+        (self.frozen, self.orphan_slots) =
+            ((files, std::mem::take(&mut self.orphans)), HashMap::default());
     }
 }
 
@@ -73,9 +74,15 @@ async fn lost_among(files: &Files, list: Vec<&FileMeta>, reads: bool) -> Result<
             _ if reads => files.verify(file).await,
             _ => files.check_presence(file).await,
         };
-        found.map(|()| None).or_else(|error| if is_loss(&error) { Ok(Some(file.clone())) } else { Err(error) })
+        found
+            .map(|()| None)
+            .or_else(|error| if is_loss(&error) { Ok(Some(file.clone())) } else { Err(error) })
     };
-    Ok(try_join_all(Vec::from_iter(list.into_iter().map(check))).await?.into_iter().flatten().collect())
+    Ok(try_join_all(Vec::from_iter(list.into_iter().map(check)))
+        .await?
+        .into_iter()
+        .flatten()
+        .collect())
 }
 
 /// The files that a table must open without. Those whose loss was accepted are known from the list,
@@ -95,10 +102,12 @@ pub async fn at_opening(files: &Files, list: &[FileMeta], reading: bool) -> Resu
 pub fn free_ordinal(list: &[FileMeta], losses: &Losses, known: u32) -> u32 {
     let highest = list.iter().filter_map(|file| notes(file).highest_ordinal).max();
     // Format 1 does not say, but left no gaps.
-    let unknown = list.iter().filter(|file| Labels::holds(file) && notes(file).highest_ordinal.is_none());
+    let unknown =
+        list.iter().filter(|file| Labels::holds(file) && notes(file).highest_ordinal.is_none());
     let has_lost_marks = list.iter().any(|file| Mark::holds(file) && losses.has(file));
     let unknown = unknown.filter(|file| has_lost_marks || losses.has(file));
-    let skipped = unknown.map(|file| notes(file).series).sum::<u64>().try_into().unwrap_or(u32::MAX);
+    let skipped =
+        unknown.map(|file| notes(file).series).sum::<u64>().try_into().unwrap_or(u32::MAX);
     highest.map_or(0, |own| own.saturating_add(1)).max(known.saturating_add(skipped))
 }
 
@@ -150,7 +159,11 @@ pub async fn adopt(files: &Files, list: &[FileMeta], orphans: &[Name]) -> Result
         // Its samples are kept, though nothing says any more whose they are.
         Name::Ordinal(ordinal) => found[&ordinal].map_or(Id { ordinal, ..Id::MIN }, |own| own.1),
     };
-    Ok(orphans.iter().enumerate().map(|(number, name)| (placeholder(number), id_of(name))).collect())
+    Ok(orphans
+        .iter()
+        .enumerate()
+        .map(|(number, name)| (placeholder(number), id_of(name)))
+        .collect())
 }
 
 /// Of the series of format 1 that have had an ordinal, the living one has the latest sample.
@@ -179,7 +192,8 @@ impl SampleTable {
                 return Ok(!state.losses.files.is_empty());
             }
             let all = self.generations.load_full();
-            let living = all.list.iter().filter(|file| holds_living(file) && !state.losses.has(file));
+            let living =
+                all.list.iter().filter(|file| holds_living(file) && !state.losses.has(file));
             (all.clone(), Vec::from_iter(living.cloned()), state.losses.audits, state.next_ordinal)
         };
         let (files, reads) = (self.files.passing(), audits.is_multiple_of(AUDITS_PER_READING));

@@ -108,8 +108,16 @@ impl SampleTable {
         let generations = Generations { frozen: None, active: state.active.shared(), list };
         let (appending, staged, hidden, series_bytes, share_to_introduce) = Default::default();
         let (state, generations) = (Mutex::new(state), ArcSwap::from_pointee(generations));
-        let table =
-            Self { files, appending, state, staged, generations, hidden, series_bytes, share_to_introduce };
+        let table = Self {
+            files,
+            appending,
+            state,
+            staged,
+            generations,
+            hidden,
+            series_bytes,
+            share_to_introduce,
+        };
         table.measure(&table.state.lock());
         Ok(table)
     }
@@ -138,7 +146,8 @@ impl SampleTable {
         }
         let survey = state.survey(part);
         if !survey.incomplete.is_empty() {
-            let outcome = Outcome { incomplete: survey.incomplete, ..Outcome::default() };
+            let rest = part.without(&survey.incomplete);
+            let outcome = Outcome { incomplete: survey.incomplete, rest, ..Outcome::default() };
             return Ok(Progress::Done(outcome, None));
         }
         let unread = findings.unread(&generations.list, &survey.doubts);
@@ -148,7 +157,7 @@ impl SampleTable {
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
         let introduce = state.choose_introductions(share, part, &admitted.slots);
-        let outcome = Outcome { refusals: admitted.refusals, introduce, incomplete: Vec::new() };
+        let outcome = Outcome { refusals: admitted.refusals, introduce, ..Outcome::default() };
         if !part.labelled.is_empty() {
             self.measure(&state);
         }
@@ -169,8 +178,11 @@ impl SampleTable {
         let (list, forgotten_ms) = {
             let state = self.state.lock();
             // A repeat that only a lost file could reveal is stored again, and read once.
- let list = &self.generations.load().list;
-            (Vec::from_iter(list.iter().filter(|own| !state.losses.has(own)).cloned()), state.ending.forgotten_ms)
+            let list = &self.generations.load().list;
+            (
+                Vec::from_iter(list.iter().filter(|own| !state.losses.has(own)).cloned()),
+                state.ending.forgotten_ms,
+            )
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
         let found = past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
@@ -187,8 +199,8 @@ impl SampleTable {
         let mut state = self.state.lock();
         state.replay(record)?;
         if let Some(hidden) = state.losses.hidden(&self.files) {
- self.hidden.store(Some(hidden.into()));
-}
+            self.hidden.store(Some(hidden.into()));
+        }
         self.measure(&state);
         Ok(())
     }

@@ -15,12 +15,14 @@ use crate::{
     histogram::Flat,
     id::Id,
     identity::ShortHash,
-    part::{GROUP_SERIES, ParsedPart, Row, checksum_term},
+    part::{ParsedPart, Row, checksum_term},
     row::Sample,
     samples::Millis,
     stored,
 };
 
+/// No fewer than a group has, and few enough that their entries stay in the first-level cache.
+const WARM_AT_ONCE: usize = 256;
 /// A group's checksum is tried against at most so many choices among series that share prefixes.
 const MAX_CHOICES: usize = 1 << 10;
 /// Once one in so many of a group's series is unknown, all their labels are asked for. Some other
@@ -109,9 +111,15 @@ impl State {
         let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
         let mut out = Survey { slots, incomplete, doubts, repeats, questions, questioned, sweeps };
         out.slots.reserve(part.series.len());
-        for (start, checksum) in (0..).step_by(GROUP_SERIES).zip(part.checksums) {
-            let group = start..part.series.len().min(start + GROUP_SERIES);
-            self.find_group(part, group, u64::from_le_bytes(*checksum), &mut out);
+        self.series.warm(part.series.iter().take(WARM_AT_ONCE).map(|series| series.prefix));
+        let mut warmed = WARM_AT_ONCE;
+        for (group, checksum) in &part.groups {
+            if group.end > warmed {
+                let next = part.series[warmed..].iter().take(WARM_AT_ONCE);
+                self.series.warm(next.map(|series| series.prefix));
+                warmed += WARM_AT_ONCE;
+            }
+            self.find_group(part, group.clone(), *checksum, &mut out);
         }
         if !out.incomplete.is_empty() {
             return out;
@@ -148,7 +156,6 @@ impl State {
     #[inline]
     fn find_group(&self, part: &ParsedPart<'_>, group: Range<usize>, sent: u64, out: &mut Survey) {
         let (set, series) = (&self.series, &part.series[group.clone()]);
-        set.warm(series.iter().map(|series| series.prefix));
         out.slots.extend(series.iter().map(|series| match series.labelled {
             Some(number) => set.find(part.labelled[number as usize].hash),
             None => set.candidates(series.prefix).next(),
@@ -157,7 +164,7 @@ impl State {
         let (mut checksum, mut unknown) = (0u64, 0);
         for at in unlabelled() {
             let check = out.slots[at].map_or(0, |slot| set.hot(slot).check);
-            checksum = checksum.wrapping_add(checksum_term(at, check));
+            checksum = checksum.wrapping_add(checksum_term(at - group.start, check));
             unknown += usize::from(out.slots[at].is_none());
         }
         if unknown == 0 && (checksum == sent || self.choose(part, &group, sent, &mut out.slots)) {
@@ -177,7 +184,7 @@ impl State {
         sent: u64,
         slots: &mut [Option<u32>],
     ) -> bool {
-        let term = |at, slot| checksum_term(at, self.series.hot(slot).check);
+        let term = |at: usize, slot| checksum_term(at - group.start, self.series.hot(slot).check);
         let (mut missing, mut open, mut choices) = (sent, Vec::new(), 1usize);
         for at in group.clone().filter(|&at| part.series[at].labelled.is_none()) {
             let mut candidates = self.series.candidates(part.series[at].prefix);

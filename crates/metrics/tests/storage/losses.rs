@@ -87,7 +87,8 @@ async fn with_two_flushes() -> (Bucket, Arc<Stepped>, FileMeta) {
 
 fn accept(list: Vec<FileMeta>, lost: &FileMeta) -> Vec<FileMeta> {
     let engine = MetricsEngine::default();
-    let keep = |own: FileMeta| if own.name == lost.name { engine.tombstone(&own) } else { Some(own) };
+    let keep =
+        |own: FileMeta| if own.name == lost.name { engine.tombstone(&own) } else { Some(own) };
     list.into_iter().filter_map(keep).collect()
 }
 

@@ -5,21 +5,36 @@ use std::fs;
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value},
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql},
     senders::{deliver, loki_push, nanos, remote_write, series},
 };
 
+const HOUR_MS: i64 = 3_600_000;
+
+fn write(url: &str, time_ms: i64, value: f64) {
+    let sample = remote_write(url, vec![series(&[("__name__", "m")], &[(time_ms, value)])]);
+    assert_eq!(deliver(sample).0, 204);
+}
+
+/// The status and text of the answer for `m`.
+fn ask(url: &str, time_ms: i64) -> (u16, String) {
+    let response = HTTP.get(format!("{url}/api/v1/query?query=m&time={}", time_ms / 1000 + 1));
+    let response = response.send().unwrap();
+    (response.status().as_u16(), response.text().unwrap())
+}
+
 #[test]
-fn lost_labels_close_only_metrics_and_end_the_epoch() {
-    let (mut cluster, now) = (Cluster::start(1, &[]), now_millis() - 1000);
-    let sample = |url: &str| remote_write(url, vec![series(&[("__name__", "m")], &[(now, 1.0)])]);
-    assert_eq!(deliver(sample(cluster.url(0))).0, 204);
+fn after_labels_are_lost_only_the_queries_that_need_them_fail() {
+    let (mut cluster, now) = (Cluster::start(1, &[]), now_millis() - 2000);
+    write(cluster.url(0), now - HOUR_MS, 1.0);
     let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
     // A shutdown flushes.
     drop(cluster);
     fs::remove_file(dir.path().join("cluster.json")).unwrap();
-    let (files, aside) = ("store/treering/dev/db/0-0/segments", dir.path().join("aside"));
-    fs::rename(dir.path().join(files), aside).unwrap();
+    let databases = fs::read_dir(dir.path().join("store/treering/dev/db")).unwrap();
+    let folders = databases.map(|database| database.unwrap().path().join("segments"));
+    let files = folders.filter_map(|folder| fs::read_dir(folder).ok()).flatten();
+    assert!(files.map(|file| fs::remove_file(file.unwrap().path()).unwrap()).count() >= 2);
 
     let cluster = Cluster::start_in(dir, 1, &[]);
     let url = cluster.url(0);
@@ -27,10 +42,9 @@ fn lost_labels_close_only_metrics_and_end_the_epoch() {
     assert_eq!(deliver(loki_push(url, line)).0, 204);
     let count = [("query", r#"count_over_time({app="a"}[1h])"#)];
     assert_eq!(only_value(&get_json(url, "/loki/api/v1/query", &count)["data"]["result"]), 1.0);
-    for request in [sample(url), HTTP.get(format!("{url}/api/v1/query?query=m"))] {
-        let response = request.send().unwrap();
-        let (status, text) = (response.status(), response.text().unwrap());
-        assert!(status.is_server_error() && text.contains("0-0/segments/"), "{status} {text}");
-    }
-    eventually("a new epoch", || get_json(url, "/admin/status", &[])["epochs"].get(1).cloned());
+    write(url, now, 2.0);
+    eventually("an answer about new samples", || (ask(url, now).0 == 200).then_some(()));
+    assert_eq!(only_value(&promql(url, "m", now)), 2.0);
+    let (status, text) = ask(url, now - HOUR_MS);
+    assert!(status >= 500 && text.contains("/segments/"), "{status} {text}");
 }

@@ -223,3 +223,81 @@ fn a_refused_histogram_is_not_taken_off_the_samples_written() {
     assert_eq!(response.status(), 400);
     assert_eq!([written("samples"), written("histograms")], ["1", "1"]);
 }
+
+/// A length-delimited field.
+fn field(number: u8, content: &[u8]) -> Vec<u8> {
+    let mut out = vec![number << 3 | 2];
+    treering_core::varint::put_bytes(&mut out, content);
+    out
+}
+
+#[test]
+fn a_message_that_cannot_be_read_refuses_only_its_own_records() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis() - 1000);
+    let sound = |id: &str| series(&[("__name__", "m"), ("id", id)], &[(now, 1.0)]).encode_to_vec();
+    let time = Sample { value: 0.0, millis: now + 1 }.encode_to_vec();
+    let odd = [
+        // A label that is cut short, and one whose value is a number.
+        field(1, &[0x0a, 9, b'a']),
+        field(1, &[0x0a, 1, b'z', 0x10, 7]),
+        // A sample whose value is an integer, a broken histogram and a broken exemplar.
+        field(2, &[&[0x08, 7], &time[..]].concat()),
+        field(4, &[0x5a, 9]),
+        field(3, &[0x0a, 9]),
+        // An exemplar with a label that storing it would overwrite.
+        field(
+            3,
+            &[field(1, &[field(1, b"__value__"), field(2, b"x")].concat()), vec![0x18, 1]].concat(),
+        ),
+    ];
+    let with_odd =
+        |(id, odd): (usize, &Vec<u8>)| field(1, &[&sound(&id.to_string())[..], odd].concat());
+    let mut body: Vec<_> = odd.iter().enumerate().flat_map(with_odd).collect();
+    body.extend(
+        [field(3, &[0x12, 9]), field(3, &field(4, &[b'x'; 40_000])), field(1, &sound("last"))]
+            .concat(),
+    );
+    let (status, text) = deliver(HTTP.post(format!("{url}/api/v1/write")).body(snappy(&body)));
+    assert_eq!(status, 400);
+    for part in ["8 refused", "6 malformed", "1 unsupported", "1 too_large"] {
+        assert!(text.contains(part), "{text}");
+    }
+    let result = promql(url, "count_over_time(m[1m])", now + 1000);
+    let stored =
+        result.as_array().unwrap().iter().map(|own| (&own["metric"]["id"], &own["value"][1]));
+    let mut stored: Vec<_> =
+        stored.map(|(id, count)| format!("{id}{count}").replace('"', "")).collect();
+    stored.sort();
+    assert_eq!(stored, ["21", "31", "41", "51", "last1"]);
+}
+
+#[test]
+fn requests_that_travel_together_each_get_their_own_outcome() {
+    let cluster = Cluster::start(2, &[]);
+    let (url, now) = (cluster.url(0), now_millis() - 60_000);
+    let send = |sender: i64, round: i64| {
+        // Every third sender brings a new series, and every fourth contradicts its last round.
+        let new = (sender % 3 == 0).then(|| format!("new-{round}"));
+        let ids = (0..20).map(|id| id.to_string()).chain(new);
+        let mut samples = vec![(now + round, 1.0)];
+        samples.extend((sender % 4 == 0 && round > 0).then_some((now + round - 1, 2.0)));
+        let name = sender.to_string();
+        let own = |id: String| {
+            let count = if id == "7" { samples.len() } else { 1 };
+            series(&[("__name__", "m"), ("id", &id), ("sender", &name)], &samples[..count])
+        };
+        let (status, text) = deliver(remote_write(url, ids.map(own).collect()));
+        match samples.len() {
+            1 => assert_eq!(status, 204, "{text}"),
+            _ => assert!(text.starts_with("1 refused") && text.contains("1 conflict"), "{text}"),
+        }
+    };
+    std::thread::scope(|scope| {
+        for sender in 0..24 {
+            scope.spawn(move || (0..6).for_each(|round| send(sender, round)));
+        }
+    });
+    let total = only_value(&promql(url, "sum(sum_over_time(m[5m]))", now + 1000));
+    assert_eq!(total, f64::from((24 * 20 + 8) * 6));
+}
