@@ -12,6 +12,8 @@ const SETTLE_IN: Duration = Duration::from_secs(2);
 /// While writers are still joining, each takes one database, or the first would have to pass most
 /// of its own on again.
 const JOINING_FOR: Duration = Duration::from_secs(4);
+/// For this long a writer takes its share without waiting for the imbalance to last.
+const NEW_FOR: Duration = Duration::from_secs(30);
 /// An idle database weighs this share of a writer's usual load, so that light loads go by count.
 const IDLE_SHARE: u64 = 1000;
 
@@ -110,8 +112,8 @@ impl<'a> Balancer<'a> {
     }
 
     /// Moves databases from the heaviest writers to the lightest, while that evens them by much.
-    /// Outside a calm pass, only writers that have far too little take any.
-    pub fn rebalance(&mut self, map: &mut Map, index: usize, is_calm_pass: bool) {
+    /// Unless the epoch `is_uneven` for good, only writers that are new or have none take any.
+    pub fn rebalance(&mut self, map: &mut Map, index: usize, is_uneven: bool) {
         let weights = self.weigh(map, index);
         let mean = weights.iter().sum::<u64>() / self.shares.len().max(1) as u64;
         let mut movable: BTreeMap<MemberId, Vec<(usize, Lease)>> = BTreeMap::new();
@@ -123,18 +125,13 @@ impl<'a> Balancer<'a> {
                 movable.entry(lease.member).or_default().push((database.id.range as usize, lease));
             }
         }
-        let is_joining = self.shares.values().any(|share| share.steady_for.0 < JOINING_FOR);
-        let may_take = |share: Share| {
-            share.steady_for.0 >= SETTLE_IN && (share.weight_in_epoch == 0 || !is_joining)
+        let stays = self.shares.values().map(|share| share.steady_for.0);
+        let (is_joining, longest_stay) = (stays.clone().min() < Some(JOINING_FOR), stays.max());
+        let may_take = |Share { weight_in_epoch, steady_for: Reverse(stay), .. }: Share| {
+            // To a new coordinator, every member has come at once.
+            let is_new = stay < NEW_FOR && Some(stay + SETTLE_IN) < longest_stay;
+            stay >= SETTLE_IN && (weight_in_epoch == 0 || !is_joining && (is_new || is_uneven))
         };
-        // A new coordinator that has yet to measure must not undo what the last one balanced.
-        let is_measured = self.roster.loads.steady(&map.epochs[index]).is_some();
-        let enough = if is_measured { (mean * 3 / 5).max(1) } else { 1 };
-        let is_short = |share: Share| share.weight_in_epoch < enough;
-        let has_short = self.shares.values().any(|&share| is_short(share) && may_take(share));
-        if !(has_short || is_calm_pass && is_measured) {
-            return;
-        }
         loop {
             let takers = self.shares.iter().filter(|(_, share)| may_take(**share));
             let Some((&taker, least)) = takers.min_by_key(|(_, share)| **share) else { return };

@@ -99,7 +99,7 @@ impl Coordinator {
 
     fn set_cordon(&self, id: MemberId, cordon: Cordon, is_set: bool) -> Result<()> {
         self.news.notify_one();
-        self.with_roster(|roster, _| {
+        self.with_roster(|roster, now| {
             let address = roster.peers.get(&id).map(|peer| peer.last.member.address.clone());
             if is_set && !roster.cordons.contains_key(&id) {
                 tracing::warn!(address, ?cordon, "cordoning a member");
@@ -107,6 +107,7 @@ impl Coordinator {
             } else if !is_set && roster.cordons.get(&id) == Some(&cordon) {
                 tracing::info!(address, ?cordon, "a cordoned member is well again");
                 roster.cordons.remove(&id);
+                roster.peers.entry(id).and_modify(|peer| peer.steady_since = now);
             }
         })
     }

@@ -17,6 +17,8 @@ use crate::{
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Many late heartbeats mean an overload or a bad link here, which more reading would not help.
 const MOST_SUSPECTS: usize = 2;
+/// Nor would it help writers that have this demand, whose heartbeats are late for want of cores.
+const SATURATED: f32 = 2.7;
 /// So that a member whose heartbeats are often late does not keep another busy.
 const SUSPECT_AGAIN_AFTER: Duration = Duration::from_secs(20);
 
@@ -40,6 +42,9 @@ impl Coordinator {
 
     /// Chooses an heir for each of the suspects' databases that takes writes, newest first.
     pub(super) fn warn_heirs(&self, map: &Map, roster: &mut Roster, suspects: &BTreeSet<MemberId>) {
+        if roster.median_demand(map) >= SATURATED {
+            return;
+        }
         let (cx, mut next) = (&self.cx, map.clone());
         next.members.retain(|id, _| !suspects.contains(id));
         roster.heirs.clear();

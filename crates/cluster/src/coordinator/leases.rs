@@ -24,7 +24,7 @@ pub(super) fn deal(
 ) {
     let mut loads = std::mem::take(&mut roster.loads);
     loads.update(map, roster, now);
-    let is_calm_pass = loads.take_calm_pass(now);
+    let is_uneven = loads.take_lasting_imbalance(map, roster, now);
     roster.loads = loads;
     if !is_gathered {
         return settle_all(map, roster);
@@ -32,7 +32,7 @@ pub(super) fn deal(
     let mut balancer = regrant(map, roster, usual_load, now);
     for index in 0..map.epochs.len() {
         if map.epoch_time(index).end > map.time {
-            balancer.rebalance(map, index, is_calm_pass);
+            balancer.rebalance(map, index, is_uneven);
         }
     }
 }

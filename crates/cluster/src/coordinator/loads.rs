@@ -9,8 +9,12 @@ use crate::{Epoch, Map, Token};
 
 /// A measure of load is noisy for about this long after its owner changed or its load began.
 const WARM_UP: Duration = Duration::from_secs(15);
-/// Writers that all have work are compared this seldom, so that a burst moves nothing.
-const CALM_PASS_EVERY: Duration = Duration::from_secs(20);
+/// A handoff costs its taker a replay, so writers that all have work trade databases only after
+/// one has had this multiple of the mean, or under half, for this long.
+const UNEVEN: f64 = 1.25;
+const UNEVEN_FOR: Duration = Duration::from_secs(90);
+/// And only while the median writer's demand is below this, with a third of its cores to spare.
+const CALM_DEMAND: f32 = 2.0;
 
 #[derive(Clone, Copy)]
 struct Measure {
@@ -33,7 +37,7 @@ struct Steady {
 pub(super) struct Loads {
     by_database: BTreeMap<DatabaseId, Measure>,
     by_epoch: BTreeMap<u32, Steady>,
-    last_calm_pass: Option<Duration>,
+    uneven_since: Option<Duration>,
 }
 
 impl Loads {
@@ -60,6 +64,10 @@ impl Loads {
 
         self.by_epoch.retain(|&id, _| map.epoch(id).is_some());
         for (index, epoch) in map.epochs.iter().enumerate() {
+            // Until it begins, its load is only introductions.
+            if epoch.start > map.time {
+                break;
+            }
             let loads = self.latest(map, index);
             let (sum, steady) =
                 (loads.iter().sum::<u64>(), self.by_epoch.entry(epoch.id).or_default());
@@ -71,12 +79,26 @@ impl Loads {
         }
     }
 
-    pub fn take_calm_pass(&mut self, now: Duration) -> bool {
-        let is_due = now >= *self.last_calm_pass.get_or_insert(now) + CALM_PASS_EVERY;
-        if is_due {
-            self.last_calm_pass = Some(now);
+    /// Whether the writers of the epoch in force have been uneven for long enough to be evened.
+    pub fn take_lasting_imbalance(&mut self, map: &Map, roster: &Roster, now: Duration) -> bool {
+        let epoch = map.epoch_at(map.time).map(|index| &map.epochs[index]);
+        let (Some(epoch), Some(loads)) = (epoch, epoch.and_then(|epoch| self.steady(epoch))) else {
+            return false;
+        };
+        let (mut by_owner, mut counts) = (BTreeMap::new(), BTreeMap::new());
+        for (holding, load) in epoch.holdings.iter().zip(loads) {
+            *by_owner.entry(holding.owner()).or_insert(0) += load;
+            *counts.entry(holding.owner()).or_insert(0) += 1;
         }
-        is_due
+        let is_uneven = [by_owner, counts].iter().any(|shares| {
+            let mean = shares.values().sum::<u64>() as f64 / shares.len() as f64;
+            shares
+                .values()
+                .any(|&share| share as f64 > mean * UNEVEN || (share as f64) < mean / 2.0)
+        });
+        let is_due = is_uneven && roster.median_demand(map) < CALM_DEMAND;
+        self.uneven_since = self.uneven_since.or(Some(now)).filter(|_| is_due);
+        self.uneven_since.take_if(|since| now >= *since + UNEVEN_FOR).is_some()
     }
 
     /// For each of an epoch's ranges. One that has not been measured gets the mean.

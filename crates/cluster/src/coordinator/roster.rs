@@ -256,10 +256,19 @@ impl Roster {
         Some(reports[reports.binary_search_by_key(&target, |report| report.target).ok()?])
     }
 
-    /// How many writers the present work of the writers calls for.
-    pub fn demand(&self, map: &Map) -> f32 {
+    /// Each writer's work, as a multiple of what it should usually have, in rising order.
+    pub fn demands(&self, map: &Map) -> Vec<f32> {
         let writers = map.members.iter().filter(|(_, member)| member.roles.writer);
-        writers.filter_map(|(id, _)| Some(self.peers.get(id)?.last.demand)).sum()
+        let demands = writers.filter_map(|(id, _)| Some(self.peers.get(id)?.last.demand));
+        let mut demands: Vec<_> = demands.collect();
+        demands.sort_unstable_by(f32::total_cmp);
+        demands
+    }
+
+    /// At 3, half of the writers have no core to spare.
+    pub fn median_demand(&self, map: &Map) -> f32 {
+        let demands = self.demands(map);
+        demands.get(demands.len().saturating_sub(1) / 2).copied().unwrap_or(0.0)
     }
 
     /// A time that most members' clocks have reached, if most have been heard.

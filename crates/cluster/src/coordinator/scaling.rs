@@ -17,10 +17,17 @@ use crate::{
 const SETTLE_SHORT: Duration = Duration::from_secs(8);
 const SETTLE_UP: Duration = Duration::from_secs(900);
 const SETTLE_DOWN: Duration = Duration::from_secs(300);
-/// An epoch with one range far hotter than the rest is cut anew, but no more often than this.
+/// A cutover costs about as much as a cold start, so ranges are cut anew only while the median
+/// writer's demand is below this, and only once one has had twice the mean load for this long.
+const CALM_DEMAND: f32 = 1.5;
 const RECUT_AFTER: Duration = Duration::from_secs(900);
-/// One that was cut with no keys to go by is judged once it has had a load for this long.
-const SAMPLE_FOR: Duration = Duration::from_secs(8);
+/// Or for this long, if it is most of the load of a writer with this demand.
+const URGENT_RECUT_AFTER: Duration = Duration::from_secs(180);
+const OVERLOADED_DEMAND: f32 = 2.4;
+/// Ranges that were cut with no keys to go by are judged after this much load, if the writers'
+/// demand is so low that a cutover is nothing to them.
+const SAMPLE_FOR: Duration = Duration::from_secs(12);
+const LIGHT_DEMAND: f32 = 0.4;
 /// Such a load is at least this share of one writer's usual.
 const TELLING_SHARE: u64 = 64;
 
@@ -28,12 +35,14 @@ const TELLING_SHARE: u64 = 64;
 /// series may all be active, and each epoch adds requests to long queries.
 const RENEW_AFTER: Duration = Duration::from_secs(6 * 3600);
 
-/// Remembers how long the number of writers, and the newest epoch's load, have held.
+/// Remembers how long the number of writers, and the newest epoch's loads, have held.
 #[derive(Default)]
 pub(super) struct Scaler {
     wanted: u32,
     since: Duration,
     loaded_since: Option<Duration>,
+    uneven_since: Option<Duration>,
+    overloaded_since: Option<Duration>,
 }
 
 impl Scaler {
@@ -72,22 +81,8 @@ impl Scaler {
         drop(reports);
         let is_damaged = has_begun && roster.requests.damaged_epoch == Some(last.id);
 
-        let loads = roster.loads.latest(map, index);
-        let (hottest, total) =
-            (loads.iter().copied().max().unwrap_or(0), loads.iter().sum::<u64>());
-        let is_loaded = has_begun && total > usual_load / TELLING_SHARE;
-        self.loaded_since = self.loaded_since.or(Some(now)).filter(|_| is_loaded);
-        let is_judged = self.loaded_since.is_some_and(|since| now >= since + SAMPLE_FOR);
-        let unevenness = hottest as f64 * f64::from(ranges) / total.max(1) as f64;
-        let held_for = now - self.since;
-        let is_lopsided = if last.firsts == Epoch::even_firsts(ranges) {
-            is_judged && unevenness >= 1.3
-        } else {
-            has_lasted(RECUT_AFTER)
-                && held_for >= SETTLE_DOWN
-                && hottest >= usual_load / 2 / u64::from(each)
-                && unevenness >= 2.0
-        };
+        let (held_for, demand) = (now - self.since, roster.median_demand(map));
+        let (is_judged, is_lopsided) = self.judge(map, roster, usual_load, writers, now);
 
         // With several ranges for each writer, their number may drift by nearly a factor of two.
         let exceeds = |more: u32, fewer: u32| more * each > fewer * (2 * each - 1);
@@ -95,8 +90,9 @@ impl Scaler {
         let is_short = writers > ranges && (has_begun || writers * 2 >= ranges * 3);
         let is_young = map.time < map.young_until;
         let has_grown = exceeds(wanted, ranges) && has_begun;
-        let is_due = (is_short || has_grown && is_young) && held_for >= SETTLE_SHORT
-            || has_grown && (held_for >= SETTLE_UP || is_young && is_judged)
+        let is_due = (is_short || has_grown && is_young && demand < LIGHT_DEMAND)
+            && held_for >= SETTLE_SHORT
+            || has_grown && held_for >= SETTLE_UP && demand < CALM_DEMAND
             || exceeds(ranges, wanted) && has_begun && writers > 0 && held_for >= SETTLE_DOWN;
         if is_judged {
             map.young_until = Timestamp::MIN;
@@ -105,6 +101,42 @@ impl Scaler {
         (is_automatic && is_due)
             .then_some(wanted)
             .or((is_automatic && is_lopsided || is_worn || is_damaged).then_some(ranges))
+    }
+
+    /// Whether the newest epoch has had a load to be judged by, and whether it should be cut anew.
+    fn judge(
+        &mut self,
+        map: &Map,
+        roster: &Roster,
+        usual_load: u64,
+        writers: u32,
+        now: Duration,
+    ) -> (bool, bool) {
+        let index = map.epochs.len() - 1;
+        let (epoch, loads) = (&map.epochs[index], roster.loads.latest(map, index));
+        let (hottest, range) = loads.iter().copied().zip(0..).max().unwrap_or_default();
+        let (total, demand) = (loads.iter().sum::<u64>(), roster.median_demand(map));
+        let is_loaded = epoch.start <= map.time && total > usual_load / TELLING_SHARE;
+        let is_over = |share: f64, parts: usize| {
+            is_loaded && hottest as f64 * parts as f64 >= total as f64 * share
+        };
+        let has_held = |since: &mut Option<Duration>, holds: bool, length: Duration| {
+            *since = since.or(Some(now)).filter(|_| holds);
+            since.is_some_and(|since| now >= since + length)
+        };
+        let is_judged = has_held(&mut self.loaded_since, is_loaded, SAMPLE_FOR);
+        let is_blind = epoch.firsts == Epoch::even_firsts(loads.len() as u32);
+        let matters = is_blind || hottest >= usual_load / 2 / u64::from(map.ranges_per_writer);
+        let is_uneven = matters && is_over(2.0, loads.len()) && demand < CALM_DEMAND;
+        let owner = epoch.holdings[range].owner().and_then(|owner| roster.peers.get(&owner));
+        let is_overloaded = is_uneven
+            && is_over(1.5, writers as usize)
+            && owner.is_some_and(|owner| owner.last.demand >= OVERLOADED_DEMAND);
+        let is_cheap = is_blind && map.time < map.young_until && demand < LIGHT_DEMAND;
+        let is_lopsided = has_held(&mut self.uneven_since, is_uneven, RECUT_AFTER)
+            | has_held(&mut self.overloaded_since, is_overloaded, URGENT_RECUT_AFTER)
+            | (is_judged && is_cheap && is_over(1.3, loads.len()));
+        (is_judged, is_lopsided)
     }
 }
 

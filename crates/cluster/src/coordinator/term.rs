@@ -169,7 +169,8 @@ impl Coordinator {
                 has_stopped,
             );
             roster.requests.wake.clear();
-            map.wanted_writers = (roster.demand(&map).ceil() as u32).clamp(1, MAX_RANGES);
+            map.wanted_writers =
+                (roster.demands(&map).iter().sum::<f32>().ceil() as u32).clamp(1, MAX_RANGES);
             !commands.is_empty()
         })?;
         if map.epochs != base.epochs {

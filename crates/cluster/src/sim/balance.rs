@@ -25,7 +25,7 @@ impl Cluster {
         let load = async {
             loop {
                 // Ranges are cut by the first records, and a few hundred each would be too noisy.
-                let count = if self.world.elapsed() < seconds(25) { 1000 } else { 200 };
+                let count = if self.world.elapsed() < seconds(28) { 1000 } else { 200 };
                 let (clients, records) = (self.clients.clone(), self.skewed(count));
                 tokio::spawn(async move { clients.send(Signal::Logs, records).await });
                 sleep(Duration::from_millis(193)).await;
@@ -109,6 +109,25 @@ fn twelve_writers_are_even_in_a_minute_grow_to_48_in_20_s_and_shrink_again() {
 }
 
 #[test]
+fn busy_writers_get_no_cutover_and_trade_no_database_until_they_are_calm() {
+    simulate(async {
+        let cluster = Cluster::start(7, 12, busy(4)).await;
+        let hosts = cluster.world.hosts();
+        let keep_busy = |cores| hosts.iter().for_each(|host| *host.busy_cores.lock() = cores);
+        let handoffs = || cluster.total(|counters| counters.handoffs);
+        keep_busy(0.9);
+        cluster.under_skewed_load(sleep(seconds(200))).await;
+        assert_eq!((cluster.ranges(), handoffs()), (vec![48], 0));
+        keep_busy(0.3);
+        cluster.under_skewed_load(sleep(seconds(200))).await;
+        assert!(matches!(cluster.spread(), (12, ..1.35)), "{:?}", cluster.spread());
+        assert_eq!(cluster.ranges(), [48]);
+        cluster.under_skewed_load(sleep(seconds(750))).await;
+        assert_eq!(cluster.ranges(), [48, 48]);
+    });
+}
+
+#[test]
 fn twelve_ranges_become_48_by_a_cutover() {
     simulate(async {
         let cluster = Cluster::start(3, 12, busy(1)).await;
@@ -130,7 +149,7 @@ fn uneven_ranges_are_dealt_by_their_load_and_then_stay() {
     simulate(async {
         let cluster = Cluster::start(4, 4, busy(4)).await;
         cluster.node(0).scale(Scaling::Fixed(32)).await.unwrap();
-        cluster.under_skewed_load(sleep(seconds(180))).await;
+        cluster.under_skewed_load(sleep(seconds(300))).await;
         assert!(matches!(cluster.spread(), (4, ..1.25)), "{:?}", cluster.spread());
         let handoffs = cluster.total(|counters| counters.handoffs);
         cluster.under_skewed_load(sleep(seconds(300))).await;
