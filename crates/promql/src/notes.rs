@@ -77,6 +77,15 @@ impl Notes {
         self.all.is_empty()
     }
 
+    /// The notes of a task whose positions were indexes into `positions`.
+    pub fn placed(self, positions: &[Position]) -> Self {
+        let place = |index: Position| positions.get(index.0).copied().unwrap_or_default();
+        Self {
+            all: self.all.into_iter().map(|(text, index)| (text, place(index))).collect(),
+            ..self
+        }
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.all.extend(other.all.into_iter().take(MAX_NOTES.saturating_sub(self.all.len())));
     }

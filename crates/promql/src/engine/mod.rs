@@ -258,13 +258,15 @@ impl Engine<'_> {
                     }
                 }
             }
-            Flow::Pending(scan) => {
-                let task = Task::Columns(scan, Box::new(reduce.clone()));
+            Flow::Pending(mut scan) => {
+                let mut sent = Box::new(reduce.clone());
+                let positions = scan.number_positions(&mut sent);
+                let task = Task::Columns(scan, sent);
                 let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
                 for (partial, own_notes) in task.scatter(self.backend, self.query, weigh).await? {
                     tokio::task::consume_budget().await;
                     reduce.merge(partial);
-                    notes.merge(own_notes);
+                    notes.merge(own_notes.placed(&positions));
                 }
             }
         }

@@ -22,7 +22,7 @@ const PRIVATE_BYTES: usize = 512 << 10;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Reduce {
-    position: Position,
+    pub(super) position: Position,
     fold: Option<Fold>,
     top: Option<Top>,
     groups: Groups<Group>,

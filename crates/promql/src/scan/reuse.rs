@@ -12,8 +12,8 @@ use treering_core::{
 };
 use treering_eval::Grid;
 
-use super::{Read, Reduce, Scan, Step, Task, columns, compute};
-use crate::notes::Notes;
+use super::{Read, Reduce, Scan, Stage, Step, Task, columns, compute};
+use crate::{notes::Notes, syntax::Position};
 
 /// The [`treering_core::Worker`] for metrics.
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
@@ -32,6 +32,27 @@ pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
         shard.reusing(Whole { signal: Signal::Metrics, time, task, compute }).await
     };
     reply.boxed()
+}
+
+impl Scan {
+    /// Swaps each position in the query's text for its index in the result, so that queries which
+    /// differ around a scan, as a median and a 99th percentile do, send the same task.
+    pub fn number_positions(&mut self, reduce: &mut Reduce) -> Vec<Position> {
+        let mut all = vec![&mut reduce.position];
+        if let Read::Windows(windows) = &mut self.source.read {
+            all.push(&mut windows.position);
+        }
+        for Stage(position, step) in &mut self.stages {
+            all.push(position);
+            if let Step::Subquery(_, windows) = step {
+                all.push(&mut windows.position);
+            }
+        }
+        all.into_iter()
+            .zip(0..)
+            .map(|(own, index)| std::mem::replace(own, Position(index)))
+            .collect()
+    }
 }
 
 #[derive(Clone, Serialize)]

@@ -20,11 +20,18 @@ use crate::{engine::Program, syntax::Function};
 /// The [`treering_core::Worker`] for traces.
 pub fn work(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
     let reply = async move {
-        let Task::Measure(measure) = wire::decode(&task)? else {
-            return compute(shard, task).await;
+        let whole = |time| Whole { signal: Signal::Traces, time, task: task.clone(), compute };
+        let measure = match wire::decode(&task)? {
+            Task::Measure(measure) => measure,
+            Task::Find(find) => {
+                let reads_all = Program::matching(&find.pipeline)?.projection.whole_traces;
+                return shard
+                    .reusing(whole(if reads_all { TimeRange::ALL } else { find.time }))
+                    .await;
+            }
+            _ => return compute(shard, task).await,
         };
         let Steps { grid, time } = measure.steps;
-        let whole = |time| Whole { signal: Signal::Traces, time, task, compute };
         if reads_whole_traces(&measure)? {
             shard.reusing(whole(TimeRange::ALL)).await
         } else if grid.is_numbered(1) && time == Steps::over(grid).time {

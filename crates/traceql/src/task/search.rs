@@ -29,8 +29,8 @@ const SPANS_PER_TRACE: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Find {
-    pipeline: Vec<Stage>,
-    time: TimeRange,
+    pub(super) pipeline: Vec<Stage>,
+    pub(super) time: TimeRange,
     limit: usize,
     /// Whether each shard looks only for its likely share of the winners.
     is_shared: bool,
