@@ -17,7 +17,7 @@ type Result<T> = std::result::Result<T, Box<dyn Error>>;
 const START_SECONDS: i64 = 1_800_000_000;
 const RANGES: u32 = 4;
 const SPANS_PER_FLUSH: usize = 1_000_000;
-const RUNS: usize = 9;
+const RUNS: usize = 5;
 
 fn cpu_millis() -> Result<f64> {
     let stat = std::fs::read_to_string("/proc/self/stat")?;

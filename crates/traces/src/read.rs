@@ -26,7 +26,7 @@ pub use unit::Unit;
 
 use self::{
     hits::{keep_traces, require},
-    spans::Order,
+    spans::{Grouping, Order},
 };
 use crate::{
     Field, Filter, TraceId,
@@ -90,17 +90,22 @@ impl Reader {
     /// Every span of those traces that have, for each of `required`, a span that passes.
     async fn whole_traces(
         &self,
-        keys: Vec<Key>,
+        mut keys: Vec<Key>,
         required: &[Filter],
         fields: &[Field],
     ) -> Result<Spans> {
-        let read = Filter::And(required.to_vec()).fields_with(fields);
-        let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(&read)).await?;
-        for filter in required {
-            require(&mut all, filter)?;
-            tokio::task::yield_now().await;
+        // Most traces usually lack something, and few fields tell which.
+        if !required.is_empty() {
+            let tested = Filter::And(required.to_vec()).fields_with(&[]);
+            let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(&tested)).await?;
+            for filter in required {
+                require(&mut all, filter)?;
+                tokio::task::yield_now().await;
+            }
+            keys = all.iter().flat_map(Hits::keys).collect();
         }
-        let mut order = Order::of(self.query(), &all)?;
+        let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(fields)).await?;
+        let mut order = Order::of(self.query(), &all, Grouping::ByTrace)?;
         if !order.unsettled.is_empty() {
             // A span may be a repeat. Its trace is read again, with all content.
             let keys = std::mem::take(&mut order.unsettled);
@@ -109,7 +114,7 @@ impl Reader {
             all.extend(
                 self.gather(keys.into_iter().collect(), TimeRange::ALL, Detail::Whole).await?,
             );
-            order = Order::of(self.query(), &all)?;
+            order = Order::of(self.query(), &all, Grouping::ByTrace)?;
         }
         tokio::task::yield_now().await;
         Spans::arrange(self.query(), &all, order, fields)

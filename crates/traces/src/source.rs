@@ -118,6 +118,7 @@ impl Frame {
         }
         let (mut own, mut ids, mut last) = (Self::default(), vec![[0; 8]; rows.len()], None);
         own.reserve(rows.len());
+        ids.reserve_exact(rows.len());
         for (position, (trace, row)) in (0..).zip(self.with_traces(rows)) {
             if last.replace(trace.rows.start) != Some(trace.rows.start) {
                 own.traces.push(Trace { rows: position..position, ..*trace });
@@ -256,14 +257,8 @@ impl RowSource {
             charge: Charge::default(),
         }
     }
-}
 
-impl Source for RowSource {
-    fn frame(&self) -> &Frame {
-        &self.frame
-    }
-
-    fn column(&self, field: &Field) -> Result<Arc<Column>> {
+    pub fn new_column(&self, field: &Field) -> Column {
         let (catalog, place) = (&self.all.catalog, field.place);
         let (mut cells, mut own) = (Column::default(), Interner::default());
         // For each layout, the positions, types and items of the field.
@@ -308,7 +303,17 @@ impl Source for RowSource {
             }
             cells.ends.push(cells.codes.len() as u32);
         }
-        Ok(Arc::new(Column { values: own.values, ..cells }.simplified()))
+        Column { values: own.values, ..cells }.simplified()
+    }
+}
+
+impl Source for RowSource {
+    fn frame(&self) -> &Frame {
+        &self.frame
+    }
+
+    fn column(&self, field: &Field) -> Result<Arc<Column>> {
+        Ok(Arc::new(self.new_column(field)))
     }
 
     fn whole(&self) -> Option<&Rows> {

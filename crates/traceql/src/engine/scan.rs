@@ -17,6 +17,7 @@ const MAX_WIDTH: usize = 32;
 const MEMORY_SHARES: usize = 4;
 /// When the newest spans were not enough, this many times more are read.
 const GROWTH: usize = 8;
+const MAX_NEWEST: usize = 1 << 20;
 const EXPECTED_BATCH_SPANS: usize = 128 << 10;
 /// About what the reader holds for a span, and for each of its columns.
 const READ_SPAN_BYTES: usize = 64;
@@ -96,7 +97,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
         };
         unplanned.end = planned_from;
         let mut queue = Queue::default();
-        units.into_iter().for_each(|unit| queue.push(Step { unit, is_split: false, newest }));
+        units.into_iter().for_each(|unit| queue.push(Step { unit, state: State::Planned }));
         loop {
             let affordable = budget_spans / largest_batch.unwrap_or(EXPECTED_BATCH_SPANS);
             while running.tasks.len() < affordable.clamp(1, width)
@@ -104,7 +105,7 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             {
                 let Some(unit) = step.unit.within(fold.wanted()) else { continue };
                 let digest = digest.clone();
-                running.spawn(Step { unit, ..step }.take(), move |program, frame, next| {
+                running.spawn(Step { unit, ..step }.take(newest), move |program, frame, next| {
                     let has_spans = !frame.all_rows().is_empty();
                     let part = has_spans.then(|| digest(frame, program.rows(frame, time)));
                     Ok((part.transpose()?, next))
@@ -116,38 +117,49 @@ pub async fn scan<T: Send + 'static, F: Fold<T>>(
             next.into_iter().for_each(|step| queue.push(step));
             if let Some(part) = part {
                 fold.add(part)?;
+                // While the spans that were read are not enough, more are read at a time.
+                if fold.wanted().start == Timestamp::MIN {
+                    newest = newest.map(|count| count.saturating_mul(2).min(MAX_NEWEST));
+                }
                 // The newest spans of one unit say nothing of the size of another's rest.
                 let least = EXPECTED_BATCH_SPANS / if newest.is_some() { 1 } else { 8 };
                 largest_batch = largest_batch.max(Some(spans.max(least)));
             }
         }
-        newest = newest.map(grown);
+        newest = newest.map(|count| count.saturating_mul(GROWTH).min(MAX_NEWEST));
     }
     Ok(())
 }
 
-fn grown(count: usize) -> usize {
-    count.saturating_mul(GROWTH)
+#[derive(Clone, Copy)]
+enum State {
+    Planned,
+    Split,
+    /// Its newest spans have been read.
+    Rest,
 }
 
 struct Step {
     unit: Unit,
-    is_split: bool,
-    /// How many of its newest spans to read at first.
-    newest: Option<usize>,
+    state: State,
 }
 
 impl Step {
-    /// Splits the unit or reads it, and returns the steps that are left of it.
-    async fn take(self) -> Result<(Spans, Vec<Self>)> {
-        let Self { unit, is_split, newest } = self;
-        let step = |unit, newest| Self { unit, is_split: true, newest };
-        if !is_split {
-            let units = unit.split().await?.into_iter();
-            return Ok((Spans::default(), units.map(|unit| step(unit, newest)).collect()));
+    /// Splits the unit, or reads it or its `newest` spans, and returns the steps that are left of it.
+    async fn take(self, newest: Option<usize>) -> Result<(Spans, Vec<Self>)> {
+        let steps = |units: Vec<_>, state| {
+            Vec::from_iter(units.into_iter().map(|unit| Self { unit, state }))
+        };
+        match (self.state, newest) {
+            (State::Planned, _) => {
+                Ok((Spans::default(), steps(self.unit.split().await?, State::Split)))
+            }
+            (State::Split, Some(count)) => {
+                let (spans, rest) = self.unit.read_newest(count).await?;
+                Ok((spans, steps(Vec::from_iter(rest), State::Rest)))
+            }
+            _ => Ok((self.unit.read().await?, Vec::new())),
         }
-        let (spans, rest) = unit.read_newest(newest.unwrap_or(usize::MAX)).await?;
-        Ok((spans, Vec::from_iter(rest.map(|rest| step(rest, newest.map(grown))))))
     }
 }
 

@@ -4,13 +4,13 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use treering_core::{Charge, Error, Key, Query, Result, TimeRange, Weigh};
+use treering_core::{Charge, Error, Key, Query, Result, TimeRange, Weigh, budget};
 
 use super::{Hits, Spans};
 use crate::{
     Column, Field, Filter,
     rows::Rows,
-    segment::stored::{Decoded, Stored},
+    segment::stored::{Decoded, ScannedRows, Stored},
     service::{ALL_SERVICES, narrow_to_services},
     source::{Frame, RowSource, Source, Trace, narrow},
 };
@@ -18,6 +18,8 @@ use crate::{
 /// What is fetched of a section at a time, and how many such fetches run ahead.
 const FETCH_BYTES: usize = 8 << 20;
 const FETCHES_AHEAD: usize = 2;
+/// Under one row in this many of a flushed block are parsed alone, and no column is kept.
+const SPARSE_SHARE: usize = 16;
 
 /// What to keep of each span.
 #[derive(Clone, Copy)]
@@ -158,23 +160,31 @@ impl Extract {
         let (mut rows, is_cut) =
             (wish.rows(decoded.frame()), wish.cuts(&stored.entry(block).services));
         query.record(|stats| stats.records_scanned += rows.len() as u64);
-        let parsed;
+        let (parsed, scanned);
         let source: &dyn Source = match &decoded {
             Decoded::Trees(trees) => trees,
-            Decoded::Rows(front, None) => front,
-            Decoded::Rows(front, Some(_)) => {
+            Decoded::Rows(front, None) => &**front,
+            Decoded::Rows(front, Some(values)) => {
                 narrow(
-                    front,
+                    &**front,
                     &wish.filter.relaxed(&|field| stored.is_in_front(block, field)),
                     &mut rows,
                 )?;
                 if rows.is_empty() {
                     return Ok(None);
                 }
-                let mut all = Rows::default();
-                decoded.expand(&rows, &mut all)?;
-                (rows, parsed) = ((0..rows.len() as u32).collect(), RowSource::new(all));
-                &parsed
+                if matches!(wish.detail, Detail::Fields(_))
+                    && SPARSE_SHARE * rows.len() > front.frame.len()
+                {
+                    scanned =
+                        ScannedRows { stored, block, front, values, parsed: Default::default() };
+                    &scanned
+                } else {
+                    let mut all = Rows::default();
+                    decoded.expand(&rows, &mut all)?;
+                    (rows, parsed) = ((0..rows.len() as u32).collect(), RowSource::new(all));
+                    &parsed
+                }
             }
         };
         wish.narrow(source, is_cut, &mut rows)?;
@@ -244,7 +254,7 @@ pub(crate) async fn extract(
                 None => Ok(None),
             });
             found.extend(own.map_err(|error| stored.blame(error))?);
-            tokio::task::yield_now().await;
+            budget::give_way().await;
         }
     }
     Ok(found)

@@ -18,7 +18,7 @@ const ROW_BYTES: usize = 64;
 /// span id and content. They count against their query's memory while they live.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Spans {
-    /// Each trace and its rows.
+    /// Each trace and its rows. Unless whole traces were asked for, one may stand more than once.
     pub traces: Vec<(TraceId, Range<usize>)>,
     /// Big-endian, so `{:016x}` prints one.
     pub span_ids: Vec<u64>,
@@ -52,7 +52,7 @@ type Traces = Vec<(TraceId, Range<usize>)>;
 impl Spans {
     /// The spans of sources that are whole.
     pub(crate) fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
-        Self::arrange(query, all, Order::of(query, all)?, fields)
+        Self::arrange(query, all, Order::of(query, all, Grouping::Loose)?, fields)
     }
 
     pub(super) fn arrange(
@@ -93,6 +93,24 @@ impl Spans {
     }
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Grouping {
+    ByTrace,
+    /// A trace may stand in several places, unless it takes sorting to find repeats.
+    Loose,
+}
+
+fn may_have_ties(all: &[Hits]) -> bool {
+    let count = all.iter().map(|hits| hits.rows.len()).sum();
+    let mut seen = foldhash::HashSet::with_capacity_and_hasher(count, Default::default());
+    !all.iter().all(|Hits { source, rows }| {
+        let frame = source.frame();
+        rows.iter().all(|&row| {
+            seen.insert(frame.id(row).rotate_left(32) ^ frame.starts[row as usize] as u64)
+        })
+    })
+}
+
 /// Rows grouped by trace, and ordered by start and span id.
 pub(super) struct Order {
     traces: Traces,
@@ -104,7 +122,7 @@ pub(super) struct Order {
 }
 
 impl Order {
-    pub fn of(query: &Query, all: &[Hits]) -> Result<Self> {
+    pub fn of(query: &Query, all: &[Hits], grouping: Grouping) -> Result<Self> {
         let mut charge = Charge::new(query);
         charge.add(ROW_BYTES * all.iter().map(|hits| hits.rows.len()).sum::<usize>())?;
         // Each trace's stretch of each source's rows.
@@ -123,7 +141,9 @@ impl Order {
                 pieces.push((trace.key, &trace.id, source, rows));
             }
         }
-        pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
+        if grouping == Grouping::ByTrace || may_have_ties(all) {
+            pieces.sort_unstable_by(|a, b| a.0.cmp(&b.0).then_with(|| a.1.cmp(b.1)));
+        }
         let mut picks = Vec::with_capacity(all.iter().map(|hits| hits.rows.len()).sum());
         let (mut traces, mut has_ties, mut unsettled) = (Vec::new(), false, Keys::default());
         let frames: Vec<_> = all.iter().map(|hits| hits.source.frame()).collect();

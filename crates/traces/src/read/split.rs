@@ -23,7 +23,7 @@ fn weight(candidate: &Candidate) -> u64 {
 }
 
 /// The newest blocks come alone, since they may be enough, and then ever more together.
-pub(super) fn by_recency(time: TimeRange, mut piece: Piece) -> Vec<Cut> {
+pub(super) fn by_recency(time: TimeRange, mut piece: Piece, whole_traces: bool) -> Vec<Cut> {
     let mut blocks = std::mem::take(&mut piece.blocks);
     blocks.sort_by_key(|candidate| Reverse(candidate.time.end));
     let mut cuts = Vec::from_iter(piece.head.is_some().then(|| (time, piece.clone())));
@@ -33,7 +33,7 @@ pub(super) fn by_recency(time: TimeRange, mut piece: Piece) -> Vec<Cut> {
         spans = weight(first);
         let more = rest[1..].iter().take_while(|candidate| {
             spans += weight(candidate);
-            spans <= UNIT_SPANS.min(done / 2)
+            spans <= if whole_traces { WHOLE_TRACES_UNIT_SPANS } else { UNIT_SPANS.min(done) }
         });
         (taken, rest) = rest.split_at(1 + more.count());
         done += taken.iter().map(weight).sum::<u64>();

@@ -11,7 +11,7 @@ use super::{
     extract::{Detail, Extract, Wish, extract, name_traces},
     hits::{Keys, keep_traces},
     search::Plan,
-    spans::Order,
+    spans::{Grouping, Order},
     split,
 };
 use crate::{
@@ -86,7 +86,7 @@ impl Unit {
             unreachable!()
         };
         let cuts = match plan.allows_repeats {
-            true => split::by_recency(time, piece),
+            true => split::by_recency(time, piece, plan.search.whole_traces),
             false => split::disjointly(time, piece, plan.search.whole_traces),
         };
         let cuts =
@@ -237,7 +237,7 @@ impl Unit {
             }
             return reader.whole_traces(keys, &search.required, &search.fields).await;
         }
-        let mut order = Order::of(reader.query(), &matches)?;
+        let mut order = Order::of(reader.query(), &matches, Grouping::Loose)?;
         let mut keys: Keys = std::mem::take(&mut order.unsettled);
         if search.parent_ids {
             keys.extend(
@@ -252,7 +252,7 @@ impl Unit {
             drop(order);
             keep_traces(&mut matches, |key| !keys.contains(&key));
             matches.extend(self.gather_matches(keys.into_iter().collect(), Detail::Whole).await?);
-            order = Order::of(reader.query(), &matches)?;
+            order = Order::of(reader.query(), &matches, Grouping::Loose)?;
         }
         tokio::task::yield_now().await;
         Spans::arrange(reader.query(), &matches, order, &search.fields)

@@ -8,7 +8,7 @@ use treering_columns::{
     cursor::{damaged, put_bytes, put_signed, put_varint, take, take_bytes, take_count},
     decode_bytes,
 };
-use treering_core::{Error, Key, Result, varint};
+use treering_core::{Error, Key, Result, Weigh, varint};
 
 use crate::{
     Column, Field, Place,
@@ -160,6 +160,12 @@ impl Front {
         }
         out.buffers.push(buffer.into());
         Ok(())
+    }
+}
+
+impl Weigh for Front {
+    fn weight_bytes(&self) -> usize {
+        self.frame.memory_bytes() + self.services.weight_bytes() + self.statuses.weight_bytes()
     }
 }
 

@@ -1,6 +1,6 @@
 //! Fetches and decodes the blocks of a section, whichever kind of file has it.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -18,7 +18,7 @@ use crate::{
     Column, Field, Filter, Place, Test, Values,
     rows::Rows,
     service::ODD_SERVICE,
-    source::{Frame, Source},
+    source::{Frame, RowSource, Source},
     summary::{FLUSHED, FORMAT_1_SEGMENT, SEGMENT},
 };
 
@@ -46,7 +46,7 @@ enum Piece<T> {
 }
 
 pub(crate) enum Decoded {
-    Rows(Front, Option<Bytes>),
+    Rows(Arc<Front>, Option<Bytes>),
     Trees(StoredBlock),
 }
 
@@ -175,7 +175,11 @@ impl Stored {
         let seed = self.section().tenant.seed();
         let dictionary = match (dictionary, &front, last.take()) {
             (_, Piece::Bytes(front), _) if file.kind == FLUSHED => {
-                return Ok(Some(Decoded::Rows(Front::decode(front, seed)?, values)));
+                let front = match files.derived(file, entry.front, 0) {
+                    Some(front) => front,
+                    None => files.keep_derived(file, entry.front, 0, Front::decode(front, seed)?),
+                };
+                return Ok(Some(Decoded::Rows(front, values)));
             }
             (Some(Piece::Decoded(dictionary)), ..) => dictionary,
             (.., Some((extent, dictionary))) if extent == entry.dictionary => dictionary,
@@ -259,6 +263,42 @@ impl Decoded {
             }
             Self::Trees(StoredBlock { source, .. }) => source.expand(rows, out),
         }
+    }
+}
+
+/// A block of rows with its values, whose columns are kept in the cache. All its rows are parsed
+/// for the first column that is not there.
+pub(crate) struct ScannedRows<'a> {
+    pub stored: &'a Stored,
+    pub block: u32,
+    pub front: &'a Front,
+    pub values: &'a [u8],
+    pub parsed: OnceLock<Result<RowSource>>,
+}
+
+impl Source for ScannedRows<'_> {
+    fn frame(&self) -> &Frame {
+        &self.front.frame
+    }
+
+    fn column(&self, field: &Field) -> Result<Arc<Column>> {
+        let Self { stored, block, front, values, parsed } = self;
+        if stored.is_in_front(*block, field) {
+            return front.column(field);
+        }
+        let Ok(id) = stored.section().fields.binary_search(field) else {
+            return Ok(Arc::default());
+        };
+        let ((files, file), extent) = (&*stored.file, stored.entry(*block).front);
+        if let Some(column) = files.derived(file, extent, id as u32) {
+            return Ok(column);
+        }
+        let parsed = parsed.get_or_init(|| {
+            let (mut all, rows) = (Rows::default(), Vec::from_iter(0..front.frame.len() as u32));
+            front.expand_with(values, &rows, &mut all).map(|()| RowSource::new(all))
+        });
+        let column = parsed.as_ref().map_err(Clone::clone)?.new_column(field);
+        Ok(files.keep_derived(file, extent, id as u32, column))
     }
 }
 
