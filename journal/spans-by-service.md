@@ -74,6 +74,42 @@ Every shard used to find all 20 winners, so 48 shards found 960. Keys are hashes
 standard deviations and one: 3 of 20 among 48. One whose whole share wins is asked again, for the times that can still win. Within
 a shard, the directory bounds each block's last match, so blocks are read newest first and most never are.
 
+## Whole traces got dearer
+
+A trace now lies in about five blocks, and a flushed block must be decompressed for any column but two. `search 6`, warm, in CPU ms,
+over 24 flushed files. Format 1's figures are from [span-search-speed.md](span-search-speed.md), and were not taken again.
+
+| | Format 1 | At first | Columns of flushed blocks cached | And few units for whole traces, fronts cached, no sort without ties | And required sides tested first |
+| --- | --- | --- | --- | --- | --- |
+| No match: a regular expression | 99 | 1,496 | 430 | 147 | 168 |
+| No match: arithmetic | 149 | 5,723 | 763 | 540 | 478 |
+| `{ service } >> { status = error }` | 86 | 1,419 | 1,197 | 1,523 | 1,084 |
+| `{ name = "absent" } >> { kind = client }` | 220 | stopped | 11,853 | 1,777 | 1,606 |
+| `{ status = error } \| count() > 100` | 79 | | 1,963 | 637 | 566 |
+| `rate` of all spans by service | 477 | | 1,757 | 933 | 846 |
+| `compare` for one service | 2,043 | | 5,103 | 6,017 | 5,758 |
+
+That was accepted, since an incident's searches are by id, service, status, duration or value. The cure is to search the rarer side
+of a structural operator through the indexes, and to put name and kind in a flushed block's front.
+
+## The whole process
+
+`treering bench --signals traces --scale 0.02 --duration 720s --flat-out --steps send`: 5.8M spans of 120 services, one node, with
+the generator on the same three busy cores. Single runs.
+
+| | Spans a CPU-second | Peak memory, MiB |
+| --- | --- | --- |
+| Format 1 | 205,000 | 762 |
+| Format 2, before its first compaction | 320,000 | 1,114 |
+| VictoriaTraces, on the first 1.2M spans | 19,900 | 453 |
+
+A compaction takes about twice a flush's time, and the flushes took 780 ns a span here, so with it format 2 should be near 215,000:
+level with a run of format 1 that may itself have had compaction left to do. The log's Zstandard was 25% of the process, shredding 15% and gzip 12%.
+Memory rose because flushed files stay in the cache for two minutes, and are now 68 bytes a span: 395 MB in that run.
+
+One writer's share of the incident (`--scale 0.083 --incident 10s --ramp 20s --dashboards 6`, 60 s, two cores) answered 1,527
+queries at 5.7 ms (p50) and 55 ms (p99), for 5.2 CPU-ms each, with acknowledgment p99 at 400 ms.
+
 ## Wrong guesses, and what is left
 
 - The order by service was expected to cost 10% more bytes, and costs 3%.
@@ -81,5 +117,4 @@ a shard, the directory bounds each block's last match, so blocks are read newest
 - A compaction's profile is flat: no function has over a sixth of it. The next large gain is to skip a stage, not to tune one.
 - Metrics of a small service read the whole table of trace ids, 16 bytes a trace, though only exemplars and repeats need ids. That
   is the 4.6%, and with fewer than 16 spans to a trace it passes 5%.
-- Warm scans of everything got slower, since a trace's pieces are sorted together to drop repeats.
 - Flushed files are twice as large as before, so the cache holds half as many minutes. Zstandard was not tried on them.
