@@ -62,26 +62,40 @@ const BITS: [u32; 4] = [7, 13, 7, 5];
 /// What a label's name says of it, by its last word: `k8s_namespace_name`, `exported_job` and
 /// `app.kubernetes.io/name` all count.
 fn level_of(name: &str) -> Option<usize> {
-    const SEPARATORS: [char; 4] = ['_', '.', '/', '-'];
-    let stem = ["name", "id"].iter().find_map(|word| name.strip_suffix(word)).unwrap_or(name);
-    let stem = stem.trim_end_matches(SEPARATORS);
-    let last_word = stem.rsplit(SEPARATORS).next()?;
-    Some(match last_word {
-        // These name a request's other end, and would scatter a service's own series.
-        _ if ["peer", "destination", "upstream", "grpc", "rpc", "db", "server"]
-            .iter()
-            .any(|other| stem.starts_with(other)) =>
-        {
-            return None;
-        }
-        "namespace" | "ns" => NAMESPACE,
-        "job" | "service" | "svc" | "app" | "application" | "workload" | "deployment"
-        | "statefulset" | "daemonset" => SERVICE,
-        "io" if stem.starts_with("app") => SERVICE,
-        "cluster" | "datacenter" | "dc" => CLUSTER,
-        "pod" | "instance" | "host" | "container" => TARGET,
+    /// These name a request's other end, and would scatter a service's own series.
+    const OTHER_ENDS: [&str; 15] = [
+        "backend",
+        "callee",
+        "caller",
+        "client",
+        "db",
+        "dest",
+        "downstream",
+        "grpc",
+        "peer",
+        "remote",
+        "rpc",
+        "server",
+        "source",
+        "target",
+        "upstream",
+    ];
+    let is_separator = |byte: &u8| matches!(byte, b'_' | b'.' | b'/' | b'-');
+    let stem = match name.as_bytes() {
+        [stem @ .., b'n' | b'N', b'a', b'm', b'e'] | [stem @ .., b'i', b'd'] => stem,
+        stem => stem,
+    };
+    let stem = stem.split_last().filter(|(last, _)| is_separator(last)).map_or(stem, |own| own.1);
+    let level = match stem.rsplit(is_separator).next()? {
+        b"namespace" | b"ns" => NAMESPACE,
+        b"job" | b"service" | b"microservice" | b"svc" | b"app" | b"application" | b"component"
+        | b"workload" | b"deployment" | b"statefulset" | b"daemonset" => SERVICE,
+        b"io" if stem.starts_with(b"app") => SERVICE,
+        b"cluster" | b"datacenter" | b"dc" => CLUSTER,
+        b"pod" | b"instance" | b"host" | b"container" => TARGET,
         _ => return None,
-    })
+    };
+    OTHER_ENDS.iter().all(|other| !name.starts_with(other)).then_some(level)
 }
 
 /// Places a series among those that are selected with it: by hashes of its namespace, service,
@@ -125,7 +139,7 @@ mod tests {
     fn a_service_stays_together_under_each_convention() {
         for name in ["job", "service", "service_name", "service.name", "k8s_deployment_name"]
             .into_iter()
-            .chain(["app", "app_kubernetes_io_name", "app.kubernetes.io/name"])
+            .chain(["app", "serviceName", "app_kubernetes_io_name", "app.kubernetes.io/name"])
         {
             let of = |service, pod| group(&format!("{name}={service} cluster=c{pod} pod=p{pod}"));
             assert!((0..50).all(|pod| of("cart", pod) >> 12 == of("cart", 0) >> 12), "{name}");

@@ -70,7 +70,7 @@ async fn verify_kind<V: Value>(
             for (position, block) in blocks.iter().enumerate() {
                 let checked = verify_block(block, fetched.open::<V>(position)?, &mut is_valid);
                 records += checked.map_err(|error| segment.blame(error))?;
-                tokio::task::consume_budget().await;
+                treering_core::budget::give_way().await;
             }
         }
     }

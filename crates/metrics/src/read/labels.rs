@@ -77,7 +77,7 @@ impl Wave {
                 hits.extend(rows.into_iter().map(hit));
                 blocks.push(block);
             }
-            tokio::task::consume_budget().await;
+            treering_core::budget::give_way().await;
         }
         Ok(Self { blocks, hits, _charge: charge })
     }

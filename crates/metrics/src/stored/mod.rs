@@ -59,7 +59,7 @@ pub async fn samples<V: Value>(
         }
         pieces.sort();
         samples.push(id, &pieces.times, &pieces.values);
-        tokio::task::consume_budget().await;
+        treering_core::budget::give_way().await;
     }
     Ok(samples)
 }
@@ -87,7 +87,7 @@ pub async fn matching(
                     let rows = block.matching(query.tenant(), matchers, prefixes, window);
                     ids.extend(rows.into_iter().map(|row| block.ids[row as usize]));
                 }
-                tokio::task::consume_budget().await;
+                treering_core::budget::give_way().await;
             }
             Result::<_>::Ok(ids)
         });
@@ -122,7 +122,7 @@ pub async fn ids_by_hash(
         for (&(_, hash), found) in series.iter().zip(&mut found).take(end).skip(start) {
             found.extend(index.ids(ShortHash::of(hash)));
         }
-        tokio::task::consume_budget().await;
+        treering_core::budget::give_way().await;
     }
     Ok(found)
 }

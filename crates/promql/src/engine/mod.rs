@@ -264,7 +264,7 @@ impl Engine<'_> {
                 let task = Task::Columns(scan, sent);
                 let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
                 for (partial, own_notes) in task.scatter(self.backend, self.query, weigh).await? {
-                    tokio::task::consume_budget().await;
+                    treering_core::budget::give_way().await;
                     reduce.merge(partial);
                     notes.merge(own_notes.placed(&positions));
                 }
