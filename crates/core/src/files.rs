@@ -6,6 +6,7 @@ mod fetch;
 mod tests;
 
 use std::{
+    iter,
     ops::Range,
     sync::{
         Arc,
@@ -28,6 +29,8 @@ use crate::{
 };
 
 const PARALLEL_REQUESTS: usize = 64;
+/// After so many reads of a file have missed, others will probably want the blocks near each.
+const POPULAR_MISSES: u64 = 16;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
 
@@ -40,6 +43,15 @@ struct Block(Bytes);
 impl Weigh for Block {
     fn weight_bytes(&self) -> usize {
         self.0.len()
+    }
+}
+
+#[derive(Default)]
+struct Misses(AtomicU64);
+
+impl Weigh for Misses {
+    fn weight_bytes(&self) -> usize {
+        size_of::<Self>()
     }
 }
 
@@ -86,18 +98,19 @@ impl Files {
 
     /// Reads blocks, in as few requests as is worthwhile, and returns them in the order given.
     pub async fn blocks(&self, file: &FileMeta, extents: &[Extent]) -> Result<Vec<Bytes>> {
-        self.read(file, extents, self.fills_cache, &|_| Vec::new()).await
+        self.read(file, extents, self.fills_cache, None).await
     }
 
     /// Like [`Self::blocks`], but while the cache has room it also keeps the blocks that a request
     /// brings between those wanted. Otherwise scattered reads fetch the same gaps over and over.
+    /// In a file that many readers have missed, it reads the neighbourhood of each block too.
     pub async fn blocks_and_gaps(
         &self,
         file: &FileMeta,
         extents: &[Extent],
         blocks_within: BlocksWithin<'_>,
     ) -> Result<Vec<Bytes>> {
-        self.read(file, extents, self.fills_cache, blocks_within).await
+        self.read(file, extents, self.fills_cache, Some(blocks_within)).await
     }
 
     /// Reads a block and decodes it, through the cache.
@@ -127,7 +140,7 @@ impl Files {
             return Ok(values.into_iter().flatten().collect());
         }
         let wanted: Vec<_> = missing.iter().map(|&index| extents[index]).collect();
-        let blocks = self.read(file, &wanted, false, &|_| Vec::new()).await?;
+        let blocks = self.read(file, &wanted, false, None).await?;
         for (index, block) in missing.into_iter().zip(blocks) {
             // A reader that shared the GET may have decoded it already.
             values[index] = self.cache.get(identity, extents[index]);
@@ -203,7 +216,7 @@ impl Files {
         file: &FileMeta,
         extents: &[Extent],
         keeps: bool,
-        blocks_within: BlocksWithin<'_>,
+        blocks_within: Option<BlocksWithin<'_>>,
     ) -> Result<Vec<Bytes>> {
         self.check_memory()?;
         let identity = self.identity(file);
@@ -248,17 +261,20 @@ impl Files {
             missing.retain(|&index| on_disk.next().flatten().map(|b| found(index, b)).is_none());
         }
 
-        let mut replies = stream::iter(self.flights(file, extents, missing))
-            .map(|(Flight { start, bytes }, members)| async move {
-                bytes.await.map(|bytes| (start, bytes, members))
+        let blocks_within = blocks_within.filter(|_| keeps && self.cache.has_room());
+        let is_popular = blocks_within.is_some() && self.count_miss(identity) > POPULAR_MISSES;
+        let mut replies = stream::iter(self.flights(file, extents, missing, is_popular))
+            .map(|(Flight { start, bytes }, members, is_own)| async move {
+                bytes.await.map(|bytes| (start, bytes, members, is_own))
             })
             .buffer_unordered(PARALLEL_REQUESTS);
-        while let Some((start, bytes, members)) = replies.try_next().await? {
-            if keeps && self.cache.has_room() {
-                let gaps = members
-                    .windows(2)
-                    .map(|pair| extents[pair[0]].range().end..extents[pair[1]].range().start);
-                for extent in gaps.filter(|gap| !gap.is_empty()).flat_map(blocks_within) {
+        while let Some((start, bytes, members, is_own)) = replies.try_next().await? {
+            if let Some(blocks_within) = blocks_within.filter(|_| is_own) {
+                let own = members.iter().map(|&index| extents[index].range());
+                let starts = iter::once(start).chain(own.clone().map(|own| own.end));
+                let ends = own.map(|own| own.start).chain([start + bytes.len() as u64]);
+                let gaps: Vec<_> = starts.zip(ends).filter(|(from, to)| from < to).collect();
+                for extent in gaps.into_iter().flat_map(|(from, to)| blocks_within(from..to)) {
                     // Damage is for whoever wants the block to report.
                     if self.cache.get::<Block>(identity, extent).is_none()
                         && let Ok(block) = cut(&bytes, start, extent).and_then(open_block)
@@ -276,18 +292,31 @@ impl Files {
                     disk.put(disk_key(identity, extent), &stored);
                 }
             }
+            budget::give_way().await;
         }
         Ok(blocks)
     }
 
+    /// Counts a read of a file that goes to the store, and returns how many have.
+    fn count_miss(&self, identity: u128) -> u64 {
+        let known = self.cache.get::<Misses>(identity, Extent::default());
+        let misses = known.unwrap_or_else(|| {
+            let misses = Arc::<Misses>::default();
+            self.cache.insert(identity, Extent::default(), misses.clone());
+            misses
+        });
+        misses.0.fetch_add(1, Ordering::Relaxed) + 1
+    }
+
     /// The GETs that bring the extents at `indexes`: other readers' where there are any, and new
-    /// ones for the rest. Each comes with the indexes that it serves.
+    /// ones for the rest. Each comes with the indexes that it serves, and whether it is new.
     fn flights(
         &self,
         file: &FileMeta,
         extents: &[Extent],
         mut indexes: Vec<usize>,
-    ) -> Vec<(Flight, Vec<usize>)> {
+        widens: bool,
+    ) -> Vec<(Flight, Vec<usize>, bool)> {
         let (identity, fetcher) = (self.identity(file), self.cache.fetcher());
         let mut flights = Vec::new();
         indexes.retain(|&index| {
@@ -299,18 +328,20 @@ impl Files {
                 joined
                     .or(budget::download(bytes, async move { files.get(&path, size, range).await }))
             });
-            shared.map(|flight| flights.push((flight, vec![index]))).is_none()
+            shared.map(|flight| flights.push((flight, vec![index], false))).is_none()
         });
         indexes.sort_unstable_by_key(|&index| extents[index].offset);
-        let own = coalesce(extents, indexes).into_iter().map(|(range, members)| {
-            let (request, size) =
-                (Arc::new((self.clone(), self.path(file), range.clone())), file.size);
-            let get = move || {
-                let request = request.clone();
-                async move { request.0.get(&request.1, size, request.2.clone()).await }
-            };
-            (fetcher.start(identity, range, get), members)
-        });
+        let own = coalesce(extents, indexes, widens.then_some(file.size)).into_iter().map(
+            |(range, members)| {
+                let (request, size) =
+                    (Arc::new((self.clone(), self.path(file), range.clone())), file.size);
+                let get = move || {
+                    let request = request.clone();
+                    async move { request.0.get(&request.1, size, request.2.clone()).await }
+                };
+                (fetcher.start(identity, range, get), members, true)
+            },
+        );
         // A reader's own go first, since the others are being sent anyway.
         own.chain(flights).collect()
     }

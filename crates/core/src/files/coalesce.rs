@@ -12,12 +12,21 @@ const FREE_GAP_BYTES: u64 = 64 << 10;
 const FEW_REQUESTS: usize = 24;
 const MAX_REQUEST_BYTES: u64 = 16 << 20;
 
-/// Groups the extents at `indexes`, which are in file order, into requests.
-pub fn coalesce(extents: &[Extent], indexes: Vec<usize>) -> Vec<(Range<u64>, Vec<usize>)> {
+/// Groups the extents at `indexes`, which are in file order, into requests. Given the file's size,
+/// it widens each to what costs no more than another request would.
+pub fn coalesce(
+    extents: &[Extent],
+    indexes: Vec<usize>,
+    widen_within: Option<u64>,
+) -> Vec<(Range<u64>, Vec<usize>)> {
     let widest = widest_gap(extents, &indexes);
     let mut requests: Vec<(Range<u64>, Vec<usize>)> = Vec::new();
     for index in indexes {
-        let next = extents[index].range();
+        let mut next = extents[index].range();
+        if let Some(size) = widen_within {
+            next = next.start - next.start % MAX_GAP_BYTES
+                ..next.end.next_multiple_of(MAX_GAP_BYTES).min(size);
+        }
         match requests.last_mut() {
             Some((range, members))
                 if next.start <= range.end + widest
@@ -57,7 +66,7 @@ mod tests {
             offset += 1000 + gap(block);
             Extent { offset, length: 1000 }
         };
-        coalesce(&Vec::from_iter((0..blocks).map(next)), (0..blocks as usize).collect()).len()
+        coalesce(&Vec::from_iter((0..blocks).map(next)), (0..blocks as usize).collect(), None).len()
     }
 
     #[test]

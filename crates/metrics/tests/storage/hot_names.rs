@@ -127,3 +127,44 @@ async fn a_name_that_is_far_larger_than_the_memory_is_read_whole_and_once() {
     let listed = expected.keys().filter(|own| own.get("number").unwrap().ends_with("77"));
     assert!(series(&shard(), &few, TimeRange::ALL).await.unwrap().iter().eq(listed));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_pod_and_one_namespace_are_read_without_a_metric_name_for_a_share_of_the_bytes() {
+    let local = local().await;
+    for tick in 0..10 {
+        let series = (0..4000u64).flat_map(|pod| (0..12).map(move |le| (pod, le)));
+        let row = |(pod, le): (u64, u64)| {
+            let (app, name) = (pod % 500, xxh3_64(&pod.to_le_bytes()));
+            let text = format!("wait,app={app},le={le},ns={},pod={name:x}", app % 100);
+            (
+                labels(&text),
+                tick,
+                float(xxh3_64(&[pod, le, tick as u64].map(u64::to_le_bytes).concat()) as f64),
+            )
+        };
+        write(&local, &series.map(row).collect::<Vec<_>>()).await;
+    }
+    local.flush().await.unwrap();
+    let pod = format!("{:x}", xxh3_64(&7u64.to_le_bytes()));
+    for phase in [Phase::Live, Phase::Closed] {
+        local.compact(phase).await.unwrap();
+        let stored: u64 = local.list().iter().map(|file| file.size).sum();
+        for (matcher, pods) in [(Matcher::equal("pod", &pod), 1), (Matcher::equal("ns", "7"), 40)] {
+            let shard = shard(&local.cold(), &Tenant::default());
+            assert_eq!(read(&shard, &[matcher], TimeRange::ALL).await.unwrap().len(), 12 * pods);
+            let (fetched, share) =
+                (shard.query.stats().bytes_fetched, if phase == Phase::Live { 8 } else { 3 });
+            assert!(fetched * share < stored, "{fetched} of {stored}");
+        }
+    }
+
+    // A cold node that is asked about every service soon has them all.
+    let (cold, mut requests) = (local.cold(), 0);
+    for app in 0..500 {
+        let (shard, matchers) =
+            (shard(&cold, &Tenant::default()), [Matcher::equal("app", app.to_string())]);
+        assert_eq!(read(&shard, &matchers, TimeRange::ALL).await.unwrap().len(), 12 * 8);
+        requests += shard.query.stats().requests;
+    }
+    assert!(requests < 100, "{requests}");
+}
