@@ -84,12 +84,13 @@ fn verify_block<V: Value>(
 ) -> Result<u64> {
     let (time, mut pieces, mut records, mut weight) =
         (V::rounded(block.time), Pieces::default(), 0, 0);
-    let mut is_sound = opened.ids().is_sorted_by(|a, b| a < b);
-    for row in 0..opened.ids().len() {
+    let (mut is_sound, mut last_id) = (true, None);
+    for row in 0..opened.rows() {
         pieces.clear();
         opened.append(row, &mut pieces)?;
-        let run = Run { id: opened.ids()[row], times: &pieces.times, values: &pieces.values };
+        let run = Run { id: opened.id(row)?, times: &pieces.times, values: &pieces.values };
         is_sound &= (block.first_id..=block.last_id).contains(&run.id)
+            && last_id.replace(run.id) < Some(run.id)
             && !run.times.is_empty()
             && run.times.iter().all(|&ms| time.contains(ms))
             && is_valid(&run);

@@ -94,9 +94,17 @@ macro_rules! with_block {
 }
 
 impl Opened<f64> for Floats {
+    fn rows(&self) -> usize {
+        with_block!(self, block => block.rows())
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        with_block!(self, block => block.id(row))
+    }
+
     #[inline]
-    fn ids(&self) -> &[Id] {
-        with_block!(self, block => block.ids())
+    fn find(&mut self, id: Id, next: &mut usize) -> Result<Option<usize>> {
+        with_block!(self, block => block.find(id, next))
     }
 
     #[inline]

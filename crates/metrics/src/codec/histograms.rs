@@ -94,8 +94,12 @@ pub struct Inflated {
 }
 
 impl Opened<Flat> for Inflated {
-    fn ids(&self) -> &[Id] {
-        &self.ids
+    fn rows(&self) -> usize {
+        self.ids.len()
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        Ok(self.ids[row])
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<Flat>) -> Result<()> {

@@ -100,8 +100,33 @@ pub trait Value: Clone + Send + Sync + 'static {
 
 /// A block whose series can be read in any order, though rising is fastest.
 pub trait Opened<V>: Send + Sync {
-    /// Rising.
-    fn ids(&self) -> &[Id];
+    fn rows(&self) -> usize;
+
+    /// Ids rise with rows.
+    fn id(&mut self, row: usize) -> Result<Id>;
+
+    /// The first row whose id is not below this one, or the end.
+    fn seek(&mut self, id: Id) -> Result<usize> {
+        let (mut start, mut end) = (0, self.rows());
+        while start < end {
+            let middle = start.midpoint(end);
+            (start, end) = if self.id(middle)? < id { (middle + 1, end) } else { (start, middle) };
+        }
+        Ok(start)
+    }
+
+    /// The row of an id. It looks first at `next`, and leaves that at the first row above the id.
+    #[inline]
+    fn find(&mut self, id: Id, next: &mut usize) -> Result<Option<usize>> {
+        if *next >= self.rows() || self.id(*next)? != id {
+            *next = self.seek(id)?;
+            if *next == self.rows() || self.id(*next)? != id {
+                return Ok(None);
+            }
+        }
+        *next += 1;
+        Ok(Some(*next - 1))
+    }
 
     fn append(&mut self, row: usize, out: &mut Pieces<V>) -> Result<()>;
 
@@ -111,8 +136,12 @@ pub trait Opened<V>: Send + Sync {
 
 /// A block that was decoded whole, and the window to read.
 impl<V: Value> Opened<V> for (Samples<V>, Millis) {
-    fn ids(&self) -> &[Id] {
-        &self.0.ids
+    fn rows(&self) -> usize {
+        self.0.ids.len()
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        Ok(self.0.ids[row])
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<V>) -> Result<()> {

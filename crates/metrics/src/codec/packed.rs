@@ -152,8 +152,12 @@ impl Packed {
 }
 
 impl Opened<f64> for Packed {
-    fn ids(&self) -> &[Id] {
-        &self.ids
+    fn rows(&self) -> usize {
+        self.ids.len()
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        Ok(self.ids[row])
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {

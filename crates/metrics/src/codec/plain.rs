@@ -10,7 +10,7 @@ use bytes::Bytes;
 use treering_core::Result;
 
 use super::{
-    Opened,
+    Format, Opened,
     cursor::{Cursor, PADDING, Put},
     damaged,
     decimal::{append_floats, to_exact_integers},
@@ -26,6 +26,11 @@ const MAX_SAMPLES: u64 = 1 << 20;
 const MAX_PACKED_BITS: u32 = 56;
 /// Set in the byte of the width if a shift follows.
 const SHIFTED: u8 = 0x80;
+
+/// A reader of one series passes at most so many entries of the directory.
+const LANDMARK_ROWS: usize = 16;
+/// An id, and where the series' entry, its record and the record that has its times begin.
+type Landmark = [[u8; 4]; 6];
 
 /// Appends the first number, the least step, and how far each step is above that.
 #[inline]
@@ -108,30 +113,47 @@ impl<'a> Numbers<'a> {
 }
 
 pub fn encode(runs: &[Run<'_, f64>], out: &mut Vec<u8>) {
-    let (base_ms, mut last_times) = (runs[0].times[0], &[][..]);
+    let (base_ms, mut last_times, mut last_id, mut timed) = (runs[0].times[0], &[][..], Id::MIN, 0);
     let (mut records, mut integers) = (Vec::with_capacity(32 << 10), Vec::new());
-    ids::put_all(out, runs.iter().map(|run| run.id));
-    out.put_signed(base_ms);
-    for run in runs {
-        let (start, has_times) = (records.len(), run.times != last_times);
+    let (mut landmarks, mut directory) = (Vec::new(), Vec::with_capacity(4 * runs.len()));
+    for (row, run) in runs.iter().enumerate() {
+        let (start, has_times, id) = (records.len(), run.times != last_times, run.id);
         if has_times {
             records.put_varint(run.times.len() as u64);
             put_numbers(&mut records, run.times, base_ms);
-            last_times = run.times;
+            (last_times, timed) = (run.times, start);
         }
         records.push(to_exact_integers(run.values, &mut integers) as u8);
         put_numbers(&mut records, &integers, 0);
-        out.put_varint(((records.len() - start) as u64) << 1 | u64::from(has_times));
+        // The first needs no landmark, which keeps small blocks small.
+        if row % LANDMARK_ROWS == 0 && row > 0 {
+            let places = [directory.len(), start, timed].map(|place| place as u32);
+            let words = [[id.family, id.group, id.ordinal], places].concat();
+            landmarks.extend(words.into_iter().flat_map(u32::to_le_bytes));
+            last_id = id;
+        }
+        ids::put(&mut directory, &mut last_id, id);
+        directory.put_varint(((records.len() - start) as u64) << 1 | u64::from(has_times));
     }
+    out.put_varint(runs.len() as u64);
+    out.put_signed(base_ms);
+    out.extend(landmarks);
+    out.put_bytes(&directory);
     out.extend(records);
     out.extend(PADDING);
 }
 
 pub struct Plain {
-    records: Bytes,
-    ids: Vec<Id>,
-    /// Where each series' record starts, and the record that has its times.
-    starts: Vec<[u32; 2]>,
+    block: Bytes,
+    rows: usize,
+    /// Where these begin in the block.
+    landmarks: usize,
+    directory: usize,
+    records: usize,
+    /// The landmark whose rows are in `entries`.
+    entered: usize,
+    /// Each series' id, where its record starts, and the record that has its times.
+    entries: [(Id, u32, u32); LANDMARK_ROWS],
     base_ms: i64,
     window: Millis,
     /// The record whose times were read last, and where its values start.
@@ -141,21 +163,21 @@ pub struct Plain {
 }
 
 impl Plain {
-    /// `cursor` lies in `block`, after the byte that names the encoding.
+    /// `cursor` is the rest of `block`, after the byte that names the encoding.
     pub fn open(block: &Bytes, mut cursor: Cursor<'_>, window: Millis) -> Result<Self> {
-        let (ids, base_ms) = (ids::take_all(&mut cursor)?, cursor.signed()?);
-        let (mut starts, mut start, mut timed) = (vec![[0; 2]; ids.len()], 0u32, 0);
-        for own in &mut starts {
-            let head = cursor.varint()?;
-            timed = if head & 1 == 1 { start } else { timed };
-            *own = [start, timed];
-            start = start.wrapping_add((head >> 1) as u32);
-        }
-        let records = block.slice_ref(cursor.0);
+        let (rows, base_ms) = (cursor.count()?, cursor.signed()?);
+        let landmarks = block.len() - cursor.0.len();
+        cursor.take(rows.saturating_sub(1) / LANDMARK_ROWS * size_of::<Landmark>())?;
+        let directory_bytes = cursor.bytes()?.len();
+        let records = block.len() - cursor.0.len();
         Ok(Self {
+            block: block.clone(),
+            rows,
+            landmarks,
+            directory: records - directory_bytes,
             records,
-            ids,
-            starts,
+            entered: usize::MAX,
+            entries: Default::default(),
             base_ms,
             window,
             timed: None,
@@ -163,18 +185,66 @@ impl Plain {
             kept: 0..0,
         })
     }
+
+    fn landmarks(&self) -> &[Landmark] {
+        let all = self.block[self.landmarks..].as_chunks().0.as_chunks().0;
+        &all[..self.rows.saturating_sub(1) / LANDMARK_ROWS]
+    }
+
+    #[inline(always)]
+    fn entry(&mut self, row: usize) -> Result<(Id, u32, u32)> {
+        if row / LANDMARK_ROWS != self.entered {
+            self.enter(row / LANDMARK_ROWS)?;
+        }
+        Ok(self.entries[row % LANDMARK_ROWS])
+    }
+
+    fn enter(&mut self, landmark: usize) -> Result<()> {
+        let own = landmark.checked_sub(1).map_or(Landmark::default(), |own| self.landmarks()[own]);
+        let (mut id, [.., entry, mut start, mut timed]) =
+            (id_of(&own), own.map(u32::from_le_bytes));
+        let mut cursor =
+            Cursor(self.block.get(self.directory + entry as usize..).unwrap_or_default());
+        for entry in self.entries.iter_mut().take(self.rows - landmark * LANDMARK_ROWS) {
+            ids::take(&mut cursor, &mut id, Format::Two)?;
+            let head = cursor.varint()?;
+            timed = if head & 1 == 1 { start } else { timed };
+            *entry = (id, start, timed);
+            start = start.wrapping_add((head >> 1) as u32);
+        }
+        self.entered = landmark;
+        Ok(())
+    }
+}
+
+#[inline]
+fn id_of(landmark: &Landmark) -> Id {
+    let [family, group, ordinal, ..] = landmark.map(u32::from_le_bytes);
+    Id { family, group, ordinal }
 }
 
 impl Opened<f64> for Plain {
     #[inline]
-    fn ids(&self) -> &[Id] {
-        &self.ids
+    fn rows(&self) -> usize {
+        self.rows
+    }
+
+    #[inline]
+    fn id(&mut self, row: usize) -> Result<Id> {
+        self.entry(row).map(|entry| entry.0)
+    }
+
+    fn seek(&mut self, id: Id) -> Result<usize> {
+        let first = LANDMARK_ROWS * self.landmarks().partition_point(|own| id_of(own) <= id);
+        self.entry(first)?;
+        let entries = self.entries.iter().take(self.rows - first);
+        Ok(first + entries.take_while(|entry| entry.0 < id).count())
     }
 
     #[inline]
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {
-        let from = |start: usize| Cursor(self.records.get(start..).unwrap_or_default());
-        let [start, timed] = self.starts[row];
+        let ((_, start, timed), records) = (self.entry(row)?, &self.block[self.records..]);
+        let from = |start: usize| Cursor(records.get(start..).unwrap_or_default());
         let after_times = match self.timed {
             Some((known, after_times)) if known == timed => after_times,
             _ => {
@@ -184,7 +254,7 @@ impl Opened<f64> for Plain {
                 self.times.clear();
                 self.times.extend(times.at::<true>(0..count));
                 self.kept = self.window.among(&self.times);
-                self.timed.insert((timed, self.records.len() - cursor.0.len())).1
+                self.timed.insert((timed, records.len() - cursor.0.len())).1
             }
         };
         if self.kept.is_empty() {
@@ -205,6 +275,6 @@ impl Opened<f64> for Plain {
     }
 
     fn weight_bytes(&self) -> usize {
-        size_of_val(&self.ids[..]) + size_of_val(&self.starts[..])
+        size_of::<Self>()
     }
 }

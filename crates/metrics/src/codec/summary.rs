@@ -126,8 +126,8 @@ impl Summary {
     pub fn open(block: &Bytes, mut cursor: Cursor<'_>) -> Result<Self> {
         let mut totals = Cursor(cursor.bytes()?);
         let thinned = Plain::open(block, cursor, Millis::ALL)?;
-        let mut skipped = Vec::with_capacity(thinned.ids().len());
-        for _ in thinned.ids() {
+        let mut skipped = Vec::with_capacity(thinned.rows());
+        for _ in 0..thinned.rows() {
             let head = totals.varint()?;
             let sum = match head & 4 {
                 0 => [totals.array()?, totals.array()?].map(f64::from_le_bytes),
@@ -145,8 +145,16 @@ impl Summary {
 }
 
 impl Opened<f64> for Summary {
-    fn ids(&self) -> &[Id] {
-        self.thinned.ids()
+    fn rows(&self) -> usize {
+        self.skipped.len()
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        self.thinned.id(row)
+    }
+
+    fn seek(&mut self, id: Id) -> Result<usize> {
+        self.thinned.seek(id)
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<f64>) -> Result<()> {

@@ -51,10 +51,10 @@ fn open<V: Value>(block: &[u8], format: Format, window: Millis) -> Result<V::Ope
 
 fn decode<V: Value>(block: &[u8], format: Format) -> Result<Samples<V>> {
     let (mut opened, mut samples) = (open::<V>(block, format, Millis::ALL)?, Samples::default());
-    for row in 0..opened.ids().len() {
+    for row in 0..opened.rows() {
         let mut pieces = Pieces::default();
         opened.append(row, &mut pieces)?;
-        samples.push(opened.ids()[row], &pieces.times, &pieces.values);
+        samples.push(opened.id(row)?, &pieces.times, &pieces.values);
     }
     Ok(samples)
 }
@@ -111,14 +111,19 @@ fn any_series_of_a_block_is_read_alone_in_any_order_and_any_window() {
             let next =
                 |at: usize| if follows { before[at] + 1.0 } else { number(&mut random, style) };
             before = (0..times.len()).map(next).collect();
-            samples.push(Id { ordinal, ..Id::MIN }, &times, &before);
+            samples.push(Id { ordinal: 2 * ordinal + 1, ..Id::MIN }, &times, &before);
         }
         let block = encode(&samples, [Effort::Quick, Effort::Packed][round % 2]).block;
         let window =
             Millis { first: random.random_range(-50..150), last: random.random_range(0..400) };
-        let mut opened = open::<f64>(&block, Format::Two, window).unwrap();
+        let (mut opened, mut next) = (open::<f64>(&block, Format::Two, window).unwrap(), 0);
         for row in (0..200).map(|_| random.random_range(0..samples.ids.len())) {
             let (run, mut pieces) = (samples.run(row), Pieces::default());
+            assert_eq!(opened.find(run.id, &mut next).unwrap(), Some(row));
+            assert_eq!(
+                opened.find(Id { ordinal: run.id.ordinal - 1, ..run.id }, &mut next).unwrap(),
+                None
+            );
             opened.append(row, &mut pieces).unwrap();
             let kept = window.among(run.times);
             assert_eq!(pieces.times, run.times[kept.clone()]);

@@ -117,19 +117,18 @@ async fn stored<V: Value>(
             if present[start..end].iter().all(|&is_present| is_present) {
                 continue;
             }
-            let mut opened = fetched.open::<V>(position)?;
+            let (mut opened, mut next) = (fetched.open::<V>(position)?, 0);
+            let blame = |error| fetched.blame(error);
             for (id, present) in ids[start..end].iter().zip(&mut present[start..end]) {
-                if !*present && let Ok(row) = opened.ids().binary_search(id) {
+                if !*present && let Some(row) = opened.find(*id, &mut next).map_err(blame)? {
                     *present = window.covers(block.time) || {
                         pieces.clear();
-                        opened.append(row, &mut pieces).map_err(|error| fetched.blame(error))?;
+                        opened.append(row, &mut pieces).map_err(blame)?;
                         !pieces.times.is_empty()
                     };
                 }
             }
-            if position % 16 == 15 {
-                tokio::task::yield_now().await;
-            }
+            treering_core::budget::give_way().await;
         }
     }
     Ok(())

@@ -85,7 +85,8 @@ impl<V: Value> Reader<V> {
                 Some(Some(slot)) => slot,
                 _ => self.open(fetched, position)?,
             };
-            if let Some(row) = find(slot.opened.ids(), slot.next_row, id, &mut slot.next_row) {
+            let found = slot.opened.find(id, &mut slot.next_row);
+            if let Some(row) = found.map_err(|error| fetched.blame(error))? {
                 let start = out.times.len();
                 slot.opened.append(row, out).map_err(|error| fetched.segment.blame(error))?;
                 out.note_piece(start);
@@ -146,21 +147,15 @@ impl<V: Value> Reader<V> {
                 Some(Some(slot)) => slot,
                 _ => self.open(fetched, position)?,
             };
-            let next = slot.opened.ids()[slot.next_row..].iter().find(|&&id| id >= from);
-            lowest = next.map_or(lowest, |&id| id.min(lowest));
+            while slot.next_row < slot.opened.rows() {
+                let id = slot.opened.id(slot.next_row).map_err(|error| fetched.blame(error))?;
+                if id >= from {
+                    lowest = lowest.min(id);
+                    break;
+                }
+                slot.next_row += 1;
+            }
         }
         Ok(Some(lowest))
     }
-}
-
-/// The row of an id, looked for first at `guess`. Sets `next` to the row after where it belongs.
-#[inline(always)]
-fn find(ids: &[Id], guess: usize, id: Id, next: &mut usize) -> Option<usize> {
-    if ids.get(guess) == Some(&id) {
-        *next = guess + 1;
-        return Some(guess);
-    }
-    let found = ids.binary_search(&id);
-    *next = found.map_or_else(|row| row, |row| row + 1);
-    found.ok()
 }

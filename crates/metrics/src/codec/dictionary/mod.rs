@@ -75,8 +75,12 @@ impl Value for Labels {
 }
 
 impl Opened<Labels> for Dictionary {
-    fn ids(&self) -> &[Id] {
-        &self.ids
+    fn rows(&self) -> usize {
+        self.ids.len()
+    }
+
+    fn id(&mut self, row: usize) -> Result<Id> {
+        Ok(self.ids[row])
     }
 
     fn append(&mut self, row: usize, out: &mut Pieces<Labels>) -> Result<()> {
