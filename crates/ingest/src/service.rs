@@ -117,6 +117,8 @@ impl Ingest {
     ) -> Result<Stored> {
         let writers = |permit: &Permit| self.sink.check_room(permit.tenant(), permit.signal());
         let mut turn = Some(permit.take_turn(writers).await?);
+        // What has been admitted, here or by other gateways, goes before a new request.
+        tokio::task::yield_now().await;
         let is_large = body.len() > LARGE_BODY_BYTES
             && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
         let mut store = pin!(self.store(format, &encodings, body, permit));
@@ -161,6 +163,7 @@ impl Ingest {
             self.write(exemplars),
             self.write(metadata)
         )?;
+        permit.stored();
         if of_metadata.is_empty() {
             described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
         }

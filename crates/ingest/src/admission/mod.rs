@@ -95,6 +95,7 @@ pub(crate) struct Permit {
     /// When it got its turn.
     started_at: Option<Instant>,
     is_decoding: bool,
+    is_stored: bool,
     /// Set if its flow is past its rate, which no wait would cure.
     over_rate: Option<Error>,
 }
@@ -131,7 +132,7 @@ impl Admission {
             requests: 0,
             waiting_bytes: 0,
             working_bytes: 0,
-            window: Window::default(),
+            window: Window::new(self.budget_bytes),
             turns: Arc::new(Semaphore::new(self.flow_turns)),
             usual_bytes: 0,
             obstacle: None,
@@ -145,6 +146,7 @@ impl Admission {
             arrived_at: now,
             started_at: None,
             is_decoding: false,
+            is_stored: false,
             over_rate,
         }
     }
@@ -309,6 +311,10 @@ impl Permit {
         }
     }
 
+    pub fn stored(&mut self) {
+        self.is_stored = true;
+    }
+
     /// Ends the decoding of a request that now holds `bytes`, and counts its records against the
     /// rate. The work is done by now, so it is the next request that is refused.
     pub fn decoded(&mut self, bytes: usize, records: usize, now: Instant) {
@@ -336,7 +342,8 @@ impl Drop for Permit {
         held.replace(self, self.bytes, 0);
         let share = held.share(&self.flow);
         if let Some(started_at) = self.started_at.filter(|_| !self.is_decoding) {
-            share.window.note(started_at..Instant::now(), self.bytes, share.working_bytes);
+            let stored_bytes = if self.is_stored { self.bytes } else { 0 };
+            share.window.note(started_at..Instant::now(), stored_bytes, share.working_bytes);
         }
         share.requests -= 1;
         if share.requests == 0 {

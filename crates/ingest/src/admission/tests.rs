@@ -71,6 +71,7 @@ async fn write(admission: &Arc<Admission>, bytes: usize, time: Duration) -> Resu
     permit.grow(bytes)?;
     permit.decoded(bytes, 0, Instant::now());
     sleep(time).await;
+    permit.stored();
     Ok(())
 }
 
@@ -112,12 +113,17 @@ async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
     let admission = Admission::new(1 << 30, Headroom::default(), 1, 100, Overrides::default());
     let _keeps_the_flow_listed = permit(&admission, "a", Signal::Logs);
     let round = async |millis| {
-        let writes = (0..200).map(|_| write(&admission, MIB, Duration::from_millis(millis)));
+        let writes = (0..600).map(|_| write(&admission, MIB, Duration::from_millis(millis)));
         join_all(writes).await.iter().filter(|outcome| outcome.is_ok()).count()
     };
-    assert_eq!([round(4500).await, round(4500).await, round(4500).await], [200, 50, 13]);
+    let cut = async || [round(4500).await, round(4500).await, round(4500).await, round(4500).await];
+    assert_eq!(cut().await, [600, 300, 150, 128]);
+    // A slow store is no queue, and its writes succeed.
+    let taken = [round(2500).await, round(2500).await, round(2500).await];
+    assert!(taken[0] < 400 && taken[2] == 600, "{taken:?}");
+    assert_eq!(cut().await[3], 128);
     let healed_at = Instant::now();
-    assert_eq!(round(300).await, 200);
+    assert_eq!(round(300).await, 600);
     assert!(healed_at.elapsed() < Duration::from_secs(2));
 
     // One database that is stuck does not bound the requests that do not touch it.
@@ -127,7 +133,7 @@ async fn writes_that_all_time_out_are_bounded_until_they_are_quick_again() {
         }
     };
     futures::join!(round(4500), others);
-    assert_eq!(round(4500).await, 200);
+    assert_eq!(round(4500).await, 600);
 }
 
 #[test]
