@@ -10,6 +10,10 @@ pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
 }
 
 impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
+    pub fn of(per_second: u64, now: Duration) -> Self {
+        Self { per_second: per_second as f64, at: now }
+    }
+
     pub fn add(&mut self, amount: u64, now: Duration) {
         self.per_second = self.decayed(now) + amount as f64 / f64::from(MEMORY_SECONDS);
         self.at = now;

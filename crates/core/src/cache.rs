@@ -193,7 +193,7 @@ impl Cache {
         self.0.memory.get_or_insert_async(&slot, load).await.map(Entry::value)
     }
 
-    pub(crate) fn get<T: Weigh>(&self, object: u128, extent: Extent) -> Option<Arc<T>> {
+    pub fn get<T: Weigh>(&self, object: u128, extent: Extent) -> Option<Arc<T>> {
         self.0.memory.get(&Slot::of::<T>(object, extent)).map(Entry::value)
     }
 

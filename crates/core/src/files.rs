@@ -1,4 +1,4 @@
-//! Reads and writes one database's files: checksummed, cached, coalesced and hedged.
+//! Reads and writes one database's files: checksummed, cached and coalesced.
 
 mod coalesce;
 mod fetch;
@@ -333,12 +333,9 @@ impl Files {
         indexes.sort_unstable_by_key(|&index| extents[index].offset);
         let own = coalesce(extents, indexes, widens.then_some(file.size)).into_iter().map(
             |(range, members)| {
-                let (request, size) =
-                    (Arc::new((self.clone(), self.path(file), range.clone())), file.size);
-                let get = move || {
-                    let request = request.clone();
-                    async move { request.0.get(&request.1, size, request.2.clone()).await }
-                };
+                let (files, path, size, wanted) =
+                    (self.clone(), self.path(file), file.size, range.clone());
+                let get = async move { files.get(&path, size, wanted).await };
                 (fetcher.start(identity, range, get), members, true)
             },
         );

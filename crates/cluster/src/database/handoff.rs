@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use treering_core::{Changes, Error, Result, Signal, wire};
 
 use super::{Database, Opening, Replay, manifest::Spare, write::Tail};
@@ -25,8 +26,15 @@ const SHORT_ROUND: Duration = Duration::from_millis(30);
 const HOLD_WITHIN: Duration = Duration::from_secs(8);
 const MAX_ROUNDS: usize = 16;
 
-/// By signal, records; the slot after theirs; and the owner's changes.
-type Sent = ([Vec<Record>; 3], u64, [Changes; 3]);
+/// By signal, records; the slot after theirs; and what else the owner knows.
+type Sent = ([Vec<Record>; 3], u64, Handed);
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Handed {
+    pub changes: [Changes; 3],
+    /// So that the coordinator does not take a database that has just moved for an idle one.
+    pub load_bytes_per_second: u64,
+}
 
 impl Database {
     /// Commits nothing more, and starts to keep its records for a successor.
@@ -56,7 +64,12 @@ impl Database {
             let records = tail.records.each_mut().map(|records| {
                 records.drain(..).filter(|(slot, _)| *slot >= from_slot).map(|own| own.1).collect()
             });
-            (records, next_slot, Signal::ALL.map(|signal| self.changes(signal)))
+            let changes = Signal::ALL.map(|signal| self.changes(signal));
+            (
+                records,
+                next_slot,
+                Handed { changes, load_bytes_per_second: self.load_bytes_per_second() },
+            )
         };
         Ok(wire::encode(&sent))
     }
@@ -94,12 +107,12 @@ impl Opening {
             let request = Request::Follow { owner, from_slot, releases };
             let reply =
                 within(CALL_TIMEOUT * 2, "the owner", cx.exchange::<()>(address, &request, None));
-            let (records, next_slot, changes): Sent = wire::decode(&reply.await??.1)?;
+            let (records, next_slot, handed): Sent = wire::decode(&reply.await??.1)?;
             replay.add(records, next_slot);
             if !releases {
                 replay.catch_up().await;
             }
-            Result::<_>::Ok(changes)
+            Result::<_>::Ok(handed)
         };
         for _ in 0..MAX_ROUNDS {
             let began = cx.now();
@@ -108,7 +121,7 @@ impl Opening {
                 break;
             }
         }
-        self.handed_changes = Some(round(true).await?);
+        self.handed = Some(round(true).await?);
         Ok(())
     }
 }

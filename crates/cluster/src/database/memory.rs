@@ -80,7 +80,7 @@ impl Budget {
         let ceiling = if signal == Signal::Metrics { 8 * eighth } else { 6 * eighth };
         let extra = (eighth as f64 * leeway) as u64;
         if held[signal as usize] >= eighth + extra && total >= ceiling + extra {
-            return Err(Error::Unavailable(format!(
+            return Err(Error::Overloaded(format!(
                 "overloaded: a writer has used its {} MiB for unflushed data, {} MiB of it on {} \
                  (--memory): add writers or memory if this lasts",
                 total >> 20,

@@ -3,12 +3,13 @@
 use std::{fmt::Write, sync::Arc, time::Duration};
 
 use tokio_util::sync::CancellationToken;
-use treering_core::{Changes, DatabaseId, Error, Result, Signal};
+use treering_core::{DatabaseId, Error, Result, Signal};
 
 use super::{
     Database, Replay, Shared,
     damage::is_damage,
     fill::Replayed,
+    handoff::Handed,
     manifest::{Spare, Stored, out_of_date},
     state::State,
     write::mark,
@@ -18,6 +19,7 @@ use crate::{
     context::Context,
     layout,
     protocol::message::Target,
+    rate::Rate,
     wal::{Landings, Stream},
     watched::Watched,
 };
@@ -32,14 +34,14 @@ pub(crate) struct Opening {
     pub replay: Option<Replay>,
     stream: Option<(Stream, Landings)>,
     pub(super) claimed: Option<Stored>,
-    /// The last owner's, if it has handed over all its records. The spare is then written already.
-    pub(super) handed_changes: Option<[Changes; 3]>,
+    /// Present if the last owner has handed over all its records. The spare is then written already.
+    pub(super) handed: Option<Handed>,
 }
 
 impl Opening {
     pub fn new(shared: Arc<Shared>, target: Target) -> Self {
-        let (replay, stream, claimed, handed_changes) = Default::default();
-        Self { shared, target, replay, stream, claimed, handed_changes }
+        let (replay, stream, claimed, handed) = Default::default();
+        Self { shared, target, replay, stream, claimed, handed }
     }
 
     /// Claims the manifest, and leaves a replay that fits it. If it `seals`, it does so meanwhile.
@@ -75,14 +77,13 @@ impl Opening {
         exclusive_from: Duration,
         stop: CancellationToken,
     ) -> Result<Arc<Database>> {
-        let Self { shared, target, handed_changes, .. } = self;
+        let Self { shared, target, handed, .. } = self;
         let (Some(replay), Some((stream, landings)), Some(stored)) =
             (self.replay, self.stream, self.claimed)
         else {
             unreachable!("a takeover or a handoff comes first")
         };
-        let (cx, is_direct, started_at) =
-            (shared.cx.clone(), handed_changes.is_some(), replay.started_at);
+        let (cx, is_direct, started_at) = (shared.cx.clone(), handed.is_some(), replay.started_at);
         let has_history = stored.manifest.logs.len() > 1;
         let mut spare =
             Spare { manifest: stored.manifest.clone(), version: stored.spare_version.clone() };
@@ -114,16 +115,17 @@ impl Opening {
         let phases = describe(&tables, started_at);
         tracing::info!(database = %target.database, token = target.token.0, is_direct, %phases, "opened");
 
+        let load = Rate::of(handed.as_ref().map_or(0, |own| own.load_bytes_per_second), cx.now());
         let state = State::new(stored.manifest.clone(), &tables, cx.now());
         let database = Arc::new(Database {
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
-            changes: handed_changes.unwrap_or(changes).map(Into::into),
+            changes: handed.map_or(changes, |own| own.changes).map(Into::into),
             state: Watched::new(state),
             stored: stored.into(),
             spare: Default::default(),
             applied: Default::default(),
             memory_bytes: Default::default(),
-            load: Default::default(),
+            load: load.into(),
             cx,
             shared,
             target,

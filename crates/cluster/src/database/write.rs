@@ -81,13 +81,11 @@ impl Database {
         let flushes_behind = unflushed as f64 / self.cx.config.flush_bytes as f64;
         let room = if flushes_behind >= MAX_FLUSHES_BEHIND + leeway && !is_held {
             let (signal, database) = (signal.as_str(), self.target.database);
-            Err(Error::Unavailable(format!(
-                "flushes of {signal} in database {database} are behind"
-            )))
+            Err(Error::Overloaded(format!("flushes of {signal} in database {database} are behind")))
         } else {
             self.stream.check_room(now)
         };
-        if room.as_ref().is_err_and(|error| !matches!(error, Error::Stale(_))) {
+        if room.as_ref().is_err_and(|error| matches!(error, Error::Overloaded(_))) {
             self.cx.count(|counters| counters.overload_refusals += 1);
         }
         room?;

@@ -12,7 +12,7 @@ use treering_core::{
 };
 
 use crate::{
-    Holding, Lease, Map, Placement,
+    Holding, Lane, Lease, Map, Placement,
     context::{Context, within},
     database::manifest::{Delta, Manifest, Stored, TableEntry},
     owners::Attempts,
@@ -61,12 +61,11 @@ impl Reader {
         self.forget_unowned(&map);
         let databases: Vec<_> = map.overlapping(&selection.keys, selection.time).collect();
         query.record(|stats| stats.databases.extend(databases.iter().map(|found| found.id)));
-        let snapshots = stream::iter(databases)
+        let snapshots: Vec<Snapshot> = stream::iter(databases)
             .map(|database| self.snapshot(query, &selection, database, retained))
             .buffered(PARALLEL_DATABASES)
-            .try_collect();
-        let snapshots: Vec<Snapshot> =
-            within(READ_DEADLINE, "a database's owner", snapshots).await??;
+            .try_collect()
+            .await?;
         // From here on each engine charges what it keeps.
         query.release(snapshots.iter().map(|snapshot| snapshot.unflushed.len()).sum());
         Ok(snapshots)
@@ -111,8 +110,8 @@ impl Reader {
         };
         let survey = |map: Arc<Map>| async move {
             let ids = Vec::from_iter(map.overlapping(&scope.keys, time).map(|found| found.id));
-            let databases = stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect();
-            let databases = within(READ_DEADLINE, "a database's owner", databases).await??;
+            let databases =
+                stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
             Ok(Survey { floor: map.floor, databases })
         };
         self.cx.witnessed(survey).await
@@ -200,14 +199,22 @@ impl Reader {
         if version == 0 {
             return Ok(Arc::default());
         }
-        let load = async {
-            query.inspect(|query| query.record(|stats| stats.requests += 1));
-            Stored::at_least(&self.cx.data, id, version).await.map(Arc::unwrap_or_clone)
-        };
         // Never on disk: a bucket that is restored from a copy gives versions new meanings.
         let identity =
             u128::from(id.epoch) << 96 | u128::from(id.range) << 64 | u128::from(version);
-        self.cx.env.cache.get_or_load(identity, Extent::default(), load).await
+        if let Some(manifest) = self.cx.env.cache.get(identity, Extent::default()) {
+            return Ok(manifest);
+        }
+        let (cx, query) = (self.cx.clone(), query.cloned());
+        // Apart from the query, which may wait long for a core while others wait for this.
+        let shared = async move {
+            let load = async {
+                query.inspect(|query| query.record(|stats| stats.requests += 1));
+                Stored::at_least(&cx.data, id, version).await.map(Arc::unwrap_or_clone)
+            };
+            cx.env.cache.get_or_load(identity, Extent::default(), load).await
+        };
+        self.cx.run(Lane::Takeover, shared).await
     }
 
     fn with_list<R>(

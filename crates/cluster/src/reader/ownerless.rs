@@ -51,7 +51,7 @@ impl Looks {
         sleep(SILENCE).await;
         let start = || {
             let (looks, looker) = (self.clone(), cx.clone());
-            let look = cx.run(Lane::Ingest, async move {
+            let look = cx.run(Lane::Takeover, async move {
                 sleep(GATHER_FOR).await;
                 let _keeps_it_running = looks.0.lock().remove(&id);
                 look(&looker, id).await

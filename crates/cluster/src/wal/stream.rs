@@ -48,7 +48,7 @@ impl Stream {
             if is_slow && bytes() > BEHIND_BYTES {
                 let cause =
                     "a writer's log is behind: the object store, or the link to it, is slow";
-                return Err(Error::Unavailable(cause.into()));
+                return Err(Error::Overloaded(cause.into()));
             }
             Ok(())
         })

@@ -14,7 +14,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 pub(crate) use requests::Contents;
 use tenure::Tenure;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use treering_core::{Bounds, Error, Outcome, Result};
 
 use crate::{
@@ -28,8 +28,6 @@ use crate::{
     wal::Packed,
 };
 
-/// Caps the requests and memory of a wave of takeovers or wake-ups.
-const CONCURRENT_OPENINGS: usize = 16;
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
@@ -47,7 +45,6 @@ pub(crate) struct Writer {
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
     tenures: Mutex<Tenures>,
-    openings: Semaphore,
     arrivals: Arrivals,
     standbys: standby::Standbys,
     inbox: inbox::Inbox,
@@ -60,7 +57,6 @@ impl Writer {
             arrivals: Arrivals::new(&cx.config),
             news: Notify::new(),
             tenures: Mutex::default(),
-            openings: Semaphore::new(CONCURRENT_OPENINGS),
             standbys: standby::Standbys::default(),
             inbox: inbox::Inbox::default(),
             cx,
@@ -130,7 +126,7 @@ impl Writer {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.leeway).await;
                 }
-                Ok(_) => Error::Unavailable("overloaded: a writer's cores are busy".into()),
+                Ok(_) => Error::Overloaded("overloaded: a writer's cores are busy".into()),
                 Err(error) => error,
             };
             writer.cx.count(|counters| counters.overload_refusals += 1);

@@ -10,13 +10,10 @@ use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, w
 use super::Writer;
 use crate::{
     Lane,
-    context::within,
+    context::stopping,
     database::{Database, manifest::Delta},
     layout,
-    protocol::{
-        message::{Listed, Target},
-        timers::READ_DEADLINE,
-    },
+    protocol::message::{Listed, Target},
 };
 
 /// One database's records of one signal.
@@ -34,19 +31,16 @@ impl Writer {
         target: Target,
         look: impl FnOnce(Arc<Database>) -> F,
     ) -> Result<T> {
-        let read = async {
-            let tenure = self.tenure(target).await?;
-            let database = tenure.serving().await?;
-            database.confirmed().await?;
-            let seen = look(database).await;
-            // Both checks come after the look, so that a pause at any point is caught.
-            if !self.cx.confirmed_map().await.grants(target.database, target.token) {
-                return Err(target.moved());
-            }
-            tenure.serving().await?;
-            seen
-        };
-        within(READ_DEADLINE, "a database to open and the map to be confirmed", read).await?
+        let tenure = self.tenure(target).await?;
+        let database = tenure.serving().await?;
+        database.confirmed().await?;
+        let seen = look(database).await;
+        // Both checks come after the look, so that a pause at any point is caught.
+        if !self.cx.confirmed_map().await.grants(target.database, target.token) {
+            return Err(target.moved());
+        }
+        tenure.serving().await?;
+        seen
     }
 
     async fn unflushed(
@@ -152,9 +146,7 @@ impl Writer {
                 let accept = async { tenure.serving().await?.accept_loss(&object).await };
                 let _ = sender.send(tenure.stop.run_until_cancelled(accept).await);
             });
-            async {
-                outcome.await.ok().flatten().unwrap_or_else(|| Err(crate::context::stopping()))
-            }
+            async { outcome.await.ok().flatten().unwrap_or_else(|| Err(stopping())) }
         });
         Ok(try_join_all(losses).await?.concat())
     }

@@ -162,7 +162,6 @@ impl Tenure {
             return Ok(database);
         }
         let exclusive_from = cx.exclusive_from(target);
-        let _turn = writer.openings.acquire().await;
         if opening.replay.is_none() {
             opening.replay = writer.standbys.take(target.database).await;
         }
