@@ -6,11 +6,11 @@
 
 #![cfg(test)]
 
+mod files;
 mod fresh_reads;
 mod horizon;
 mod read_leases;
 mod shared_log;
-mod takeover;
 
 use std::{fmt::Debug, hash::Hash};
 

@@ -89,16 +89,16 @@ impl Log {
         (Stream { source, log: self.clone(), target }, landings)
     }
 
-    /// A store that throttles is sent fewer, larger slots.
     pub fn interval(&self) -> Duration {
         let quarters = if self.queue.read(|queue| queue.is_busy) { 3 } else { 4 };
-        self.cx.config.log_interval * quarters / 4 * self.cx.data.slowdown()
+        self.cx.config.log_interval * quarters / 4
     }
 
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
     async fn tick(&self) {
-        let interval = nanos(self.interval()).max(1);
+        // A store that throttles is sent fewer, larger slots. Gateways need not know.
+        let interval = nanos(self.interval() * self.cx.data.slowdown()).max(1);
         let wait = (interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64;
         let is_hurried = |queue: &Queue| self.cx.now() < queue.hurry_until;
         let early = async {
