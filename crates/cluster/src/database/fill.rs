@@ -20,8 +20,6 @@ use crate::{
 /// Enough to keep a few cores busy.
 const SECTIONS_AHEAD: usize = 4;
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
-/// The most by which a record shrinks in the log, for all that the count of lost ids needs.
-const SHRINKAGE: u64 = 8;
 
 /// What a table is given, in log order.
 pub(super) enum Feed<R = Vec<Record>> {
@@ -78,7 +76,7 @@ impl Replayed {
         if let (Some(gap), Some((time, bytes))) = (self.gaps.last_mut(), slot.extent(signal)) {
             gap.slots
                 .push((LogEntry { token: slot.owner.token, source: slot.source }, slot.number));
-            (gap.time, gap.bytes) = (gap.time.hull(time), gap.bytes + bytes * SHRINKAGE);
+            (gap.time, gap.bytes) = (gap.time.hull(time), gap.bytes + bytes);
         }
     }
 }

@@ -21,8 +21,8 @@ use crate::{
     store::Bucket,
 };
 
-/// Holds the footer of an index for a dozen busy databases. A longer one takes a second request.
-const USUAL_FOOTER_BYTES: u64 = 48 << 10;
+/// Enough for sixteen busy databases. A longer footer takes a second request.
+const USUAL_DIRECTORY_BYTES: u64 = 2 << 10;
 const FOOTERS_AT_ONCE: usize = 128;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
@@ -202,9 +202,10 @@ impl Scanner {
         let path = layout::slot(&self.folder, slot);
         let last =
             async |bytes| self.bucket.download(&path, Some(size.saturating_sub(bytes)..size)).await;
+        let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };
         let read = async {
             let mut tail =
-                if size > 0 { last(USUAL_FOOTER_BYTES).await? } else { Default::default() };
+                if size > 0 { last(directories * USUAL_DIRECTORY_BYTES).await? } else { Default::default() };
             let length = Footer::length(&tail)?;
             if length > tail.len() as u64 && length <= size {
                 tail = last(length).await?;

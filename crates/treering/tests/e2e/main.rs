@@ -11,6 +11,7 @@ mod deploy;
 mod fixture;
 mod harness;
 mod lifecycle;
+mod lost_objects;
 mod moving_in;
 mod otlp_metrics;
 mod otlp_transports;

@@ -44,6 +44,7 @@ pub(crate) struct Gap {
     /// The lost slot, then any whose records build on its own.
     pub slots: Vec<(LogEntry, u64)>,
     pub time: TimeRange,
+    /// As its records lie in their slots.
     pub bytes: u64,
     /// The files that its records build on.
     pub files: FileSet,

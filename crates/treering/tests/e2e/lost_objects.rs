@@ -1,0 +1,108 @@
+//! A node that crashed, and whose bucket then lost its manifest and some slots.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    thread::sleep,
+    time::Duration,
+};
+
+use rustix::process::Signal;
+
+use crate::{
+    harness::{Cluster, HTTP, eventually, now_millis, only_value, promql, signal, treering},
+    senders::{count_all_signals, write_all_signals},
+};
+
+const PREFIX: &str = "store/treering/dev";
+const HOUR_MILLIS: i64 = 3_600_000;
+
+fn slots(dir: &Path) -> Vec<PathBuf> {
+    let logs = fs::read_dir(dir.join(PREFIX).join("writer")).unwrap();
+    let slots = logs.flat_map(|log| fs::read_dir(log.unwrap().path().join("log")).unwrap());
+    let mut slots = Vec::from_iter(slots.map(|slot| slot.unwrap().path()));
+    slots.sort();
+    slots
+}
+
+/// Writes three rounds of ten, two days ago, and loses the second. Returns where its slots were,
+/// with their bytes, after checking that new records can be written and read.
+fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
+    let (mut cluster, mut counts) = (Cluster::start(1, &[]), Vec::new());
+    for round in 0..3 {
+        write_all_signals(cluster.url(0), round * 10..round * 10 + 10, now - 48 * HOUR_MILLIS);
+        counts.push(slots(cluster.dir.path()).len());
+    }
+    signal(cluster.nodes[0].pid, Signal::KILL);
+    let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
+    drop(cluster);
+    fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    fs::remove_file(dir.path().join(PREFIX).join("db/0-0/manifest.obj")).unwrap();
+    let lost = slots(dir.path()).drain(counts[0]..counts[1]).collect::<Vec<_>>();
+    let lost = Vec::from_iter(lost.into_iter().map(|path| (path.clone(), fs::read(path).unwrap())));
+    lost.iter().for_each(|(path, _)| fs::remove_file(path).unwrap());
+
+    let cluster = Cluster::start_in(dir, 1, &[]);
+    let url = cluster.url(0);
+    // Some of these series are the lost slot's, and some are new.
+    write_all_signals(url, 15..40, now);
+    assert_eq!(count_all_signals(url, now), [25; 3]);
+    let old = HTTP.get(format!("{url}/api/v1/query?query=probe_0[3d]")).send().unwrap();
+    let (status, text) = (old.status(), old.text().unwrap());
+    assert!(status.is_server_error() && lost.iter().any(|(file, _)| text.contains(&object(file))), "{status} {text}");
+    (cluster, lost)
+}
+
+fn problems(url: &str) -> String {
+    HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap()
+}
+
+fn object(file: &Path) -> String {
+    file.with_extension("").to_str().unwrap().split_once("/dev/writer").map(|own| format!("writer{}", own.1)).unwrap()
+}
+
+#[test]
+fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
+    let now = now_millis();
+    let (cluster, lost) = lose_a_round(now);
+    let (url, store) = (cluster.url(0), &cluster.nodes[0].env);
+    let bucket = object_store::aws::AmazonS3Builder::new()
+        .with_endpoint(&store["AWS_ENDPOINT"])
+        .with_allow_http(true)
+        .with_bucket_name("treering")
+        .with_access_key_id("operator")
+        .with_secret_access_key(&store["AWS_SECRET_ACCESS_KEY"]);
+    let (bucket, runtime) = (bucket.build().unwrap(), tokio::runtime::Runtime::new().unwrap());
+    for (file, bytes) in lost {
+        let path = format!("dev/{}", object(&file)).into();
+        runtime.block_on(object_store::ObjectStoreExt::put(&bucket, &path, bytes.into())).unwrap();
+    }
+    eventually("the gaps to close", || {
+        sleep(Duration::from_secs(1));
+        problems(url).contains(r#""problems":[]"#).then_some(())
+    });
+    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [30; 3]);
+    assert_eq!(count_all_signals(url, now), [25; 3]);
+    let series = promql(url, r#"count(count by (id) (last_over_time({id=~".+"}[3d])))"#, now);
+    assert_eq!(only_value(&series), 40.0);
+}
+
+#[test]
+fn slots_whose_loss_is_accepted_take_no_other_line_or_span_with_them() {
+    let now = now_millis();
+    let (cluster, lost) = lose_a_round(now);
+    let url = cluster.url(0);
+    let mut said = String::new();
+    for object in lost.iter().map(|(file, _)| object(file)) {
+        if problems(url).contains(&object) {
+            said += &treering(&["accept-loss", &object, "--url", url]);
+        }
+    }
+    for signal in ["metrics", "logs", "traces"] {
+        assert!(said.contains(&format!("{signal} of database 0-0")), "{said}");
+    }
+    // The samples after a lost slot may belong to series that it defined.
+    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [10, 20, 20]);
+    assert_eq!(count_all_signals(url, now), [25; 3]);
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
+}
