@@ -23,12 +23,18 @@ impl Database {
         let spare_every = config.delete_after.min(config.flush_interval) * 4 / 5;
         let (mut spared_at, mut spared_bytes) = (self.cx.now(), 0);
         let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
+        let mut was_current = false;
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             // Fresh, in case the bucket was emptied and another cluster now uses these names.
             let (map, now) = (self.cx.view.fresh().await, self.cx.now());
             let Some(placement) = map.database(self.target.database) else { continue };
             let has_ended = placement.bounds.time.end <= map.time;
+            let is_current = placement.is_current(&map);
+            if std::mem::replace(&mut was_current, is_current) && !is_current {
+                // Its records would only hold memory, and lengthen a failover.
+                self.flush_larger_than(config.flush_bytes / 32);
+            }
             let (is_done, flushed_bytes) = self.state.update(|state| {
                 state.note_quiet(has_ended, now.saturating_sub(config.quiet_after));
                 (state.is_done(), state.tables.iter().map(|table| table.flushed_bytes).sum::<u64>())

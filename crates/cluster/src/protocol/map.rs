@@ -224,6 +224,16 @@ pub struct Placement {
     pub holding: Holding,
 }
 
+impl Placement {
+    /// Whether senders that keep up are writing to it. The map's time and theirs both lag.
+    pub(crate) fn is_current(&self, map: &Map) -> bool {
+        const SECOND: i64 = 1_000_000_000;
+        let present =
+            TimeRange::new(map.time.plus_nanos(-10 * SECOND), map.time.plus_nanos(8 * SECOND));
+        self.bounds.time.overlaps(present)
+    }
+}
+
 impl Map {
     pub(crate) fn empty(nonce: u64, secret: [u8; 32]) -> Self {
         Self {

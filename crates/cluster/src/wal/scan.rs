@@ -204,8 +204,11 @@ impl Scanner {
             async |bytes| self.bucket.download(&path, Some(size.saturating_sub(bytes)..size)).await;
         let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };
         let read = async {
-            let mut tail =
-                if size > 0 { last(directories * USUAL_DIRECTORY_BYTES).await? } else { Default::default() };
+            let mut tail = if size > 0 {
+                last(directories * USUAL_DIRECTORY_BYTES).await?
+            } else {
+                Default::default()
+            };
             let length = Footer::length(&tail)?;
             if length > tail.len() as u64 && length <= size {
                 tail = last(length).await?;

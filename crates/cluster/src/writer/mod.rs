@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 pub(crate) use requests::Contents;
 use tenure::Tenure;
 use tokio::sync::Notify;
-use treering_core::{Bounds, Error, Outcome, Result};
+use treering_core::{Bounds, Error, Outcome, Result, Timestamp};
 
 use crate::{
     Lane, Map, Usage,
@@ -104,6 +104,16 @@ impl Writer {
         self.tenures.lock().by_target.get(&target).cloned().ok_or_else(|| target.moved())
     }
 
+    /// Whether writes are waiting, or soon will be, for a database that has no other owner.
+    fn is_taking_over(&self) -> bool {
+        let map = self.cx.view.map();
+        self.all_tenures().iter().any(|tenure| {
+            let Some(database) = map.database(tenure.target.database) else { return false };
+            let is_owner = database.holding.owner() == Some(self.cx.id);
+            is_owner && database.is_current(&map) && tenure.is_opening()
+        })
+    }
+
     fn all_tenures(&self) -> Vec<Arc<Tenure>> {
         self.tenures.lock().by_target.values().cloned().collect()
     }
@@ -136,7 +146,8 @@ impl Writer {
 
     async fn store(self: &Arc<Self>, head: PartHead, part: Packed, leeway: f64) -> Result<Outcome> {
         let ready = async {
-            let database = self.tenure(head.target).await?.serving().await?;
+            let tenure = self.tenure(head.target).await?;
+            let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;
             let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
             let placement =

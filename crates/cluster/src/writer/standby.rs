@@ -29,6 +29,10 @@ impl Standbys {
 
 impl Writer {
     pub fn stand_by(self: &Arc<Self>, id: DatabaseId) {
+        let map = self.cx.view.map();
+        if !map.database(id).is_some_and(|database| database.is_current(&map)) {
+            return;
+        }
         let mut standbys = self.standbys.0.lock();
         if standbys.len() >= MOST_STANDBYS
             || standbys.contains_key(&id)

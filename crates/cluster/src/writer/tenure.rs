@@ -1,6 +1,12 @@
 //! One lease, from its grant to its end. A token is never opened twice.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tokio::sync::SemaphorePermit;
@@ -20,6 +26,7 @@ use crate::{
 
 /// A damaged database is not tried again at once, and meanwhile its error can be read.
 const KEEP_DAMAGED_FOR: Duration = Duration::from_secs(10);
+const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone)]
 enum Stage {
@@ -37,11 +44,13 @@ pub(super) struct Tenure {
     pub target: Target,
     pub stop: CancellationToken,
     stage: Watched<Stage>,
+    /// Records are waiting for it to open.
+    is_awaited: AtomicBool,
 }
 
 impl Tenure {
     pub fn new(target: Target, stop: CancellationToken) -> Self {
-        Self { target, stop, stage: Watched::new(Stage::Opening) }
+        Self { target, stop, stage: Watched::new(Stage::Opening), is_awaited: false.into() }
     }
 
     /// Waits while the database opens.
@@ -52,6 +61,19 @@ impl Tenure {
             Stage::Ended { error, .. } => Some(Err(error.clone())),
         };
         self.stage.find(look).await
+    }
+
+    /// The same for a part, which hurries the opening if it `has_records`.
+    pub async fn serving_records(&self, has_records: bool) -> Result<Arc<Database>> {
+        if let Some(database) = self.database() {
+            return Ok(database);
+        }
+        self.is_awaited.fetch_or(has_records, Ordering::Relaxed);
+        self.serving().await
+    }
+
+    pub fn is_opening(&self) -> bool {
+        self.stage.read(|stage| matches!(stage, Stage::Opening | Stage::Stuck))
     }
 
     pub fn database(&self) -> Option<Arc<Database>> {
@@ -162,6 +184,12 @@ impl Tenure {
             return Ok(database);
         }
         let exclusive_from = cx.exclusive_from(target);
+        // Those that take the present's records need the cores first.
+        let map = cx.view.map();
+        let may_wait = map.database(target.database).is_some_and(|own| !own.is_current(&map));
+        while may_wait && !self.is_awaited.load(Ordering::Relaxed) && writer.is_taking_over() {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
         if opening.replay.is_none() {
             opening.replay = writer.standbys.take(target.database).await;
         }
