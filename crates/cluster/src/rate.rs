@@ -10,8 +10,14 @@ pub(crate) struct Rate<const MEMORY_SECONDS: u32 = 20> {
 }
 
 impl<const MEMORY_SECONDS: u32> Rate<MEMORY_SECONDS> {
+    /// One that has held for some time, unless it is zero.
     pub fn of(per_second: u64, now: Duration) -> Self {
-        Self { per_second: per_second as f64, at: now }
+        let long_ago = now.saturating_sub(Duration::from_secs(10 * u64::from(MEMORY_SECONDS)));
+        Self {
+            per_second: per_second as f64,
+            at: now,
+            first_at: (per_second > 0).then_some(long_ago),
+        }
     }
 
     pub fn add(&mut self, amount: u64, now: Duration) {

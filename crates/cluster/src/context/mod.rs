@@ -131,7 +131,9 @@ impl Context {
             _ => Error::Stale(format!("cannot reach {address}: {error}")),
         };
         let call = match request {
-            Request::Write(_) | Request::Await { .. } => transport.call_writer(address, chunks),
+            Request::Write(_) | Request::Await { .. } | Request::Follow { .. } => {
+                transport.call_writer(address, chunks)
+            }
             _ => transport.call(address, chunks),
         };
         let reply = call.await.map_err(unreachable)?;

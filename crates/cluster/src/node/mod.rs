@@ -216,6 +216,7 @@ impl Parts {
             Request::Follow { owner, from_slot, releases } => reply_with_tail(
                 writer.hand_over(owner, from_slot, releases).await.map(|tail| ((), tail)),
             ),
+            Request::IsServing(target) => reply(Ok(writer.is_serving(target))),
             Request::Release(target) => {
                 writer.release(target).await;
                 reply(Ok(()))

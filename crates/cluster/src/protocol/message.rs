@@ -28,6 +28,8 @@ pub(crate) enum Request {
     Read { target: Target, selection: Selection, known_version: Option<u64> },
     /// Gives `()`, and the signal's `Changes` after it.
     Changes { target: Target, signal: Signal },
+    /// Gives whether the database is open here.
+    IsServing(Target),
     /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
     Hold { owner: Target, flushes_first: bool },
     /// From a successor. Gives `()`, and after it the records from that slot on. If it `releases`,

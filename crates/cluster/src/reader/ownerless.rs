@@ -7,36 +7,51 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{
     FutureExt,
-    future::{BoxFuture, Shared, try_join_all},
+    future::{BoxFuture, Shared, join_all, try_join_all},
 };
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use treering_core::{DatabaseId, Error, Result, Signal, TimeRange};
 
 use crate::{
-    Lane,
+    Holding, Lane,
     context::Context,
     database::manifest::{LogEntry, Manifest, Stored},
-    protocol::message::Target,
+    protocol::{
+        message::{Request, Target},
+        view::nanos,
+    },
     wal::Scanner,
 };
 
-/// A live owner answers well within this.
-const SILENCE: Duration = Duration::from_millis(300);
-/// The queries that come within this share one look at the bucket.
-const GATHER_FOR: Duration = Duration::from_millis(100);
+/// After this a query wonders whether the owner is there.
+const SILENCE: Duration = Duration::from_millis(150);
+/// An owner that serves says so within this, however long its queries are waiting.
+const PROBE_WITHIN: Duration = Duration::from_millis(250);
+/// The least time between two looks at one database, each of which may take dozens of requests.
+const LOOK_GAP: Duration = Duration::from_secs(1);
 /// Records this recent are nearly sure to be unflushed, so looking would only cost requests.
 const RECENT: Duration = Duration::from_secs(30);
+/// So are those that were this long ago.
+const STAYS_UNFLUSHED_FOR: Duration = Duration::from_secs(10);
 
-/// A manifest, and by signal the times of the records that its files lack.
-type Look = Result<(Arc<Manifest>, Arc<[Vec<TimeRange>; 3]>)>;
+/// By signal, the times of the records that a database's files lack.
+type Unflushed = Arc<[Vec<TimeRange>; 3]>;
+type Look = Result<(Arc<Manifest>, Unflushed)>;
 
-/// The looks that have yet to begin, and so will see all that has been acknowledged by now.
+#[derive(Default)]
+struct Looking {
+    /// It has yet to begin, and so will see all that has been acknowledged by now.
+    next: Option<Shared<BoxFuture<'static, Look>>>,
+    began_at: Option<Duration>,
+    last_found: Option<(Duration, Unflushed)>,
+}
+
 #[derive(Clone, Default)]
-pub(super) struct Looks(Arc<Mutex<BTreeMap<DatabaseId, Shared<BoxFuture<'static, Look>>>>>);
+pub(super) struct Looks(Arc<Mutex<BTreeMap<DatabaseId, Looking>>>);
 
 impl Looks {
-    /// After a while, a manifest whose files have all the `wanted` records, if there is one.
+    /// If the owner is absent, a manifest whose files have all the `wanted` records.
     pub async fn manifest_with(
         &self,
         cx: &Arc<Context>,
@@ -44,24 +59,62 @@ impl Looks {
         (signal, time): (Signal, TimeRange),
     ) -> Option<Arc<Manifest>> {
         let map = cx.view.map();
-        let time = time.intersect(map.database(id)?.bounds.time);
-        if time.end.plus_nanos(RECENT.as_nanos() as i64) > map.time {
+        let database =
+            map.database(id).filter(|own| !matches!(own.holding, Holding::Dormant(_)))?;
+        let time = time.intersect(database.bounds.time);
+        if time.end.plus_nanos(nanos(RECENT)) > map.time {
             return None;
         }
         sleep(SILENCE).await;
-        let start = || {
-            let (looks, looker) = (self.clone(), cx.clone());
-            let look = cx.run(Lane::Takeover, async move {
-                sleep(GATHER_FOR).await;
-                let _keeps_it_running = looks.0.lock().remove(&id);
-                look(&looker, id).await
-            });
-            look.boxed().shared()
+        let is_needed =
+            |found: &Unflushed| found[signal as usize].iter().any(|own| own.overlaps(time));
+        let look = {
+            let (mut all, now) = (self.0.lock(), cx.now());
+            let is_recent = |at: Duration| now < at + STAYS_UNFLUSHED_FOR;
+            all.retain(|_, own| own.next.is_some() || own.began_at.is_some_and(is_recent));
+            let looking = all.entry(id).or_default();
+            if looking
+                .last_found
+                .as_ref()
+                .is_some_and(|(at, found)| is_recent(*at) && is_needed(found))
+            {
+                return None;
+            }
+            let due_at = looking.began_at.map_or(now, |at| at + LOOK_GAP);
+            let start = || cx.run(Lane::Takeover, self.clone().look_at(cx.clone(), id, due_at));
+            looking.next.get_or_insert_with(|| start().boxed().shared()).clone()
         };
-        let look = self.0.lock().entry(id).or_insert_with(start).clone();
         let (manifest, unflushed) = look.await.ok()?;
-        unflushed[signal as usize].iter().all(|own| !own.overlaps(time)).then_some(manifest)
+        (!is_needed(&unflushed)).then_some(manifest)
     }
+
+    async fn look_at(self, cx: Arc<Context>, id: DatabaseId, due_at: Duration) -> Look {
+        cx.sleep_until(due_at).await;
+        let is_served = is_served(&cx, id).await;
+        let _keeps_this_running = self.0.lock().get_mut(&id).and_then(|looking| {
+            looking.began_at = Some(cx.now());
+            looking.next.take()
+        });
+        // A slow owner's node is busy, and the store may be too. Looking would only add to that.
+        if is_served {
+            return Err(Error::Stale("the owner is there".into()));
+        }
+        let (manifest, unflushed) = look(&cx, id).await?;
+        self.0.lock().entry(id).or_default().last_found = Some((cx.now(), unflushed.clone()));
+        Ok((manifest, unflushed))
+    }
+}
+
+/// Whether the owner or its successor answers, and has the database open.
+async fn is_served(cx: &Context, database: DatabaseId) -> bool {
+    let map = cx.view.map();
+    let leases = map.holding(database).into_iter().flat_map(Holding::leases);
+    let probes = leases.filter_map(|lease| Some((map.address(lease.member)?, lease.token)));
+    let probe = async |(address, token)| {
+        let request = Request::IsServing(Target { database, token });
+        cx.call::<bool>(address, &request, PROBE_WITHIN).await == Ok(true)
+    };
+    join_all(Vec::from_iter(probes).into_iter().map(probe)).await.contains(&true)
 }
 
 async fn look(cx: &Context, database: DatabaseId) -> Look {

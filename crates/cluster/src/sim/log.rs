@@ -236,3 +236,23 @@ fn a_sealed_log_costs_its_writer_only_a_moment() {
         assert_eq!(report.unwrap().problems, Vec::<String>::new());
     });
 }
+
+#[test]
+fn queries_that_wait_for_a_live_owner_ask_the_store_for_nothing() {
+    simulate(async {
+        let cluster = Cluster::start(4, 2, Config::new("")).await;
+        let (world, old) = (&cluster.world, cluster.world.now().plus_nanos(-3_600_000_000_000));
+        cluster.clients.send(Signal::Logs, cluster.clients.records(20, 64, old)).await;
+        toy::READ_SECONDS.set(2);
+        let lists = world.store.traffic.lock().lists;
+        let ask = async |number| {
+            sleep(MILLISECOND * 50 * number).await;
+            let until = TimeRange::inclusive(Timestamp::MIN, old);
+            cluster.clients.query_any_node(selection(Signal::Logs, KeySet::all(), until)).await
+        };
+        assert!(
+            futures::future::join_all((0..100).map(ask)).await.iter().all(|found| *found == Ok(20))
+        );
+        assert_eq!(world.store.traffic.lock().lists, lists);
+    });
+}

@@ -21,6 +21,8 @@ const FILES_PER_LEVEL: usize = 3;
 thread_local! {
     /// How long a table of metrics takes to load its files, if it has its node's link to itself.
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// How long a reader waits for a core at the owner.
+    pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -230,6 +232,9 @@ impl Table for ToyTable {
     }
 
     async fn unflushed(&self, selection: &Selection, _: &treering_core::Query) -> Result<Bytes> {
+        if READ_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(READ_SECONDS.get())).await;
+        }
         let head = self.0.lock();
         let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
         Ok(wire::encode(&records.collect::<Vec<_>>()))

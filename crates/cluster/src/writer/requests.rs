@@ -106,6 +106,10 @@ impl Writer {
         self.look(target, |database| async move { Ok(database.changes(signal)) }).await
     }
 
+    pub fn is_serving(&self, target: Target) -> bool {
+        self.tenures.lock().by_target.get(&target).is_some_and(|own| own.database().is_some())
+    }
+
     pub async fn hold(self: &Arc<Self>, target: Target, flushes_first: bool) -> Result<()> {
         let tenure = self.tenure(target).await?;
         let database = tenure.serving().await?;

@@ -49,7 +49,10 @@ fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
     assert_eq!(count_all_signals(url, now), [25; 3]);
     let old = HTTP.get(format!("{url}/api/v1/query?query=probe_0[3d]")).send().unwrap();
     let (status, text) = (old.status(), old.text().unwrap());
-    assert!(status.is_server_error() && lost.iter().any(|(file, _)| text.contains(&object(file))), "{status} {text}");
+    assert!(
+        status.is_server_error() && lost.iter().any(|(file, _)| text.contains(&object(file))),
+        "{status} {text}"
+    );
     (cluster, lost)
 }
 
@@ -58,7 +61,12 @@ fn problems(url: &str) -> String {
 }
 
 fn object(file: &Path) -> String {
-    file.with_extension("").to_str().unwrap().split_once("/dev/writer").map(|own| format!("writer{}", own.1)).unwrap()
+    file.with_extension("")
+        .to_str()
+        .unwrap()
+        .split_once("/dev/writer")
+        .map(|own| format!("writer{}", own.1))
+        .unwrap()
 }
 
 #[test]
