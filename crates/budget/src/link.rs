@@ -21,6 +21,8 @@ use crate::{Account, Budget, Class, Shared, Task, account::Place};
 const MAX_REQUESTS: u64 = 256;
 const FIRST_WINDOW_BYTES: u64 = 8 << 20;
 const LEAST_WINDOW_BYTES: u64 = 1 << 20;
+/// Every write waits for a takeover, so its window is never less than fills a gigabit link.
+const TAKEOVER_WINDOW_BYTES: u64 = 14 << 20;
 /// A longer queue on the link cuts the window.
 const TARGET_DELAY: Duration = Duration::from_millis(10);
 /// What was in flight at a cut takes about this long to arrive, and is no reason for another.
@@ -173,9 +175,14 @@ impl State {
     /// A class may start a request if it has none, or if it and those above it leave room.
     fn admit(&mut self) {
         let mut ahead = 0;
-        for (flying, waiting) in self.flying_bytes.iter_mut().zip(&mut self.waiting) {
+        let mut windows = [self.window_bytes; 5];
+        windows[Class::Takeover as usize] =
+            self.window_bytes.max(TAKEOVER_WINDOW_BYTES.min(self.most_bytes));
+        for ((flying, waiting), window_bytes) in
+            self.flying_bytes.iter_mut().zip(&mut self.waiting).zip(windows)
+        {
             while let Some(next) = waiting.first_entry()
-                && (*flying == 0 || ahead + *flying + next.get().bytes <= self.window_bytes)
+                && (*flying == 0 || ahead + *flying + next.get().bytes <= window_bytes)
             {
                 let waiter = next.remove();
                 *flying += waiter.bytes;

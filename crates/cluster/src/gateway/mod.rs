@@ -72,6 +72,7 @@ impl Part {
 pub(crate) struct Gateway {
     cx: Arc<Context>,
     membership: Arc<Membership>,
+    writer: Arc<Writer>,
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
     brakes: Brakes,
@@ -81,9 +82,10 @@ pub(crate) struct Gateway {
 impl Gateway {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
-        let outbox = Outbox::start(cx.clone(), writer);
+        let outbox = Outbox::start(cx.clone(), writer.clone());
         Self {
             outbox,
+            writer,
             cx,
             membership,
             sampler,
@@ -97,7 +99,7 @@ impl Gateway {
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
-        let deadline = Instant::now() + WRITE_DEADLINE;
+        let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await?;
         let mut refusals = Refusals::default();
@@ -140,6 +142,8 @@ impl Gateway {
                 }
             }
         }
+        let now = self.cx.now();
+        self.writer.shared.wal.pace.note_write(now.saturating_sub(began), now);
         Ok(refusals)
     }
 

@@ -32,7 +32,7 @@ pub(super) struct Moment {
 
 #[derive(Default)]
 pub(super) struct Timetable {
-    /// The writer's log interval. One that does not tell is sent its parts without delay.
+    /// The writer's log interval. While it is unknown or zero, parts are sent without delay.
     interval: Option<Duration>,
     /// From a message's leaving, on this clock, to its parts' being in the log's queue, on the
     /// writer's. That covers the network, the writer's backlog, and the clocks' difference.

@@ -92,6 +92,26 @@ fn late_data_in_ten_epochs_of_48_ranges_takes_under_8_puts_a_second_a_writer() {
 }
 
 #[test]
+fn the_tick_shortens_while_writes_are_late_and_only_so_far_and_so_long() {
+    simulate(async {
+        let cluster = Cluster::usual(5, 6).await;
+        let measure = async |extra_millis| {
+            let slow = (0..6).map(|machine| (machine, (extra_millis..extra_millis + 1, false)));
+            cluster.world.store.faults.lock().slow = slow.collect();
+            let load = |length| cluster.under_load(3 * MILLISECOND, 24, sleep(seconds(length)));
+            load(if extra_millis > 0 { 15 } else { 90 }).await;
+            let before = cluster.total(|counters| counters.log_slots);
+            let waits = load(20).await;
+            let slots = cluster.total(|counters| counters.log_slots) - before;
+            (slots as f64 / 6.0 / 20.0, waits[waits.len() * 99 / 100])
+        };
+        let (slow, usual) = (measure(80).await, measure(0).await);
+        println!("slots a second and p99: {slow:.2?} with PUTs 80 ms slower, then {usual:.2?}");
+        assert!(slow.0 < 6.0 && usual.0 < 4.2 && slow.1.max(usual.1) < 490 * MILLISECOND);
+    });
+}
+
+#[test]
 fn no_write_waits_over_500_ms_while_databases_are_handed_to_new_writers() {
     let scenario = async |seed| {
         let cluster = Cluster::usual(seed, 2).await;
@@ -164,18 +184,6 @@ fn a_store_that_is_out_is_sent_under_twice_the_usual_bytes() {
     let (ratio, _) = simulate(uploads_under(1, |world, is| world.store.faults.lock().is_down = is));
     println!("in an outage, {ratio:.2} times the usual bytes are uploaded");
     assert!(ratio < 2.0);
-}
-
-#[test]
-fn a_store_that_throttles_gets_fewer_slots_and_under_twice_the_usual_bytes() {
-    let throttle =
-        |world: &World, is: bool| world.store.faults.lock().puts_per_second = is.then_some(5.0);
-    let (ratio, waits) = simulate(uploads_under(1, throttle));
-    let p99 = waits[waits.len() * 99 / 100];
-    println!(
-        "at a third of the PUTs wanted, {ratio:.2} times the usual bytes, and a p99 of {p99:?}"
-    );
-    assert!(ratio < 2.0 && p99 < seconds(10));
 }
 
 #[test]

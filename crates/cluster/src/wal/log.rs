@@ -14,7 +14,7 @@ use tokio::{
 use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
 
 use super::{
-    Landing, Landings, LogId, Record, Source, Stream,
+    Landing, Landings, LogId, Pace, Record, Source, Stream, Wal,
     queue::{FULL_SLOT_BYTES, Queue, Queued},
     slot::{Directory, Footer, INDEX_EVERY, Section},
 };
@@ -23,7 +23,6 @@ use crate::{
     context::Context,
     layout,
     protocol::{message::Target, view::nanos},
-    rate::Rate,
     safeguard::{self, Safeguard},
     store::Swap,
     watched::Watched,
@@ -32,14 +31,13 @@ use crate::{
 /// How far the log may run ahead of its stored prefix. An heir takes any longer gap for a lost
 /// slot, so raising this changes the format.
 pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
-/// A PUT of this much takes long enough to show in acknowledgments, so the ticks come sooner.
-const BUSY_BYTES_PER_SECOND: u64 = 12 << 20;
 /// Between slots that do not wait for a tick.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
 const TRIM_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Log {
     cx: Arc<Context>,
+    pace: Arc<Pace>,
     id: LogId,
     pub queue: Watched<Queue>,
 }
@@ -58,8 +56,13 @@ struct Past {
 }
 
 impl Log {
-    pub fn start(cx: &Arc<Context>, id: LogId, first: Target) -> (Arc<Self>, (Stream, Landings)) {
-        let log = Arc::new(Self { cx: cx.clone(), id, queue: Watched::default() });
+    pub fn start(
+        Wal { cx, pace, .. }: &Wal,
+        id: LogId,
+        first: Target,
+    ) -> (Arc<Self>, (Stream, Landings)) {
+        let log =
+            Arc::new(Self { cx: cx.clone(), pace: pace.clone(), id, queue: Watched::default() });
         let stream = log.queue.update(|queue| log.stream(queue, first));
         let writing = log.clone();
         cx.spawn(Lane::Ingest, async move {
@@ -89,16 +92,11 @@ impl Log {
         (Stream { source, log: self.clone(), target }, landings)
     }
 
-    pub fn interval(&self) -> Duration {
-        let quarters = if self.queue.read(|queue| queue.is_busy) { 3 } else { 4 };
-        self.cx.config.log_interval * quarters / 4
-    }
-
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
     async fn tick(&self) {
         // A store that throttles is sent fewer, larger slots. Gateways need not know.
-        let interval = nanos(self.interval() * self.cx.data.slowdown()).max(1);
+        let interval = nanos(self.pace.interval(self.cx.now()) * self.cx.data.slowdown()).max(1);
         let wait = (interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64;
         let is_hurried = |queue: &Queue| self.cx.now() < queue.hurry_until;
         let early = async {
@@ -112,11 +110,8 @@ impl Log {
 
     async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
         let mut past = Past { directories: Vec::new(), newest: Timestamp::MIN };
-        let mut carried = Rate::<3>::default();
         loop {
             self.queue.until(Queue::has_work).await;
-            let is_busy = carried.per_second(self.cx.now()) >= BUSY_BYTES_PER_SECOND;
-            self.queue.update(|queue| queue.is_busy = is_busy);
             self.tick().await;
             // Nothing can be acknowledged before the oldest, so others would only compete with it.
             self.queue
@@ -133,7 +128,6 @@ impl Log {
                 Footer { log, slot, stored_below, needed_from, newest, directories }.encode(),
             );
             let body = PutPayload::from_iter(chunks);
-            carried.add(body.content_length() as u64, self.cx.now());
             let stored = self.cx.run(Lane::Ingest, store(self.cx.clone(), log, slot, body)).boxed();
             place.send(Flight { landings, needed_from, stored });
         }

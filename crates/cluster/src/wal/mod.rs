@@ -5,17 +5,19 @@
 mod fetch;
 mod format1;
 mod log;
+mod pace;
 mod packed;
 mod queue;
 mod scan;
 mod slot;
 mod stream;
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, sync::Arc};
 
 pub(crate) use fetch::fetch;
 use log::Log;
 use object_store::path::Path;
+use pace::Pace;
 pub(crate) use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub(crate) use queue::Landing;
@@ -77,13 +79,14 @@ impl Source {
 /// This node's logs. Only the last takes new databases.
 pub(crate) struct Wal {
     cx: Arc<Context>,
+    pub pace: Arc<Pace>,
     /// With the number of the next.
     logs: Mutex<(Vec<Arc<Log>>, u32)>,
 }
 
 impl Wal {
     pub fn new(cx: Arc<Context>) -> Self {
-        Self { cx, logs: Mutex::default() }
+        Self { pace: Arc::new(Pace::new(cx.config.log_interval)), cx, logs: Mutex::default() }
     }
 
     /// Gives a database its place. It may append once its manifest lists [`Stream::source`].
@@ -94,8 +97,7 @@ impl Wal {
             return stream;
         }
         logs.retain(|log| !log.queue.read(|queue| queue.is_finished()));
-        let (log, stream) =
-            Log::start(&self.cx, LogId { member: self.cx.id, number: *next }, target);
+        let (log, stream) = Log::start(self, LogId { member: self.cx.id, number: *next }, target);
         logs.push(log);
         *next += 1;
         stream
@@ -120,10 +122,5 @@ impl Wal {
         for log in self.all() {
             log.queue.until(|queue| !queue.awaits_release(target)).await;
         }
-    }
-
-    /// The time between two ticks.
-    pub fn interval(&self) -> Option<Duration> {
-        self.logs.lock().0.last().map(|log| log.interval())
     }
 }

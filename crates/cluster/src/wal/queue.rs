@@ -81,7 +81,6 @@ pub(super) struct Queue {
     /// As the last slot to leave said, and as the last to be stored did.
     pub needed_from: u64,
     pub trim_below: u64,
-    pub is_busy: bool,
     /// Until then, slots do not wait for a tick.
     pub hurry_until: Duration,
     /// The next tick sends a slot even if it is empty.

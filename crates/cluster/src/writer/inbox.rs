@@ -86,7 +86,7 @@ impl Writer {
             let first = futures::poll!(batches.next());
             let receipt = writer.receipt();
             progress.update_quietly_unless(|progress| {
-                progress.receipt = receipt;
+                progress.receipt = Some(receipt);
                 false
             });
             let mut batch =
@@ -102,9 +102,9 @@ impl Writer {
         self.gather(pending).await
     }
 
-    fn receipt(&self) -> Option<Receipt> {
-        let log_interval = self.shared.wal.interval()?;
-        Some(Receipt { queued_at: self.cx.env.clock.wall(), log_interval })
+    fn receipt(&self) -> Receipt {
+        let log_interval = self.shared.wal.pace.announced(self.cx.now());
+        Receipt { queued_at: self.cx.env.clock.wall(), log_interval }
     }
 
     pub async fn await_ticket(&self, ticket: u64) -> Result<Written> {
