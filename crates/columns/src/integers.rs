@@ -117,8 +117,9 @@ fn common_step(values: &[i64]) -> i64 {
 fn cheaper_form(values: &[i64], step: i64) -> (bool, f32) {
     let pairs = || values.windows(2).step_by(values.len().div_ceil(SAMPLE_ROWS));
     let least = pairs().map(|pair| pair[1]).min().unwrap_or(0);
-    let plain = mean_bits(pairs().map(|pair| pair[1].wrapping_sub(least) as u64 / step as u64));
-    let delta = mean_bits(pairs().map(|pair| zigzag(pair[1].wrapping_sub(pair[0]) / step)));
+    let steps = |distance: i64| if step == 1 { distance } else { distance / step };
+    let plain = mean_bits(pairs().map(|pair| steps(pair[1].wrapping_sub(least)) as u64));
+    let delta = mean_bits(pairs().map(|pair| zigzag(steps(pair[1].wrapping_sub(pair[0])))));
     (delta < plain, delta.min(plain))
 }
 

@@ -3,9 +3,9 @@
 //! A first appearance is always code 0, so a column of unique values costs nothing here. A repeat
 //! is coded by its number (a fixed set of values) or by its age (ids that cluster in time).
 
-use std::hash::Hash;
+use std::hash::{BuildHasher, Hash};
 
-use hashbrown::HashMap;
+use hashbrown::{DefaultHashBuilder, HashTable};
 use treering_core::Result;
 
 use crate::{
@@ -46,7 +46,9 @@ impl Reference {
 
 /// Numbers values as they first appear.
 pub(crate) struct Interner<T> {
-    ids: HashMap<T, u32>,
+    hasher: DefaultHashBuilder,
+    /// Places in `values`, so that the table stays in the cache.
+    ids: HashTable<u32>,
     values: Vec<T>,
 }
 
@@ -58,7 +60,8 @@ impl<T> Default for Interner<T> {
 
 impl<T> Interner<T> {
     pub fn with_capacity(entries: usize) -> Self {
-        Self { ids: HashMap::with_capacity(entries), values: Vec::with_capacity(entries) }
+        let (ids, values) = (HashTable::with_capacity(entries), Vec::with_capacity(entries));
+        Self { hasher: DefaultHashBuilder::default(), ids, values }
     }
 
     pub fn len(&self) -> usize {
@@ -72,26 +75,29 @@ impl<T> Interner<T> {
 
 impl<T: Copy + Eq + Hash> Interner<T> {
     pub fn contains(&self, value: T) -> bool {
-        self.ids.contains_key(&value)
+        self.ids
+            .find(self.hasher.hash_one(value), |&id| self.values[id as usize] == value)
+            .is_some()
     }
 
     #[inline]
     pub fn refer(&mut self, value: T) -> Reference {
-        let known = self.values.len() as u32;
-        let id = *self.ids.entry(value).or_insert_with(|| {
-            self.values.push(value);
-            known
-        });
-        Reference { id, known }
+        let (known, hash) = (self.values.len() as u32, self.hasher.hash_one(value));
+        if let Some(&id) = self.ids.find(hash, |&id| self.values[id as usize] == value) {
+            return Reference { id, known };
+        }
+        self.values.push(value);
+        self.ids.insert_unique(hash, known, |&id| self.hasher.hash_one(self.values[id as usize]));
+        Reference { id: known, known }
     }
 }
 
 impl Encoder {
     pub(crate) fn references(&mut self, references: &[Reference], out: &mut Vec<u8>) {
-        let sample_bits = |mode| {
-            let pairs = references.windows(2).step_by(references.len() / SAMPLE_ROWS + 1);
-            mean_bits(pairs.map(|pair| pair[1].code(pair[0].id, mode).into()))
-        };
+        let pairs = references.windows(2).step_by(references.len() / SAMPLE_ROWS + 1);
+        let pairs: Vec<_> = pairs.map(|pair| (pair[0].id, pair[1])).collect();
+        let sample_bits =
+            |mode| mean_bits(pairs.iter().map(|&(previous, own)| own.code(previous, mode).into()));
         let modes = [STICKY, 0, BY_AGE, BY_AGE | STICKY].map(|mode| (sample_bits(mode), mode));
         let mode = modes.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)).map_or(0, |best| best.1);
         let mut previous = u32::MAX;

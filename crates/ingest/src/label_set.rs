@@ -102,6 +102,17 @@ impl LabelSet {
         Some(&self.text[pair.value.clone()]).filter(|value| !value.is_empty())
     }
 
+    /// The value of the first of `names` that has one.
+    #[inline]
+    pub fn first_of(&self, names: &[&str]) -> Option<&str> {
+        let bit = |length: usize, first: u8| 1u64 << ((7 * length + usize::from(first)) % 64);
+        let of_pair = |pair: &Pair| bit(pair.name.len(), (pair.head >> 56) as u8);
+        let present = self.pairs.iter().map(of_pair).fold(0, |all, own| all | own);
+        let mut likely =
+            names.iter().filter(|name| present & bit(name.len(), name.as_bytes()[0]) != 0);
+        likely.find_map(|name| self.get(name))
+    }
+
     /// A name that was sent twice.
     pub fn repeated_name(&mut self) -> Option<&str> {
         if self.sort() {

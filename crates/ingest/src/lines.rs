@@ -1,6 +1,6 @@
 //! Checks log streams and lines from any protocol, adds what Grafana relies on, and batches them.
 
-use treering_core::{LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
+use treering_core::{Labels, LabelsRef, Reason, Refusals, Result, SERVICE_NAME, Timestamp};
 use treering_logs::LogBatchBuilder;
 
 use crate::{
@@ -37,23 +37,26 @@ pub(crate) struct Lines<'a> {
     expanded_bytes: usize,
     /// The level that the current stream's labels give, or why its lines are refused.
     stream: Result<Option<String>, (Reason, String)>,
+    /// The metadata of a line that came with none.
+    level_alone: String,
 }
 
 impl<'a> Lines<'a> {
     pub fn new(context: &'a Context<'a>, body_bytes: usize) -> Self {
         let mut batch = LogBatchBuilder::new(context.tenant);
         batch.reserve(body_bytes);
-        Self { context, batch, refusals: Refusals::default(), expanded_bytes: 0, stream: Ok(None) }
+        let (refusals, expanded_bytes, level_alone) = Default::default();
+        Self { context, batch, refusals, expanded_bytes, stream: Ok(None), level_alone }
     }
 
     /// Starts the stream that the next lines belong to.
     pub fn stream(&mut self, labels: &mut LabelSet) {
         if labels.get(SERVICE_NAME).is_none() {
-            let service = SERVICE_LABELS.iter().find_map(|name| labels.get(name));
+            let service = labels.first_of(&SERVICE_LABELS);
             let service = service.unwrap_or("unknown_service").to_owned();
             labels.push(SERVICE_NAME, &service);
         }
-        let level = level::FIELDS.iter().find_map(|name| labels.get(name));
+        let level = labels.first_of(&level::FIELDS);
         let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
         let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
@@ -82,10 +85,17 @@ impl<'a> Lines<'a> {
             }
         };
         let given = metadata.len();
-        if metadata.get(level::LABEL).is_none() {
-            add_level(metadata, stream_level, line);
-        }
-        let packed: LabelsRef<'_> = metadata.pack(Clash::Rename);
+        let packed = if given == 0 {
+            let level = stream_level.unwrap_or_else(|| level::of_line(line));
+            self.level_alone.clear();
+            Labels::pack(&mut self.level_alone, level::LABEL, level);
+            LabelsRef::from_packed(&self.level_alone)
+        } else {
+            if metadata.get(level::LABEL).is_none() {
+                add_level(metadata, stream_level, line);
+            }
+            metadata.pack(Clash::Rename)
+        };
         let bytes = line.len() + packed.packed().len();
         if time.0 == 0 {
             let example = || format!("the line {:?} has no timestamp", excerpt(line));
@@ -111,7 +121,7 @@ fn add_level(metadata: &mut LabelSet, stream_level: Option<&str>, line: &str) {
     if let Some(level) = stream_level {
         return metadata.push(level::LABEL, level);
     }
-    let level = match level::FIELDS.iter().find_map(|name| metadata.get(name)) {
+    let level = match metadata.first_of(&level::FIELDS) {
         Some(given) => level::known(given).ok_or_else(|| given.to_owned()),
         None => Ok(metadata
             .get("severity_number")

@@ -59,6 +59,7 @@ impl<'a> Gathered<'a> {
         let (mut tenant, mut streams) = (Tenant::default(), Service::default());
         for service in order.chunk_by(|a, b| a.0.service() == b.0.service()) {
             streams.clear();
+            service.iter().for_each(|(.., body)| body.prefetch());
             for sections in service.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
                 let &(id, name, ref body) = sections[0];
                 if tenant.as_str() != name {

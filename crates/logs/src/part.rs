@@ -165,7 +165,16 @@ impl<'a> Body<'a> {
         Ok(Self { labels: LabelsRef::from_packed(take_text(&mut rest)?), rest, time: 0 })
     }
 
+    /// Loads the entries into the cache. No load waits for another, as those of parsing do.
     #[inline]
+    pub fn prefetch(&self) {
+        const CACHE_LINE_BYTES: usize = 64;
+        std::hint::black_box(
+            self.rest.iter().step_by(CACHE_LINE_BYTES).fold(0, |all, byte| all ^ byte),
+        );
+    }
+
+    #[inline(always)]
     fn entry(&mut self) -> Result<Entry<'a>> {
         self.time = self.time.wrapping_add(take_signed(&mut self.rest)?);
         let ordinal = take_varint(&mut self.rest)?;

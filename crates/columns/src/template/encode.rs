@@ -102,7 +102,7 @@ impl<'a> Split<'a> {
             pieces: Vec::new(),
             names: Interner::default(),
             columns: vec![Column::default()],
-            pool: Interner::with_capacity(rows.len()),
+            pool: Interner::with_capacity(3 * rows.len() / 2),
             templates: HashTable::new(),
             template_pieces: Vec::new(),
             rows: Vec::with_capacity(rows.len()),
