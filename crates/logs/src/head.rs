@@ -1,24 +1,18 @@
 //! A table's unflushed lines. Nothing in it changes once it is shared, so a copy is a snapshot.
 
-use std::{
-    ops::Range,
-    sync::{Arc, OnceLock},
-};
+use std::sync::Arc;
 
 use bytes::Bytes;
-use treering_core::{Charge, Key, Result, Tenant, TimeRange, budget::give_way};
+use treering_core::{Charge, Result, Tenant, TimeRange, budget::give_way};
 
 use crate::{
+    chunk::Chunk,
     pack::{Gathered, Packed, Purpose},
-    part::{Body, Part, Section},
+    part::{Body, Part},
     scan::Search,
     source::Source,
-    stream::signature,
 };
 
-/// A snapshot copies a pointer for each part of the open chunk, and one for all closed chunks.
-const CHUNK_PARTS: usize = 32;
-const CHUNK_BYTES: usize = 512 << 10;
 /// Parts are packed this much at a time. More would compress better, and make readers of the
 /// parts that wait do more.
 const BATCH_BYTES: usize = 8 << 20;
@@ -28,7 +22,7 @@ pub(crate) struct Head {
     /// What a flush is writing.
     pub frozen: Generation,
     pub live: Generation,
-    open: Chunk,
+    open: Arc<Chunk>,
 }
 
 /// Oldest first.
@@ -40,39 +34,17 @@ pub(crate) struct Generation {
     pub chunks: Arc<Vec<Arc<Chunk>>>,
 }
 
-#[derive(Clone, Default)]
-pub(crate) struct Chunk {
-    arrivals: Vec<Arc<Arrival>>,
-    bytes: usize,
-}
-
-/// A part as it arrived. Its readers list its sections, so a write only keeps it.
-struct Arrival {
-    part: Bytes,
-    places: OnceLock<Result<Vec<Place>>>,
-    signatures: OnceLock<Result<Vec<u128>>>,
-}
-
-/// Side by side, so that a reader passes over other streams without a cache miss each.
-struct Place {
-    key: Key,
-    time: TimeRange,
-    body: Range<u32>,
-}
-
 impl Head {
     pub fn push(&mut self, part: Bytes) {
-        self.open.bytes += part.len() + size_of::<Arrival>();
-        let (places, signatures) = Default::default();
-        self.open.arrivals.push(Arc::new(Arrival { part, places, signatures }));
-        if self.open.arrivals.len() >= CHUNK_PARTS || self.open.bytes >= CHUNK_BYTES {
+        Arc::make_mut(&mut self.open).push(part);
+        if self.open.is_full() {
             self.close_chunk();
         }
     }
 
     fn close_chunk(&mut self) {
         if self.open.bytes > 0 {
-            Arc::make_mut(&mut self.live.chunks).push(Arc::new(std::mem::take(&mut self.open)));
+            Arc::make_mut(&mut self.live.chunks).push(std::mem::take(&mut self.open));
         }
     }
 
@@ -99,7 +71,7 @@ impl Head {
         charge: &mut Charge,
     ) -> Result<Vec<Arc<Source>>> {
         let mut sources = Vec::new();
-        for (generation, open) in [(&self.frozen, None), (&self.live, Some(&self.open))] {
+        for (generation, open) in [(&self.frozen, None), (&self.live, Some(&*self.open))] {
             sources.extend(generation.sources());
             let chunks: Vec<_> = generation.chunks.iter().map(|own| &**own).chain(open).collect();
             for batch in batches(&chunks) {
@@ -128,8 +100,8 @@ impl Generation {
             _ => return Ok(None),
         };
         let mut gathered = Gathered::default();
-        for arrival in batch.iter().flat_map(|chunk| &chunk.arrivals) {
-            let part = Part::parse(&arrival.part)?;
+        for part in batch.iter().flat_map(|chunk| &chunk.parts) {
+            let part = Part::parse(part)?;
             let (tenant, seed) = (part.tenant, Tenant::from_stored(part.tenant).seed());
             for section in part {
                 let section = section?;
@@ -159,54 +131,11 @@ fn batches<'a, 'b>(chunks: &'a [&'b Chunk]) -> impl Iterator<Item = &'a [&'b Chu
 fn select<'a>(chunks: &[&'a Chunk], search: &'a Search, time: TimeRange) -> Result<Gathered<'a>> {
     let (selector, mut found) = (&search.selector, Vec::new());
     let (tenant, seed) = (selector.tenant.as_str(), selector.tenant.seed());
-    for arrival in chunks.iter().flat_map(|chunk| &chunk.arrivals) {
-        if Part::parse(&arrival.part)?.tenant != tenant {
-            continue;
-        }
-        let places = arrival.places()?;
-        let add = |place: &Place| {
-            if place.time.overlaps(time) && selector.keys.contains(place.key) {
-                let section = arrival.section(place);
-                let body = Body::parse(section.body)?;
-                found.extend(selector.matches(&body.labels).then_some((section, body)));
-            }
-            Result::<()>::Ok(())
-        };
-        if selector.seeks_labels() {
-            let candidates = selector.candidates(arrival.signatures()?);
-            candidates.into_iter().map(|at| &places[at]).try_for_each(add)?;
-        } else {
-            places.iter().try_for_each(add)?;
-        }
-    }
+    chunks.iter().try_for_each(|chunk| chunk.select(selector, time, &mut found))?;
     let time = search.within_limit(time, found.iter().map(|(section, _)| section.time()));
     let mut gathered = Gathered::default();
     for (section, body) in found.into_iter().filter(|(section, _)| section.time().overlaps(time)) {
         gathered.push(tenant, seed, &section, body);
     }
     Ok(gathered)
-}
-
-impl Arrival {
-    fn places(&self) -> Result<&[Place]> {
-        let place = |section: Section<'_>| {
-            let start = (section.body.as_ptr().addr() - self.part.as_ptr().addr()) as u32;
-            let body = start..start + section.body.len() as u32;
-            Place { key: section.key, time: section.time(), body }
-        };
-        let list = || Part::parse(&self.part)?.map(|section| section.map(place)).collect();
-        self.places.get_or_init(list).as_deref().map_err(Clone::clone)
-    }
-
-    fn signatures(&self) -> Result<&[u128]> {
-        let of_place = |place| Ok(signature(Body::parse(self.section(place).body)?.labels));
-        let list = || self.places()?.iter().map(of_place).collect();
-        self.signatures.get_or_init(list).as_deref().map_err(Clone::clone)
-    }
-
-    #[inline]
-    fn section(&self, Place { key, time, body }: &Place) -> Section<'_> {
-        let body = &self.part[body.start as usize..body.end as usize];
-        Section { key: *key, first: time.start, last: time.end.plus_nanos(-1), body }
-    }
 }

@@ -13,6 +13,7 @@ mod admit;
 mod batch;
 mod block;
 mod catalog;
+mod chunk;
 mod compact;
 mod crowd;
 mod engine;

@@ -1,12 +1,13 @@
 //! A stream selector, which rules streams out by their key, by filters of their labels and by
 //! their signatures before it reads a label.
 
+use itertools::Itertools;
 use treering_columns::Filter;
 use treering_core::{KeyRange, KeySet, LabelsRef, MatchOp, Matcher, SERVICE_NAME, Tenant};
 
 use crate::{
     index::Index,
-    stream::{label_key, service_keys, signature_bits},
+    stream::{is_one_service, label_key, service_keys, service_of, signature_bits},
 };
 
 /// A longer list of values rules out too little.
@@ -15,6 +16,8 @@ const MAX_SOUGHT_VALUES: usize = 64;
 pub(crate) struct Selector {
     pub tenant: Tenant,
     pub keys: KeySet,
+    /// The hashes of the services that the keys name, if they name any.
+    services: Option<Vec<u32>>,
     of_service: Vec<Matcher>,
     others: Vec<Matcher>,
     /// A matching stream has a label of each list. Empty if the keys narrow the search enough.
@@ -32,7 +35,10 @@ impl Selector {
         let sought = sought.collect();
         let (of_service, others) =
             matchers.iter().cloned().partition(|matcher| matcher.name() == SERVICE_NAME);
-        Self { tenant: tenant.clone(), keys, of_service, others, sought }
+        let is_named = keys.ranges().iter().all(|own| is_one_service(*own));
+        let services = keys.ranges().iter().map(|range| service_of(range.first)).sorted().dedup();
+        let services = is_named.then(|| services.collect());
+        Self { tenant: tenant.clone(), keys, services, of_service, others, sought }
     }
 
     /// Whether filters and signatures can help it.
@@ -40,7 +46,14 @@ impl Selector {
         !self.sought.is_empty()
     }
 
+    #[inline]
     pub fn may_want_services(&self, first: u32, last: u32, within: KeyRange) -> bool {
+        if let Some(services) = &self.services {
+            let next = services.get(services.partition_point(|&service| service < first));
+            if next.is_none_or(|&service| service > last) {
+                return false;
+            }
+        }
         let mut ranges = service_keys(first..=last).filter_map(|range| range.intersect(within));
         ranges.any(|range| self.keys.overlaps(range))
     }

@@ -60,6 +60,14 @@ impl StreamId {
     }
 }
 
+pub(crate) fn service_of(key: Key) -> u32 {
+    StreamId { order: key.0.rotate_left(SALT_BITS), hash: [0; 2] }.service()
+}
+
+pub(crate) fn is_one_service(keys: KeyRange) -> bool {
+    keys.first.0 >> SPREAD_BITS == keys.last.0 >> SPREAD_BITS
+}
+
 /// Every key of some services.
 pub(crate) fn service_keys(services: RangeInclusive<u32>) -> impl Iterator<Item = KeyRange> {
     let key =

@@ -14,9 +14,8 @@ use crate::{
 };
 
 #[derive(Deserialize)]
-struct Push<'a> {
-    #[serde(borrow)]
-    streams: Vec<Option<&'a RawValue>>,
+struct Push<S> {
+    streams: Vec<Option<S>>,
 }
 
 #[derive(Deserialize)]
@@ -39,30 +38,42 @@ struct Entry<'a>(
 
 pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let body = text(body);
-    let push: Push<'_> = serde_json::from_str(body.trim_start_matches('\u{feff}'))
-        .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
+    let body = body.trim_start_matches('\u{feff}');
     let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
-    let cause = |error, json: &RawValue| format!("{error} of {}", excerpt(json.get()));
-    for json in push.streams.into_iter().flatten() {
-        let Stream { stream, values } = match Stream::deserialize(json) {
-            Ok(stream) => stream,
-            Err(error) => {
-                lines.malformed_line(|| cause(error, json));
-                continue;
-            }
-        };
-        match read_labels(stream, &mut labels) {
-            Ok(()) => start_stream(&mut lines, &mut labels),
-            Err(error) => lines.malformed_stream(cause(error, stream.unwrap_or(json))),
+    // Setting each stream apart takes one more pass, and so waits until one is bad.
+    if let Ok(Push { streams }) = serde_json::from_str(body) {
+        for stream in streams.into_iter().flatten() {
+            push_stream(&mut lines, &mut labels, stream)?;
         }
-        for json in values.into_iter().flatten().flatten() {
-            match read_entry(json, &mut labels) {
-                Ok((time, line)) => lines.push(time, &line, &mut labels)?,
-                Err(error) => lines.malformed_line(|| cause(error, json)),
-            }
+        return Ok(lines.finish());
+    }
+    let push: Push<&RawValue> = serde_json::from_str(body)
+        .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
+    for json in push.streams.into_iter().flatten() {
+        match Stream::deserialize(json) {
+            Ok(stream) => push_stream(&mut lines, &mut labels, stream)?,
+            Err(error) => lines.malformed_line(|| cause(error, json)),
         }
     }
     Ok(lines.finish())
+}
+
+fn cause(error: serde_json::Error, json: &RawValue) -> String {
+    format!("{error} of {}", excerpt(json.get()))
+}
+
+fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Stream<'_>) -> Result<()> {
+    match read_labels(stream.stream, labels) {
+        Ok(()) => start_stream(lines, labels),
+        Err(error) => lines.malformed_stream(cause(error, stream.stream.unwrap_or(RawValue::NULL))),
+    }
+    for json in stream.values.into_iter().flatten().flatten() {
+        match read_entry(json, labels) {
+            Ok((time, line)) => lines.push(time, &line, labels)?,
+            Err(error) => lines.malformed_line(|| cause(error, json)),
+        }
+    }
+    Ok(())
 }
 
 fn read_entry<'a>(

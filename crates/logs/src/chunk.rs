@@ -1,0 +1,113 @@
+//! Some parts as they arrived. A write only keeps them, and their first reader indexes them.
+
+use std::{ops::Range, sync::OnceLock};
+
+use bytes::Bytes;
+use treering_core::{Key, Result, TimeRange};
+
+use crate::{
+    part::{Body, Part, Section},
+    selector::Selector,
+    stream::signature,
+};
+
+/// A reader searches every chunk, and the first after each write indexes the open one anew.
+const FULL_PARTS: usize = 96;
+const FULL_BYTES: usize = 512 << 10;
+
+#[derive(Default)]
+pub(crate) struct Chunk {
+    pub parts: Vec<Bytes>,
+    pub bytes: usize,
+    /// By key, and then in order of arrival.
+    places: OnceLock<Result<Vec<Place>>>,
+    /// Each place's stream's [`signature`].
+    signatures: OnceLock<Result<Vec<u128>>>,
+}
+
+/// Where a section lies.
+struct Place {
+    key: Key,
+    time: TimeRange,
+    part: u32,
+    body: Range<u32>,
+}
+
+impl Clone for Chunk {
+    fn clone(&self) -> Self {
+        Self { parts: self.parts.clone(), bytes: self.bytes, ..Self::default() }
+    }
+}
+
+impl Chunk {
+    pub fn push(&mut self, part: Bytes) {
+        self.bytes += part.len() + size_of::<Bytes>();
+        self.parts.push(part);
+        (self.places, self.signatures) = Default::default();
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.parts.len() >= FULL_PARTS || self.bytes >= FULL_BYTES
+    }
+
+    /// Adds the matching sections that overlap `time` to `found`.
+    pub fn select<'a>(
+        &'a self,
+        selector: &Selector,
+        time: TimeRange,
+        found: &mut Vec<(Section<'a>, Body<'a>)>,
+    ) -> Result<()> {
+        let places = self.places()?;
+        let mut add = |place: &Place| {
+            if place.time.overlaps(time) {
+                let section = self.section(place);
+                let body = Body::parse(section.body)?;
+                if selector.matches(&body.labels)
+                    && Part::parse(&self.parts[place.part as usize])?.tenant
+                        == selector.tenant.as_str()
+                {
+                    found.push((section, body));
+                }
+            }
+            Ok(())
+        };
+        if selector.seeks_labels() {
+            let candidates =
+                selector.candidates(self.signatures()?).into_iter().map(|at| &places[at]);
+            return candidates.filter(|place| selector.keys.contains(place.key)).try_for_each(add);
+        }
+        selector.keys.ranges().iter().try_for_each(|keys| {
+            let from = places.partition_point(|place| place.key < keys.first);
+            places[from..].iter().take_while(|place| place.key <= keys.last).try_for_each(&mut add)
+        })
+    }
+
+    fn places(&self) -> Result<&[Place]> {
+        let list = || {
+            let mut places = Vec::new();
+            for (part, bytes) in (0..).zip(&self.parts) {
+                for section in Part::parse(bytes)? {
+                    let section = section?;
+                    let start = (section.body.as_ptr().addr() - bytes.as_ptr().addr()) as u32;
+                    let body = start..start + section.body.len() as u32;
+                    places.push(Place { key: section.key, time: section.time(), part, body });
+                }
+            }
+            places.sort_by_key(|place| place.key);
+            Ok(places)
+        };
+        self.places.get_or_init(list).as_deref().map_err(Clone::clone)
+    }
+
+    fn signatures(&self) -> Result<&[u128]> {
+        let of_place = |place| Ok(signature(Body::parse(self.section(place).body)?.labels));
+        let list = || self.places()?.iter().map(of_place).collect();
+        self.signatures.get_or_init(list).as_deref().map_err(Clone::clone)
+    }
+
+    #[inline]
+    fn section(&self, Place { key, time, part, body }: &Place) -> Section<'_> {
+        let body = &self.parts[*part as usize][body.start as usize..body.end as usize];
+        Section { key: *key, first: time.start, last: time.end.plus_nanos(-1), body }
+    }
+}
