@@ -35,6 +35,13 @@ pub struct FileMeta {
     pub summary: Bytes,
 }
 
+impl FileMeta {
+    /// What the names of all files of its flush or compaction start with, and no others.
+    pub fn stem(&self) -> &str {
+        self.name.rsplit_once('-').map_or(&self.name, |(stem, _)| stem)
+    }
+}
+
 impl Default for FileMeta {
     fn default() -> Self {
         Self {

@@ -88,6 +88,8 @@ pub async fn volumes(
         volume.entries += entries;
         volume.line_bytes += line_bytes;
     };
+    let settling: Vec<_> = units.iter_mut().map(Unit::settle_contests).collect();
+    stream::iter(settling).buffer_unordered(PARALLEL_UNITS).try_collect::<()>().await?;
     for unit in &mut units {
         unit.take_tallies(|tally| {
             add(tally.stream, tally.entries, tally.line_bytes);

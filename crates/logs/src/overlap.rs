@@ -85,7 +85,7 @@ pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
             pair.sort_unstable_by_key(|run| run.piece);
             let [earlier, later] = pair;
             let theirs = &pieces[earlier.piece];
-            if !theirs.shares_source(&pieces[later.piece]) {
+            if !theirs.source.is_sibling(&pieces[later.piece].source) {
                 let (source, block) = (theirs.source.clone(), theirs.block);
                 let (run, own) = (theirs.picks[earlier.pick].run, &mut pieces[later.piece]);
                 own.picks[later.pick].contested = true;
@@ -96,8 +96,7 @@ pub(crate) async fn find_rivals(pieces: &mut [Piece], stream_count: usize) {
 
     for piece in pieces.iter_mut().filter(|piece| !piece.rivals.is_empty()) {
         if piece.cleared().load(Ordering::Relaxed) == fingerprint(&piece.rivals) {
-            piece.rivals.clear();
-            piece.picks.iter_mut().for_each(|pick| pick.contested = false);
+            piece.acquit();
         }
     }
 
@@ -130,7 +129,7 @@ fn fingerprint(rivals: &[Rival]) -> u64 {
 async fn suspects(pieces: &[Piece], stream_count: usize) -> Vec<Suspect> {
     let mut earlier = vec![TimeRange::EMPTY; stream_count];
     let mut shared = earlier.clone();
-    for own in pieces.chunk_by(Piece::shares_source) {
+    for own in pieces.chunk_by(|a, b| a.shares_source(b) || a.source.is_sibling(&b.source)) {
         give_way().await;
         let runs = own.iter().flat_map(|piece| {
             piece.picks.iter().map(|pick| (pick.stream as usize, piece.run(pick).time()))

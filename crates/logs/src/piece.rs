@@ -43,6 +43,12 @@ impl Piece {
         &self.source.index.derived.cleared[self.block]
     }
 
+    /// It is known to hold no repeat.
+    pub fn acquit(&mut self) {
+        (self.rivals, self.crowd) = Default::default();
+        self.picks.iter_mut().for_each(|pick| pick.contested = false);
+    }
+
     pub fn is_contested(&self) -> bool {
         self.picks.iter().any(|pick| pick.contested)
     }

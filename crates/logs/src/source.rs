@@ -97,6 +97,14 @@ impl Source {
         Arc::new(Self { index: Arc::new(index.for_readers()), home: Home::Memory(blocks) })
     }
 
+    /// Whether the two are known to share no entry, having been written together.
+    pub fn is_sibling(&self, other: &Self) -> bool {
+        match (&self.home, &other.home) {
+            (Home::File(_, own), Home::File(_, other)) => own.stem() == other.stem(),
+            _ => std::ptr::eq(self, other),
+        }
+    }
+
     /// Empty for a file.
     pub fn held(&self) -> &[Held] {
         match &self.home {

@@ -98,6 +98,19 @@ impl Unit {
         self.pieces.retain(|piece| !piece.picks.is_empty());
     }
 
+    /// Compares the times of contested blocks, so that those without a repeat can be tallied.
+    pub(crate) async fn settle_contests(&mut self) -> Result<()> {
+        let mut contested: Vec<_> =
+            self.pieces.iter_mut().filter(|own| own.is_contested()).collect();
+        let opened =
+            overlap::open(&Vec::from_iter(contested.iter().map(|own| &**own)), Columns::TIMES)
+                .await?;
+        for (piece, _) in contested.iter_mut().zip(opened).filter(|own| own.1.repeats.is_empty()) {
+            piece.acquit();
+        }
+        Ok(())
+    }
+
     fn columns(&self) -> Columns {
         let (leaves, slots) = (&self.context.search.test.leaves, self.projection.levels());
         let Some(slots) = slots.filter(|_| leaves.iter().all(|leaf| leaf.level().is_some())) else {

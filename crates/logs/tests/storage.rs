@@ -173,9 +173,17 @@ async fn overlapping_runs_are_compared_once_unless_they_hold_a_repeat() {
     let lines = |times: [i64; 3]| batch(times.map(|time| (time, "tick".to_owned())));
     let local = stored([lines([1, 3, 5]), lines([2, 4, 6])]).await;
     let count = async || {
-        let query = Query::default();
-        let sizes = volumes(&local.shard(&query), &[], TimeRange::ALL).await.unwrap();
-        (sizes[0].entries, query.stats().records_scanned)
+        let (query, mut entries) = (Query::default(), 0);
+        let all = Select::all(Vec::new(), TimeRange::ALL);
+        for mut unit in scan(&local.shard(&query), all, Order::OldestFirst).await.unwrap().units {
+            unit.take_tallies(|tally| {
+                entries += tally.entries as usize;
+                true
+            });
+            entries +=
+                unit.read().await.unwrap().map(|own| own.unwrap().times().len()).sum::<usize>();
+        }
+        (entries, query.stats().records_scanned)
     };
     assert_eq!([count().await, count().await], [(6, 3), (6, 0)]);
     local.write(lines([4, 5, 7])).await.unwrap();

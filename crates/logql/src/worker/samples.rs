@@ -22,8 +22,6 @@ use crate::{
 };
 
 const GROUP_OVERHEAD_BYTES: usize = 128;
-/// A shard keeps every value of a quantile while they take under this part of the query's memory.
-const QUANTILE_SHARE: usize = 16;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Samples {
@@ -152,10 +150,8 @@ impl Samples {
             units.iter_mut().for_each(Unit::round_times);
         }
         let is_quantile = matches!(op, RangeOp::Values(OverTime::Quantile(_)));
-        // A selector without a service may have a shard on every node.
-        let share = if shard.keys.is_named() { QUANTILE_SHARE } else { 4 * QUANTILE_SHARE };
-        let room_bytes = query.limits().memory_bytes as usize / share;
-        let room_bytes = if is_quantile { room_bytes } else { usize::MAX };
+        let [room_bytes, unit_room_bytes] =
+            if is_quantile { quantile_room(shard) } else { [usize::MAX; 2] };
         let mut plan = Plan {
             query,
             op,
@@ -169,6 +165,7 @@ impl Samples {
             groups,
             focus,
             room_bytes,
+            unit_room_bytes,
         };
         (plan.settled, plan.groups) = plan.settle();
         let plan = Arc::new(plan);
@@ -185,6 +182,15 @@ impl Samples {
         shard.query.release(total.bytes[1]);
         Ok(total)
     }
+}
+
+/// The bytes in which a shard keeps every value of a quantile, and each of its units. The replies of
+/// all shards meet on one node, so they share a quarter of the query's memory by their keys.
+fn quantile_room(shard: &Shard) -> [usize; 2] {
+    let widths = shard.keys.ranges().iter().map(|keys| (keys.last.0 - keys.first.0) as f64);
+    let share = if shard.keys.is_named() { 0.25 } else { widths.sum::<f64>() / u64::MAX as f64 };
+    let all = shard.query.limits().memory_bytes as f64;
+    [all / 4.0 * share.max(1.0 / 16.0), all / 32.0].map(|bytes| bytes as usize)
 }
 
 /// What a line adds to its series.
@@ -218,8 +224,9 @@ struct Plan {
     /// The packed labels of settled groups.
     groups: String,
     focus: Option<BTreeMap<String, Vec<Bracket>>>,
-    /// What a shard's distributions may hold.
+    /// What a shard's distributions may hold, and those of each unit that is being read.
     room_bytes: usize,
+    unit_room_bytes: usize,
 }
 
 /// One task's buffers.
@@ -278,7 +285,7 @@ impl Plan {
     async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
         // Comparing an empty string that has no buffer makes some processors stall.
         let mut scratch = Scratch { group: String::with_capacity(64), ..Scratch::default() };
-        scratch.room_bytes = self.room_bytes / 2;
+        scratch.room_bytes = self.unit_room_bytes;
         let mut counter = Counter::new(&self.query, self.windows, unit.time());
         unit.take_tallies(|tally| self.take_tally(tally, &mut counter));
         for block in unit.read().await? {
