@@ -23,6 +23,7 @@ use treering_core::{Bounds, Error, Result, Tenant, Timestamp};
 
 use crate::{
     codec::cursor::{Cursor, PADDING, Put},
+    id::group_of,
     identity::{Hasher, ShortHash, family_of},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
     samples::Millis,
@@ -158,6 +159,7 @@ pub struct PartSeries {
 pub struct Labelled<'a> {
     pub hash: ShortHash,
     pub family: u32,
+    pub group: u32,
     pub packed: &'a str,
 }
 
@@ -218,7 +220,7 @@ impl<'a> ParsedPart<'a> {
             let series = self.series[first..].get_mut(position).ok_or_else(malformed)?;
             let (hash, family) = (ShortHash::of(found.hash), family_of(found.key.0));
             (series.prefix, series.labelled) = (hash.prefix, Some(self.labelled.len() as u32));
-            self.labelled.push(Labelled { hash, family, packed });
+            self.labelled.push(Labelled { hash, family, group: group_of(packed), packed });
         }
         Ok(())
     }

@@ -153,29 +153,39 @@ impl<'a> Packer<'a> {
 
     /// The same for the references of a 2.0 message.
     #[inline]
-    fn take_quick_v2<'r>(&mut self, mut references: &'r [u8]) -> &'r [u8] {
-        let (body, symbols, mut length, mut count) = (self.body, self.symbols, 0, 0);
+    fn take_quick_v2(&mut self, references: &[u8]) -> &'a [u8] {
+        let (body, mut length, mut count) = (self.body, 0, 0);
         let (mut last_head, mut last_name) = (0, &body[..0]);
-        let short = |references: &mut &[u8]| {
-            let symbol = symbols.get(varint::take(references)? as usize)?;
-            let at = symbol.as_ptr().addr().wrapping_sub(body.as_ptr().addr());
-            let padded = body.get(at..)?.first_chunk::<SHORT_TEXT_BYTES>()?;
-            (1..SHORT_TEXT_BYTES).contains(&symbol.len()).then_some((&padded[..], symbol.len()))
-        };
-        while length < QUICK_BYTES {
-            let mut rest = references;
-            let Some((name, value)) = short(&mut rest).zip(short(&mut rest)) else { break };
+        let (mut at, end) =
+            (self.offset_of(references), self.offset_of(references) + references.len());
+        while length < QUICK_BYTES
+            && let Some((name, after_name)) = self.short_symbol(at)
+            && let Some((value, next)) = self.short_symbol(after_name)
+            && next <= end
+        {
             let head = head_of(name.0, name.1);
             if head <= last_head && name.0[..name.1] <= *last_name {
                 break;
             }
             length = self.put_quick(length, [name, value]);
             self.name_lengths |= length_bit(name.1);
-            (last_head, last_name, references, count) = (head, &name.0[..name.1], rest, count + 1);
+            (last_head, last_name, at, count) = (head, &name.0[..name.1], next, count + 1);
         }
         (self.length, self.count, self.previous) = (length, count, last_name);
         self.is_ascii = self.is_table_ascii;
-        references
+        &body[at..end]
+    }
+
+    /// The short symbol that a reference of one or two bytes names, padded and with its length, and
+    /// where the reference ends. Which of the two it has cannot be predicted, so that takes no branch.
+    #[inline(always)]
+    fn short_symbol(&self, at: usize) -> Option<((&'a [u8], usize), usize)> {
+        let [low, high] = self.body.get(at..)?.first_chunk()?.map(usize::from);
+        let (is_long, high) = (low >> 7, high * (low >> 7));
+        let symbol = self.symbols.get(low & 0x7f | high << 7).filter(|_| high < 0x80)?;
+        let padded = self.body.get(self.offset_of(symbol)..)?.first_chunk::<SHORT_TEXT_BYTES>()?;
+        let is_short = (1..SHORT_TEXT_BYTES).contains(&symbol.len());
+        is_short.then_some(((&padded[..], symbol.len()), at + 1 + is_long))
     }
 
     fn push(&mut self, name: &'a [u8], value: &[u8]) {

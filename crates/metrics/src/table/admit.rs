@@ -11,7 +11,7 @@ use super::{
     survey::{Findings, Survey},
 };
 use crate::{
-    id::{Id, group_of},
+    id::Id,
     identity::pack_stored,
     part::{Labelled, ParsedPart, Row},
     row::{Sample, take_histogram},
@@ -133,8 +133,7 @@ impl State {
     #[inline]
     fn warm(&self, rows: &[Row], slots: &[Option<u32>]) {
         let slots = rows.iter().take(WARM_AT_ONCE).filter_map(|row| slots[row.series as usize]);
-        let words = slots.map(|slot| self.active.chunks.warm(self.series.hot(slot).tail));
-        std::hint::black_box(words.fold(0, |all, word| all ^ word));
+        slots.for_each(|slot| self.active.chunks.warm(self.series.hot(slot).tail));
     }
 
     #[inline]
@@ -189,7 +188,7 @@ impl State {
         let (room, series) = out.room.get_or_insert_with(|| self.tenants.room(tenant));
         let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
         (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
-        let id = Id { family: new.family, group: group_of(new.packed), ordinal };
+        let id = Id { family: new.family, group: new.group, ordinal };
         self.store_labels((id, first_ms), tenant, new, out);
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.add_series(tenant));
         self.series.hot_mut(slot).set(Hot::TOUCHED, true);

@@ -14,7 +14,10 @@ use std::sync::{
 
 use treering_core::Result;
 
-use super::index::{Entries, Index, IndexWriter, Probe};
+use super::{
+    index::{Entries, Index, IndexWriter, Probe},
+    prefetch::prefetch,
+};
 use crate::{
     codec::cursor::{Cursor, PADDING},
     id::Id,
@@ -30,6 +33,8 @@ const LINK_OFFSET: u32 = 4 * LINK_WORD as u32;
 /// A chain's first line starts with the series' id and the published end.
 const END_WORD: usize = 3;
 const FIRST_OFFSET: u32 = 4 * (END_WORD as u32 + 1);
+/// Enough for some minutes of a typical series.
+const WARMED_LINES: usize = 4;
 /// Places in chains are bytes counted in 32 bits, and one more write must fit.
 const FULL_BYTES: usize = 3 << 30;
 
@@ -129,12 +134,17 @@ impl Chunks {
         out.extend(PADDING);
     }
 
-    /// Loads a chain's first line and the one after. Nothing waits for these loads, so the cache
-    /// misses of several chains overlap.
-    #[inline]
-    pub fn warm(&self, first_line: u32) -> u32 {
-        let next = self.line(first_line)[LINK_WORD].load(Ordering::Acquire);
-        self.line(next)[LINK_WORD].load(Ordering::Relaxed)
+    /// Brings the start of some chains into the processor's cache, a line of each at a time.
+    pub fn warm(&self, mut lines: Vec<u32>) {
+        lines.iter().for_each(|&line| prefetch(self.line(line)));
+        for _ in 1..WARMED_LINES {
+            lines.retain_mut(|line| {
+                // The first line of all is no chain's next.
+                *line = self.line(*line)[LINK_WORD].load(Ordering::Acquire);
+                prefetch(self.line(*line));
+                *line != 0
+            });
+        }
     }
 
     /// A chain as far as it is published.
@@ -166,10 +176,9 @@ impl ChunkReader<'_> {
     }
 
     /// Brings some series' chains into the processor's cache, a step of all of them at a time.
-    pub fn warm(&self, ids: impl Iterator<Item = Id>) {
-        let lines: Vec<_> =
-            ids.filter_map(|id| self.entries.candidates(probe(id)).next()).collect();
-        std::hint::black_box(lines.into_iter().fold(0, |all, line| all ^ self.chunks.warm(line)));
+    pub fn warm(&self, ids: impl Iterator<Item = Id> + Clone) {
+        ids.clone().for_each(|id| self.entries.warm(probe(id)));
+        self.chunks.warm(ids.filter_map(|id| self.entries.candidates(probe(id)).next()).collect());
     }
 
     /// Each series' id and first line, in no order.
@@ -229,12 +238,11 @@ impl ChunkWriter {
         Tail { first_line, end: first_line * LINE_BYTES + FIRST_OFFSET }
     }
 
-    /// Loads the line that the next code goes in, as [`Chunks::warm`] does.
+    /// Asks for the line that the next code goes in.
     #[inline]
-    pub fn warm(&self, tail: Tail) -> u32 {
-        match tail.is_started() {
-            true => self.chunks.line(tail.end / LINE_BYTES)[0].load(Ordering::Relaxed),
-            false => 0,
+    pub fn warm(&self, tail: Tail) {
+        if tail.is_started() {
+            prefetch(self.chunks.line(tail.end / LINE_BYTES));
         }
     }
 

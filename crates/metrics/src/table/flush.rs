@@ -2,7 +2,7 @@
 
 use treering_core::{FileMeta, FileWriter, Result};
 
-use super::{chunks::decode, ending::Marked, generation::Generation};
+use super::{chunks::decode, ending::Marked, generation::Generation, postings::Postings};
 use crate::{
     id::Id,
     row::{append_floats, take_histogram},
@@ -13,6 +13,7 @@ use foldhash::HashMap;
 
 /// Few enough that their lines are still in the first-level cache when they are copied.
 const WARM_AT_ONCE: usize = 64;
+const SORT_AT_ONCE: usize = 64 << 10;
 /// About a millisecond of work, in bytes of codes or of labels.
 const TURN_BYTES: usize = 128 << 10;
 
@@ -34,12 +35,12 @@ pub async fn write(
     };
     marks.iter().for_each(|&(id, time_ms, mark)| flush.mark(id, time_ms, mark));
 
-    let (mut new, mut stored) =
-        (Vec::from_iter(postings.all().map(|own| (own.id, own))), String::new());
-    new.sort_unstable_by_key(|(id, _)| *id);
-    for (id, series) in new {
-        postings.stored(series, &mut stored);
-        flush.labels(id, series.first_ms, &stored);
+    let (mut new, mut stored) = (Vec::from_iter(postings.all()), String::new());
+    sort(&mut new).await;
+    for (at, &(id, place)) in new.iter().enumerate() {
+        Postings::look_ahead(&new[at..], |own| (postings, own.1));
+        postings.stored(postings.row(place), &mut stored);
+        flush.labels(id, postings.row(place).first_ms(), &stored);
         pause(&mut flush, stored.len()).await?;
     }
 
@@ -47,12 +48,11 @@ pub async fn write(
     if !adopted.is_empty() {
         series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
     }
-    series.sort_unstable_by_key(|(id, _)| *id);
+    sort(&mut series).await;
     let (mut codes, mut floats, mut histograms) = (Vec::new(), Run::default(), Run::default());
     for (at, &(id, line)) in series.iter().enumerate() {
         if at % WARM_AT_ONCE == 0 {
-            let few = series[at..].iter().take(WARM_AT_ONCE);
-            std::hint::black_box(few.fold(0, |all, &(_, line)| all ^ chunks.warm(line)));
+            chunks.warm(series[at..].iter().take(WARM_AT_ONCE).map(|own| own.1).collect());
         }
         chunks.copy(chunks.published(line), &mut codes);
         append_floats(&codes, chunks.base_ms(), Millis::ALL, &mut floats.times, &mut floats.values);
@@ -72,6 +72,21 @@ pub async fn write(
         pause(&mut flush, codes.len()).await?;
     }
     flush.finish().await
+}
+
+/// Sorts a few milliseconds' worth at a time, since a million series take a tenth of a second.
+async fn sort(series: &mut [(Id, u32)]) {
+    let key = |(id, _): &(Id, u32)| u128::from(id.prefix()) << 32 | u128::from(id.ordinal);
+    let mut unsorted = vec![series];
+    while let Some(some) = unsorted.pop() {
+        if some.len() <= SORT_AT_ONCE {
+            some.sort_unstable_by_key(key);
+        } else {
+            let (lower, _, upper) = some.select_nth_unstable_by_key(some.len() / 2, key);
+            unsorted.extend([upper, lower]);
+        }
+        treering_core::budget::give_way().await;
+    }
 }
 
 /// One series' samples of one kind.

@@ -6,7 +6,7 @@ use treering_core::{FileList, KeySet, Matcher};
 
 use super::{
     chunks::{ChunkWriter, Chunks, Tail},
-    postings::{NewSeries, Postings, PostingsWriter},
+    postings::{Postings, PostingsWriter},
     series::{Hot, SeriesSet},
 };
 use crate::{
@@ -46,19 +46,20 @@ impl Generations {
     }
 }
 
-/// The new series that a selector matches, in rising order of id.
+/// The new series that a selector matches, in rising order of id, each with its generation's
+/// position and the place of its row.
 pub fn new_series<'a>(
     generations: impl Iterator<Item = &'a Generation>,
     tenant: &str,
     matchers: &[Matcher],
     ids: &KeySet,
-) -> Vec<(Id, &'a NewSeries, &'a Postings)> {
+) -> Vec<(Id, u32, u32)> {
     let mut found = Vec::new();
-    for Generation { postings, .. } in generations {
-        let selected = postings.select(tenant, matchers, ids).into_iter();
-        found.extend(selected.map(|series| (series.id, series, &**postings)));
+    for (number, Generation { postings, .. }) in (0..).zip(generations) {
+        let selected = postings.select(tenant, matchers, ids);
+        found.extend(selected.iter().map(|&(id, place)| (id, number, place)));
     }
-    found.sort_unstable_by_key(|(id, ..)| *id);
+    found.sort_by_key(|(id, ..)| *id);
     found
 }
 

@@ -34,6 +34,11 @@ impl Entries {
         self.path(probe).map_while(|entry| entry.load(Ordering::Acquire).checked_sub(1))
     }
 
+    #[inline]
+    pub fn warm(&self, probe: Probe) {
+        self.path(probe).take(1).for_each(super::prefetch::prefetch);
+    }
+
     pub fn numbers(&self) -> impl Iterator<Item = u32> {
         self.0.iter().filter_map(|entry| entry.load(Ordering::Acquire).checked_sub(1))
     }

@@ -203,7 +203,7 @@ impl SampleTable {
         }
 
         let unflushed = all.iter().flat_map(|own| own.postings.all());
-        let mut safe: HashSet<Id> = unflushed.map(|series| series.id).collect();
+        let mut safe: HashSet<Id> = unflushed.map(|(id, _)| id).collect();
         let sound = Vec::from_iter(living.into_iter().filter(|file| !lost.contains(file)));
         let (_, _, mut blocks) = stored::living(&files, &sound).await?;
         while let Some(block) = blocks.try_next().await? {

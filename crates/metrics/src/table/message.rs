@@ -35,6 +35,7 @@ use crate::{
 const FEW_SERIES: usize = 256;
 /// A reader notes where every so manyth chain lies.
 const CHAINS_PER_LANDMARK: usize = 16;
+const WARM_AT_ONCE: usize = 64;
 /// About a millisecond of work.
 pub const TURN_SERIES: usize = 4096;
 
@@ -51,11 +52,13 @@ pub async fn encode(
         |own: &&Generation| detail != Detail::None && own.chunks.time().overlaps(window);
 
     let (mut out, mut plain, mut frame, mut stored) = <(Vec<_>, Vec<_>, Vec<_>, String)>::default();
+    let all_postings: Vec<_> = generations.iter().map(|own| &own.postings).collect();
     let new = new_series(generations.iter(), tenant, &matchers, &families);
     out.put_varint(new.len().div_ceil(TURN_SERIES) as u64);
     for some in new.chunks(TURN_SERIES) {
-        for (id, series, postings) in some {
-            postings.stored(series, &mut stored);
+        for (id, generation, place) in some {
+            let postings = all_postings[*generation as usize];
+            postings.stored(postings.row(*place), &mut stored);
             put_id(&mut plain, *id);
             plain.put_bytes(stored.as_bytes());
         }
@@ -104,9 +107,11 @@ async fn put_chains(
 ) -> Result<()> {
     let (reader, mut tails, mut codes) = (chunks.reader(), Vec::new(), Vec::new());
     for some in ids.chunks(TURN_SERIES) {
-        reader.warm(some.iter().copied());
-        tails.extend(some.iter().filter_map(|&id| Some((id, reader.find(id)?))));
-        tokio::task::consume_budget().await;
+        for few in some.chunks(WARM_AT_ONCE) {
+            reader.warm(few.iter().copied());
+            tails.extend(few.iter().filter_map(|&id| Some((id, reader.find(id)?))));
+        }
+        treering_core::budget::give_way().await;
     }
     let Millis { first, last } = chunks.time();
     [chunks.base_ms(), first, last].into_iter().for_each(|time_ms| out.put_signed(time_ms));

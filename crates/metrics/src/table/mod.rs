@@ -14,6 +14,7 @@ mod loss;
 mod message;
 mod past;
 mod postings;
+mod prefetch;
 mod record;
 mod record_format1;
 mod recover;

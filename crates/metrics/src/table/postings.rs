@@ -2,21 +2,39 @@
 //!
 //! Each distinct label is kept once, and links the series that have it, newest first. A selector
 //! follows the links of its rarest label. As with samples, one thread appends and readers take no
-//! lock. A series shows here before its record is durable, which is harmless: no query or listing
+//! lock that it needs. A series shows here before its record is durable, which is harmless: no query or listing
 //! shows a series without a sample.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicU32, AtomicUsize, Ordering},
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, AtomicUsize, Ordering},
+    },
 };
 
+use parking_lot::Mutex;
 use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::index::{Entries, Index, IndexWriter, Probe};
-use crate::{id::Id, identity::series_id};
+use super::{
+    index::{Entries, Index, IndexWriter, Probe},
+    prefetch::prefetch,
+};
+use crate::{
+    id::Id,
+    identity::{series_id, unpack_stored},
+    life::Tick,
+};
 
 const NONE: u32 = u32::MAX;
+const SEGMENT_BITS: u32 = 12;
+/// Rows are asked of memory this many ahead of their use.
+const ROWS_AHEAD: usize = 12;
+/// In an incident, rules ask for the same few large services many times a second.
+const REMEMBERED_SELECTORS: usize = 32;
+/// A selector that looks at fewer rows is not worth remembering.
+const REMEMBERED_FROM_ROWS: usize = 512;
 /// What an entry of a list and an allocation take beyond their content.
 const OVERHEAD_BYTES: usize = 16;
 
@@ -44,22 +62,61 @@ impl Pair {
     }
 }
 
-pub struct NewSeries {
-    pub id: Id,
-    /// Its place among the new series.
-    pub number: u32,
-    /// The time of its first sample.
-    pub first_ms: i64,
-    /// Each of its pairs, with the series before it that has that pair.
-    labels: Box<[(u32, u32)]>,
+/// A series' row: its id, its first [`Tick`] and its number of labels. Then each of its pairs, with
+/// the row before it that has that pair.
+#[derive(Clone, Copy)]
+pub struct Row<'a>(&'a [AtomicU32]);
+
+impl<'a> Row<'a> {
+    const HEAD_WORDS: usize = 5;
+
+    #[inline]
+    fn word(self, at: usize) -> u32 {
+        self.0[at].load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn id(self) -> Id {
+        Id { family: self.word(0), group: self.word(1), ordinal: self.word(2) }
+    }
+
+    /// No sample is earlier.
+    pub fn first_ms(self) -> i64 {
+        Tick(self.word(3) as i32).first_ms()
+    }
+
+    #[inline]
+    fn labels(self) -> impl Iterator<Item = [u32; 2]> + 'a {
+        let labels = &self.0[Self::HEAD_WORDS..][..2 * self.word(4) as usize];
+        labels
+            .as_chunks()
+            .0
+            .iter()
+            .map(|own| own.each_ref().map(|word| word.load(Ordering::Relaxed)))
+    }
+}
+
+/// Series in rising order of id, each with the place of its row.
+pub type Selected = Arc<[(Id, u32)]>;
+
+/// A selector's matches among the rows before some place.
+struct Remembered {
+    selector: (String, Vec<Matcher>, KeySet),
+    end: u32,
+    selected: Selected,
 }
 
 #[derive(Default)]
 pub struct Postings {
-    series: boxcar::Vec<NewSeries>,
+    /// The rows. A place is a segment's number above a position in it, so later rows have higher ones.
+    segments: boxcar::Vec<Box<[AtomicU32]>>,
+    /// Every row before this place is linked.
+    end: AtomicU32,
     pairs: boxcar::Vec<Pair>,
     index: Index,
     bytes: AtomicUsize,
+    /// The last used first. Only readers take this lock.
+    remembered: Mutex<VecDeque<Remembered>>,
 }
 
 fn probe(packed: &str) -> Probe {
@@ -77,26 +134,49 @@ fn bare_name(name: &str) -> String {
 
 impl Postings {
     pub fn is_empty(&self) -> bool {
-        self.series.is_empty()
+        self.segments.is_empty()
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.bytes.load(Ordering::Relaxed) + self.index.memory_bytes()
     }
 
-    pub fn all(&self) -> impl Iterator<Item = &NewSeries> {
-        self.series.iter().map(|(_, series)| series)
+    /// Every series, in no order, with the place of its row.
+    pub fn all(&self) -> impl Iterator<Item = (Id, u32)> {
+        let end = self.end.load(Ordering::Acquire);
+        let rows = self.segments.iter().flat_map(|(number, words)| {
+            let next = move |&at: &usize| {
+                Some(at + Row::HEAD_WORDS + 2 * Row(&words[at..]).word(4) as usize)
+            };
+            // No series is without labels, so a count of none ends a segment's rows.
+            let is_row = move |&at: &usize| {
+                at + Row::HEAD_WORDS < words.len() && Row(&words[at..]).word(4) > 0
+            };
+            let starts = std::iter::successors(Some(0), move |at| next(at).filter(is_row));
+            starts.map(move |at| (Row(&words[at..]).id(), (number << SEGMENT_BITS | at) as u32))
+        });
+        rows.take_while(move |row| row.1 < end)
+    }
+
+    #[inline]
+    pub fn row(&self, place: u32) -> Row<'_> {
+        Row(&self.segments[(place >> SEGMENT_BITS) as usize]
+            [place as usize % (1 << SEGMENT_BITS)..])
+    }
+
+    /// Asks for the row that will be wanted some steps after the first of these.
+    #[inline]
+    pub fn look_ahead<'a, T>(rest: &[T], row: impl Fn(&T) -> (&'a Self, u32)) {
+        if let Some((postings, place)) = rest.get(ROWS_AHEAD).map(row) {
+            postings.row(place).0.iter().step_by(14).take(3).for_each(prefetch);
+        }
     }
 
     /// Replaces `out` with a series' stored form.
     #[inline]
-    pub fn stored(&self, series: &NewSeries, out: &mut String) {
+    pub fn stored(&self, row: Row<'_>, out: &mut String) {
         out.clear();
-        series.labels.iter().for_each(|&(pair, _)| out.push_str(&self.pair(pair).packed));
-    }
-
-    pub fn get(&self, number: u32) -> &NewSeries {
-        &self.series[number as usize]
+        row.labels().for_each(|[pair, _]| out.push_str(&self.pair(pair).packed));
     }
 
     #[inline]
@@ -109,33 +189,84 @@ impl Postings {
         entries.candidates(probe(packed)).find(|&number| *self.pair(number).packed == *packed)
     }
 
-    /// A tenant's series that are in the families of `ids` and pass every matcher, in no order.
-    pub fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Vec<&NewSeries> {
+    /// A tenant's series that are in the families of `ids` and pass every matcher.
+    pub fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Selected {
+        let is_same = |own: &Remembered| {
+            let (own_tenant, own_matchers, own_ids) = &own.selector;
+            own_ids == ids && own_matchers == matchers && own_tenant == tenant
+        };
+        let known = self
+            .remembered
+            .lock()
+            .iter()
+            .find(|own| is_same(own))
+            .map(|own| (own.end, own.selected.clone()));
+        let (start, selected) = known.unwrap_or_default();
+        let end = self.end.load(Ordering::Acquire);
+        if start == end {
+            return selected;
+        }
+        let (mut found, looked_at) = self.select_among(start..end, tenant, matchers, ids);
+        found.sort_unstable();
+        let selected = match found.is_empty() {
+            true => selected,
+            false => itertools::merge(selected.iter().copied(), found).collect(),
+        };
+        if start > 0 || looked_at >= REMEMBERED_FROM_ROWS {
+            let (selector, selected) =
+                ((tenant.into(), matchers.to_vec(), ids.clone()), selected.clone());
+            let mut all = self.remembered.lock();
+            all.retain(|own| !is_same(own));
+            all.push_front(Remembered { selector, end, selected });
+            // Together they take at most half of what the rows do.
+            let mut words = 0;
+            let fitting = all.iter().take(REMEMBERED_SELECTORS).take_while(|own| {
+                words += size_of_val(&*own.selected) / 4;
+                words <= end as usize / 2
+            });
+            let count = fitting.count();
+            all.truncate(count);
+        }
+        selected
+    }
+
+    /// The matches among the rows at some places, in no order, and how many rows were looked at.
+    fn select_among(
+        &self,
+        places: std::ops::Range<u32>,
+        tenant: &str,
+        matchers: &[Matcher],
+        ids: &KeySet,
+    ) -> (Vec<(Id, u32)>, usize) {
         let mut lists = self.needed_pairs(tenant, matchers);
         let size =
             |list: &Vec<u32>| list.iter().map(|&pair| self.pair(pair).count()).sum::<usize>();
         lists.sort_by_cached_key(size);
-        let (mut found, mut stored) = (Vec::new(), String::new());
+        let (mut found, mut looked_at, mut stored) = (Vec::new(), 0, String::new());
         let is_exact = lists.len() > matchers.len();
-        for series in lists[0].iter().flat_map(|&pair| self.series_with(pair)) {
-            let has_one_of = |list: &Vec<u32>| {
-                series.labels.iter().any(|(pair, _)| list.binary_search(pair).is_ok())
+        let newer = |&pair: &u32| self.rows_with(pair).take_while(|&place| place >= places.start);
+        for place in lists[0].iter().flat_map(newer).filter(|&place| place < places.end) {
+            let row = self.row(place);
+            looked_at += 1;
+            let has_one_of = |list: &Vec<u32>| match list[..] {
+                [only] => row.labels().any(|[pair, _]| pair == only),
+                _ => row.labels().any(|[pair, _]| list.binary_search(&pair).is_ok()),
             };
-            if !ids.contains(Key(series_id(series.id.family, 0)))
+            if !ids.contains(Key(series_id(row.id().family, 0)))
                 || !lists[1..].iter().all(has_one_of)
             {
                 continue;
             }
             if !is_exact {
-                self.stored(series, &mut stored);
-                let labels = LabelsRef::from_packed(crate::identity::unpack_stored(&stored).1);
+                self.stored(row, &mut stored);
+                let labels = LabelsRef::from_packed(unpack_stored(&stored).1);
                 if !matchers.iter().all(|matcher| matcher.matches_labels(&labels)) {
                     continue;
                 }
             }
-            found.push(series);
+            found.push((row.id(), place));
         }
-        found
+        (found, looked_at)
     }
 
     /// Sorted lists of pairs, of each of which a match has one: the tenant, and one list for each
@@ -177,13 +308,12 @@ impl Postings {
         lists
     }
 
-    fn series_with(&self, pair: u32) -> impl Iterator<Item = &NewSeries> {
-        let previous = move |series: u32| {
-            let mut labels = self.series[series as usize].labels.iter();
-            labels.find(|label| label.0 == pair).map_or(NONE, |label| label.1)
+    /// The places of the rows that have a pair, newest first.
+    fn rows_with(&self, pair: u32) -> impl Iterator<Item = u32> {
+        let previous = move |place: u32| {
+            self.row(place).labels().find(|label| label[0] == pair).map_or(NONE, |label| label[1])
         };
-        let last = self.pair(pair).last.load(Ordering::Acquire);
-        chain(last, previous).map(|series| &self.series[series as usize])
+        chain(self.pair(pair).last.load(Ordering::Acquire), previous)
     }
 }
 
@@ -198,6 +328,8 @@ pub struct PostingsWriter {
     index: IndexWriter,
     /// The pairs of the last series, most of which the next one has too.
     recent: Vec<u32>,
+    next_place: u32,
+    free_words: usize,
 }
 
 impl PostingsWriter {
@@ -215,14 +347,34 @@ impl PostingsWriter {
             }
             count += 1;
         }
+        if count == 0 {
+            return;
+        }
+        let place = self.new_row(Row::HEAD_WORDS + 2 * count);
         let (postings, pairs) = (&*self.postings, &self.recent[..count]);
-        let link = |&pair: &u32| (pair, postings.pair(pair).last.load(Ordering::Relaxed));
-        let number = postings.series.count() as u32;
-        let series = NewSeries { id, number, first_ms, labels: pairs.iter().map(link).collect() };
-        let bytes = size_of::<NewSeries>() + size_of_val(&*series.labels) + OVERHEAD_BYTES;
-        let number = postings.series.push(series) as u32;
-        pairs.iter().for_each(|&pair| postings.pair(pair).link(number));
-        postings.bytes.fetch_add(bytes, Ordering::Relaxed);
+        let head = [id.family, id.group, id.ordinal, Tick::of(first_ms).0 as u32, count as u32];
+        let (head_words, label_words) = postings.row(place).0.split_at(Row::HEAD_WORDS);
+        head_words.iter().zip(head).for_each(|(word, own)| word.store(own, Ordering::Relaxed));
+        for ([own, previous], &pair) in label_words.as_chunks().0.iter().zip(pairs) {
+            own.store(pair, Ordering::Relaxed);
+            previous.store(postings.pair(pair).last.load(Ordering::Relaxed), Ordering::Relaxed);
+        }
+        pairs.iter().for_each(|&pair| postings.pair(pair).link(place));
+        postings.end.store(place + 1, Ordering::Release);
+    }
+
+    /// A row that is larger than a segment gets one of its own.
+    fn new_row(&mut self, words: usize) -> u32 {
+        if words > self.free_words {
+            let length = words.max(1 << SEGMENT_BITS);
+            let number = self.postings.segments.push((0..length).map(|_| 0.into()).collect());
+            self.postings.bytes.fetch_add(4 * length, Ordering::Relaxed);
+            (self.next_place, self.free_words) = ((number as u32) << SEGMENT_BITS, length);
+        }
+        self.free_words -= words;
+        let place = self.next_place;
+        self.next_place += words as u32;
+        place
     }
 
     fn intern(&mut self, name: &str, packed: &str) -> u32 {

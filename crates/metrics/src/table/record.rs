@@ -13,8 +13,8 @@ use crate::{
         cursor::{Cursor, PADDING, Put, unzigzag, zigzag},
         damaged,
     },
-    id::{Id, group_of},
-    identity::{ShortHash, stored_hash, unpack_stored},
+    id::Id,
+    identity::{ShortHash, stored_hash},
     row::{Code, Decoded, Sample, checked_time, put_histogram},
 };
 
@@ -129,9 +129,6 @@ impl LoggedSeries {
     /// Takes what follows its id.
     pub fn take(id: Id, cursor: &mut Cursor<'_>) -> Result<Self> {
         let (first_ms, stored) = (cursor.signed()?, cursor.text()?);
-        if id.group != 0 && id.group != group_of(unpack_stored(stored).1) {
-            return Err(damaged("a series out of its group"));
-        }
         Ok(Self { id, first_ms, stored: stored.into(), hash: ShortHash::of(stored_hash(stored)) })
     }
 }

@@ -14,6 +14,7 @@ use super::{
     limit::{SeriesLimit, Tenants},
     loss::{self, Losses},
     past::Pasts,
+    prefetch::prefetch,
     record::{LoggedSeries, Name, Record},
     series::{Hot, SeriesSet},
 };
@@ -30,10 +31,13 @@ const SERIES_AT_ONCE: usize = 16 << 10;
 /// Few enough that what is loaded for them is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
 
+const PAGE_ORDINALS: u32 = 8;
+
 /// The slots of the series that files and log records name.
 #[derive(Default)]
 pub struct Names {
-    by_ordinal: HashMap<u32, u32>,
+    /// Pages of 1 more than a slot, or 0, since neighbouring ordinals are looked up together.
+    by_ordinal: HashMap<u32, [u32; PAGE_ORDINALS as usize]>,
     /// Those whose ordinal another family has too.
     by_id: HashMap<Id, u32>,
     /// Series come in the order of their slots more often than not.
@@ -49,7 +53,9 @@ impl Names {
 
     #[inline]
     fn insert(&mut self, series: &mut SeriesSet, id: Id, slot: u32) {
-        if let Some(other) = self.by_ordinal.insert(id.ordinal, slot) {
+        let page = self.by_ordinal.entry(id.ordinal / PAGE_ORDINALS).or_default();
+        let entry = &mut page[(id.ordinal % PAGE_ORDINALS) as usize];
+        if let Some(other) = std::mem::replace(entry, slot + 1).checked_sub(1) {
             self.by_id.insert(series.id(other), other);
             for slot in [slot, other] {
                 series.hot_mut(slot).set(Hot::SHARES_ORDINAL, true);
@@ -58,18 +64,24 @@ impl Names {
     }
 
     #[inline]
+    fn last_with(&self, ordinal: u32) -> Option<u32> {
+        self.by_ordinal.get(&(ordinal / PAGE_ORDINALS))?[(ordinal % PAGE_ORDINALS) as usize]
+            .checked_sub(1)
+    }
+
+    #[inline]
     fn slot(&mut self, series: &SeriesSet, name: Name) -> Option<u32> {
         let (Name::Ordinal(ordinal) | Name::Whole(Id { ordinal, .. })) = name;
         let has_ordinal =
             |&slot: &u32| (slot as usize) < series.count() && series.hot(slot).ordinal == ordinal;
         let slot = Some(self.last_slot + 1).filter(has_ordinal);
-        let slot = slot.or_else(|| self.by_ordinal.get(&ordinal).copied().filter(has_ordinal));
+        let slot = slot.or_else(|| self.last_with(ordinal).filter(has_ordinal));
         let slot = match name {
             Name::Ordinal(_) => slot,
             Name::Whole(id) => {
-                let others = [self.by_ordinal.get(&ordinal), self.by_id.get(&id)];
-                let mut slots = slot.into_iter().chain(others.into_iter().flatten().copied());
-                slots.find(|&slot| series.id(slot) == id)
+                let has_id = |&slot: &u32| series.id(slot) == id;
+                let others = || [self.last_with(ordinal), self.by_id.get(&id).copied()];
+                slot.filter(has_id).or_else(|| others().into_iter().flatten().find(has_id))
             }
         };
         slot.inspect(|&slot| self.last_slot = slot)
@@ -158,11 +170,14 @@ impl State {
 
         self.series = SeriesSet::with_room(known.len());
         self.active = GenerationWriter::new(known.len());
-        let mut names =
-            Names { by_ordinal: HashMap::with_capacity(known.len()), ..Names::default() };
+        let mut names = Names {
+            by_ordinal: HashMap::with_capacity(known.len() / PAGE_ORDINALS as usize),
+            ..Names::default()
+        };
         for some in order.chunks(SERIES_AT_ONCE) {
             for few in some.chunks(WARM_AT_ONCE) {
                 let few = few.iter().map(|&(_, at)| &known[at as usize]);
+                few.clone().for_each(prefetch);
                 self.series.warm(few.clone().map(|own| own.hash.prefix));
                 few.for_each(|own| self.restore(own, &mut names));
             }
@@ -224,9 +239,7 @@ impl State {
                 let slot = names.slot(&self.series, name).or_else(|| self.orphan(name, time_ms));
                 slots.push(slot.ok_or_else(|| damaged("an unknown series"))?);
             }
-            let words =
-                slots.iter().map(|&slot| self.active.chunks.warm(self.series.hot(slot).tail));
-            std::hint::black_box(words.fold(0, |all, word| all ^ word));
+            slots.iter().for_each(|&slot| self.active.chunks.warm(self.series.hot(slot).tail));
             for (&slot, (_, time_ms, sample)) in slots.iter().zip(few) {
                 if *time_ms <= self.series.hot(slot).newest_ms() {
                     self.note_late(slot, *time_ms);

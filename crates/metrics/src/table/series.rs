@@ -5,7 +5,7 @@
 //! which series are sent again, so a part's states share cache lines. Nothing here grows in one
 //! large step: states are in pages, and the map from hashes is in shards.
 
-use super::chunks::Tail;
+use super::{chunks::Tail, prefetch::prefetch};
 use crate::{id::Id, identity::ShortHash, life::Tick};
 
 const PAGE_SERIES: usize = 512;
@@ -209,14 +209,13 @@ impl SeriesSet {
         &self.shards[(prefix >> (32 - SHARD_BITS)) as usize]
     }
 
-    /// Loads the entries of these prefixes. No load waits for another, so their misses overlap.
+    /// Asks for the map's entries of these prefixes.
     #[inline]
     pub fn warm(&self, prefixes: impl Iterator<Item = u32>) {
-        let entry = |prefix| {
+        for prefix in prefixes {
             let shard = self.shard(prefix);
-            shard.entries.get(shard.home(prefix)).copied().unwrap_or(0)
-        };
-        std::hint::black_box(prefixes.map(entry).fold(0, |all, entry| all ^ entry));
+            shard.entries.get(shard.home(prefix)).into_iter().for_each(prefetch);
+        }
     }
 
     /// The slots of the series whose hashes have this prefix.

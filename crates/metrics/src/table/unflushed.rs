@@ -9,6 +9,7 @@ use super::{
     chunks::{ChunkReader, decode},
     generation::{Generation, Generations, new_series},
     message::{Chains, Message, Place, TURN_SERIES, visit_frame},
+    postings::Postings,
 };
 use crate::{
     codec::cursor::Cursor,
@@ -44,7 +45,7 @@ pub struct NewSeries {
 }
 
 pub(super) enum NewLabels {
-    /// Each one's generation, and its number there.
+    /// Each one's generation, and the place of its row there.
     Own(Vec<(u32, u32)>),
     /// From a message.
     Frame(Bytes),
@@ -100,19 +101,11 @@ impl Unflushed {
     pub fn new_series(&mut self) -> Vec<NewSeries> {
         let found =
             new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids);
-        let generation_of = |postings| {
-            self.generations
-                .iter()
-                .position(|own| std::ptr::eq(&*own.postings, postings))
-                .unwrap_or(0)
-        };
         let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),
             has_ungrouped: some.iter().any(|own| own.0.group == 0),
-            labels: NewLabels::Own(
-                some.iter().map(|own| (generation_of(own.2) as u32, own.1.number)).collect(),
-            ),
+            labels: NewLabels::Own(some.iter().map(|own| (own.1, own.2)).collect()),
         });
         own.chain(self.message.new_series.drain(..)).collect()
     }
@@ -122,11 +115,11 @@ impl Unflushed {
         match &series.labels {
             NewLabels::Own(numbers) => {
                 let mut stored = String::new();
-                for &(generation, number) in numbers {
-                    let postings = &self.generations[generation as usize].postings;
-                    let series = postings.get(number);
-                    postings.stored(series, &mut stored);
-                    visit(series.id, &stored);
+                let row = |own: &(u32, u32)| (&*self.generations[own.0 as usize].postings, own.1);
+                for (at, (postings, place)) in numbers.iter().map(row).enumerate() {
+                    Postings::look_ahead(&numbers[at..], row);
+                    postings.stored(postings.row(place), &mut stored);
+                    visit(postings.row(place).id(), &stored);
                 }
                 Ok(())
             }

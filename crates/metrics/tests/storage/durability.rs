@@ -264,3 +264,69 @@ async fn a_long_read_of_unflushed_samples_misses_none_while_rows_are_frozen_and_
     }
     assert_eq!(counted.await.unwrap(), 3 * SERIES);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_repeated_selector_finds_every_series_that_was_acknowledged_before_it() {
+    const BATCH: usize = 600;
+    let (local, acknowledged) = (crate::local().await, Arc::new(Mutex::new(0)));
+    let (writer, count) = (local.clone(), acknowledged.clone());
+    let writes = tokio::spawn(async move {
+        for round in 0..40 {
+            let pods = round * BATCH..(round + 1) * BATCH;
+            let rows = pods.flat_map(|pod| row(&format!("up,code={},pod={pod}", pod % 3), 1, 1.0));
+            crate::write(&writer, &Vec::from_iter(rows)).await;
+            *count.lock() += BATCH;
+            if round % 16 == 15 {
+                writer.flush().await.unwrap();
+            }
+            tokio::task::yield_now().await;
+        }
+    });
+    let matcher = |op, value| treering_core::Matcher::new("code", op, value).unwrap();
+    use treering_core::MatchOp::{Equal, NotEqual, Regex};
+    let selectors =
+        [(matcher(Equal, "1"), 1), (matcher(Regex, "[12]"), 2), (matcher(NotEqual, "1"), 2)];
+    let mut is_last = false;
+    while !std::mem::replace(&mut is_last, writes.is_finished()) {
+        for (matcher, thirds) in &selectors {
+            let (before, shard) = (*acknowledged.lock(), crate::shard(&local, &Tenant::default()));
+            let answer = read(&shard, std::slice::from_ref(matcher), TimeRange::ALL).await.unwrap();
+            assert!(answer.keys().all(|labels| matcher.matches_labels(&labels.iter())));
+            assert!(answer.len() >= before / 3 * thirds, "{} of {before}", answer.len());
+        }
+    }
+    writes.await.unwrap();
+}
+
+/// Two series in 2^32 share the bits that name them in a part.
+#[tokio::test]
+async fn series_that_share_a_prefix_of_their_hashes_are_never_confused() {
+    let named = |pod: usize| row(&format!("up,pod={pod}"), 1, 0.0)[0].0.clone();
+    let without_labels = |rows: &[Row]| {
+        batch(&Tenant::default(), rows).encode(&Vec::from_iter(0..rows.len() as u32), &[])
+    };
+    // The prefix follows the tenant and two counts.
+    let at = Tenant::default().as_str().len() + 3;
+    let mut seen = std::collections::HashMap::new();
+    let prefix_of = |pod| without_labels(&[(named(pod), 1, float(0.0))]).slice(at..at + 4);
+    let twins = (0..).find_map(|pod| seen.insert(prefix_of(pod), pod).map(|other| [other, pod]));
+    let rows = |order: &[usize], time_ms| -> Vec<Row> {
+        order.iter().map(|&n| (named(twins.unwrap()[n]), time_ms, float(n as f64))).collect()
+    };
+
+    let database = Stepped::new().await;
+    crate::churn::store(&database, &rows(&[0], 1)).await;
+    let unknown = database.table.write(without_labels(&rows(&[1], 2)), Bounds::ALL, &*database);
+    assert_eq!(unknown.await.unwrap().incomplete, [0]);
+    crate::churn::store(&database, &rows(&[1], 1)).await;
+    for (time_ms, order) in (2..).zip([[0, 1], [1, 0]]) {
+        let mut write =
+            database.table.write(without_labels(&rows(&order, time_ms)), Bounds::ALL, &*database);
+        assert!((&mut write).now_or_never().is_none(), "no labels are asked for");
+        database.store_next();
+    }
+    let answer = database.read().await.unwrap();
+    for (twin, pod) in twins.unwrap().into_iter().enumerate() {
+        assert!(answer[&named(pod)].values().eq(&[(); 3].map(|()| float(twin as f64))));
+    }
+}
