@@ -76,6 +76,8 @@ pub(crate) struct Usage {
     pub is_rule: bool,
     pub born: Instant,
     used_nanos: AtomicU64,
+    /// What the same work used when it last ran.
+    expected_nanos: AtomicU64,
     pub held_bytes: AtomicU64,
     /// Whether it has ever held much memory.
     pub was_large: AtomicBool,
@@ -102,6 +104,7 @@ impl Usage {
             is_rule: rank.is_rule,
             born: now.checked_sub(rank.age).unwrap_or(now),
             used_nanos: AtomicU64::new(rank.used.as_nanos() as u64),
+            expected_nanos: AtomicU64::new(0),
             held_bytes: AtomicU64::new(0),
             was_large: AtomicBool::new(false),
             refusal: OnceLock::new(),
@@ -120,7 +123,8 @@ impl Usage {
     /// A refused query goes first, since all that is left of it is to free what it holds.
     pub fn place(&self) -> Place {
         let discount = if self.is_rule { RULE_DISCOUNT } else { 1 };
-        let used = Duration::from_nanos(self.used_nanos.load(Relaxed) / discount);
+        let used = self.used_nanos.load(Relaxed).max(self.expected_nanos.load(Relaxed));
+        let used = Duration::from_nanos(used / discount);
         // Every rule of a class is before all else in it, or newcomers would starve one that has begun.
         let level = (used.as_micros() / FIRST_LEVEL.as_micros() + 1).ilog2()
             + if self.is_rule { 0 } else { u64::BITS };
@@ -209,6 +213,14 @@ impl Account {
             age: usage.born.elapsed(),
             used: Duration::from_nanos(usage.used_nanos.load(Relaxed)),
         })
+    }
+
+    /// Gives a query now the place that it will have once it has used so much. If it is going to be
+    /// refused, that is then before it has used anything.
+    pub fn expect(&self, total: Duration) {
+        if let Some(usage) = self.usage() {
+            usage.expected_nanos.fetch_max(total.as_nanos() as u64, Relaxed);
+        }
     }
 
     /// Runs a query to its end, unless it is refused. Dropping the future stops all its tasks.

@@ -6,8 +6,8 @@
 use std::{
     io,
     sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
     },
     thread::{self, Thread, ThreadId},
     time::{Duration, Instant},
@@ -16,43 +16,19 @@ use std::{
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{Budget, Class, Refusal, queue::Queue, task::Runnable};
+use crate::{Budget, Class, Refusal, WriteThreads, queue::Queue, task::Runnable};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
 /// How often floors are looked at while tasks wait.
-const BUSY_TICK: Duration = Duration::from_millis(4);
+const BUSY_TICK: Duration = Duration::from_millis(10);
+/// Cheap queries get a second thread once they have been busy this long. Most end sooner, and waking
+/// threads for their tasks would cost more than the tasks.
+const WIDEN_AFTER: Duration = Duration::from_millis(2);
 /// A cheap query's poll that takes longer has failed to yield, and counts as a heavy one's.
 const LONG_POLL: Duration = Duration::from_millis(20);
 /// How often queues and memory are looked at for queries to refuse.
 const REVIEW_EVERY: Duration = Duration::from_millis(50);
-
-/// Counts the threads that are busy with writes. Cheap to clone.
-#[derive(Clone, Default)]
-pub struct WriteThreads(Arc<(AtomicUsize, OnceLock<Budget>)>);
-
-impl WriteThreads {
-    /// Makes a runtime of so many threads report here.
-    pub fn watch(&self, runtime: &mut tokio::runtime::Builder, threads: usize) {
-        let (parking, unparking) = (self.clone(), self.clone());
-        self.0.0.fetch_add(threads, SeqCst);
-        runtime.worker_threads(threads);
-        runtime.on_thread_unpark(move || _ = unparking.0.0.fetch_add(1, SeqCst));
-        runtime.on_thread_park(move || {
-            let (busy, budget) = &*parking.0;
-            busy.fetch_sub(1, SeqCst);
-            if let Some(budget) = budget.get().filter(|b| b.0.cores.has_waiting.load(SeqCst)) {
-                budget.dispatch(&mut budget.0.cores.state.lock());
-            }
-        });
-    }
-}
-
-impl std::fmt::Debug for WriteThreads {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        self.0.0.fmt(f)
-    }
-}
 
 pub(crate) struct Cores {
     count: usize,
@@ -65,6 +41,11 @@ pub(crate) struct Cores {
 struct State {
     queue: Queue,
     polls: Vec<Poll>,
+    /// What writes leave, in whole cores that change at each tick, and the fraction carried over.
+    free_cores: usize,
+    carried: f64,
+    /// Since when cheap queries have had a thread without a break.
+    cheap_since: Option<Instant>,
     /// By class.
     running: [usize; 5],
     floor_due: [Instant; 5],
@@ -102,6 +83,9 @@ impl Cores {
             floor_due: [Instant::now(); 5],
             used: Default::default(),
             polls: Vec::new(),
+            free_cores: count,
+            carried: 0.0,
+            cheap_since: None,
             idle: Vec::new(),
         };
         Self { count, write_threads, has_waiting: false.into(), state: state.into() }
@@ -136,7 +120,6 @@ impl Budget {
 
     /// There are more threads than cores, so that a class need not wait for a lower one's poll.
     pub(crate) fn start_threads(&self) -> io::Result<()> {
-        _ = self.0.cores.write_threads.0.1.set(self.clone());
         for _ in 0..2 * self.0.cores.count + FLOORS.len() {
             let budget = self.clone();
             thread::Builder::new().name("budget".into()).spawn(move || budget.work())?;
@@ -146,16 +129,20 @@ impl Budget {
     }
 
     /// A class may start a poll if its floor is due, or if it and those above it leave a core free.
-    fn next(&self, state: &mut State, worker: ThreadId) -> Option<Runnable> {
-        let (Cores { count, write_threads, .. }, now) = (&self.0.cores, Instant::now());
-        let mut ahead = write_threads.0.0.load(SeqCst);
+    fn next(&self, state: &mut State, worker: ThreadId, is_awake: bool) -> Option<Runnable> {
+        let (mut ahead, now) = (0, Instant::now());
         Class::ALL.into_iter().find_map(|class| {
             let index = class as usize;
             ahead += state.running[index];
             let is_due = state.running[index] == 0 && state.floor_due[index] <= now;
-            let may_start = is_due || ahead < *count;
+            let is_brief = class == Class::Cheap
+                && state.cheap_since.is_some_and(|since| now - since < WIDEN_AFTER);
+            let may_start = is_due || ahead < state.free_cores && (is_awake || !is_brief);
             let runnable = may_start.then(|| state.queue.pop(class, &self.0.memory))??;
             state.running[index] += 1;
+            if class == Class::Cheap {
+                state.cheap_since.get_or_insert(now);
+            }
             let is_of_oldest = state.queue.is_turn_of_oldest(class);
             state.polls.push(Poll { worker, class, started: now, is_of_oldest });
             Some(runnable)
@@ -163,11 +150,9 @@ impl Budget {
     }
 
     fn dispatch(&self, state: &mut State) {
-        // Set first, so that a write thread that parks meanwhile is seen here or comes here.
-        self.0.cores.has_waiting.store(!state.queue.is_empty(), SeqCst);
         while !state.queue.is_empty()
             && let Some(id) = state.idle.last().map(|worker| worker.thread.id())
-            && let Some(next) = self.next(state, id)
+            && let Some(next) = self.next(state, id, false)
             && let Some(worker) = state.idle.pop()
         {
             *worker.next.lock() = Some(next);
@@ -184,7 +169,10 @@ impl Budget {
         loop {
             let mut state = self.0.cores.state.lock();
             state.end_poll(id, used);
-            let mut next = self.next(&mut state, id);
+            let mut next = self.next(&mut state, id, true);
+            if state.running[Class::Cheap as usize] == 0 {
+                state.cheap_since = None;
+            }
             if next.is_none() {
                 state.idle.push(worker.clone());
             }
@@ -219,7 +207,10 @@ impl Budget {
             let is_due = reviewed.elapsed() >= REVIEW_EVERY;
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let state = &mut *self.0.cores.state.lock();
-            state.demote_long_polls(self.0.cores.count);
+            let Cores { count, write_threads, .. } = &self.0.cores;
+            let free = (*count as f64 - write_threads.cores_needed()).max(0.0) + state.carried;
+            (state.free_cores, state.carried) = (free as usize, free.fract());
+            state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
                 // A pause of the whole process is no query's fault.
                 state.queue.shed(

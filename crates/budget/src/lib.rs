@@ -15,6 +15,7 @@ mod queue;
 mod task;
 #[cfg(test)]
 mod tests;
+mod writes;
 
 use std::{io, sync::Arc};
 
@@ -22,10 +23,11 @@ use tokio::runtime::Handle;
 
 pub use self::{
     account::{Account, Rank, Refusal},
-    cores::{CpuTime, WriteThreads},
+    cores::CpuTime,
     headroom::Headroom,
     link::{download, upload},
     task::{Task, give_way, spawn},
+    writes::WriteThreads,
 };
 use self::{cores::Cores, link::Link, memory::Memory};
 

@@ -19,12 +19,12 @@ use crate::{Account, Budget, Class, Shared, Task, account::Place};
 
 /// A request counts for at least one part in this many of the window, however small it is.
 const MAX_REQUESTS: u64 = 256;
-const FIRST_WINDOW_BYTES: u64 = 8 << 20;
-const LEAST_WINDOW_BYTES: u64 = 1 << 20;
+const FIRST_WINDOW_BYTES: u64 = 32 << 20;
+const LEAST_WINDOW_BYTES: u64 = 4 << 20;
 /// Every write waits for a takeover, so its window is never less than fills a gigabit link.
 const TAKEOVER_WINDOW_BYTES: u64 = 14 << 20;
 /// A longer queue on the link cuts the window.
-const TARGET_DELAY: Duration = Duration::from_millis(10);
+const TARGET_DELAY: Duration = Duration::from_millis(25);
 /// What was in flight at a cut takes about this long to arrive, and is no reason for another.
 const CUT_TAKES: Duration = Duration::from_millis(250);
 /// For this long after a cut, the link's speed is taken to be near.
@@ -155,12 +155,13 @@ impl State {
         let flying: u64 = self.flying_bytes.iter().sum();
         let was_cut_within = |time| self.cut_at.is_some_and(|at| at.elapsed() < time);
         if delay <= TARGET_DELAY {
-            if self.waiting.iter().any(|waiting| !waiting.is_empty()) {
+            let is_full = self.waiting.iter().any(|waiting| !waiting.is_empty());
+            if is_full || self.window_bytes < FIRST_WINDOW_BYTES {
                 let parts = GROWTH_PARTS[usize::from(was_cut_within(CAUTIOUS_FOR))];
                 self.window_bytes += self.window_bytes / parts;
             }
         } else if flying > LEAST_WINDOW_BYTES && !was_cut_within(CUT_TAKES) {
-            self.window_bytes = (self.window_bytes.min(flying) / 2).max(LEAST_WINDOW_BYTES);
+            self.window_bytes = (self.window_bytes / 2).min(flying).max(LEAST_WINDOW_BYTES);
             self.cut_at = Some(Instant::now());
         }
         self.window_bytes = self.window_bytes.min(self.most_bytes);

@@ -107,6 +107,7 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
         let naps = join_all([(); 4].map(|()| query(&budget, 1000).spawn(nap()))).await;
         naps.into_iter().sum::<Duration>().div_duration_f64(started.elapsed())
     };
+    sleep(Duration::from_millis(500)).await;
     let idle = share_of_a_thread().await;
     let (is_over, busy) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicUsize::new(0)));
     for count in 1..=2 {
@@ -119,6 +120,7 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
         });
         eventually(|| busy.load(SeqCst) == count).await;
     }
+    sleep(Duration::from_millis(500)).await;
     let crowded = share_of_a_thread().await;
     is_over.store(true, SeqCst);
     writes.shutdown_background();
@@ -218,7 +220,7 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
         (0..count).for_each(|_| budget.observe_link(Duration::from_millis(millis)));
         budget.download_window_bytes() / MIB
     };
-    assert_eq!([after(0, 0), after(10, 1), after(1, 50), after(10, 1)], [8, 64, 32, 35]);
+    assert_eq!([after(0, 0), after(10, 1), after(1, 50), after(10, 1)], [32, 64, 32, 35]);
 }
 
 #[tokio::test]

@@ -144,6 +144,11 @@ impl Query {
         self.account().is_some()
     }
 
+    /// See [`Account::expect`].
+    pub fn expect(&self, total: Duration) {
+        self.account().inspect(|account| account.expect(total));
+    }
+
     pub fn rank(&self) -> Rank {
         self.account().and_then(Account::rank).unwrap_or_default()
     }

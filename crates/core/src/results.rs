@@ -4,6 +4,7 @@
 //! A step is used again only if fresh [`Changes`](crate::Changes) show no write within the time
 //! that it read. So a late record shows at once, and a flush or a compaction voids nothing.
 
+mod costs;
 mod known;
 mod spread;
 #[cfg(test)]
@@ -30,6 +31,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{Charge, Result, Scope, Shard, Signal, TimeRange, wire};
+use costs::Costs;
 use known::Known;
 pub use spread::Helpers;
 pub use whole::Whole;
@@ -122,6 +124,7 @@ pub struct Results {
     kept: Cache<Question, Arc<Entry>, ByBytes>,
     running: Mutex<HashMap<Question, WeakShared<Run>>>,
     tickets: AtomicU64,
+    costs: Costs,
 }
 
 impl Results {
@@ -135,7 +138,7 @@ impl Results {
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
         let kept = Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Self { kept, running: Mutex::default(), tickets: AtomicU64::new(0) }
+        Self { kept, running: Mutex::default(), tickets: AtomicU64::new(0), costs: Costs::new() }
     }
 
     pub fn clear(&self) {
@@ -279,7 +282,13 @@ impl Shard {
     /// The task's reply. Where results are kept, it computes only the steps that are not known.
     pub async fn reusing<T: Stepped>(&self, task: T) -> Result<Bytes> {
         match self.databases.results() {
-            Some(results) => results.reply(self, task).await,
+            Some(results) => {
+                // Unlike a reply, a cost holds for any time, but only for as many steps.
+                let steps = task.steps();
+                let like = question(self, &task.at(0..2))
+                    ^ (steps.end - steps.start).max(1).ilog2() as u128;
+                results.costs.measure(like, &self.query, results.clone().reply(self, task)).await
+            }
             None => self.compute(&task, task.steps()).await,
         }
     }

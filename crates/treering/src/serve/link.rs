@@ -12,16 +12,19 @@ const PING_EVERY: Duration = Duration::from_millis(50);
 /// While no file is on its way, pings only learn what a clear link takes.
 const IDLE_PING_EVERY: Duration = Duration::from_secs(5);
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A queue stands if it delays so many pings in a row. Fewer may have waited for a core.
+const PINGS: usize = 4;
 /// The quicker answer counts, so that one peer's trouble is not taken for this node's.
 const PEERS: usize = 2;
 
 pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
     let mut quickest = HashMap::<String, Duration>::new();
-    let (mut last_delay, mut pinged_at) = (Duration::ZERO, Instant::now());
+    let (mut delays, mut pinged_at) = ([Duration::ZERO; PINGS], Instant::now());
     loop {
         sleep(PING_EVERY).await;
         if !budget.is_transferring() && pinged_at.elapsed() < IDLE_PING_EVERY {
-            last_delay = Duration::ZERO;
+            delays.fill(Duration::ZERO);
+            budget.observe_link(Duration::ZERO);
             continue;
         }
         let map = node.map();
@@ -41,8 +44,8 @@ pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
             *least = took.min(*least);
             delay = took - *least;
         }
-        // One slow answer may be a thread's wait for a core.
-        budget.observe_link(delay.min(last_delay));
-        (last_delay, pinged_at) = (delay, Instant::now());
+        delays.rotate_right(1);
+        (delays[0], pinged_at) = (delay, Instant::now());
+        budget.observe_link(delays.into_iter().min().unwrap_or_default());
     }
 }

@@ -57,11 +57,10 @@ impl Threads {
         Lanes(self.runtimes(), self.budget.clone())
     }
 
-    /// Stops without waiting for work that nobody needs any more.
+    /// Leaves every thread running until the process exits. The budget's cannot be stopped, and
+    /// need the runtimes' timers.
     pub fn abandon(self) {
-        [self.control, self.writes, self.transfers]
-            .into_iter()
-            .for_each(Runtime::shutdown_background);
+        std::mem::forget(self);
     }
 }
 

@@ -1,0 +1,51 @@
+//! Measures how many cores writes need.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+
+/// Writes come in bursts at each tick of the log, and are averaged over about this long. Following
+/// each burst would put threads to sleep and wake them all the time, which costs more than it saves.
+const AVERAGE_OVER: Duration = Duration::from_millis(100);
+/// They are left this many times what they use, for their bursts and for the kernel's work on them.
+const SLACK: f64 = 1.25;
+
+/// Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct WriteThreads(Arc<Mutex<Load>>);
+
+#[derive(Debug, Default)]
+struct Load {
+    busy: usize,
+    /// Of `busy`. It includes waiting for a core, so it rises when writes are being delayed.
+    average: f64,
+    at: Option<Instant>,
+}
+
+impl WriteThreads {
+    /// Makes a runtime of so many threads report here.
+    pub fn watch(&self, runtime: &mut tokio::runtime::Builder, threads: usize) {
+        let (parking, unparking) = (self.0.clone(), self.0.clone());
+        self.0.lock().busy += threads;
+        runtime.worker_threads(threads);
+        runtime.on_thread_unpark(move || unparking.lock().up_to_now().busy += 1);
+        runtime.on_thread_park(move || parking.lock().up_to_now().busy -= 1);
+    }
+
+    pub(crate) fn cores_needed(&self) -> f64 {
+        self.0.lock().up_to_now().average * SLACK
+    }
+}
+
+impl Load {
+    fn up_to_now(&mut self) -> &mut Self {
+        let now = Instant::now();
+        let passed = self.at.replace(now).map_or(Duration::ZERO, |at| now - at);
+        let weight = passed.div_duration_f64(AVERAGE_OVER).min(1.0);
+        self.average += (self.busy as f64 - self.average) * weight;
+        self
+    }
+}
