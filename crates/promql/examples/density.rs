@@ -222,6 +222,24 @@ impl World {
         Ok(())
     }
 
+    /// Asks 16 instant rules at once, a millisecond apart, as in an incident.
+    async fn crowd(&self, title: &str, selector: &str) -> Result<()> {
+        let (local, text) =
+            (self.local.reusing_results(), format!("sum by (le) (rate({selector}[5m]))"));
+        let (queries, mut cpus) = (Vec::from_iter((0..16).map(|_| Query::default())), Vec::new());
+        for round in 0..9 {
+            let cpu = ProcessTime::now();
+            let ask = |(n, query)| {
+                evaluate(&local, query, &text, Timing::instant(self.end_ms - 16 * round - n))
+            };
+            futures::future::try_join_all((0..).zip(&queries).map(ask)).await?;
+            cpus.push(cpu.elapsed() / 16);
+        }
+        cpus.sort();
+        println!("{title:32} warm CPU {:.2?} each", cpus[4]);
+        Ok(())
+    }
+
     async fn list_series(&self, app: &str) -> Result<()> {
         let (query, started) = (Query::default(), Instant::now());
         let matchers = [Matcher::equal("app", app)];
@@ -340,6 +358,7 @@ async fn main() -> Result<()> {
     }
     world.sum("buckets, small", &[buckets, small], 300, instant).await?;
     world.sum("buckets, large", &[buckets, large], 300, instant).await?;
+    world.crowd("buckets, large, 16 at once", "wait_bucket{app='app-0'}").await?;
     world.sum("bucket panel, large", &[buckets, large], 60, (21, 15)).await?;
     world.sum("namespace", &[("k8s_namespace_name", "team-150")], 300, instant).await?;
     world.sum("pod", &[("k8s_pod_name", &world.pods[slots / 2].name())], 300, instant).await?;

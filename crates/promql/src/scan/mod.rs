@@ -2,43 +2,36 @@
 
 mod budget;
 mod cardinality;
+mod job;
 mod reduce;
 mod reuse;
+mod shared;
 mod source;
 mod stage;
 mod windows;
-
-use std::sync::Arc;
 
 use budget::Budget;
 use bytes::Bytes;
 pub use cardinality::Cardinality;
 use futures::{FutureExt, TryStreamExt, future::BoxFuture, future::try_join_all};
 use itertools::Itertools;
-use parking_lot::Mutex;
 pub use reduce::{Fold, Reduce, Top};
 pub use reuse::work;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use shared::columns;
 pub use source::{Read, Source};
 pub use stage::{Context, Stage, Step};
 use treering_core::{
-    Backend, KeySet, Labels, METRIC_NAME, Matcher, Query, Result, Scope, Shard, Signal, TimeRange,
-    budget::spawn, wire,
+    Backend, KeySet, Labels, Matcher, Query, Result, Scope, Shard, Signal, TimeRange, wire,
 };
-use treering_metrics::{self as metrics, Needs, Part};
+use treering_metrics::{self as metrics, Needs};
 pub use windows::{Extent, Windows};
 
-use crate::{Points, functions::rate::Frames, notes::Notes, values::Values};
-
-/// Enough parts to keep the cores busy.
-const PARTS_IN_FLIGHT: usize = 16;
-const STRIPES: usize = 32;
-/// A task remembers the groups of about this many of the latest labels.
-const KNOWN_GROUPS: usize = 128;
+use crate::{Points, functions::rate::Frames};
 
 #[derive(Serialize, Deserialize)]
 pub enum Task {
-    /// Replies with a [`Reduce`] that has taken in every series, and [`Notes`].
+    /// Replies with a [`Reduce`] that has taken in every series, and its notes.
     Columns(Box<Scan>, Box<Reduce>),
     /// Replies with each series' [`Points`] in one window.
     Samples(Vec<Matcher>, Extent),
@@ -58,6 +51,15 @@ pub struct Scan {
 }
 
 impl Scan {
+    /// The length of its longest column.
+    fn most_steps(&self) -> usize {
+        let subqueries = self.stages.iter().map(|stage| match &stage.1 {
+            Step::Subquery(_, windows) => windows.steps.len,
+            _ => 0,
+        });
+        subqueries.fold(self.source.windows().count, usize::max)
+    }
+
     /// What a task holds for the columns of subqueries, and for their times and values as samples,
     /// and for the frames of a rate.
     fn scratch_bytes(&self) -> usize {
@@ -143,91 +145,6 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
 /// The first distinct items of some sorted lists.
 pub fn union<T: Ord>(lists: Vec<Vec<T>>, limit: usize) -> Vec<T> {
     lists.into_iter().kmerge().dedup().take(limit).collect()
-}
-
-struct Job {
-    query: Query,
-    scan: Scan,
-    empty: Reduce,
-    /// The partial results that no task is using.
-    idle: Mutex<Vec<(Reduce, Context)>>,
-    /// Where series go once a task's own partial result is full. Each group has one stripe, so
-    /// many groups are held once, not once a task.
-    shared: [Mutex<Option<Box<Reduce>>>; STRIPES],
-}
-
-async fn columns(shard: &Shard, scan: Scan, empty: Reduce) -> Result<Bytes> {
-    // Stages look at the name alone, for their notes.
-    let labels = empty.labels().map(|names| [names, &[METRIC_NAME.into()]].concat());
-    let needs = Needs { labels, windows: Some(scan.source.windows()) };
-    let parts = metrics::select(shard, &scan.source.matchers, scan.source.time(), needs).await?;
-    let (query, (idle, shared)) = (shard.query.clone(), Default::default());
-    let job = Arc::new(Job { query, scan, empty, idle, shared });
-    let run = |part: Part| match part.is_small() {
-        true => job.clone().run(part).boxed(),
-        false => spawn(job.clone().run(part)).boxed(),
-    };
-    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, run).await?;
-
-    let (mut all, mut notes, idle) =
-        (job.empty.clone(), Notes::default(), std::mem::take(&mut *job.idle.lock()));
-    let stripes: Vec<_> = job.shared.iter().filter_map(|stripe| stripe.lock().take()).collect();
-    for stripe in stripes {
-        all.merge(*stripe);
-        tokio::task::yield_now().await;
-    }
-    for (reduce, context) in idle {
-        all.merge(reduce);
-        notes.merge(context.notes);
-    }
-    all.shrink(&job.query).await;
-    let reply = wire::encode(&(&all, notes));
-    all.release(&job.query);
-    Ok(reply)
-}
-
-impl Job {
-    async fn run(self: Arc<Self>, part: Part) -> Result<()> {
-        let Self { query, scan, empty, .. } = &*self;
-        let scratch_bytes = scan.scratch_bytes();
-        query.charge(scratch_bytes)?;
-        let idle = self.idle.lock().pop();
-        let (mut reduce, mut context) =
-            idle.unwrap_or_else(|| (empty.clone(), Context::new(query)));
-        let (mut values, mut reader) = (Values::default(), part.read());
-        let mut known = vec![None::<(u32, usize)>; KNOWN_GROUPS];
-        while let Some(series) = reader.next().await? {
-            scan.source.read(&series, &mut values, &mut context).await?;
-            for stage in &scan.stages {
-                stage.apply(&series.labels, &mut values, &mut context).await?;
-            }
-            let (values, notes) = (&mut values, &mut context.notes);
-            let (number, known) =
-                (series.labels_number, &mut known[series.labels_number as usize % KNOWN_GROUPS]);
-            if let Some((_, group)) = known.filter(|known| known.0 == number) {
-                reduce.add_at(query, group, values, notes)?;
-                continue;
-            }
-            match reduce.overflow(&series.labels) {
-                None => {
-                    *known = reduce
-                        .add(query, series.labels, values, notes)?
-                        .map(|group| (number, group))
-                }
-                Some(hash) => {
-                    let mut stripe = self.shared[hash % STRIPES].lock();
-                    let stripe = stripe.get_or_insert_with(|| Box::new(empty.clone()));
-                    stripe.add(query, series.labels, values, notes)?;
-                }
-            }
-            if reduce.is_due_to_shrink() {
-                reduce.shrink(query).await;
-            }
-        }
-        query.release(scratch_bytes);
-        self.idle.lock().push((reduce, context));
-        Ok(())
-    }
 }
 
 async fn samples(shard: &Shard, matchers: &[Matcher], extent: Extent) -> Result<Vec<Points>> {

@@ -55,9 +55,25 @@ impl Source {
         }
     }
 
+    /// The quick way for the commonest case, a few steps of a counter's `rate`. The floats must
+    /// never fall. Returns false if it does not apply.
+    #[inline]
+    pub fn read_rising(
+        &self,
+        series: &Stored<'_>,
+        out: &mut Values,
+        context: &mut Context,
+    ) -> bool {
+        let Read::Windows(windows) = &self.read else { return false };
+        let Stored { times, values: floats, skipped, .. } = *series;
+        let samples = Samples { times, floats, skipped, never_falls: true, ..Samples::default() };
+        series.histograms.is_empty() && windows.fill_rising(series, samples, out, context)
+    }
+
     pub async fn read(
         &self,
         series: &Stored<'_>,
+        never_falls: bool,
         out: &mut Values,
         context: &mut Context,
     ) -> Result<()> {
@@ -72,7 +88,8 @@ impl Source {
             }
             Read::LatestTime(extent) | Read::InfoTime(extent) => (*extent, true),
             Read::Windows(windows) => {
-                let samples = context.buffer.live(series, self.totals_only)?;
+                let samples =
+                    Samples { never_falls, ..context.buffer.live(series, self.totals_only)? };
                 return windows
                     .fill(
                         &series.labels,
@@ -124,6 +141,12 @@ impl Source {
     }
 }
 
+/// Whether no value is less than the one before. Then none is a stale marker, which is a NaN.
+#[inline]
+pub fn never_falls(values: &[f64]) -> bool {
+    values.array_windows().fold(values.len() > 1, |all, [before, now]| all & (before <= now))
+}
+
 /// Room for one series' samples, kept from one series to the next.
 #[derive(Default)]
 pub struct Buffer {
@@ -162,17 +185,11 @@ impl Buffer {
             });
             before = Some(histogram);
         }
-        // Most series pass this one test, which also rules out a stale marker, since that is a NaN.
-        let never_falls = series
-            .values
-            .array_windows()
-            .fold(series.values.len() > 1, |all, [a, b]| all & (a <= b));
-        if never_falls || !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
+        if !series.values.iter().fold(false, |any, &value| any | is_stale(value)) {
             return Ok(Samples {
                 times: series.times,
                 floats: series.values,
                 skipped: series.skipped,
-                never_falls,
                 ..self.samples()
             });
         }

@@ -3,9 +3,9 @@
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, LabelsRef, Result, TimeRange, Timestamp};
 use treering_eval::{Column, Grid, is_absent};
-use treering_metrics::Fidelity;
+use treering_metrics::{Fidelity, Series};
 
-use super::Budget;
+use super::{Budget, Context};
 use crate::{
     functions::{
         Evaluation, Function, Samples, Window, arguments_at,
@@ -18,6 +18,8 @@ use crate::{
 
 /// What a window costs beside its samples, in points.
 const WINDOW_POINTS: usize = 4;
+/// A column this short costs little beside the series, for which its reader yields.
+const MAX_UNPACED_STEPS: usize = 64;
 const COUNTER_SUFFIXES: [&str; 4] = ["_total", "_sum", "_count", "_bucket"];
 
 /// Each step's window.
@@ -84,6 +86,41 @@ pub struct Windows {
 }
 
 impl Windows {
+    /// Like [`Self::fill`] for floats that never fall, if it is a short column of rates.
+    #[inline]
+    pub fn fill_rising(
+        &self,
+        series: &Series<'_>,
+        all: Samples<'_>,
+        out: &mut Values,
+        context: &mut Context,
+    ) -> bool {
+        let Extent { ends, width, edges, .. } = self.extent;
+        let Some(&Evaluation::Rate(kind)) = self.function.as_ref().map(|own| &own.evaluation)
+        else {
+            return false;
+        };
+        if edges != Edges::Plain || ends.len > MAX_UNPACED_STEPS {
+            return false;
+        }
+        out.drops_name = true;
+        out.reset(ends.len);
+        kind.column(all, (ends, width), &mut context.frames, 0, &mut out.floats);
+        self.check_counter(kind, metric_name(&series.labels), out, &mut context.notes);
+        true
+    }
+
+    #[inline]
+    fn check_counter(&self, kind: Change, metric: &str, out: &Values, notes: &mut Notes) {
+        if kind != Change::Delta
+            && !(metric.is_empty()
+                || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
+            && !out.floats.iter().all(|&value| is_absent(value))
+        {
+            notes.at(self.position).add(Note::MaybeNotCounter(metric));
+        }
+    }
+
     pub async fn fill(
         &self,
         labels: &LabelsRef<'_>,
@@ -115,13 +152,7 @@ impl Windows {
         if budget.spend(ends.len) {
             budget.pause(0).await?;
         }
-        if matches!(rate, Some(Change::Rate | Change::Increase))
-            && !(metric.is_empty()
-                || COUNTER_SUFFIXES.iter().any(|suffix| metric.ends_with(suffix)))
-            && !out.floats.iter().all(|&value| is_absent(value))
-        {
-            notes.add(Note::MaybeNotCounter(metric));
-        }
+        rate.into_iter().for_each(|kind| self.check_counter(kind, metric, out, notes));
         Ok(())
     }
 

@@ -5,6 +5,7 @@ mod conformance;
 mod generated;
 mod mixins;
 mod script;
+mod shared_scans;
 mod store;
 mod summaries;
 

@@ -1,0 +1,162 @@
+//! One pass over a selector's series, for one or more tasks.
+
+use std::{mem, sync::Arc};
+
+use bytes::Bytes;
+use futures::{FutureExt, TryStreamExt};
+use itertools::Itertools;
+use parking_lot::Mutex;
+use treering_core::{METRIC_NAME, Query, Result, Shard, TimeRange, budget, wire};
+use treering_metrics::{self as metrics, Needs, Part, Series};
+
+use super::{Context, Reduce, Scan, source::never_falls};
+use crate::{notes::Notes, values::Values};
+
+/// Enough parts to keep the cores busy.
+const PARTS_IN_FLIGHT: usize = 16;
+const STRIPES: usize = 32;
+/// A part remembers the groups of about this many of the latest labels.
+const KNOWN_GROUPS: usize = 128;
+
+struct Job {
+    query: Query,
+    members: Vec<Member>,
+}
+
+/// One task of a job.
+struct Member {
+    scan: Scan,
+    empty: Reduce,
+    /// The partial results that no part is using.
+    idle: Mutex<Vec<(Reduce, Context)>>,
+    /// Where series go once a part's own partial result is full. Each group has one stripe, so
+    /// many groups are held once, not once a part.
+    shared: [Mutex<Option<Box<Reduce>>>; STRIPES],
+}
+
+/// What a member holds while a part is read.
+struct Seat<'a> {
+    member: &'a Member,
+    reduce: Reduce,
+    context: Context,
+    values: Values,
+    /// The position in `reduce` of the group that a number of labels belongs to.
+    known: Vec<Option<(u32, usize)>>,
+}
+
+/// The reply of each of some tasks, which must have the same selector.
+pub async fn run(shard: &Shard, tasks: Vec<(Scan, Reduce)>) -> Result<Vec<Bytes>> {
+    let labels = tasks.iter().map(|(_, reduce)| reduce.labels()).collect::<Option<Vec<_>>>();
+    // Stages look at the name alone, for their notes.
+    let labels =
+        labels.map(|all| all.concat().into_iter().chain([METRIC_NAME.into()]).unique().collect());
+    let windows = tasks.iter().exactly_one().ok().map(|(scan, _)| scan.source.windows());
+    let time = tasks.iter().map(|(scan, _)| scan.source.time()).reduce(TimeRange::hull);
+    let (matchers, needs) = (&tasks[0].0.source.matchers, Needs { labels, windows });
+    let parts = metrics::select(shard, matchers, time.unwrap_or(TimeRange::EMPTY), needs).await?;
+
+    let member =
+        |(scan, empty)| Member { scan, empty, idle: Mutex::default(), shared: Default::default() };
+    let job = Arc::new(Job {
+        query: shard.query.clone(),
+        members: tasks.into_iter().map(member).collect(),
+    });
+    let read = |part: Part| match part.is_small() {
+        true => job.clone().read(part).boxed(),
+        false => budget::spawn(job.clone().read(part)).boxed(),
+    };
+    parts.try_for_each_concurrent(PARTS_IN_FLIGHT, read).await?;
+
+    let mut replies = Vec::new();
+    for member in &job.members {
+        replies.push(member.finish(&job.query).await);
+    }
+    Ok(replies)
+}
+
+impl Job {
+    async fn read(self: Arc<Self>, part: Part) -> Result<()> {
+        let query = &self.query;
+        let scratch_bytes = self.members.iter().map(|member| member.scan.scratch_bytes()).sum();
+        query.charge(scratch_bytes)?;
+        let mut seats: Vec<_> = self.members.iter().map(|member| member.seat(query)).collect();
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await? {
+            let never_falls = never_falls(series.values);
+            for seat in &mut seats {
+                let Seat { member: Member { scan, .. }, values, context, .. } = seat;
+                if !(never_falls && scan.source.read_rising(&series, values, context)) {
+                    scan.source.read(&series, never_falls, values, context).await?;
+                }
+                for stage in &scan.stages {
+                    stage.apply(&series.labels, values, context).await?;
+                }
+                seat.add(query, &series)?;
+                if seat.reduce.is_due_to_shrink() {
+                    seat.reduce.shrink(query).await;
+                }
+            }
+        }
+        query.release(scratch_bytes);
+        seats
+            .into_iter()
+            .for_each(|seat| seat.member.idle.lock().push((seat.reduce, seat.context)));
+        Ok(())
+    }
+}
+
+impl Member {
+    fn seat(&self, query: &Query) -> Seat<'_> {
+        let idle = self.idle.lock().pop();
+        let (reduce, context) = idle.unwrap_or_else(|| (self.empty.clone(), Context::new(query)));
+        Seat {
+            member: self,
+            reduce,
+            context,
+            values: Values::default(),
+            known: vec![None; KNOWN_GROUPS],
+        }
+    }
+
+    async fn finish(&self, query: &Query) -> Bytes {
+        let (mut all, mut notes) = (self.empty.clone(), Notes::default());
+        let stripes: Vec<_> =
+            self.shared.iter().filter_map(|stripe| stripe.lock().take()).collect();
+        for stripe in stripes {
+            all.merge(*stripe);
+            budget::give_way().await;
+        }
+        let idle = mem::take(&mut *self.idle.lock());
+        for (reduce, context) in idle {
+            all.merge(reduce);
+            notes.merge(context.notes);
+        }
+        all.shrink(query).await;
+        let reply = wire::encode(&(&all, notes));
+        all.release(query);
+        reply
+    }
+}
+
+impl Seat<'_> {
+    /// Takes in the column that was made of a series.
+    #[inline]
+    fn add(&mut self, query: &Query, series: &Series<'_>) -> Result<()> {
+        let Self { member, reduce, context: Context { notes, .. }, values, known } = self;
+        let (number, labels) = (series.labels_number, series.labels.clone());
+        let known = &mut known[number as usize % KNOWN_GROUPS];
+        if let Some((_, group)) = known.filter(|known| known.0 == number) {
+            return reduce.add_at(query, group, values, notes);
+        }
+        match reduce.overflow(&labels) {
+            None => *known = reduce.add(query, labels, values, notes)?.map(|group| (number, group)),
+            Some(hash) => {
+                let mut stripe = member.shared[hash % STRIPES].lock();
+                stripe
+                    .get_or_insert_with(|| member.empty.clone().into())
+                    .add(query, labels, values, notes)?;
+            }
+        }
+        Ok(())
+    }
+}
