@@ -19,8 +19,9 @@ use crate::{
 
 /// A burst is worked off. Once queries have been waiting without a break for this long, it is not one.
 const BURST: Duration = Duration::from_secs(4);
-/// A query that has then waited this long is refused.
-const PATIENCE: Duration = Duration::from_secs(1);
+/// A cheap and a heavy query that have then waited this long are refused. In a standing queue, those
+/// that are answered have waited nearly as long.
+const PATIENCE: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
 
 /// The share of the cheap and of the heavy queries' time that goes to the oldest.
 const SHARE_OF_OLDEST: [f64; 2] = [0.3, 0.5];
@@ -40,7 +41,8 @@ pub(crate) struct Queue {
     heavy: BTreeSet<(Instant, Id)>,
     /// By class, how far the oldest queries are ahead of their share, in seconds.
     lead_of_oldest: [f64; 5],
-    backlog_age: Duration,
+    /// Of the cheap queries and of the heavy ones.
+    backlog_age: [Duration; 2],
 }
 
 #[derive(Default)]
@@ -69,7 +71,7 @@ impl Queue {
             last_tenant: [0; 5],
             heavy: BTreeSet::new(),
             lead_of_oldest: [0.0; 5],
-            backlog_age: Duration::ZERO,
+            backlog_age: [Duration::ZERO; 2],
         }
     }
 
@@ -203,15 +205,16 @@ impl Queue {
         });
         let mut waiting: HashMap<_, _> = for_cores.map(|id| (id, Refusal::Cores)).collect();
         waiting.extend(for_link.iter().skip(self.seats).map(|&id| (id, Refusal::Link)));
-        self.backlog_age =
-            if waiting.is_empty() { Duration::ZERO } else { self.backlog_age + time };
+        let ages = std::mem::take(&mut self.backlog_age);
         for (id, refusal) in waiting {
             let Some(entry) = self.queries.get_mut(&id) else { continue };
+            let class = usize::from(entry.usage.place().class == Class::Heavy);
+            self.backlog_age[class] = ages[class] + time;
             if std::mem::take(&mut entry.was_polled) && refusal == Refusal::Cores {
                 continue;
             }
             entry.waited += time;
-            if self.backlog_age >= BURST && entry.waited >= PATIENCE {
+            if ages[class] >= BURST && entry.waited >= PATIENCE[class] {
                 self.refuse(id, refusal);
             }
         }

@@ -10,8 +10,6 @@ use parking_lot::Mutex;
 /// Writes come in bursts at each tick of the log, and are averaged over about this long. Following
 /// each burst would put threads to sleep and wake them all the time, which costs more than it saves.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
-/// They are left this many times what they use, for their bursts and for the kernel's work on them.
-const SLACK: f64 = 1.25;
 
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
@@ -21,6 +19,7 @@ pub struct WriteThreads(Arc<Mutex<Load>>);
 struct Load {
     busy: usize,
     /// Of `busy`. It includes waiting for a core, so it rises when writes are being delayed.
+    /// That leaves them slack: beside a flood of queries it is about 1.5 times their CPU time.
     average: f64,
     at: Option<Instant>,
 }
@@ -36,7 +35,7 @@ impl WriteThreads {
     }
 
     pub(crate) fn cores_needed(&self) -> f64 {
-        self.0.lock().up_to_now().average * SLACK
+        self.0.lock().up_to_now().average
     }
 }
 
