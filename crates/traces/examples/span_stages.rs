@@ -37,7 +37,7 @@ async fn main() -> Result<()> {
     let world = World::new(Spec { spans_per_second: SPANS_PER_SECOND, ..spec });
     let (flushes, flush_seconds) = (argument(2, 16), argument(3, 9));
     let local = Local::new(Arc::new(SpanEngine::default())).await?;
-    let [mut decode, mut write, mut flush, mut compact] = [Duration::ZERO; 4];
+    let [mut decode, mut write, mut pack, mut flush, mut compact] = [Duration::ZERO; 5];
     let (mut spans, mut sent_bytes, mut part_bytes) = (0, 0, 0);
     for second in 0..flushes * flush_seconds {
         let window_ns = START_NS + second * SECOND_NS..START_NS + (second + 1) * SECOND_NS;
@@ -48,6 +48,7 @@ async fn main() -> Result<()> {
             let (batch, _) = timed(&mut decode, decoding).await?;
             part_bytes += batch.encode(&Vec::from_iter(0..request.records as u32), &[]).len();
             timed(&mut write, local.write(Arc::new(batch))).await?;
+            timed(&mut pack, local.tidy()).await?;
         }
         if (second + 1) % flush_seconds == 0 {
             if second + 1 == flush_seconds {
@@ -68,9 +69,13 @@ async fn main() -> Result<()> {
     read(&local).await?;
     timed(&mut compact, local.compact(Phase::Closed)).await?;
     println!("compacted: {:.2} bytes each, in {} files", stored(), local.list().len());
-    for (stage, time) in
-        [("decode", decode), ("write", write), ("flush", flush), ("compact", compact)]
-    {
+    for (stage, time) in [
+        ("decode", decode),
+        ("write", write),
+        ("pack", pack),
+        ("flush", flush),
+        ("compact", compact),
+    ] {
         println!("{stage}: {:.0} ns a span", each(time.as_nanos() as f64));
     }
     read(&local).await

@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use bytes::Bytes;
 use treering_columns::{Effort, Encoder};
-use treering_core::{FileBuilder, FileMeta, FileWriter, Key, KeyRange, Result, Tenant, Timestamp};
+use treering_core::{
+    FileBuilder, FileMeta, FileWriter, Key, KeyRange, Result, Tenant, Timestamp, budget,
+};
 
 use crate::{
     Field,
     index::{Entry, Pages},
     names::{Names, TenantNames},
-    part::Part,
     record::slots,
     rows::{Row, Rows},
     segment::{
@@ -27,7 +27,7 @@ use crate::{
 pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
 const LATE_SHARE: usize = 20;
 const TIME_SAMPLES: usize = 1000;
-const BYTES_PER_YIELD: usize = 2 << 20;
+const ROWS_PER_YIELD: usize = 16 << 10;
 /// A block ends with the first service past the least size, or else at the greatest.
 const LEAST_BLOCK_SPANS: usize = 512;
 const MAX_BLOCK_SPANS: usize = 1024;
@@ -38,22 +38,11 @@ const ZONE_SPANS: usize = 8 << 10;
 const SPARSITY: usize = 64;
 
 pub(crate) async fn flush(
-    records: &[&Bytes],
+    tenants: BTreeMap<&str, Rows>,
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
-    let (mut tenants, mut unyielded) = (BTreeMap::<&str, (Rows, Vec<Timestamp>)>::new(), 0);
-    for record in records {
-        let part = Part::open(record)?;
-        let (rows, starts) = tenants.entry(part.tenant).or_default();
-        part.read_into(rows, |_, start| (starts.push(start), true).1)?;
-        unyielded += record.len();
-        if unyielded > BYTES_PER_YIELD {
-            unyielded = 0;
-            tokio::task::yield_now().await;
-        }
-    }
-    let keys = tenants.values().flat_map(|(all, _)| &all.rows).map(|row| row.key);
+    let keys = tenants.values().flat_map(|all| &all.rows).map(|row| row.key);
     let Some((first, last)) = itertools::Itertools::minmax(keys).into_option() else {
         return Ok(Vec::new());
     };
@@ -66,8 +55,8 @@ pub(crate) async fn flush(
     };
     let (mut directory, mut names, mut dictionary_bytes) =
         (Directory::default(), Names::default(), 0);
-    for (tenant, (all, starts)) in tenants {
-        let (section, own) = writer.section(Tenant::from_stored(tenant), &all, &starts).await;
+    for (tenant, all) in tenants {
+        let (section, own) = writer.section(Tenant::from_stored(tenant), &all).await;
         names.add(&section.tenant, Some(&own));
         directory.sections.push(section);
         dictionary_bytes += all.catalog.memory_bytes() as u64;
@@ -91,22 +80,20 @@ struct FlushWriter {
 }
 
 impl FlushWriter {
-    async fn section(
-        &mut self,
-        tenant: Tenant,
-        all: &Rows,
-        starts: &[Timestamp],
-    ) -> (Section, TenantNames) {
+    async fn section(&mut self, tenant: Tenant, all: &Rows) -> (Section, TenantNames) {
         let mut services = Services::default();
         services.catch_up(&all.catalog);
         // Lateness, service, and the order of arrival, which keeps a trace's spans together.
-        let cutoff = late_cutoff(starts);
-        let order = (0..).zip(all.rows.iter().zip(starts)).map(|(position, (row, &start))| {
-            u64::from(start < cutoff) << 63
-                | u64::from(services.of(row.shared.resource)) << 31
-                | position
-        });
-        let mut order: Vec<_> = order.collect();
+        let (cutoff, mut order) = (late_cutoff(all), Vec::with_capacity(all.rows.len()));
+        for rows in all.rows.chunks(ROWS_PER_YIELD) {
+            for row in rows {
+                let (is_late, service) =
+                    (all.span(row).header.start < cutoff, services.of(row.shared.resource));
+                order
+                    .push(u64::from(is_late) << 63 | u64::from(service) << 31 | order.len() as u64);
+            }
+            budget::give_way().await;
+        }
         order.sort_unstable();
         tokio::task::yield_now().await;
 
@@ -147,7 +134,7 @@ impl FlushWriter {
                 indexer.index.end_zone(zone_start..end);
                 (zone_start, zone_spans) = (end, 0);
             }
-            tokio::task::yield_now().await;
+            budget::give_way().await;
         }
         section.values = indexer.index.finish(SPARSITY, &mut self.file).await;
 
@@ -165,8 +152,9 @@ impl FlushWriter {
     }
 }
 
-fn late_cutoff(starts: &[Timestamp]) -> Timestamp {
-    let mut sample: Vec<_> = starts.iter().step_by(1 + starts.len() / TIME_SAMPLES).collect();
+fn late_cutoff(all: &Rows) -> Timestamp {
+    let rows = all.rows.iter().step_by(1 + all.rows.len() / TIME_SAMPLES);
+    let mut sample: Vec<_> = rows.map(|row| all.span(row).header.start).collect();
     sample.sort_unstable();
     sample
         .get(sample.len() / LATE_SHARE)

@@ -1,4 +1,4 @@
-//! A database's unflushed spans: the log records as they came, in chunks that readers index.
+//! A database's unflushed spans: the log records in chunks, which are soon packed and which readers index.
 //!
 //! A write only appends a record. A reader copies a few pointers, and then holds no lock that a
 //! write needs.
@@ -7,7 +7,7 @@ mod answer;
 mod chunk;
 mod parsed;
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 pub(crate) use answer::{Answer, Subject, Wanted, ask};
 use async_trait::async_trait;
@@ -20,8 +20,10 @@ use treering_core::{
 use self::chunk::Chunk;
 use crate::{flush::flush, part::Part};
 
+/// The tail is packed at either size. If that lags, it is only joined, at a multiple of them.
 const CHUNK_SPANS: usize = 16 << 10;
-const MAX_TAIL_CHUNKS: usize = 32;
+const TAIL_CHUNKS: usize = 32;
+const LAG: usize = 2;
 
 #[derive(Clone, Default)]
 struct Chunks {
@@ -34,6 +36,38 @@ struct Chunks {
 impl Chunks {
     fn iter(&self) -> impl DoubleEndedIterator<Item = &Chunk> {
         self.frozen.iter().chain(&*self.full).chain(&self.tail).map(Arc::as_ref)
+    }
+
+    fn is_tail_full(&self, times: usize) -> bool {
+        let spans: usize = self.tail.iter().map(|chunk| chunk.spans).sum();
+        spans >= times * CHUNK_SPANS || self.tail.len() >= times * TAIL_CHUNKS
+    }
+
+    /// Chunks to pack as one.
+    fn unpacked(&self) -> Option<Vec<Arc<Chunk>>> {
+        let joined = self
+            .full
+            .iter()
+            .filter(|chunk| !chunk.records.is_empty())
+            .map(|chunk| vec![chunk.clone()]);
+        let tail = self.is_tail_full(1).then(|| self.tail.clone());
+        tail.into_iter().chain(joined).find(|chunks| Chunk::can_be_packed(chunks))
+    }
+
+    /// Does nothing if `old` has been joined or frozen meanwhile.
+    fn replace(&mut self, old: &[Arc<Chunk>], new: &Arc<Chunk>) {
+        let is_first = |chunk: &Arc<Chunk>| Arc::ptr_eq(chunk, &old[0]);
+        if self.tail.first().is_some_and(is_first) {
+            self.tail.drain(..old.len());
+            self.full = self.full.iter().chain([new]).cloned().collect();
+        } else {
+            self.full = self
+                .full
+                .iter()
+                .map(|own| if is_first(own) { new } else { own })
+                .cloned()
+                .collect();
+        }
     }
 
     /// Returns what was replaced, to be freed once the lock is released.
@@ -67,12 +101,19 @@ impl Table for Head {
         }
         let open = chunks.tail.last_mut().and_then(Arc::get_mut).expect("no reader has it");
         open.push(record, spans, time);
-        let held: usize = chunks.tail.iter().map(|chunk| chunk.spans).sum();
-        if held >= CHUNK_SPANS || chunks.tail.len() >= MAX_TAIL_CHUNKS {
+        if chunks.is_tail_full(LAG) {
             let _replaced = chunks.join_tail();
             drop(chunks);
         }
         Ok(())
+    }
+
+    async fn tidy(&self) -> Result<()> {
+        loop {
+            let Some(old) = self.0.lock().unpacked() else { return Ok(()) };
+            let new = Arc::new(Chunk::pack(&old).await?);
+            self.0.lock().replace(&old, &new);
+        }
     }
 
     fn freeze(&self) {
@@ -84,8 +125,11 @@ impl Table for Head {
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let frozen = self.0.lock().frozen.clone();
-        let records: Vec<_> = frozen.iter().flat_map(|chunk| &chunk.records).collect();
-        flush(&records, sequence, out).await
+        let mut tenants = BTreeMap::new();
+        for chunk in &*frozen {
+            chunk.read_into(&mut tenants).await?;
+        }
+        flush(tenants, sequence, out).await
     }
 
     fn committed(&self, _: FileList, flushed: bool) {

@@ -10,7 +10,7 @@ use crate::{
     Field, Filter, TraceId,
     column::{Column, keep},
     record::{Items, slots},
-    rows::{HEADER_BYTES, Header, Rows},
+    rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows},
     segment::trace_table::SpanIds,
     value::{Type, take_sized},
     values::Interner,
@@ -20,8 +20,6 @@ use crate::{
 pub(crate) const NO_PARENT: u32 = u32::MAX;
 /// Added in [`Frame::parents`] to the rank of a parent among its trace's span ids in a segment.
 pub(crate) const RANKED: u32 = 1 << 31;
-
-const PREFETCH_ROWS: usize = 64;
 
 /// Spans, in any order. A trace may come in several pieces, and a span more than once.
 pub(crate) trait Source: Send + Sync {
@@ -221,14 +219,15 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
 
 /// Rows as a source.
 pub(crate) struct RowSource {
-    pub all: Rows,
+    pub all: Arc<Rows>,
     pub frame: Frame,
     #[expect(dead_code, reason = "it counts the rows for as long as they live")]
     pub charge: Charge,
 }
 
 impl RowSource {
-    pub fn new(all: Rows) -> Self {
+    pub fn new(all: impl Into<Arc<Rows>>) -> Self {
+        let all = all.into();
         let (mut frame, count) = (Frame::default(), all.rows.len());
         let mut ids = vec![[0; 8]; 2 * count];
         frame.reserve(count);

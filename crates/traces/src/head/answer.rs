@@ -180,6 +180,15 @@ impl Reading<'_> {
     fn rows(&self, chunk: &Chunk) -> Result<Option<Bytes>> {
         let (Selection { tenant, time, keys, .. }, mut found) = (self.selection, Rows::default());
         let each = keys.ranges().iter().flat_map(|range| range.first.0..=range.last.0).map(Key);
+        if let Some(all) = chunk.packed.get(tenant.as_str()) {
+            let of_keys = each.flat_map(|key| {
+                let rest = &all.rows[all.rows.partition_point(|row| row.key < key)..];
+                rest.iter().take_while(move |row| row.key == key)
+            });
+            let rows: Vec<_> =
+                of_keys.filter(|row| time.contains(all.span(row).header.start)).collect();
+            return Ok((!rows.is_empty()).then(|| part::encode(tenant, all, rows.iter().copied())));
+        }
         for part in chunk.records_with(each).map(Part::open) {
             if let part = part?
                 && part.tenant == tenant.as_str()

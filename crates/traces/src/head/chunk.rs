@@ -1,4 +1,4 @@
-//! A stretch of a head's records. The first reader to need an index of it builds that and leaves it
+//! A stretch of a head's records, as they came or packed. The first reader to need an index of it builds that and leaves it
 //! for the others, so a database that nobody reads pays for none.
 
 use std::{
@@ -11,20 +11,18 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use treering_core::{Key, Result, TimeRange};
+use treering_core::{Key, Result, TimeRange, budget};
 
 use super::parsed::Parsed;
-use crate::{
-    part::Part,
-    rows::{Row, Rows},
-};
+use crate::{part::Part, rows::Rows};
 
-/// What a flush needs for each span, beside its record.
-const FLUSH_BYTES_PER_SPAN: usize = size_of::<Row>() + 16;
 const RECORD_BYTES: usize = 64;
 
 pub(super) struct Chunk {
+    /// Empty once it is packed.
     pub records: Vec<Bytes>,
+    /// By tenant, in key order.
+    pub packed: BTreeMap<String, Arc<Rows>>,
     pub spans: usize,
     /// Covers the starts.
     pub time: TimeRange,
@@ -38,8 +36,17 @@ pub(super) struct Chunk {
 
 impl Default for Chunk {
     fn default() -> Self {
-        let (records, keys, parsed, index_bytes) = Default::default();
-        Self { records, spans: 0, time: TimeRange::EMPTY, bytes: 0, keys, parsed, index_bytes }
+        let (records, packed, keys, parsed, index_bytes) = Default::default();
+        Self {
+            records,
+            packed,
+            spans: 0,
+            time: TimeRange::EMPTY,
+            bytes: 0,
+            keys,
+            parsed,
+            index_bytes,
+        }
     }
 }
 
@@ -49,7 +56,7 @@ impl Chunk {
     }
 
     pub fn push(&mut self, record: Bytes, spans: usize, time: TimeRange) {
-        self.bytes += record.len() + spans * FLUSH_BYTES_PER_SPAN + RECORD_BYTES;
+        self.bytes += record.len() + RECORD_BYTES;
         (self.spans, self.time) = (self.spans + spans, self.time.hull(time));
         self.records.push(record);
     }
@@ -62,6 +69,39 @@ impl Chunk {
             all.time = all.time.hull(chunk.time);
         }
         all
+    }
+
+    /// The spans of chunks that are not packed, without what records repeat and what readers left.
+    pub async fn pack(chunks: &[Arc<Self>]) -> Result<Self> {
+        let (joined, mut tenants) = (Self::join(chunks), BTreeMap::new());
+        joined.read_into(&mut tenants).await?;
+        let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
+        for (tenant, rows) in tenants {
+            let rows = rows.packed();
+            all.bytes += rows.memory_bytes() + size_of::<Rows>();
+            all.packed.insert(tenant.into(), Arc::new(rows));
+            budget::give_way().await;
+        }
+        Ok(all)
+    }
+
+    /// Adds each tenant's rows, without copying their spans.
+    pub async fn read_into<'a>(&'a self, tenants: &mut BTreeMap<&'a str, Rows>) -> Result<()> {
+        for record in &self.records {
+            let part = Part::open(record)?;
+            part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
+            budget::give_way().await;
+        }
+        for (tenant, rows) in &self.packed {
+            tenants.entry(tenant).or_default().append(rows);
+            budget::give_way().await;
+        }
+        Ok(())
+    }
+
+    /// Whether its spans fit the one buffer that packing gives them.
+    pub fn can_be_packed(chunks: &[Arc<Self>]) -> bool {
+        u32::try_from(chunks.iter().map(|chunk| chunk.bytes).sum::<usize>()).is_ok()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -104,7 +144,9 @@ impl Chunk {
                 part.read_into(&mut rows, |_, _| true)?;
             }
         }
-        self.index_bytes.fetch_add(tenant.len(), Relaxed);
+        let bytes = rows.catalog.memory_bytes() + size_of_val(&rows.rows[..]);
+        self.index_bytes.fetch_add(bytes + tenant.len(), Relaxed);
+        let rows = self.packed.get(tenant).cloned().unwrap_or_else(|| rows.into());
         let parsed = Arc::new(Parsed::new(rows, self.index_bytes.clone()));
         all.insert(tenant.into(), parsed.clone());
         Ok(parsed)

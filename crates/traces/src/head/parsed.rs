@@ -11,9 +11,9 @@ use treering_core::{Result, Weigh};
 
 use super::chunk::posted;
 use crate::{
-    Column, Field, Filter, Test,
+    Column, Field, Filter, Place, Test, Value,
     record::slots,
-    rows::{Row, Rows},
+    rows::Rows,
     source::{Frame, RowSource, Source, duration_nanos, narrow},
     token::Tokens,
 };
@@ -35,17 +35,15 @@ pub(super) struct Parsed {
 }
 
 impl Parsed {
-    pub fn new(mut rows: Rows, chunk_bytes: Arc<AtomicUsize>) -> Self {
-        rows.rows.shrink_to_fit();
+    pub fn new(rows: Arc<Rows>, chunk_bytes: Arc<AtomicUsize>) -> Self {
         let layouts =
             (0..rows.catalog.layouts.values.len() as u32).map(|id| rows.catalog.layout(id));
         let fields = layouts.flat_map(slots).map(|slot| Tokens::of(slot.place, slot.key)).collect();
-        let bytes = rows.catalog.memory_bytes() + rows.rows.len() * size_of::<Row>();
         let source = RowSource::new(rows);
         let Frame { starts, ends, .. } = source.frame();
         let durations = starts.iter().zip(ends).map(|(&start, &end)| duration_nanos(start, end));
         let longest_nanos = durations.max().unwrap_or(0);
-        chunk_bytes.fetch_add(bytes + source.frame().memory_bytes() + size_of::<Self>(), Relaxed);
+        chunk_bytes.fetch_add(source.frame().memory_bytes() + size_of::<Self>(), Relaxed);
         Self { source, longest_nanos, fields, columns: Mutex::default(), chunk_bytes }
     }
 
@@ -98,12 +96,20 @@ impl Parsed {
     fn look_up(&self, field: &Field, test: &Test, rows: &mut Vec<u32>) -> Result<bool> {
         let tokens = Tokens::of(field.place, field.key.as_bytes());
         let Some(wanted) = tokens.of_test(test) else { return Ok(false) };
+        // Nearly every span has an unset status, so that one is not posted.
+        let skips_zero = field.place == Place::StatusCode;
+        if skips_zero && test.passes(Value::Int(0)) {
+            return Ok(false);
+        }
         let Some(indexed) = self.indexed(field)? else { return Ok(false) };
         let postings = indexed.postings.get_or_init(|| {
             let (column, mut postings) = (&indexed.column, Vec::new());
             for row in 0..self.frame().len() {
                 for &code in column.codes(row) {
                     let (kind, bytes) = (column.values.kind(code), column.values.bytes(code));
+                    if skips_zero && bytes.is_empty() {
+                        continue;
+                    }
                     tokens.of_value(kind, bytes, |token| {
                         postings.push(token.hash << 32 | row as u64)
                     });

@@ -204,7 +204,7 @@ impl Extract {
         let source: Arc<dyn Source> = match self {
             Self { whole: Some(mut all), frame, charge, .. } => {
                 all.set_headers(&frame);
-                Arc::new(RowSource { all, frame, charge })
+                Arc::new(RowSource { all: all.into(), frame, charge })
             }
             columns => Arc::new(columns),
         };

@@ -99,13 +99,28 @@ async fn a_search_by_service_value_status_or_duration_reads_little_and_a_trace_s
 #[tokio::test]
 async fn a_head_that_is_read_between_writes_shows_each_span_once() {
     let local = store().await;
-    for first in (0..24_000).step_by(300) {
+    for first in (0..45_000).step_by(300) {
         write(&local, &Vec::from_iter((first..first + 300).map(numbered))).await;
+        // Packing lags at first, and then keeps up.
+        if first >= 21_000 {
+            local.tidy().await.unwrap();
+        }
         let last = Test::Text(Matcher::equal("", format!("{:x}", mix(!(first + 299)))));
         let filter = Filter::Field(Field::new(Place::SpanAttribute, "order"), last);
         assert_eq!(search(&local, filter).await.0, 1);
         let found = reader(&local).trace_columns(&[trace_id(first / 40)], &[]).await.unwrap();
         assert_eq!(found.starts.len() as u64, SPANS_PER_TRACE);
     }
-    assert_eq!(search(&local, Filter::All).await.0, 24_000);
+    for _ in 0..2 {
+        for (status, count) in [(0.0, 44_998), (2.0, 2)] {
+            let test = Test::Number { min: status, max: status };
+            assert_eq!(
+                search(&local, Filter::Field(Place::StatusCode.into(), test)).await.0,
+                count
+            );
+        }
+        let found = split(reader(&local).decoded_traces(&[trace_id(3)]).await.unwrap().concat());
+        assert!(found.len() == 20 && (60..80).all(|number| found.contains(&numbered(number))));
+        local.flush().await.unwrap();
+    }
 }
