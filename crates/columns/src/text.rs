@@ -113,13 +113,14 @@ impl Text {
     }
 
     /// Sorts `rows`, which rise strictly, into classes whose named fields any JSON or lenient logfmt
-    /// parser reads alike. Classes are numbered as they first appear. `None` if few rows are alike.
+    /// parser reads alike. Returns each row's class, numbered as they first appear, and a text for each
+    /// class, in which the variables that do not matter are made up. `None` if few rows are alike.
     pub fn classes(
         &self,
         names: &FieldNames,
         rows: &[u32],
         times: &[i64],
-    ) -> Result<Option<Vec<u32>>> {
+    ) -> Result<Option<(Vec<u32>, Strings)>> {
         match &self.0 {
             Form::Templates { templates, variables } => {
                 templates.classes(variables, names, rows, times)

@@ -60,7 +60,7 @@ impl Unit {
     }
 
     /// Says that the reader only takes these names from metadata, JSON and lenient logfmt. A block
-    /// may then give one entry's line and metadata for all those in which they are alike.
+    /// may then give one line and metadata, true in those names, for all entries that are alike.
     pub fn abridge(&mut self, names: &[String]) {
         self.projection.fields = FieldNames::new(names);
     }
@@ -207,14 +207,10 @@ impl Blocks {
         } else if fields.is_some() || kept.is_empty() {
             (Strings::default(), kept)
         } else if let Some(names) = names
-            && let Some(classes) = rows.text()?.classes(names, &kept, times)?
+            && let Some((classes, texts)) = rows.text()?.classes(names, &kept, times)?
         {
-            let mut firsts = Vec::new();
-            for (&class, &row) in classes.iter().zip(&kept) {
-                firsts.extend((class as usize == firsts.len()).then_some(row));
-            }
             is_abridged = true;
-            (rows.texts(&firsts)?, classes)
+            (texts, classes)
         } else {
             (rows.texts(&kept)?, (0..kept.len() as u32).collect())
         };

@@ -56,12 +56,18 @@ impl Templates {
         columns.map(move |(&kind, &count)| Ok((kind, count, take_bytes(&mut variables)?)))
     }
 
-    fn cursor(&self, variables: &[u8], with_numbers: impl Fn(usize) -> bool) -> Result<Cursor<'_>> {
+    fn cursor(
+        &self,
+        variables: &[u8],
+        with_numbers: impl Fn(usize) -> bool,
+        with_pool: bool,
+    ) -> Result<Cursor<'_>> {
         let (mut columns, mut words_used) = (vec![Values::None], 0);
         for column in self.columns(variables) {
             let (kind, count, mut input) = column?;
             let input = &mut input;
-            if kind == Kind::Cut || !kind.is_pooled() && !with_numbers(columns.len()) {
+            let is_read = if kind.is_pooled() { with_pool } else { with_numbers(columns.len()) };
+            if kind == Kind::Cut || !is_read {
                 columns.push(Values::None);
                 continue;
             } else if !kind.is_pooled() {
@@ -97,7 +103,7 @@ impl Templates {
         variables: &[u8],
         run: &Finder<'_>,
     ) -> Result<Option<Vec<Verdict>>> {
-        let mut cursor = self.cursor(variables, |_| false)?;
+        let mut cursor = self.cursor(variables, |_| false, true)?;
         let holders = cursor.columns.iter_mut().map(|column| match column {
             Values::Pooled { fresh: Fresh::Ids(ids), .. } => ids.containing(run),
             &mut Values::Pooled { fresh: Fresh::Words { first, count }, .. } => {
@@ -151,7 +157,7 @@ impl Templates {
         names: &FieldNames,
         rows: &[u32],
         times: &[i64],
-    ) -> Result<Option<Vec<u32>>> {
+    ) -> Result<Option<(Vec<u32>, Strings)>> {
         if 2 * self.of_rows().1 > rows.len() {
             return Ok(None);
         }
@@ -165,11 +171,13 @@ impl Templates {
         }
         // With no variable to read, a row's template is its class.
         let reads_any = is_read.contains(&true);
-        let mut cursor = reads_any.then(|| self.cursor(variables, |at| is_read[at])).transpose()?;
+        let reads_pool = is_read.iter().zip(&self.kinds).any(|(&is, kind)| is && kind.is_pooled());
+        let open = || self.cursor(variables, |at| is_read[at], reads_pool);
+        let (mut cursor, mut firsts) = (reads_any.then(open).transpose()?, Vec::new());
 
         // A class is a template, narrowed by one value after another.
         let (mut narrowed, mut numbers) = (HashMap::new(), vec![u32::MAX; masks.len()]);
-        let (mut classes, mut count, mut next) = (Vec::with_capacity(rows.len()), 0, 0);
+        let (mut classes, mut next) = (Vec::with_capacity(rows.len()), 0);
         for row in rows.iter().map(|&row| row as usize) {
             let mut class = self.rows[row] as usize;
             if let Some(cursor) = &mut cursor {
@@ -187,14 +195,15 @@ impl Templates {
                 next = row + 1;
             }
             if numbers[class] == u32::MAX {
-                (numbers[class], count) = (count, count + 1);
+                numbers[class] = firsts.len() as u32;
+                firsts.push(row);
             }
             classes.push(numbers[class]);
             if numbers.len() > masks.len() + rows.len() / 2 {
                 return Ok(None);
             }
         }
-        Ok(Some(classes))
+        Ok(Some((classes, open()?.write_rows(times, firsts.into_iter())?)))
     }
 
     /// The text of `rows`, which rise. `times` is what the encoder was given.
@@ -215,24 +224,13 @@ impl Templates {
                 is_read[self.piece_columns[piece as usize] as usize] = true;
             }
         }
-        let mut cursor = self.cursor(variables, |column| is_read[column])?;
+        let mut cursor = self.cursor(variables, |column| is_read[column], true)?;
         for column in cursor.columns.iter_mut().filter(|_| !are_few) {
             if let Values::Pooled { fresh: Fresh::Ids(ids), .. } = column {
                 ids.spell_all();
             }
         }
-        let expected_bytes = (self.text_bytes / self.rows.len() + 1) * rows.len() + 64;
-        let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
-        for row in rows {
-            let time = times.get(row).copied().unwrap_or(0);
-            (next..row)
-                .try_for_each(|skipped| cursor.skip(skipped, |_| ()))
-                .and_then(|()| cursor.write(row, time, &mut out.bytes))
-                .ok_or_else(|| damaged("a row's variables"))?;
-            out.end_row();
-            next = row + 1;
-        }
-        Ok(out)
+        cursor.write_rows(times, rows)
     }
 }
 
@@ -269,6 +267,28 @@ fn next_pooled(
 }
 
 impl Cursor<'_> {
+    /// The text of `rows`, which rise. A column that is not read gives any value of its kind.
+    fn write_rows(
+        mut self,
+        times: &[i64],
+        rows: impl ExactSizeIterator<Item = usize>,
+    ) -> Result<Strings> {
+        let Templates { text_bytes, rows: all, .. } = self.templates;
+        let expected_bytes = (text_bytes / all.len().max(1) + 1) * rows.len() + 64;
+        let (mut out, mut next) = (Strings::with_capacity(rows.len(), expected_bytes), 0);
+        let reads_any = self.columns.iter().any(|column| !matches!(column, Values::None));
+        for row in rows {
+            let time = times.get(row).copied().unwrap_or(0);
+            (if reads_any { next..row } else { 0..0 })
+                .try_for_each(|skipped| self.skip(skipped, |_| ()))
+                .and_then(|()| self.write(row, time, &mut out.bytes))
+                .ok_or_else(|| damaged("a row's variables"))?;
+            out.end_row();
+            next = row + 1;
+        }
+        Ok(out)
+    }
+
     /// Passes over a row, and shows `visit` its pooled values.
     #[inline]
     fn skip(&mut self, row: usize, mut visit: impl FnMut(Origin)) -> Option<()> {
@@ -344,7 +364,7 @@ impl Cursor<'_> {
             }
             let column = templates.piece_columns[piece as usize];
             match &mut self.columns[column as usize] {
-                Values::None => {}
+                Values::None => templates.kinds[column as usize].write_any(out),
                 Values::Numbers { kind, time_digits, numbers, used } => {
                     let base = time_digits.map_or(0, |dropped| kind.predict(time, dropped));
                     kind.write(numbers.get(*used)?.wrapping_add(base) as u64, out);

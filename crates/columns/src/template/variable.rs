@@ -108,6 +108,18 @@ impl Kind {
         }
     }
 
+    /// Appends some value of this kind, which is no longer than any other.
+    #[inline]
+    pub fn write_any(self, out: &mut Vec<u8>) {
+        match self {
+            Self::End | Self::Cut => {}
+            Self::Word => out.extend_from_slice(b"0a0"),
+            Self::Hex { digits, .. } => out.resize(out.len() + usize::from(digits), b'0'),
+            Self::Uuid { .. } => out.extend_from_slice(b"00000000-0000-0000-0000-000000000000"),
+            _ => self.write(0, out),
+        }
+    }
+
     /// Appends a value that is not pooled.
     #[inline]
     pub fn write(self, value: u64, out: &mut Vec<u8>) {
