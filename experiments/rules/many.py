@@ -6,6 +6,7 @@ Each of 6,000 groups has a recording rule and an alerting rule about one service
 has an alert that holds from the start, with `for: 3m`, which spans the kill.
 """
 
+import atexit
 import json
 import os
 import signal
@@ -77,7 +78,8 @@ def seconds_of(text: str) -> float:
 def run(nodes: Cluster, manager: str, storm: int) -> None:
     url = nodes.nodes[0].url
     shape = "--scale 0.02 --steps send"
-    load = nodes.bench(f"{shape} --duration 420s --dashboards 0")
+    load = nodes.bench(f"{shape} --duration 450s --dashboards 0")
+    atexit.register(load.terminate)
     time.sleep(30)
     measure("without rules", nodes, 30)
     jobs = get(url, "/api/v1/label/job/values")["data"]
@@ -87,7 +89,7 @@ def run(nodes: Cluster, manager: str, storm: int) -> None:
     print(
         f"{2 * GROUPS} rules over {len(jobs)} services stored in {time.monotonic() - started:.2f} s"
     )
-    time.sleep(45)
+    time.sleep(65)
     measure("with rules", nodes, 60)
     timed("/api/v1/rules", url, "/api/v1/rules")
     pending = timed("/api/v1/alerts", url, "/api/v1/alerts")["alerts"]
@@ -106,6 +108,7 @@ def run(nodes: Cluster, manager: str, storm: int) -> None:
             ]
         )
 
+    time.sleep(5)
     heard = get(manager, "/api/v2/alerts")
     waits = Counter(
         round(seconds_of(a["startsAt"]) - active_at[a["labels"]["group"]]) for a in heard
@@ -118,7 +121,6 @@ def run(nodes: Cluster, manager: str, storm: int) -> None:
     steps = Counter(round(b - a, 3) for own in times for a, b in pairwise(own))
     oldest = time.time() - min(own[-1] for own in times)
     print(f"{len(series)} recorded series, steps {steps}, the most out of date by {oldest:.0f} s")
-    load.terminate()
 
 
 def main(binary: str, port: str, storm: str = "0") -> None:

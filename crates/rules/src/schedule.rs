@@ -19,8 +19,9 @@ use crate::{Ruler, catalog::Stored, evaluation::Evaluator, group::GroupKey};
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A group that waits for its next time looks this often for an edit, or a new evaluator.
 const WAKE_EVERY_MS: i64 = 5000;
-/// Groups that start together are this far apart.
-const START_SPACING: Duration = Duration::from_millis(5);
+/// Groups that start together are this far apart, or else spread over their interval. Their queries
+/// go before all others, so a burst would stall dashboards.
+const START_SPACING: Duration = Duration::from_millis(25);
 /// Missed times are made up for, but for no longer than this at a stretch, since alerts wait meanwhile.
 const CATCH_UP_FOR: Duration = Duration::from_secs(30);
 const MAX_CATCH_UP: i64 = 60;
@@ -51,9 +52,11 @@ pub async fn run(ruler: &Arc<Ruler>) {
         }
         let is_new =
             |key: &GroupKey| !running.contains_key(key) && is_own(ruler, &evaluators, key.id());
-        for (place, stored) in (0..).zip(ruler.catalog.groups(is_new)) {
+        let new = ruler.catalog.groups(is_new);
+        let count = new.len() as u32;
+        for (place, stored) in (0..).zip(new) {
             let interval = Duration::from_millis(stored.group.interval_ms() as u64);
-            let (key, wait) = (stored.key.clone(), (START_SPACING * place).min(interval));
+            let (key, wait) = (stored.key.clone(), START_SPACING.min(interval / count) * place);
             running.insert(key, tasks.spawn(follow(ruler.clone(), stored, wait)).id());
         }
     }
