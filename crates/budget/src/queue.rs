@@ -48,7 +48,8 @@ pub(crate) struct Queue {
 #[derive(Default)]
 struct Ready {
     by_use: BTreeSet<(Place, Id)>,
-    by_age: BTreeSet<(Instant, Id)>,
+    /// Rules first, so that they have the seats and the turns of the oldest too.
+    by_age: BTreeSet<((bool, Instant), Id)>,
 }
 
 struct Entry {
@@ -162,12 +163,12 @@ impl Queue {
         }
         let new = Some(place).filter(|_| !entry.tasks.is_empty());
         let old = std::mem::replace(&mut entry.place, new);
-        let born = entry.usage.born;
+        let age = (!entry.usage.is_rule, entry.usage.born);
         if let Some(old) = old.filter(|_| old != new)
             && let btree_map::Entry::Occupied(mut ready) = self.ready.entry((old.class, tenant))
         {
             ready.get_mut().by_use.remove(&(old, id));
-            ready.get_mut().by_age.remove(&(born, id));
+            ready.get_mut().by_age.remove(&(age, id));
             if ready.get().by_use.is_empty() {
                 ready.remove();
             }
@@ -175,7 +176,7 @@ impl Queue {
         if let Some(new) = new.filter(|_| old != new) {
             let ready = self.ready.entry((new.class, tenant)).or_default();
             ready.by_use.insert((new, id));
-            ready.by_age.insert((born, id));
+            ready.by_age.insert((age, id));
         }
     }
 
