@@ -45,3 +45,27 @@ every edit rewrite megabytes, at one edit a second on GCS. Groups are hashed int
 - **Templates.** LogQL already had Go's `text/template`, so alerts reuse it with another table of functions. `query` cannot wait inside a
   template, so the template stops, the rule runs the query, and the template starts again. `promtool test rules` gives the same text for all 14
   templates of the test.
+
+## 12,000 rules, a kill and a storm
+
+`experiments/rules/many.py` runs three nodes, their store, the senders and an Alertmanager on three cores in all, at a fiftieth of Larkspur's
+data. Its 6,000 groups ask about 120 services. One run of each, built without LTO.
+
+| | Cores | PUTs a second | Rules that failed |
+| --- | --- | --- | --- |
+| No rules | 0.24 | 11.2 | |
+| 12,000 rules | 1.49 | 12.4 | 0 of 11,990 |
+| The minute after a node is killed | 1.64 | 10.5 | 0 of 12,112 |
+
+Storing the file took 1.0 s, and `/api/v1/rules` gave 5.5 MiB in 0.37 s. A rule costs about 6 ms of CPU, mostly in its query.
+
+Then 3,000 queries a second hit the two nodes that were left, far more than they can answer.
+
+| Rules' place in the order | Failed | Recorded samples missing | Of 600 alerts, fired on time |
+| --- | --- | --- | --- |
+| One level ahead of other queries, with a quarter of their use counted | 4,587 of 18,004 | 953 | 500 |
+| Before every other query of their class, and retried until their next time | 121 of 17,411 | 44 | 595, and the rest a minute late |
+
+The first guess, that a discount would do, was wrong: a rule that had used 4 ms ranked with every newcomer, and newcomers never stop. The two rows
+are not of one change alone, since queries also became cheaper between them, and the oldest gained turns of their own. A storm that began while groups were
+still starting failed 820 of 12,599, all shed for cores: seats and the oldest query's turns went by age alone. Rules now come first there too, which has not been measured.
