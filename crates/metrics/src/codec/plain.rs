@@ -235,7 +235,13 @@ impl Opened<f64> for Plain {
     }
 
     fn seek(&mut self, id: Id) -> Result<usize> {
-        let first = LANDMARK_ROWS * self.landmarks().partition_point(|own| id_of(own) <= id);
+        let (landmarks, entered) = (self.landmarks(), self.entered);
+        let is_entered = entered <= landmarks.len()
+            && self.entries[0].0 <= id
+            && landmarks.get(entered).is_none_or(|next| id < id_of(next));
+        let landmark =
+            if is_entered { entered } else { landmarks.partition_point(|own| id_of(own) <= id) };
+        let first = LANDMARK_ROWS * landmark;
         self.entry(first)?;
         let entries = self.entries.iter().take(self.rows - first);
         Ok(first + entries.take_while(|entry| entry.0 < id).count())

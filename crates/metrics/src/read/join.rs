@@ -10,7 +10,7 @@ use foldhash::HashMap;
 use hashbrown::{HashTable, hash_table::Entry};
 use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result};
 
-use super::plan::{Page, Place, Plan, has_replicas, waves};
+use super::plan::{Page, Place, Plan, takes_hashes, waves};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -179,7 +179,7 @@ impl<'a> Joiner<'a> {
 
     fn add_block(&mut self, source: u32, block: &Dictionary, prefixes: &KeySet) {
         let rows = self.plan.matching(source, block, prefixes);
-        if rows.is_empty() || has_replicas(block) {
+        if rows.is_empty() || !takes_hashes(block, rows.len()) {
             let mut stored = mem::take(&mut self.scratch[0]);
             for row in rows {
                 block.stored(row as usize, &mut stored);

@@ -198,7 +198,7 @@ impl Plan {
         let source = &self.sources[source as usize];
         let mut rows = block.matching(self.query.tenant(), &self.matchers, prefixes, source.window);
         if !rows.is_empty() && !source.shared_families.is_empty() {
-            let (is_hashed, mut stored) = (!has_replicas(block), String::new());
+            let (is_hashed, mut stored) = (takes_hashes(block, rows.len()), String::new());
             rows.retain(|&row| {
                 let id = block.ids[row as usize];
                 if is_hashed && source.shared_families.contains(Key(id.prefix())) {
@@ -252,10 +252,11 @@ impl Plan {
     }
 }
 
-/// Whether some rows have labels that their key and their merged form leave out. The block's own
-/// hashes then do not do.
-pub fn has_replicas(block: &Dictionary) -> bool {
-    [REPLICA_LABEL, REPLICA_LIST_LABEL].iter().any(|name| !block.column(name).is_empty())
+/// Whether to take some rows' hashes from those of the whole block, which are worked out once. That
+/// does not pay for one pod's few, and does not do for replicas.
+pub fn takes_hashes(block: &Dictionary, rows: usize) -> bool {
+    (block.is_hashed() || rows * 64 > block.ids.len())
+        && [REPLICA_LABEL, REPLICA_LIST_LABEL].iter().all(|name| block.column(name).is_empty())
 }
 
 /// Cuts places into runs that decode to at most `most_bytes`, or else have one block.

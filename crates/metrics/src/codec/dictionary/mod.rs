@@ -117,6 +117,8 @@ pub struct Dictionary {
     /// The rows from each pair's first use to its last.
     pair_rows: Vec<Range<u32>>,
     columns: Vec<(String, Range<u32>)>,
+    /// How many rows have each column.
+    column_rows: Vec<u32>,
     /// Each row's first tick, and its last if it has ended.
     lives: Vec<(Tick, Tick)>,
     hashes: OnceLock<Vec<u128>>,
@@ -180,6 +182,7 @@ impl Dictionary {
         let (rows, mut id) = (cursor.count()?, Id::MIN);
         this.ids.reserve(rows);
         this.row_starts.reserve(rows);
+        this.column_rows = vec![0; this.columns.len()];
         this.pair_rows = vec![0..0; this.pair_count()];
         for row in 0..rows as u32 {
             this.ids.push(ids::take(&mut cursor, &mut id, format)?);
@@ -193,6 +196,7 @@ impl Dictionary {
                     return Err(bad());
                 }
                 this.pairs.push(*last);
+                this.column_rows[column as usize] += 1;
                 let used = &mut this.pair_rows[*last as usize];
                 *used = if used.end == 0 { row } else { used.start }..row + 1;
             }
@@ -217,6 +221,11 @@ impl Dictionary {
             first: first.first_ms(),
             last: if last == NO_END { i64::MAX } else { last.last_ms() },
         }
+    }
+
+    /// Whether [`Self::hashes`] costs nothing any more.
+    pub fn is_hashed(&self) -> bool {
+        self.hashes.get().is_some()
     }
 
     /// Each row's series hash.
@@ -249,7 +258,7 @@ impl Dictionary {
         // fails a test that an absent label passes.
         const FATAL: i64 = i32::MIN as i64;
         let mut scores = vec![0i64; self.pair_count()];
-        let mut needed = 0;
+        let (mut needed, mut passes_all) = (0, true);
         // The pairs of which a row must have one, from the test that leaves least of its column.
         let (mut rare, mut rare_share) = (None, MAX_RARE_SHARE);
         let mut apply = |pairs: Range<u32>, test: &dyn Fn(&str) -> bool| {
@@ -265,6 +274,11 @@ impl Dictionary {
                 }
             }
             needed += i64::from(!absent_passes);
+            // In the middle of a large service, no row need be looked at.
+            let column = self.columns.iter().position(|own| own.1 == pairs);
+            let is_everywhere =
+                column.is_some_and(|own| self.column_rows[own] as usize == self.ids.len());
+            passes_all &= passing.len() == pairs.len() && (absent_passes || is_everywhere);
             if passing.is_empty() {
                 return absent_passes;
             }
@@ -286,7 +300,8 @@ impl Dictionary {
             let end = self.ids.partition_point(|id| id.prefix() <= range.last.0);
             let score = |row| self.row(row).iter().map(|&pair| scores[pair as usize]).sum::<i64>();
             let mut test = |candidates: Range<usize>| {
-                rows.extend(candidates.filter(|&row| score(row) == needed).map(|row| row as u32));
+                let passing = candidates.filter(|&row| passes_all || score(row) == needed);
+                rows.extend(passing.map(|row| row as u32));
             };
             match &rare {
                 Some(rare) => (rare.iter())
