@@ -34,7 +34,9 @@ impl Encoder {
             return put_raw(bytes, out);
         }
         let (tag, packed) = match self.effort {
-            Effort::Fast => (LZ4, lz4_flex::block::compress(bytes)),
+            Effort::Fast => {
+                (LZ4, lz4::block::compress(bytes, None, false).expect("a column is under 2 GiB"))
+            }
             Effort::Tight => {
                 self.zstd.set_compression_level(zstd_level).expect("the level is valid");
                 (ZSTD, self.zstd.compress(bytes).expect("the buffer fits the worst case"))
@@ -68,7 +70,7 @@ pub(crate) fn take_blob<'a>(input: &mut &'a [u8]) -> Result<Cow<'a, [u8]>> {
     let packed = take_bytes(input)?;
     let bytes = match tag {
         LZ4 if length / MAX_LZ4_RATIO <= packed.len() => {
-            lz4_flex::block::decompress(packed, length).ok()
+            lz4::block::decompress(packed, Some(length as i32)).ok()
         }
         ZSTD => ZSTD_CONTEXT.with_borrow_mut(|zstd| zstd.decompress(packed, length).ok()),
         _ => None,

@@ -4,7 +4,7 @@ use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::{LabelsRef, Query, Result, TimeRange, Timestamp};
 
-use super::samples::Partials;
+use super::partials::Partials;
 use crate::{
     panes::{Pane, Windows},
     syntax::RangeOp,

@@ -10,7 +10,7 @@ use treering_core::{
     wire,
 };
 
-use super::{Samples, Task, compute, samples::Partials};
+use super::{Samples, Task, compute, partials::Partials};
 use crate::{
     panes::Windows,
     syntax::{LabelSource, Stage},

@@ -10,18 +10,19 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 use bumpalo::Bump;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp, budget::give_way};
-use treering_eval::{Grid, Grouping, Groups, OverTime};
+use treering_eval::{Grid, Grouping, OverTime};
 use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
-use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit};
+use super::{
+    LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit,
+    partials::Partials,
+};
 use crate::{
     distribution::Bracket,
-    panes::{Pane, Panes, Windows},
+    panes::{Pane, Windows},
     pipeline::{ERROR, Pipeline, Record, StreamLabels, Wanted},
     syntax::{RangeOp, RangeQuery},
 };
-
-const GROUP_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Samples {
@@ -31,73 +32,6 @@ pub struct Samples {
     pub grid: Grid,
     /// For a quantile that is read again: by packed labels, the values that matter at each step.
     pub focus: Option<BTreeMap<String, Vec<Bracket>>>,
-}
-
-/// Each group's panes.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Partials {
-    groups: Groups<Panes>,
-    /// The memory held, and how much of it the query has been charged for.
-    #[serde(skip)]
-    bytes: [usize; 2],
-}
-
-impl Partials {
-    /// Changes the panes of the group with exactly these labels.
-    #[inline]
-    pub fn update(&mut self, labels: LabelsRef<'_>, change: impl FnOnce(&mut Panes)) {
-        let held = &mut self.bytes[0];
-        let panes = self.groups.group(&Grouping::Without(Vec::new()), labels.clone(), || {
-            *held += GROUP_OVERHEAD_BYTES + labels.packed().len();
-            Panes::default()
-        });
-        let before = panes.heap_bytes();
-        change(panes);
-        *held = *held + panes.heap_bytes() - before;
-    }
-
-    pub fn charge(&mut self, query: &Query) -> Result<()> {
-        let [held, charged] = self.bytes;
-        self.bytes[1] = held;
-        if held < charged {
-            query.release(charged - held);
-        }
-        if held > charged { query.charge(held - charged) } else { Ok(()) }
-    }
-
-    /// Makes the distributions coarser if they hold over `room_bytes`, which it raises if they
-    /// cannot be made to fit.
-    #[inline]
-    fn fit(&mut self, room_bytes: &mut usize) {
-        while self.bytes[0] > *room_bytes {
-            let before = std::mem::take(&mut self.bytes[0]);
-            for (labels, mut panes) in std::mem::take(&mut self.groups) {
-                panes.coarsen();
-                self.update(labels.iter(), |own| own.merge(panes));
-            }
-            if self.bytes[0] > before / 8 * 7 {
-                *room_bytes = 2 * before;
-            }
-        }
-    }
-
-    pub fn merge(&mut self, other: Self, query: &Query) -> Result<()> {
-        for (labels, panes) in other.groups {
-            self.update(labels.iter(), |own| own.merge(panes));
-        }
-        query.release(other.bytes[1]);
-        self.charge(query)
-    }
-
-    /// The next [`Self::charge`] gives their memory back.
-    pub fn take_groups(&mut self) -> Groups<Panes> {
-        self.bytes[0] = 0;
-        std::mem::take(&mut self.groups)
-    }
-
-    pub fn into_groups(self) -> Groups<Panes> {
-        self.groups
-    }
 }
 
 impl Samples {
@@ -179,7 +113,7 @@ impl Samples {
         };
         let width = if is_quantile { MAX_PARALLEL_UNITS / 4 } else { MAX_PARALLEL_UNITS };
         each_unit(units, width..=width, start, merge).await?;
-        shard.query.release(total.bytes[1]);
+        total.release(&shard.query);
         Ok(total)
     }
 }
