@@ -187,6 +187,18 @@ fn a_store_that_is_out_is_sent_under_twice_the_usual_bytes() {
 }
 
 #[test]
+fn a_store_that_throttles_gets_fewer_slots_and_under_twice_the_usual_bytes() {
+    let throttle =
+        |world: &World, is: bool| world.store.faults.lock().puts_per_second = is.then_some(5.0);
+    let (ratio, waits) = simulate(uploads_under(1, throttle));
+    let p99 = waits[waits.len() * 99 / 100];
+    println!(
+        "at a third of the PUTs wanted, {ratio:.2} times the usual bytes, and a p99 of {p99:?}"
+    );
+    assert!(ratio < 2.0 && p99 < seconds(10));
+}
+
+#[test]
 fn a_query_waits_for_a_lost_writer_only_if_it_may_need_its_unflushed_records() {
     let scenario = async |seed| {
         let cluster =

@@ -8,20 +8,22 @@ use tokio::time::{Instant, sleep};
 
 use crate::rate::Rate;
 
-/// With these steps the slowdown rests where about a fifth of the writes fail. A store that fails
-/// a tenth at random is therefore hardly spared, which would not help it.
-const RISE: f32 = 1.25;
-const FALL: f32 = 0.95;
+/// A lone failure barely widens the tick, since a store that fails at random is not helped by that.
+const RISE: f32 = 1.2;
+const RISE_AFTER_ANOTHER: f32 = 2.0;
+const FALL: f32 = 0.97;
 /// The longest tick then leaves room for one retry within a write's deadline.
 const MAX_SLOWDOWN: f32 = 7.0;
-/// Each such stretch without a failure halves the slowdown.
-const HALVE_AFTER: Duration = Duration::from_secs(2);
+/// Without a failure the slowdown holds for a while, and then keeps halving. Any faster, and most
+/// writes would be spent on finding the limit again.
+const HOLD_FOR: Duration = Duration::from_secs(2);
+const HALVE_EVERY: Duration = Duration::from_secs(3);
 /// After this many writes in a row have been stored, a retry is likely to be too.
 const HEALTHY_STREAK: u32 = 3;
 
 /// Retries may send this share of the usual bytes.
 const RETRY_SHARE: f64 = 0.7;
-const LEAST_BYTES_PER_SECOND: f64 = 4096.0;
+const LEAST_BYTES_PER_SECOND: f64 = 16_384.0;
 /// What may be spent at once, as for a few unlucky writes together.
 const BURST: Duration = Duration::from_secs(2);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
@@ -40,7 +42,7 @@ struct Failing {
 
 impl Failing {
     fn slowdown(self) -> f32 {
-        let halvings = self.failed_at.elapsed().div_duration_f32(HALVE_AFTER).floor();
+        let halvings = self.failed_at.elapsed().saturating_sub(HOLD_FOR).div_duration_f32(HALVE_EVERY);
         (self.slowdown / halvings.exp2()).max(1.0)
     }
 }
@@ -57,7 +59,9 @@ impl Congestion {
 
     pub fn note_failure(&self) {
         let mut state = self.0.lock();
-        let slowdown = (state.map_or(1.0, Failing::slowdown) * RISE).min(MAX_SLOWDOWN);
+        let is_lone = state.is_none_or(|last| last.successes_since >= HEALTHY_STREAK);
+        let rise = if is_lone { RISE } else { RISE_AFTER_ANOTHER };
+        let slowdown = (state.map_or(1.0, Failing::slowdown) * rise).min(MAX_SLOWDOWN);
         *state = Some(Failing { slowdown, failed_at: Instant::now(), successes_since: 0 });
     }
 

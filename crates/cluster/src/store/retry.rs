@@ -75,16 +75,22 @@ impl Bucket {
         self.slowdown() > 1
     }
 
-    /// The age of the oldest conditional write that is under way.
+    /// The age of the oldest conditional write that is under way, and at least a second while writes
+    /// are being refused, however few are then sent.
     pub fn write_latency(&self) -> Duration {
         let swaps = self.effort.swaps.lock();
-        swaps.iter().find_map(Weak::upgrade).map_or(Duration::ZERO, |began| began.elapsed())
+        let oldest = swaps.iter().find_map(Weak::upgrade).map(|began| began.elapsed());
+        oldest.max(self.is_failing().then_some(Duration::from_secs(1))).unwrap_or_default()
     }
 
-    fn backoff(&self, failures: u32) -> Duration {
-        let immediate = if self.is_failing() { 0 } else { IMMEDIATE_RETRIES };
-        let Some(doublings) = failures.checked_sub(immediate + 1) else { return Duration::ZERO };
-        let usual = (FIRST_BACKOFF * (1 << doublings.min(8))).min(MAX_BACKOFF);
+    fn backoff(&self, failures: u32, is_write: bool) -> Duration {
+        let doubled = |times: u32| FIRST_BACKOFF * (1 << times.min(8));
+        let usual = match failures.checked_sub(IMMEDIATE_RETRIES + 1) {
+            _ if is_write && self.is_failing() => doubled(failures) * self.slowdown(),
+            Some(doublings) => doubled(doublings),
+            None => return Duration::ZERO,
+        };
+        let usual = usual.min(MAX_BACKOFF);
         let seed = self.effort.jitter.fetch_add(1, Ordering::Relaxed);
         usual.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
     }
@@ -155,7 +161,7 @@ impl Bucket {
                 if started.elapsed() >= self.patience {
                     return Err(Error::Unavailable(cause));
                 }
-                next_at = Instant::now() + self.backoff(failures);
+                next_at = Instant::now() + self.backoff(failures, upload.is_some());
             }
             let counter = if failures == 0 { &self.effort.hedges } else { &self.effort.retries };
             counter.fetch_add(1, Ordering::Relaxed);
