@@ -78,3 +78,17 @@ children were counted as they were listed.
 
 Sending the same random OTLP as JSON and as protobuf found that a summary's `_sum` was dropped when it was zero, because
 protobuf leaves out a zero.
+
+## Damage that does not spread
+
+The answer above refused 135 s of good records. Each kind of object now has its own way on, and the new epoch remains only for a
+database that has lost both its manifests.
+
+| Lost | Chosen | Not chosen |
+| --- | --- | --- |
+| Manifest | A spare that lags by up to 2 minutes or 4 flushes, by which all deletion is judged. It costs 0.03 PUTs a second a writer, and the log is kept that much longer | A second PUT for each commit: 1.6 a second more for Larkspur, which has 1.9 to spare. An empty manifest with a hole: the hole would cover the next 10 minutes too |
+| Slot | A gap in the manifest, with the times that later footers give. A restored slot is replayed into a scratch table over the files of that time, and flushed | Applying it to the live table, whose series may since have ended or been given other ids |
+| File | Left out of compaction plans, for 5 minutes and then twice as long each time | Skipping the jobs that need it: the same job would be planned for ever, and its level would never shrink |
+
+A gap in samples takes in the rest of its log, because later records name series by number. The table skips as many numbers as the gap
+has bytes, so that a restored slot cannot collide with a new series.

@@ -4,8 +4,9 @@ mod ownerless;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use treering_core::{
     Bounds, Changes, DatabaseId, Extent, FileList, Query, Result, Scope, Selection, Signal,
     Snapshot, Survey, TimeRange, Timestamp, wire,
@@ -128,6 +129,11 @@ impl Reader {
         stored: impl Fn(&TableEntry) -> Result<T>,
         owned: impl Fn(Lease, Target) -> F,
     ) -> Result<T> {
+        // A request may be lost with its link, and the next can take another way.
+        let attempt = |lease, target: Target| {
+            timeout(READ_DEADLINE, owned(lease, target))
+                .map(move |own| own.unwrap_or(Err(target.moved())))
+        };
         let usual = async {
             let mut attempts = Attempts::new(&self.cx, id);
             loop {
@@ -141,7 +147,7 @@ impl Reader {
                     None => return stored(&TableEntry::default()),
                     Some(Holding::Vacant | Holding::Owned { .. }) => {}
                 }
-                if let Some(answer) = attempts.ask(&map, &owned).await? {
+                if let Some(answer) = attempts.ask(&map, &attempt).await? {
                     return Ok(answer);
                 }
             }

@@ -42,7 +42,8 @@ struct Failing {
 
 impl Failing {
     fn slowdown(self) -> f32 {
-        let halvings = self.failed_at.elapsed().saturating_sub(HOLD_FOR).div_duration_f32(HALVE_EVERY);
+        let halvings =
+            self.failed_at.elapsed().saturating_sub(HOLD_FOR).div_duration_f32(HALVE_EVERY);
         (self.slowdown / halvings.exp2()).max(1.0)
     }
 }

@@ -16,6 +16,7 @@ use crate::{
 };
 
 pub const FORMAT_1: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1");
+const FORMAT_2: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-2");
 /// Where `treering dev` keeps the bucket's prefix.
 const PREFIX: &str = "store/treering/dev";
 
@@ -73,7 +74,16 @@ pub fn copy_objects(from: &Path, to: &Path) {
 
 #[test]
 fn a_bucket_of_format_1_is_read_whole_and_takes_more_writes() {
-    let (fixture, dir) = (Path::new(FORMAT_1), tempfile::tempdir().unwrap());
+    read_whole_and_write_more(Path::new(FORMAT_1));
+}
+
+#[test]
+fn a_bucket_of_format_2_is_read_whole_and_takes_more_writes() {
+    read_whole_and_write_more(Path::new(FORMAT_2));
+}
+
+fn read_whole_and_write_more(fixture: &Path) {
+    let dir = tempfile::tempdir().unwrap();
     let Expected { rounds_millis, answers } =
         serde_json::from_slice(&fs::read(fixture.join("answers.json")).unwrap()).unwrap();
     copy_objects(&fixture.join("bucket"), &dir.path().join(PREFIX));

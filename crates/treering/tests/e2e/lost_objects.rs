@@ -10,8 +10,10 @@ use std::{
 use rustix::process::Signal;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, now_millis, only_value, promql, signal, treering},
-    senders::{count_all_signals, write_all_signals},
+    harness::{
+        Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, signal, treering,
+    },
+    senders::{count_all_signals, nanos, write_all_signals},
 };
 
 const PREFIX: &str = "store/treering/dev";
@@ -46,7 +48,11 @@ fn lose_a_round(now: i64) -> (Cluster, Vec<(PathBuf, Vec<u8>)>) {
     let url = cluster.url(0);
     // Some of these series are the lost slot's, and some are new.
     write_all_signals(url, 15..40, now);
-    assert_eq!(count_all_signals(url, now), [25; 3]);
+    // A search returns whole traces, and so needs the lost spans of any time.
+    let lines = [("query", r#"sum(count_over_time({probe="yes"}[1d]))"#), ("time", &nanos(now))];
+    let lines = get_json(url, "/loki/api/v1/query", &lines)["data"]["result"].take();
+    let samples = promql(url, r#"count({id=~".+"})"#, now);
+    assert_eq!([only_value(&samples), only_value(&lines)], [25.0; 2]);
     let old = HTTP.get(format!("{url}/api/v1/query?query=probe_0[3d]")).send().unwrap();
     let (status, text) = (old.status(), old.text().unwrap());
     assert!(
