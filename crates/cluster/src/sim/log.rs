@@ -99,7 +99,7 @@ fn the_tick_shortens_while_writes_are_late_and_only_so_far_and_so_long() {
             let slow = (0..6).map(|machine| (machine, (extra_millis..extra_millis + 1, false)));
             cluster.world.store.faults.lock().slow = slow.collect();
             let load = |length| cluster.under_load(3 * MILLISECOND, 24, sleep(seconds(length)));
-            load(if extra_millis > 0 { 15 } else { 90 }).await;
+            load(15).await;
             let before = cluster.total(|counters| counters.log_slots);
             let waits = load(20).await;
             let slots = cluster.total(|counters| counters.log_slots) - before;

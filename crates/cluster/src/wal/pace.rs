@@ -15,7 +15,7 @@ const WINDOW: Duration = Duration::from_secs(3);
 const LEAST_WRITES: u32 = 100;
 /// One write in this many may be late, which leaves room under the 99th percentile.
 const WRITES_PER_LATE: u32 = 200;
-const CALM_WINDOWS_TO_LENGTHEN: u32 = 5;
+const MOST_STEPS: usize = STEPS_PER_INTERVAL as usize / 2;
 /// Gateways hold parts for the tick that they know of, so they are told to stop this long before.
 const NOTICE: Duration = Duration::from_secs(1);
 
@@ -30,16 +30,16 @@ struct State {
     steps: [u32; 2],
     changes_at: Duration,
     window: Window,
-    calm_windows: u32,
+    /// The steps that the last window had to spare. The tick is lengthened by what two agree on.
+    last_spare: u32,
 }
 
 #[derive(Default)]
 struct Window {
     began_at: Duration,
     writes: u32,
-    late: u32,
-    /// Would be late with a tick one step longer.
-    nearly_late: u32,
+    /// How many are late, and would be with a tick that is one step longer, two, and so on.
+    late: [u32; MOST_STEPS + 1],
 }
 
 impl Pace {
@@ -71,22 +71,22 @@ impl Pace {
         let window = &mut state.window;
         window.began_at = if window.writes == 0 { now } else { window.began_at };
         window.writes += 1;
-        window.late += u32::from(took > goal);
-        window.nearly_late += u32::from(took + self.step() > goal);
+        for (late, steps) in window.late.iter_mut().zip(0..) {
+            *late += u32::from(took + self.step() * steps > goal);
+        }
         if now < window.began_at + WINDOW || window.writes < LEAST_WRITES {
             return;
         }
-        let Window { writes, late, nearly_late, .. } = std::mem::take(window);
+        let Window { writes, late, .. } = std::mem::take(window);
         let (allowed, steps) = (writes / WRITES_PER_LATE, state.steps[1]);
-        state.calm_windows = if nearly_late <= allowed { state.calm_windows + 1 } else { 0 };
-        let next = match late > allowed.max(1) {
-            true => (steps + 1 + late * 10 / writes).min(STEPS_PER_INTERVAL / 2),
-            false => {
-                steps.saturating_sub(u32::from(state.calm_windows >= CALM_WINDOWS_TO_LENGTHEN))
-            }
+        let spare = late[1..].iter().take_while(|&&late| late <= allowed).count() as u32;
+        let agreed = spare.min(std::mem::replace(&mut state.last_spare, spare));
+        let next = match late[0] > allowed.max(1) {
+            true => (steps + 1 + late[0] * 10 / writes).min(MOST_STEPS as u32),
+            false => steps.saturating_sub(agreed),
         };
         if next != steps {
-            (state.steps, state.changes_at, state.calm_windows) = ([steps, next], now + NOTICE, 0);
+            (state.steps, state.changes_at, state.last_spare) = ([steps, next], now + NOTICE, 0);
         }
     }
 }

@@ -95,8 +95,9 @@ fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
         sleep(Duration::from_secs(1));
         problems(url).contains(r#""problems":[]"#).then_some(())
     });
-    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [30; 3]);
-    assert_eq!(count_all_signals(url, now), [25; 3]);
+    // Fifteen traces have a span at both times, and a search counts both.
+    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [30, 30, 30 + 15]);
+    assert_eq!(count_all_signals(url, now), [25, 25, 25 + 15]);
     let series = promql(url, r#"count(count by (id) (last_over_time({id=~".+"}[3d])))"#, now);
     assert_eq!(only_value(&series), 40.0);
 }
@@ -115,8 +116,9 @@ fn slots_whose_loss_is_accepted_take_no_other_line_or_span_with_them() {
     for signal in ["metrics", "logs", "traces"] {
         assert!(said.contains(&format!("{signal} of database 0-0")), "{said}");
     }
-    // The samples after a lost slot may belong to series that it defined.
-    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [10, 20, 20]);
-    assert_eq!(count_all_signals(url, now), [25; 3]);
+    // The samples after a lost slot may belong to series that it defined. Ten traces are left
+    // with a span at both times.
+    assert_eq!(count_all_signals(url, now - 48 * HOUR_MILLIS), [10, 20, 20 + 10]);
+    assert_eq!(count_all_signals(url, now), [25, 25, 25 + 10]);
     assert!(treering(&["fsck", "--url", url]).contains("no problems"));
 }
