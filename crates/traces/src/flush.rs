@@ -26,6 +26,8 @@ use crate::{
 /// A span is late if it starts this long before nearly all others of its flush.
 pub(crate) const LATE_NANOS: i64 = 120_000_000_000;
 const LATE_SHARE: usize = 20;
+/// What a span takes in the file, which is reserved so that it need not be moved as it grows.
+const USUAL_SPAN_BYTES: usize = 80;
 const TIME_SAMPLES: usize = 1000;
 const ROWS_PER_YIELD: usize = 16 << 10;
 /// A block ends with the first service past the least size, or else at the greatest.
@@ -47,12 +49,14 @@ pub(crate) async fn flush(
         return Ok(Vec::new());
     };
 
+    let spans: usize = tenants.values().map(|all| all.rows.len()).sum();
     let mut writer = FlushWriter {
         file: FileBuilder::default(),
         encoder: Encoder::new(Effort::Fast),
         entries: Vec::new(),
         block_count: 0,
     };
+    writer.file.reserve(spans * USUAL_SPAN_BYTES);
     let (mut directory, mut names, mut dictionary_bytes) =
         (Directory::default(), Names::default(), 0);
     for (tenant, all) in tenants {

@@ -51,7 +51,7 @@ impl Chunks {
             .filter(|chunk| !chunk.records.is_empty())
             .map(|chunk| vec![chunk.clone()]);
         let tail = self.is_tail_full(1).then(|| self.tail.clone());
-        tail.into_iter().chain(joined).find(|chunks| Chunk::can_be_packed(chunks))
+        tail.into_iter().chain(joined).next()
     }
 
     /// Does nothing if `old` has been joined or frozen meanwhile.

@@ -196,42 +196,6 @@ impl Rows {
         out.buffers.push(buffer.into());
     }
 
-    /// The same spans in key order, in one buffer that holds nothing else.
-    pub fn packed(mut self) -> Self {
-        self.rows.sort_by_key(|row| row.key);
-        let mut buffer = Vec::with_capacity(self.rows.iter().map(|row| row.length as usize).sum());
-        let mut rows = Vec::with_capacity(self.rows.len());
-        for stretch in self.rows.chunks(PREFETCH_ROWS) {
-            self.prefetch(stretch);
-            for row in stretch {
-                rows.push(Row { buffer: 0, offset: buffer.len() as u32, ..*row });
-                buffer.extend_from_slice(self.bytes(row));
-            }
-        }
-        self.catalog.layouts.shrink();
-        self.catalog.origins.shrink();
-        Self { catalog: self.catalog, buffers: vec![buffer.into()], rows }
-    }
-
-    /// Adds all of `other`'s rows, without copying their spans.
-    pub fn append(&mut self, other: &Self) {
-        let (own, theirs) = (&mut self.catalog, &other.catalog);
-        let layouts =
-            (0..theirs.layouts.values.len() as u32).map(|id| own.add_layout(theirs.layout(id)));
-        let layouts: Vec<_> = layouts.collect();
-        let origins = (0..theirs.origins.values.len() as u32).map(|id| theirs.origin_values(id));
-        let origins =
-            origins.map(|(layout, values)| own.add_origin_values(layouts[layout as usize], values));
-        let (origins, first_buffer) = (Vec::from_iter(origins), self.buffers.len() as u32);
-        self.rows.extend(other.rows.iter().map(|row| {
-            let Shared { resource, scope, layout } = row.shared;
-            let [resource, scope] = [resource, scope].map(|origin| origins[origin as usize]);
-            let shared = Shared { resource, scope, layout: layouts[layout as usize] };
-            Row { shared, buffer: first_buffer + row.buffer, ..*row }
-        }));
-        self.buffers.extend_from_slice(&other.buffers);
-    }
-
     /// Gives the rows, which all lie in the last buffer, the keys and ids that `frame` has for them.
     pub fn set_headers(&mut self, frame: &Frame) {
         let (mut buffer, mut header) =

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use treering_columns::cursor::damaged;
-use treering_core::{Charge, Key, Result, TimeRange, Timestamp};
+use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 
 use crate::{
     Field, Filter, TraceId,
@@ -28,10 +28,19 @@ pub(crate) trait Source: Send + Sync {
     /// A value may stand in it more than once.
     fn column(&self, field: &Field) -> Result<Arc<Column>>;
 
-    /// Its spans as rows, if it has every field of them.
-    fn whole(&self) -> Option<&Rows> {
-        None
+    /// Whether it has every field of its spans, and so can expand them.
+    fn is_whole(&self) -> bool {
+        false
     }
+
+    /// Adds the spans at `rows`, which rise, to `out` in that order.
+    fn expand(&self, _rows: &[u32], _out: &mut Rows) -> Result<()> {
+        Err(not_asked_for())
+    }
+}
+
+pub(crate) fn not_asked_for() -> Error {
+    Error::Corrupt("a search read more of its spans than it had asked for".into())
 }
 
 #[derive(Clone)]
@@ -219,15 +228,14 @@ pub(crate) fn narrow(source: &dyn Source, filter: &Filter, rows: &mut Vec<u32>) 
 
 /// Rows as a source.
 pub(crate) struct RowSource {
-    pub all: Arc<Rows>,
+    pub all: Rows,
     pub frame: Frame,
     #[expect(dead_code, reason = "it counts the rows for as long as they live")]
     pub charge: Charge,
 }
 
 impl RowSource {
-    pub fn new(all: impl Into<Arc<Rows>>) -> Self {
-        let all = all.into();
+    pub fn new(all: Rows) -> Self {
         let (mut frame, count) = (Frame::default(), all.rows.len());
         let mut ids = vec![[0; 8]; 2 * count];
         frame.reserve(count);
@@ -315,7 +323,12 @@ impl Source for RowSource {
         Ok(Arc::new(self.new_column(field)))
     }
 
-    fn whole(&self) -> Option<&Rows> {
-        Some(&self.all)
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
+        self.all.copy(rows, out);
+        Ok(())
     }
 }

@@ -200,12 +200,6 @@ impl Interner {
         }
     }
 
-    /// Frees all but the values. Nothing may be looked up or added afterwards.
-    pub fn shrink(&mut self) {
-        self.codes = HashTable::new();
-        self.values.bytes.shrink_to_fit();
-    }
-
     pub fn contains(&self, kind: Type, bytes: &[u8]) -> bool {
         let hash = widen(self.hasher.hash_one(bytes) as u32);
         self.codes.find(hash, |&(code, _)| self.values.holds(code, kind, bytes)).is_some()

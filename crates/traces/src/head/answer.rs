@@ -8,7 +8,6 @@ use treering_core::{Charge, Error, Key, Query, Result, Selection, Snapshot, Time
 use super::{Chunks, chunk::Chunk};
 use crate::{
     Field, Filter, Place, Spans, Values,
-    column::keep,
     part::{self, Part},
     read::{Hits, Newest},
     record::slots,
@@ -56,8 +55,8 @@ impl Subject {
 
     /// Adds what `rows` have. Attributes need a whole source.
     pub fn list(&self, source: &dyn Source, rows: &[u32], out: &mut Interner) -> Result<()> {
-        match (self, source.whole()) {
-            (Self::Values(field), _) if !rows.is_empty() => {
+        match self {
+            Self::Values(field) if !rows.is_empty() => {
                 let column = source.column(field)?;
                 let values = column.values();
                 let codes = rows.iter().flat_map(|&row| column.codes(row as usize)).copied();
@@ -65,16 +64,13 @@ impl Subject {
                     out.intern(values.kind(code), values.bytes(code));
                 }
             }
-            (Self::Attributes, Some(Rows { catalog, rows: all, .. })) => {
-                let of_origin = |id| catalog.origin_values(id).0;
-                let shared = rows.iter().map(|&row| all[row as usize].shared);
-                let layouts = shared
-                    .flat_map(|ids| [ids.layout, of_origin(ids.resource), of_origin(ids.scope)]);
-                let layouts = distinct(catalog.layouts.values.len(), layouts);
-                for slot in layouts.flat_map(|id| slots(catalog.layout(id))) {
-                    if slot.place.is_attribute() {
-                        out.intern(Type::Bytes, &Self::attribute(slot.place, slot.key));
-                    }
+            Self::Attributes if source.is_whole() => {
+                let mut all = Rows::default();
+                source.expand(rows, &mut all)?;
+                let layouts =
+                    (0..all.catalog.layouts.values.len() as u32).map(|id| all.catalog.layout(id));
+                for slot in layouts.flat_map(slots).filter(|slot| slot.place.is_attribute()) {
+                    out.intern(Type::Bytes, &Self::attribute(slot.place, slot.key));
                 }
             }
             _ => {}
@@ -157,7 +153,21 @@ impl Reading<'_> {
                 for chunk in chunks {
                     if found.values.len() < *limit {
                         let hits = self.matches(chunk, filter)?;
-                        subject.list(&*hits.source, &hits.rows, &mut found)?;
+                        if matches!(subject, Subject::Attributes)
+                            && hits.rows.len() == hits.source.frame().len()
+                        {
+                            let parsed = chunk.parsed(self.selection.tenant.as_str())?;
+                            for Field { place, key } in
+                                parsed.fields.values().filter(|own| own.place.is_attribute())
+                            {
+                                found.intern(
+                                    Type::Bytes,
+                                    &Subject::attribute(*place, key.as_bytes()),
+                                );
+                            }
+                        } else {
+                            subject.list(&*hits.source, &hits.rows, &mut found)?;
+                        }
                         self.pause(chunk).await?;
                     }
                 }
@@ -180,16 +190,17 @@ impl Reading<'_> {
     fn rows(&self, chunk: &Chunk) -> Result<Option<Bytes>> {
         let (Selection { tenant, time, keys, .. }, mut found) = (self.selection, Rows::default());
         let each = keys.ranges().iter().flat_map(|range| range.first.0..=range.last.0).map(Key);
-        if let Some(all) = chunk.packed.get(tenant.as_str()) {
-            let of_keys = each.flat_map(|key| {
-                let rest = &all.rows[all.rows.partition_point(|row| row.key < key)..];
-                rest.iter().take_while(move |row| row.key == key)
+        if let Some(packed) = chunk.packed.get(tenant.as_str()) {
+            let frame = packed.frame();
+            let traces = each.clone().flat_map(|key| {
+                let rest = &frame.traces[frame.traces.partition_point(|trace| trace.key < key)..];
+                rest.iter().take_while(move |trace| trace.key == key)
             });
-            let rows: Vec<_> =
-                of_keys.filter(|row| time.contains(all.span(row).header.start)).collect();
-            return Ok((!rows.is_empty()).then(|| part::encode(tenant, all, rows.iter().copied())));
+            let mut rows = traces.flat_map(|trace| trace.rows.clone()).collect();
+            frame.narrow_to(*time, &mut rows);
+            packed.expand(&rows, &mut found)?;
         }
-        for part in chunk.records_with(each).map(Part::open) {
+        for part in chunk.records_with(each.filter(|_| !chunk.records.is_empty())).map(Part::open) {
             if let part = part?
                 && part.tenant == tenant.as_str()
             {
@@ -206,8 +217,9 @@ impl Reading<'_> {
         let parsed = chunk.parsed(tenant.as_str())?;
         let mut rows = parsed.matches(filter)?;
         parsed.frame().narrow_to(*time, &mut rows);
-        if let Some(all) = parsed.whole() {
-            keep(&mut rows, |row| keys.contains(all.rows[row].key));
+        if parsed.keys.is_some_and(|own| !rows.is_empty() && keys.clip(own).ranges() != [own]) {
+            let each = parsed.frame().with_traces(&rows);
+            rows = each.filter(|(trace, _)| keys.contains(trace.key)).map(|(_, row)| row).collect();
         }
         Ok(Hits { source: parsed, rows })
     }

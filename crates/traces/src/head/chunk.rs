@@ -10,11 +10,12 @@ use std::{
 };
 
 use bytes::Bytes;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use treering_core::{Key, Result, TimeRange, budget};
 
 use super::parsed::Parsed;
-use crate::{part::Part, rows::Rows};
+use crate::{part::Part, rows::Rows, source::Source};
 
 const RECORD_BYTES: usize = 64;
 
@@ -22,7 +23,7 @@ pub(super) struct Chunk {
     /// Empty once it is packed.
     pub records: Vec<Bytes>,
     /// By tenant, in key order.
-    pub packed: BTreeMap<String, Arc<Rows>>,
+    pub packed: BTreeMap<String, Arc<Parsed>>,
     pub spans: usize,
     /// Covers the starts.
     pub time: TimeRange,
@@ -71,37 +72,33 @@ impl Chunk {
         all
     }
 
-    /// The spans of chunks that are not packed, without what records repeat and what readers left.
+    /// The spans of chunks that are not packed, compressed. Readers will want the same columns.
     pub async fn pack(chunks: &[Arc<Self>]) -> Result<Self> {
         let (joined, mut tenants) = (Self::join(chunks), BTreeMap::new());
         joined.read_into(&mut tenants).await?;
         let mut all = Self { spans: joined.spans, time: joined.time, ..Self::default() };
         for (tenant, rows) in tenants {
-            let rows = rows.packed();
-            all.bytes += rows.memory_bytes() + size_of::<Rows>();
-            all.packed.insert(tenant.into(), Arc::new(rows));
-            budget::give_way().await;
+            let read = chunks.iter().filter_map(|chunk| chunk.parsed.lock().get(tenant).cloned());
+            let fields: Vec<_> = read.flat_map(|parsed| parsed.read_fields()).unique().collect();
+            let packed = Parsed::packed(rows, &fields, all.index_bytes.clone()).await?;
+            all.packed.insert(tenant.into(), Arc::new(packed));
         }
         Ok(all)
     }
 
-    /// Adds each tenant's rows, without copying their spans.
+    /// Adds each tenant's rows.
     pub async fn read_into<'a>(&'a self, tenants: &mut BTreeMap<&'a str, Rows>) -> Result<()> {
         for record in &self.records {
             let part = Part::open(record)?;
             part.read_into(tenants.entry(part.tenant).or_default(), |_, _| true)?;
             budget::give_way().await;
         }
-        for (tenant, rows) in &self.packed {
-            tenants.entry(tenant).or_default().append(rows);
+        for (tenant, packed) in &self.packed {
+            let rows = Vec::from_iter(0..packed.frame().len() as u32);
+            packed.expand(&rows, tenants.entry(tenant).or_default())?;
             budget::give_way().await;
         }
         Ok(())
-    }
-
-    /// Whether its spans fit the one buffer that packing gives them.
-    pub fn can_be_packed(chunks: &[Arc<Self>]) -> bool {
-        u32::try_from(chunks.iter().map(|chunk| chunk.bytes).sum::<usize>()).is_ok()
     }
 
     pub fn memory_bytes(&self) -> usize {
@@ -132,6 +129,9 @@ impl Chunk {
     }
 
     pub fn parsed(&self, tenant: &str) -> Result<Arc<Parsed>> {
+        if let Some(packed) = self.packed.get(tenant) {
+            return Ok(packed.clone());
+        }
         let mut all = self.parsed.lock();
         if let Some(parsed) = all.get(tenant) {
             return Ok(parsed.clone());
@@ -144,9 +144,7 @@ impl Chunk {
                 part.read_into(&mut rows, |_, _| true)?;
             }
         }
-        let bytes = rows.catalog.memory_bytes() + size_of_val(&rows.rows[..]);
-        self.index_bytes.fetch_add(bytes + tenant.len(), Relaxed);
-        let rows = self.packed.get(tenant).cloned().unwrap_or_else(|| rows.into());
+        self.index_bytes.fetch_add(tenant.len(), Relaxed);
         let parsed = Arc::new(Parsed::new(rows, self.index_bytes.clone()));
         all.insert(tenant.into(), parsed.clone());
         Ok(parsed)

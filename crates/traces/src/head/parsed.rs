@@ -7,18 +7,29 @@ use std::sync::{
 };
 
 use parking_lot::Mutex;
-use treering_core::{Result, Weigh};
+use treering_columns::{Effort, Encoder};
+use treering_core::{KeyRange, Result, Weigh, budget};
 
 use super::chunk::posted;
 use crate::{
     Column, Field, Filter, Place, Test, Value,
-    record::slots,
+    record::{Slot, slots},
     rows::Rows,
+    segment::row_block::{encode_values, expand},
     source::{Frame, RowSource, Source, duration_nanos, narrow},
+    summary::key_hull,
     token::Tokens,
 };
 
 const MAX_KEPT_COLUMNS: usize = 32;
+/// A look-up by id decompresses this many spans.
+const BLOCK_SPANS: usize = 512;
+const FIELD_BYTES: usize = 80;
+
+/// What rows take beside their buffers.
+fn row_bytes(rows: &Rows) -> usize {
+    rows.catalog.memory_bytes() + size_of_val(&rows.rows[..])
+}
 
 struct Indexed {
     column: Arc<Column>,
@@ -26,25 +37,88 @@ struct Indexed {
     postings: OnceLock<Vec<u64>>,
 }
 
+enum Body {
+    Rows(RowSource),
+    /// In key order, with the compressed values of each [`BLOCK_SPANS`] spans.
+    Packed(Frame, Vec<Box<[u8]>>),
+}
+
 pub(super) struct Parsed {
-    source: RowSource,
+    body: Body,
     longest_nanos: u64,
-    fields: foldhash::HashSet<Tokens>,
+    /// Covers the keys, if there are any.
+    pub keys: Option<KeyRange>,
+    pub fields: foldhash::HashMap<Tokens, Field>,
     columns: Mutex<foldhash::HashMap<Field, Arc<Indexed>>>,
     chunk_bytes: Arc<AtomicUsize>,
 }
 
 impl Parsed {
-    pub fn new(rows: Arc<Rows>, chunk_bytes: Arc<AtomicUsize>) -> Self {
+    pub fn new(rows: Rows, chunk_bytes: Arc<AtomicUsize>) -> Self {
+        let mut fields = foldhash::HashMap::default();
         let layouts =
             (0..rows.catalog.layouts.values.len() as u32).map(|id| rows.catalog.layout(id));
-        let fields = layouts.flat_map(slots).map(|slot| Tokens::of(slot.place, slot.key)).collect();
+        for Slot { place, key, .. } in layouts.flat_map(slots) {
+            let field = || Field::new(place, String::from_utf8_lossy(key));
+            fields.entry(Tokens::of(place, key)).or_insert_with(field);
+        }
         let source = RowSource::new(rows);
-        let Frame { starts, ends, .. } = source.frame();
+        let Frame { starts, ends, traces, .. } = source.frame();
         let durations = starts.iter().zip(ends).map(|(&start, &end)| duration_nanos(start, end));
         let longest_nanos = durations.max().unwrap_or(0);
-        chunk_bytes.fetch_add(source.frame().memory_bytes() + size_of::<Self>(), Relaxed);
-        Self { source, longest_nanos, fields, columns: Mutex::default(), chunk_bytes }
+        let keys = traces.iter().map(|trace| KeyRange::new(trace.key, trace.key)).reduce(key_hull);
+        let own = size_of::<Self>() + fields.len() * FIELD_BYTES;
+        chunk_bytes
+            .fetch_add(own + source.frame().memory_bytes() + row_bytes(&source.all), Relaxed);
+        Self {
+            body: Body::Rows(source),
+            longest_nanos,
+            keys,
+            fields,
+            columns: Mutex::default(),
+            chunk_bytes,
+        }
+    }
+
+    /// Keeps nothing of the rows' buffers. The columns of `fields` are read while that is cheap.
+    pub async fn packed(
+        mut rows: Rows,
+        fields: &[Field],
+        chunk_bytes: Arc<AtomicUsize>,
+    ) -> Result<Self> {
+        rows.rows.sort_by_key(|row| row.key);
+        let parsed = Self::new(rows, chunk_bytes);
+        for field in fields {
+            budget::give_way().await;
+            parsed.indexed(field)?;
+        }
+        let Body::Rows(RowSource { all, mut frame, .. }) = parsed.body else {
+            unreachable!("it is new")
+        };
+        let (mut encoder, mut blocks) = (Encoder::new(Effort::Fast), Vec::<Box<[u8]>>::new());
+        for rows in all.rows.chunks(BLOCK_SPANS) {
+            budget::give_way().await;
+            all.prefetch(rows);
+            blocks.push(encode_values(&all, rows, &mut encoder).into());
+        }
+        frame.traces.shrink_to_fit();
+        parsed.chunk_bytes.fetch_add(blocks.iter().map(|block| block.len()).sum(), Relaxed);
+        parsed.chunk_bytes.fetch_sub(row_bytes(&all), Relaxed);
+        Ok(Self { body: Body::Packed(frame, blocks), ..parsed })
+    }
+
+    /// The fields whose columns readers have asked for.
+    pub fn read_fields(&self) -> Vec<Field> {
+        self.columns.lock().keys().cloned().collect()
+    }
+
+    fn new_column(&self, field: &Field) -> Result<Arc<Column>> {
+        if let Body::Rows(source) = &self.body {
+            return source.column(field);
+        }
+        let mut all = Rows::default();
+        self.expand(&Vec::from_iter(0..self.frame().len() as u32), &mut all)?;
+        RowSource::new(all).column(field)
     }
 
     /// The rows that pass, which rise.
@@ -89,7 +163,7 @@ impl Parsed {
     }
 
     fn has(&self, field: &Field) -> bool {
-        self.fields.contains(&Tokens::of(field.place, field.key.as_bytes()))
+        self.fields.contains_key(&Tokens::of(field.place, field.key.as_bytes()))
     }
 
     /// Adds the rows that may pass, if the test is one of equality.
@@ -128,7 +202,7 @@ impl Parsed {
     fn indexed(&self, field: &Field) -> Result<Option<Arc<Indexed>>> {
         let mut columns = self.columns.lock();
         if !columns.contains_key(field) && columns.len() < MAX_KEPT_COLUMNS {
-            let column = self.source.column(field)?;
+            let column = self.new_column(field)?;
             self.chunk_bytes.fetch_add(column.weight_bytes() + field.key.len(), Relaxed);
             columns.insert(field.clone(), Arc::new(Indexed { column, postings: OnceLock::new() }));
         }
@@ -138,18 +212,32 @@ impl Parsed {
 
 impl Source for Parsed {
     fn frame(&self) -> &Frame {
-        self.source.frame()
+        match &self.body {
+            Body::Rows(source) => source.frame(),
+            Body::Packed(frame, _) => frame,
+        }
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
         if !self.has(field) {
             return Ok(Arc::default());
         }
-        self.indexed(field)?
-            .map_or_else(|| self.source.column(field), |kept| Ok(kept.column.clone()))
+        self.indexed(field)?.map_or_else(|| self.new_column(field), |kept| Ok(kept.column.clone()))
     }
 
-    fn whole(&self) -> Option<&Rows> {
-        self.source.whole()
+    fn is_whole(&self) -> bool {
+        true
+    }
+
+    fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
+        let (frame, blocks) = match &self.body {
+            Body::Rows(source) => return source.expand(rows, out),
+            Body::Packed(frame, blocks) => (frame, blocks),
+        };
+        let block_of = |row: &u32| *row as usize / BLOCK_SPANS;
+        rows.chunk_by(|a, b| block_of(a) == block_of(b)).try_for_each(|rows| {
+            let block = block_of(&rows[0]);
+            expand(frame, (block * BLOCK_SPANS) as u32, &blocks[block], rows, out)
+        })
     }
 }

@@ -4,7 +4,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use treering_core::{Charge, Error, Key, Query, Result, TimeRange, Weigh, budget};
+use treering_core::{Charge, Key, Query, Result, TimeRange, Weigh, budget};
 
 use super::{Hits, Spans};
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     rows::Rows,
     segment::stored::{Decoded, ScannedRows, Stored},
     service::{ALL_SERVICES, narrow_to_services},
-    source::{Frame, RowSource, Source, Trace, narrow},
+    source::{Frame, RowSource, Source, Trace, narrow, not_asked_for},
 };
 
 /// What is fetched of a section at a time, and how many such fetches run ahead.
@@ -115,7 +115,7 @@ impl Extract {
     pub fn of(query: &Query, source: &dyn Source, rows: &[u32], detail: Detail) -> Result<Self> {
         let (frame, mut whole) = (source.frame().select(rows), Rows::default());
         let Detail::Fields(fields) = detail else {
-            source.whole().ok_or_else(not_asked_for)?.copy(rows, &mut whole);
+            source.expand(rows, &mut whole)?;
             return Self::new(query, frame, Vec::new(), Some(whole));
         };
         let columns = fields.iter().map(|field| {
@@ -204,7 +204,7 @@ impl Extract {
         let source: Arc<dyn Source> = match self {
             Self { whole: Some(mut all), frame, charge, .. } => {
                 all.set_headers(&frame);
-                Arc::new(RowSource { all: all.into(), frame, charge })
+                Arc::new(RowSource { all, frame, charge })
             }
             columns => Arc::new(columns),
         };
@@ -221,10 +221,6 @@ impl Source for Extract {
         let found = self.columns.iter().find(|(own, _)| own == field);
         found.map(|(_, column)| column.clone()).ok_or_else(not_asked_for)
     }
-}
-
-pub(super) fn not_asked_for() -> Error {
-    Error::Corrupt("a search read more of its spans than it had asked for".into())
 }
 
 /// The wanted spans of some blocks. A segment's traces are still only numbered.

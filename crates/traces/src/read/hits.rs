@@ -6,7 +6,6 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_core::{Charge, Key, Result, TimeRange, Timestamp};
 
-use super::extract::not_asked_for;
 use crate::{
     Filter,
     column::keep,
@@ -34,9 +33,12 @@ impl Hits {
     }
 
     pub fn expand(&self, rows: &[u32], out: &mut Rows, charge: &mut Charge) -> Result<()> {
-        let held = out.catalog.memory_bytes();
-        self.source.whole().ok_or_else(not_asked_for)?.copy(rows, out);
-        charge.add(out.catalog.memory_bytes() - held + out.buffers.last().map_or(0, Bytes::len))
+        let (held, buffers) = (out.catalog.memory_bytes(), out.buffers.len());
+        self.source.expand(rows, out)?;
+        charge.add(
+            out.catalog.memory_bytes() - held
+                + out.buffers[buffers..].iter().map(Bytes::len).sum::<usize>(),
+        )
     }
 }
 

@@ -161,7 +161,7 @@ impl Order {
             picks[first..].sort_unstable_by_key(|pick| (pick.start, pick.span_id));
             for pair in picks[first..].windows(2).filter(|pair| pair[0].ties_with(&pair[1])) {
                 has_ties = true;
-                if pair.iter().any(|pick| all[pick.source as usize].source.whole().is_none()) {
+                if pair.iter().any(|pick| !all[pick.source as usize].source.is_whole()) {
                     unsettled.insert(pieces[0].0);
                 }
             }

@@ -26,6 +26,7 @@ const ROOT: u64 = 0;
 const SPELLED_OUT: u64 = 1;
 /// A parent is looked for this far to either side.
 const NEAR_ROWS: usize = 12;
+const USUAL_ROW_BYTES: usize = 512;
 
 /// Writes a block's front and values. The rows come service by service.
 pub(crate) fn encode(
@@ -64,7 +65,11 @@ pub(crate) fn encode(
             previous = header.start.0;
         }
     }
+    [front, encode_values(from, rows, encoder)]
+}
 
+/// The rows without their ids and times, compressed.
+pub(crate) fn encode_values(from: &Rows, rows: &[Row], encoder: &mut Encoder) -> Vec<u8> {
     let mut numbering = Numbering::of(&from.catalog, rows.iter());
     let mut plain = Vec::with_capacity(numbering.bytes());
     numbering.put_lists(&mut plain);
@@ -72,7 +77,7 @@ pub(crate) fn encode(
         .for_each(|row| numbering.put_row(row, &from.bytes(row)[HEADER_BYTES..], &mut plain));
     let mut values = Vec::new();
     encoder.bytes(&plain, &mut values);
-    [front, values]
+    values
 }
 
 #[inline(always)]
@@ -140,27 +145,34 @@ impl Front {
         let statuses = Column { codes, values: known.values, ..Column::default() };
         Ok(Self { frame, services: services.into(), statuses: statuses.into() })
     }
+}
 
-    /// Adds the spans at `rows`, which rise, given the block's values.
-    pub fn expand_with(&self, mut values: &[u8], rows: &[u32], out: &mut Rows) -> Result<()> {
-        let plain = decode_bytes(&mut values)?;
-        let mut input = &plain[..];
-        let share = plain.len() / self.frame.len().max(1);
-        let mut buffer = Vec::with_capacity(rows.len() * (HEADER_BYTES + share));
-        let (mut lists, mut unread) = (Lists::take(&mut input)?, 0);
-        for (trace, row) in self.frame.with_traces(rows) {
-            for _ in std::mem::replace(&mut unread, row + 1)..row {
-                lists.take_row(&mut input)?;
-            }
-            let ((numbers, values), offset) = (lists.take_row(&mut input)?, buffer.len());
-            self.frame.header(trace, row).put(&mut buffer);
-            buffer.extend_from_slice(values);
-            let shared = lists.shared(numbers, &mut out.catalog);
-            out.push(trace.key, shared, &buffer, offset);
+/// Adds the spans at `rows` of a frame, which rise, given the values of its rows from `first` on.
+pub(crate) fn expand(
+    frame: &Frame,
+    first: u32,
+    mut values: &[u8],
+    rows: &[u32],
+    out: &mut Rows,
+) -> Result<()> {
+    let plain = decode_bytes(&mut values)?;
+    let mut input = &plain[..];
+    let (mut lists, mut unread) = (Lists::take(&mut input)?, first);
+    let mut buffer = Vec::with_capacity(
+        rows.len() * HEADER_BYTES + input.len().min(rows.len() * USUAL_ROW_BYTES),
+    );
+    for (trace, row) in frame.with_traces(rows) {
+        for _ in std::mem::replace(&mut unread, row + 1)..row {
+            lists.take_row(&mut input)?;
         }
-        out.buffers.push(buffer.into());
-        Ok(())
+        let ((numbers, values), offset) = (lists.take_row(&mut input)?, buffer.len());
+        frame.header(trace, row).put(&mut buffer);
+        buffer.extend_from_slice(values);
+        let shared = lists.shared(numbers, &mut out.catalog);
+        out.push(trace.key, shared, &buffer, offset);
     }
+    out.buffers.push(buffer.into());
+    Ok(())
 }
 
 impl Weigh for Front {

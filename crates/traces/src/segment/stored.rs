@@ -11,7 +11,7 @@ use super::{
     block::{Block, BlockSource},
     dictionary::Dictionary,
     directory::{BlockEntry, Directory, Section},
-    row_block::Front,
+    row_block::{Front, expand},
     trace_table::TraceReader,
 };
 use crate::{
@@ -259,7 +259,7 @@ impl Decoded {
     pub fn expand(&self, rows: &[u32], out: &mut Rows) -> Result<()> {
         match self {
             Self::Rows(front, values) => {
-                front.expand_with(values.as_deref().unwrap_or_default(), rows, out)
+                expand(&front.frame, 0, values.as_deref().unwrap_or_default(), rows, out)
             }
             Self::Trees(StoredBlock { source, .. }) => source.expand(rows, out),
         }
@@ -295,7 +295,7 @@ impl Source for ScannedRows<'_> {
         }
         let parsed = parsed.get_or_init(|| {
             let (mut all, rows) = (Rows::default(), Vec::from_iter(0..front.frame.len() as u32));
-            front.expand_with(values, &rows, &mut all).map(|()| RowSource::new(all))
+            expand(&front.frame, 0, values, &rows, &mut all).map(|()| RowSource::new(all))
         });
         let column = parsed.as_ref().map_err(Clone::clone)?.new_column(field);
         Ok(files.keep_derived(file, extent, id as u32, column))

@@ -295,6 +295,25 @@ async fn run(seed: u64) {
         models[tenant].extend(spans.iter().map(|single| (single.bytes(), single.clone())));
         sent.extend(spans);
 
+        // Each read seals a chunk, and enough of them are packed.
+        if step % 12 == 9 {
+            for again in sent
+                .iter()
+                .rev()
+                .take(40)
+                .filter(|again| models[tenant].contains_key(&again.bytes()))
+                .cycle()
+                .take(33)
+            {
+                send(&local, &tenants[tenant], request(std::slice::from_ref(again))).await;
+                Reader::new(local.shard(&query(&tenants[tenant])))
+                    .search(Search::default())
+                    .await
+                    .unwrap();
+            }
+            local.tidy().await.unwrap();
+            check(&local, &tenants[tenant], &models[tenant], &mut random).await;
+        }
         match random.below(16) {
             0..7 => local.flush().await.unwrap(),
             7 => local.reopen().await.unwrap(),
