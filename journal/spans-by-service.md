@@ -65,8 +65,24 @@ by hash, so it reads one page. Small numbers are ports and sizes, and would have
 
 Indexes are built by the first reader to want one, for each chunk of 16,000 spans, and never by a write. A head that nobody reads
 costs nothing more, and replay only lists records. A reader used to seal the open chunk for good, so steady searches left a chunk
-for each tick. Those small chunks are now joined, at the price of parsing a span twice. On 300,000 unflushed spans, warm, a look-up
+for each tick. Those small chunks are now joined or packed, at the price of parsing a span twice. On 300,000 unflushed spans, warm, a look-up
 of an absent trace went from 530 to 10 us, one service's slow spans from 367 to 23 us, and a value takes 95 us.
+
+**Packing.** Records and what readers had parsed of them were a node's largest use of memory in the incident. One writer's share
+of the spans on two nodes (`--scale 0.083 --incident 10s --ramp 20s --dashboards 20`, 60 s, without link-time optimisation):
+
+| A chunk that has been read is | Memory for each byte of log | CPU-s of one node: flushes and packing, queries |
+| --- | --- | --- |
+| Left as records, with its indexes beside them | 1.78 | not comparable: another build |
+| Copied into rows in key order | 1.18 | 2.7, 10.3 |
+| Also compressed, but for ids, times and the columns that searches read | 0.55 | 6.0, 9.9 |
+
+The last was chosen, because a small writer's memory is what runs out. It costs over a microsecond a span, which is more than the
+memory is worth in the bill, so a head that nobody reads stays as records, at about 1.0.
+
+**Describing the winners** decompressed a flushed block for each service of each trace, though only the root's name is not in a
+front. That name is now a field of its own. And one false zone in 64 files, over the hundreds of files of an hour, was most of a
+search for an id, so a flush's postings have four more bits and half the zone. Neither was timed alone.
 
 ## Stopping early
 

@@ -103,6 +103,16 @@ impl Field {
         Self::new(Place::ResourceAttribute, SERVICE_KEY)
     }
 
+    /// The name of a span without a parent. Other spans may lack it, which spares a reader of whole
+    /// traces most of their blocks' values.
+    pub fn root_name() -> Self {
+        Self::new(Place::Name, ROOT_KEY)
+    }
+
+    pub(crate) fn is_root_name(&self) -> bool {
+        self.place == Place::Name && self.key == ROOT_KEY
+    }
+
     pub(crate) fn is_service(&self) -> bool {
         self.place == Place::ResourceAttribute && self.key == SERVICE_KEY
     }
@@ -123,6 +133,7 @@ impl Field {
     }
 }
 
+const ROOT_KEY: &str = "root";
 pub(crate) const SERVICE_KEY: &str = "service.name";
 
 impl From<Place> for Field {

@@ -35,9 +35,9 @@ const LEAST_BLOCK_SPANS: usize = 512;
 const MAX_BLOCK_SPANS: usize = 1024;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
 /// Smaller zones would index common values more often. A match is looked for in a whole zone.
-const ZONE_SPANS: usize = 8 << 10;
+const ZONE_SPANS: usize = 4 << 10;
 /// The file is not kept for long, so its index may be large.
-const SPARSITY: usize = 64;
+const SPARSITY: usize = 1024;
 
 pub(crate) async fn flush(
     tenants: BTreeMap<&str, Rows>,

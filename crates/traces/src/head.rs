@@ -1,4 +1,4 @@
-//! A database's unflushed spans: the log records in chunks, which are soon packed and which readers index.
+//! A database's unflushed spans: the log records in chunks, which are indexed and packed once readers come.
 //!
 //! A write only appends a record. A reader copies a few pointers, and then holds no lock that a
 //! write needs.
@@ -43,7 +43,8 @@ impl Chunks {
         spans >= times * CHUNK_SPANS || self.tail.len() >= times * TAIL_CHUNKS
     }
 
-    /// Chunks to pack as one.
+    /// Chunks to pack as one. Packing costs more than the records' memory does, so it waits for a
+    /// reader, whose indexes would nearly double that.
     fn unpacked(&self) -> Option<Vec<Arc<Chunk>>> {
         let joined = self
             .full
@@ -51,7 +52,7 @@ impl Chunks {
             .filter(|chunk| !chunk.records.is_empty())
             .map(|chunk| vec![chunk.clone()]);
         let tail = self.is_tail_full(1).then(|| self.tail.clone());
-        tail.into_iter().chain(joined).next()
+        tail.into_iter().chain(joined).find(|chunks| chunks.iter().any(|chunk| chunk.is_indexed()))
     }
 
     /// Does nothing if `old` has been joined or frozen meanwhile.

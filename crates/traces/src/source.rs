@@ -7,7 +7,7 @@ use treering_columns::cursor::damaged;
 use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 
 use crate::{
-    Field, Filter, TraceId,
+    Field, Filter, Place, TraceId,
     column::{Column, keep},
     record::{Items, slots},
     rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows},
@@ -89,6 +89,10 @@ impl Frame {
             RANKED.. => u64::MAX,
             position => self.id(position),
         }
+    }
+
+    pub fn has_root(&self, rows: &[u32]) -> bool {
+        rows.iter().any(|&row| self.parent_id(row as usize) == 0)
     }
 
     pub fn has_ranked_parents(&self) -> bool {
@@ -266,6 +270,9 @@ impl RowSource {
     }
 
     pub fn new_column(&self, field: &Field) -> Column {
+        if field.is_root_name() {
+            return self.new_column(&Place::Name.into());
+        }
         let (catalog, place) = (&self.all.catalog, field.place);
         let (mut cells, mut own) = (Column::default(), Interner::default());
         // For each layout, the positions, types and items of the field.

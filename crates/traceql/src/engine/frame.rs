@@ -133,6 +133,11 @@ impl Projection {
         Slot { column, place }
     }
 
+    /// The name of each span without a parent, which is cheaper to read than every span's.
+    pub fn names_of_roots(&mut self) -> Source {
+        Source::Stored(self.slot(traces::Field::root_name()))
+    }
+
     pub fn need_tree(&mut self) {
         self.whole_traces = true;
         self.kind = Some(self.slot(Place::Kind.into()));
@@ -146,7 +151,7 @@ impl Projection {
             (_, &[slot]) => Source::Stored(slot),
             (Field::Attribute(..), _) => Source::Either(slots[0], slots[1]),
             (Field::Intrinsic(Intrinsic::RootName), _) => {
-                Source::OfRoot(self.slot(Place::Name.into()))
+                Source::OfRoot(self.slot(traces::Field::root_name()))
             }
             (Field::Intrinsic(Intrinsic::RootService), _) => {
                 Source::OfRoot(self.slot(traces::Field::service()))

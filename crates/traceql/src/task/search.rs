@@ -204,9 +204,11 @@ impl Describe {
         let shown = read.iter().filter(|field| is_shown_as_attribute(field));
         let describer = Describer {
             attributes: shown.map(|field| (field.key().into(), projection.bind(field))).collect(),
-            shows_name: read.contains(&Field::from(Intrinsic::Name)),
+            name: read
+                .contains(&Field::from(Intrinsic::Name))
+                .then(|| projection.bind(&Intrinsic::Name.into())),
             spans_per_set: self.spans_per_set,
-            name: projection.bind(&Intrinsic::Name.into()),
+            root_name: projection.names_of_roots(),
             status: projection.bind(&Intrinsic::Status.into()),
             service: projection.bind(&Field::service_name()),
         };
@@ -235,9 +237,10 @@ fn is_shown_as_attribute(field: &Field) -> bool {
 
 struct Describer {
     attributes: Vec<(Arc<str>, Source)>,
-    shows_name: bool,
+    /// Only if the query reads it.
+    name: Option<Source>,
     spans_per_set: usize,
-    name: Source,
+    root_name: Source,
     status: Source,
     service: Source,
 }
@@ -264,7 +267,7 @@ impl Describer {
         };
         let facts = frame.facts(trace);
         let of_root =
-            |row| (text(frame, self.service, row).into(), text(frame, self.name, row).into());
+            |row| (text(frame, self.service, row).into(), text(frame, self.root_name, row).into());
         Ok(Hit {
             id: frame.spans.traces[trace].0,
             root: facts.root.map(of_root),
@@ -281,7 +284,7 @@ impl Describer {
             .iter()
             .map(|(key, source)| (key.clone(), Datum::from(frame.value(*source, frame.at(row)))));
         let attributes: Vec<_> = values.filter(|(_, value)| *value != Datum::Nil).collect();
-        let name = if self.shows_name { text(frame, self.name, row) } else { "" };
+        let name = self.name.map_or("", |name| text(frame, name, row));
         let sizes = attributes.iter().map(|(key, value)| key.len() + value.held_bytes());
         held.add(size_of::<ShownSpan>() + name.len() + sizes.sum::<usize>())?;
         Ok(ShownSpan {

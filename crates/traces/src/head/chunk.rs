@@ -56,6 +56,10 @@ impl Chunk {
         self.keys.get().is_none() && self.parsed.get_mut().is_empty()
     }
 
+    pub fn is_indexed(&self) -> bool {
+        self.index_bytes.load(Relaxed) > 0
+    }
+
     pub fn push(&mut self, record: Bytes, spans: usize, time: TimeRange) {
         self.bytes += record.len() + RECORD_BYTES;
         (self.spans, self.time) = (self.spans + spans, self.time.hull(time));

@@ -38,7 +38,7 @@ struct Indexed {
 }
 
 enum Body {
-    Rows(RowSource),
+    Rows(Box<RowSource>),
     /// In key order, with the compressed values of each [`BLOCK_SPANS`] spans.
     Packed(Frame, Vec<Box<[u8]>>),
 }
@@ -71,7 +71,7 @@ impl Parsed {
         chunk_bytes
             .fetch_add(own + source.frame().memory_bytes() + row_bytes(&source.all), Relaxed);
         Self {
-            body: Body::Rows(source),
+            body: Body::Rows(source.into()),
             longest_nanos,
             keys,
             fields,
@@ -92,9 +92,8 @@ impl Parsed {
             budget::give_way().await;
             parsed.indexed(field)?;
         }
-        let Body::Rows(RowSource { all, mut frame, .. }) = parsed.body else {
-            unreachable!("it is new")
-        };
+        let Body::Rows(source) = parsed.body else { unreachable!("it is new") };
+        let RowSource { all, mut frame, .. } = *source;
         let (mut encoder, mut blocks) = (Encoder::new(Effort::Fast), Vec::<Box<[u8]>>::new());
         for rows in all.rows.chunks(BLOCK_SPANS) {
             budget::give_way().await;

@@ -8,7 +8,7 @@ use treering_core::{Charge, Key, Query, Result, TimeRange, Weigh, budget};
 
 use super::{Hits, Spans};
 use crate::{
-    Column, Field, Filter,
+    Column, Field, Filter, Place,
     rows::Rows,
     segment::stored::{Decoded, ScannedRows, Stored},
     service::{ALL_SERVICES, narrow_to_services},
@@ -55,13 +55,15 @@ impl<'a> Wish<'a> {
         !self.services.contains(services.start()) || !self.services.contains(services.end())
     }
 
-    fn needs_values(&self, stored: &Stored, block: u32) -> bool {
+    fn needs_values(&self, stored: &Stored, block: u32, may_have_root: bool) -> bool {
         let Detail::Fields(fields) = self.detail else { return true };
         let (mut tests, is_cut) = (Vec::new(), self.cuts(&stored.entry(block).services));
         self.filter.tests(&mut tests);
         let service = is_cut.then(Field::service);
         let mut read = tests.iter().map(|test| test.0).chain(fields).chain(&service);
-        read.any(|field| !stored.is_in_front(block, field))
+        read.any(|field| {
+            !stored.is_in_front(block, field) && (may_have_root || !field.is_root_name())
+        })
     }
 
     /// The rows of the wanted traces and times.
@@ -119,7 +121,11 @@ impl Extract {
             return Self::new(query, frame, Vec::new(), Some(whole));
         };
         let columns = fields.iter().map(|field| {
-            let all = source.column(field)?;
+            let all = match field.is_root_name() {
+                true if source.frame().has_root(rows) => source.column(&Place::Name.into())?,
+                true => Arc::default(),
+                false => source.column(field)?,
+            };
             let is_all = rows.len() == source.frame().len();
             Ok((field.clone(), if is_all { all } else { Arc::new(all.select(rows)) }))
         });
@@ -164,6 +170,11 @@ impl Extract {
         let source: &dyn Source = match &decoded {
             Decoded::Trees(trees) => trees,
             Decoded::Rows(front, None) => &**front,
+            Decoded::Rows(front, _)
+                if !wish.needs_values(stored, block, front.frame.has_root(&rows)) =>
+            {
+                &**front
+            }
             Decoded::Rows(front, Some(values)) => {
                 narrow(
                     &**front,
@@ -237,7 +248,7 @@ pub(crate) async fn extract(
             entry.map_or(0, |entry| entry.front.length as usize + entry.values.length as usize);
         bytes >= FETCH_BYTES && std::mem::take(&mut bytes) > 0
     });
-    let wants_values = |block| wish.needs_values(stored, block);
+    let wants_values = |block| wish.needs_values(stored, block, true);
     let fetches: Vec<_> = batches.map(|batch| stored.fetch(batch, wants_values).boxed()).collect();
     let (mut fetches, mut found, mut dictionary) =
         (stream::iter(fetches).buffered(FETCHES_AHEAD), Vec::new(), None);

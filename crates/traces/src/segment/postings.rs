@@ -10,6 +10,7 @@ use treering_core::{Extent, FileBuilder, FileMeta, Files, Result};
 /// An entry is the high bits of a hash, and a number in the others.
 const NUMBER_BITS: u32 = 22;
 pub(crate) const MAX_NUMBERS: usize = 1 << NUMBER_BITS;
+const MAX_LOW_BITS: u32 = 32;
 const PAGE_ENTRIES: usize = 2048;
 
 #[inline(always)]
@@ -66,7 +67,7 @@ impl Postings {
         let mut postings = Self {
             page_slots: (entries.len() * sparsity).div_ceil(page_count.max(1)) as u32,
             numbers: numbers as u32,
-            low_bits: (sparsity * numbers * 7 / 8).max(1).ilog2() as u8,
+            low_bits: (sparsity * numbers * 7 / 8).max(1).ilog2().min(MAX_LOW_BITS) as u8,
             pages: Extents::default(),
         };
         let slots = page_count as u64 * u64::from(postings.page_slots);
@@ -130,7 +131,7 @@ impl Postings {
     ) -> Result<()> {
         let (low_bits, numbers) = (u32::from(self.low_bits), u64::from(self.numbers));
         let count = take_count(&mut page, usize::MAX)?;
-        if low_bits > 32 || count > 8 * page.len() {
+        if low_bits > MAX_LOW_BITS || count > 8 * page.len() {
             return Err(damaged("a page of postings"));
         }
         let (mut bit, mut position) = (0, 0u64);
