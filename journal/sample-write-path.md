@@ -61,3 +61,6 @@ retry that comes within a few minutes finds memory or quick blocks.
 
 Ended series stayed in the writer's map until their epoch ended: see [ended-series.md](ended-series.md). Later work on
 speed, which changed the costs of retries and flushes above, is in [sample-speed.md](sample-speed.md).
+
+The table, parts and log records described here were later replaced: see [unflushed-samples.md](unflushed-samples.md) and
+[sample-bytes-and-cpu.md](sample-bytes-and-cpu.md).

@@ -9,6 +9,7 @@ use crate::{
     Histogram,
     identity::{Hasher, ShortHash},
     part::PartWriter,
+    table::prefetch::prefetch,
 };
 
 pub struct SampleBatch {
@@ -36,6 +37,7 @@ struct Row {
     value: f64,
 }
 
+const LABELS_AHEAD_BYTES: usize = 1024;
 const FLOAT: u32 = u32::MAX;
 
 impl SampleBatch {
@@ -64,6 +66,11 @@ impl SampleBatch {
     #[inline]
     pub fn series(&mut self, labels: LabelsRef<'_>) {
         let identity = self.hasher.identify(labels.packed());
+        // SAFETY: the text is not changed.
+        let free = unsafe { self.labels.as_mut_vec() }.spare_capacity_mut();
+        // Stores to memory that is not at hand would hold up the hashing of the next series.
+        let ahead = free.get(LABELS_AHEAD_BYTES..).unwrap_or_default().iter();
+        ahead.take(labels.packed().len()).step_by(64).for_each(prefetch);
         self.labels.push_str(labels.packed());
         let labels_end = self.labels.len();
         self.series.push(Series {

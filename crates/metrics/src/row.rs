@@ -118,7 +118,7 @@ pub struct Decoded {
 
 impl Decoded {
     /// The buffer must end in [`PADDING`].
-    #[inline]
+    #[inline(always)]
     pub fn take(cursor: &mut Cursor<'_>) -> Result<Self> {
         let control = cursor.byte()?;
         let step = cursor.trimmed(TIME_BYTES[usize::from(control >> TIME_SHIFT & 3)])?;
@@ -139,7 +139,7 @@ impl Decoded {
     }
 
     /// The sample, with its histogram taken from `cursor` if it is one.
-    #[inline]
+    #[inline(always)]
     pub fn sample(self, base: f64, cursor: &mut Cursor<'_>) -> Result<Sample> {
         match self.is_histogram() {
             true => take_histogram(cursor).map(Sample::Histogram),

@@ -163,7 +163,7 @@ fn kind(number: u64) -> &'static str {
     KINDS.get(number as usize).unwrap_or(&KINDS[0])
 }
 
-#[inline]
+#[inline(always)]
 fn push_float(samples: &mut Samples<'_>, sample: &[u8]) {
     match read_float(sample) {
         Ok((millis, bits)) => samples.float(millis as i64, f64::from_bits(bits)),
@@ -172,7 +172,7 @@ fn push_float(samples: &mut Samples<'_>, sample: &[u8]) {
 }
 
 /// A value of another type is an error, since skipping it would store a zero.
-#[inline]
+#[inline(always)]
 fn read_float(mut sample: &[u8]) -> Result<(u64, u64), Malformed> {
     let (mut millis, mut bits) = (0, 0);
     if let [0x09, rest @ ..] = sample

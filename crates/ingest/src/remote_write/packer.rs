@@ -63,9 +63,10 @@ fn head_of(padded: &[u8], length: usize) -> u64 {
 /// Has no branch that depends on the bytes, or on a last few of them.
 #[inline]
 fn is_ascii(bytes: &[u8]) -> bool {
-    let Some(last) = bytes.last_chunk::<32>() else { return bytes.is_ascii() };
-    let merge = |all: [u8; 32], own: &[u8; 32]| std::array::from_fn(|at| all[at] | own[at]);
-    bytes.as_chunks().0.iter().fold(*last, merge).is_ascii()
+    let Some(&last) = bytes.last_chunk() else { return bytes.is_ascii() };
+    let words = bytes.as_chunks().0.iter().map(|&chunk| u64::from_ne_bytes(chunk));
+    words.fold(u64::from_ne_bytes(last), |all, word| all | word) & u64::from_ne_bytes([0x80; 8])
+        == 0
 }
 
 impl<'a> Packer<'a> {
@@ -280,7 +281,7 @@ impl<'a> Packer<'a> {
         self.length + self.packed.len()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn labels(&mut self) -> Result<LabelsRef<'_>, Refused> {
         if self.is_ascii && self.flaw == Flaw::None {
             // SAFETY: these bytes are lengths below 64, and text that was found to be ASCII.
@@ -288,6 +289,10 @@ impl<'a> Packer<'a> {
                 str::from_utf8_unchecked(&self.quick[..self.length])
             }));
         }
+        self.checked_labels()
+    }
+
+    fn checked_labels(&mut self) -> Result<LabelsRef<'_>, Refused> {
         let malformed = |cause: String| Err((Reason::Malformed, cause));
         let packed = if self.packed.is_empty() { &self.quick[..self.length] } else { &self.packed };
         if self.flaw == Flaw::Unreadable {
@@ -324,7 +329,7 @@ impl<'a> Packer<'a> {
         Ok(self.slow.pack(Clash::LastWins))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn start_series(&mut self, samples: &mut Samples<'_>) -> Result<LabelsRef<'_>> {
         let (count, lengths, copied) = (self.count, self.name_lengths, self.copied_bytes());
         match self.labels() {

@@ -3,7 +3,7 @@
 use treering_core::{Labels, Reason, Refusals};
 
 use super::{
-    Staged, State,
+    Staged, State, WARM_AT_ONCE,
     chunks::decode,
     generation::Generations,
     record::{Name, RecordWriter},
@@ -16,9 +16,6 @@ use crate::{
     part::{Labelled, ParsedPart, Row},
     row::{Sample, take_histogram},
 };
-
-/// Few enough that their lines are still in the first-level cache when they are appended to.
-const WARM_AT_ONCE: usize = 64;
 
 /// A part's effect on the table.
 pub struct Admission {

@@ -79,6 +79,11 @@ impl Chunks {
         Id { family: word(0), group: word(1), ordinal: word(2) }
     }
 
+    #[inline]
+    pub fn warm_start(&self, tail: Tail) {
+        prefetch(self.line(tail.first_line));
+    }
+
     /// Shows a chain up to where it was at `tail`.
     #[inline]
     pub fn publish(&self, tail: Tail) {

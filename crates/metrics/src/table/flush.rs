@@ -2,7 +2,9 @@
 
 use treering_core::{FileMeta, FileWriter, Result};
 
-use super::{chunks::decode, ending::Marked, generation::Generation, postings::Postings};
+use super::{
+    WARM_AT_ONCE, chunks::decode, ending::Marked, generation::Generation, postings::Postings,
+};
 use crate::{
     id::Id,
     row::{append_floats, take_histogram},
@@ -11,8 +13,6 @@ use crate::{
 };
 use foldhash::HashMap;
 
-/// Few enough that their lines are still in the first-level cache when they are copied.
-const WARM_AT_ONCE: usize = 64;
 const SORT_AT_ONCE: usize = 64 << 10;
 /// About a millisecond of work, in bytes of codes or of labels.
 const TURN_BYTES: usize = 128 << 10;

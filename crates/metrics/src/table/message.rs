@@ -15,6 +15,7 @@ use bytes::Bytes;
 use treering_core::{Charge, Files, Key, Query, Result, Selection, wire};
 
 use super::{
+    WARM_AT_ONCE,
     generation::{Generation, Generations, new_series},
     record::{put_id, take_id},
     unflushed::{Detail, NewLabels, NewSeries, Request},
@@ -35,7 +36,6 @@ use crate::{
 const FEW_SERIES: usize = 256;
 /// A reader notes where every so manyth chain lies.
 const CHAINS_PER_LANDMARK: usize = 16;
-const WARM_AT_ONCE: usize = 64;
 /// About a millisecond of work.
 pub const TURN_SERIES: usize = 4096;
 

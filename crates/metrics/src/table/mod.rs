@@ -14,7 +14,7 @@ mod loss;
 mod message;
 mod past;
 mod postings;
-mod prefetch;
+pub(crate) mod prefetch;
 mod record;
 mod record_format1;
 mod recover;
@@ -52,6 +52,9 @@ use recover::Names;
 use series::{Hot, SeriesSet};
 use survey::{Findings, Survey};
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
+
+/// Few enough that what is asked for is still in the first-level cache when it is used.
+const WARM_AT_ONCE: usize = 64;
 
 /// A sample that is appended, and hidden until its record is durable.
 struct Staged {
@@ -235,7 +238,10 @@ impl Table for SampleTable {
             return self.replay(record::read(&record)?);
         };
         let chunks = &self.generations.load().active.chunks;
-        samples.iter().for_each(|sample| chunks.publish(sample.tail));
+        for few in samples.chunks(WARM_AT_ONCE) {
+            few.iter().for_each(|sample| chunks.warm_start(sample.tail));
+            few.iter().for_each(|sample| chunks.publish(sample.tail));
+        }
         Ok(())
     }
 

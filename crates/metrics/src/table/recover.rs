@@ -8,7 +8,7 @@ use futures::{FutureExt, TryStreamExt};
 use treering_core::{Error, FileMeta, Files, Result};
 
 use super::{
-    State,
+    State, WARM_AT_ONCE,
     ending::Ending,
     generation::GenerationWriter,
     limit::{SeriesLimit, Tenants},
@@ -28,8 +28,6 @@ use crate::{
 
 /// Series are registered this many at a time, between which other tasks run.
 const SERIES_AT_ONCE: usize = 16 << 10;
-/// Few enough that what is loaded for them is still in the first-level cache when it is used.
-const WARM_AT_ONCE: usize = 64;
 
 const PAGE_ORDINALS: u32 = 8;
 

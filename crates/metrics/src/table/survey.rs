@@ -10,7 +10,7 @@ use std::ops::Range;
 use foldhash::HashMap;
 use treering_core::{FileMeta, Files, Result, Timestamp};
 
-use super::{State, past::Question, series::Hot};
+use super::{State, past::Question, prefetch::prefetch, series::Hot};
 use crate::{
     histogram::Flat,
     id::Id,
@@ -160,6 +160,7 @@ impl State {
             Some(number) => set.find(part.labelled[number as usize].hash),
             None => set.candidates(series.prefix).next(),
         }));
+        out.slots[group.clone()].iter().flatten().for_each(|&slot| prefetch(set.hot(slot)));
         let unlabelled = || group.clone().filter(|&at| part.series[at].labelled.is_none());
         let (mut checksum, mut unknown) = (0u64, 0);
         for at in unlabelled() {

@@ -130,3 +130,42 @@ async fn a_series_that_came_back_survives_a_crash_before_its_end_was_flushed() {
     let list = successor.list.lock().clone();
     assert_eq!(Stepped::open(database.files.clone(), list).await.read().await.unwrap(), before);
 }
+
+#[tokio::test]
+async fn an_explosion_refuses_only_its_tenants_new_series_and_leaves_memory_for_all() {
+    const TABLE_BYTES: usize = 8 << 20;
+    const LIMIT: i64 = TABLE_BYTES as i64 / 256;
+    let engine = MetricsEngine::new(treering_metrics::SeriesLimit::new(TABLE_BYTES as u64, None));
+    let mut database = Stepped::new().await;
+    let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
+    std::sync::Arc::get_mut(&mut database).unwrap().table = table;
+    let refused = async |tenant: &str, pods: Range<i64>, time_ms| {
+        let rows = Vec::from_iter(0..(pods.end - pods.start) as u32);
+        let batch = crate::batch(&Tenant::new(tenant).unwrap(), &scrape(pods, time_ms, 1.0));
+        let part = treering_core::Batch::encode(&batch, &rows, &rows);
+        let mut write = database.table.write(part, treering_core::Bounds::ALL, &*database);
+        let outcome = match futures::poll!(&mut write) {
+            std::task::Poll::Ready(outcome) => outcome,
+            std::task::Poll::Pending => {
+                database.store_next();
+                write.await
+            }
+        };
+        outcome.unwrap().refusals.count() as i64
+    };
+    let mut total = 0;
+    for round in 0..10 {
+        total += refused("offender", round * 10_000..(round + 1) * 10_000, round + 1).await;
+        flush(&database, round).await;
+        assert!(database.table.memory_bytes() < TABLE_BYTES / 3);
+    }
+    assert_eq!(total, 100_000 - LIMIT);
+    assert_eq!(refused("offender", 0..100, 20).await, 0, "its known series go on");
+    assert_eq!(refused("quiet", 0..5000, 20).await, 0);
+    flush(&database, 10).await;
+    assert_eq!(
+        refused("offender", 200_000..210_000, 2 * HOUR_MS).await,
+        0,
+        "its old ones have ended"
+    );
+}

@@ -1,0 +1,58 @@
+# Unflushed samples that readers do not lock
+
+Under an incident's queries the cluster collapsed in five seconds with cores to spare. Stack samples showed writes, and with them
+heartbeats, waiting for the table's mutex while readers scanned a family's rows. A reader also had the owner encode a message that
+it then decoded, in the same process. Unflushed samples took 16 bytes each.
+
+Figures are from a shared machine whose other cores were busy, so they vary by about a fifth from run to run.
+
+## Design
+
+| Question | Chosen | Weighed on paper and dropped |
+| --- | --- | --- |
+| How samples lie | A chain of cache lines for each series, about 3 bytes a sample, in atomic words | Rows by family: a selector costs its family, not its matches. Bit-packed chunks: about 0.5 bytes less a sample, for slower decoding |
+| When a sample enters | When its record is made. Applying only publishes the chain's end | When it is durable: repeats would need a second place to look, and the log's task would do the appending. The price is that a freeze appends the records in flight again |
+| Where flushed series' labels are | Only in files, and their cache | All in the table, about 90 bytes a series more, with an index to build in every takeover |
+| A reader on another node | The owner matches in its own files, and sends chains as they are | A Bloom filter for each series, as before: 16 bytes each, a scan of the family, and false matches |
+| Index of new series | Each label links its series, newest first | Immutable runs, merged in tiers: about four merges for each series |
+
+## What went wrong first
+
+- **A remote reader rebuilt a table from the message**, so that there would be one reader. That took about 300 bytes a series, and
+  failed the test that reads a name larger than the query's memory. It now reads chains where they lie in the message.
+- **A series' row and its labels were two allocations.** Following a label's links was then two dependent cache misses a series, and
+  27% of all query time on the owners of a hot name, where a whole service is new. Rows now lie end to end, and a large selector's sorted
+  matches are remembered and extended. The same change, with prefetching, took a flush of new series from about 2,200 ns each to 1,250.
+- **Loads do not prefetch well.** A loop of loads whose results nothing needs still fills the reorder buffer, and each address took
+  two indirections. Prefetch instructions replaced them.
+
+## Cardinality
+
+An explosion wedged all tenants because the map's pending resize counted three times against the budget, and only a write would
+finish it. Nothing now grows in one step: states are in pages, and the map is in 64 shards of 8-byte entries.
+
+The limit was for one database at 128 bytes a series. A writer now has several databases, so they share one count, at 256 bytes. A fixed limit for
+each tenant still lets three offenders fill the writer, so each may have twice what is left of the whole, as a switch shares its buffer:
+81, 27, 9 and 3 parts of 121. The count is for each epoch, since a cutover would otherwise refuse a sound tenant's series for good.
+Refused samples cause no flush, so a tenant at its limit sweeps by itself.
+
+One tenant sent 50,000 new series a second for 45 s to a 1 GiB node, in its second epoch. It was refused from 1,047,659 series on.
+The node peaked at 331 MiB, and another tenant's 200 requests, each with new series, were all acknowledged, the slowest in 0.44 s.
+
+## Lost labels
+
+A file of living series has no end in time, so every query needed it. Giving the lost file an end, in the manifest, makes the usual pruning
+and retention do the rest, on any node and for dormant databases too.
+
+- Forgetting the file's series would be simpler than asking for their labels again. But the same ids bring back their whole history.
+- Caches hide a loss from the owner, while it acknowledges samples that nothing could name after a crash. So it asks the store once a
+  minute: at ten files in each of 48 databases, about $8 a month.
+- A record names most series by ordinal alone. Without the labels, the family and group come from the files of samples, so a series is
+  named in full until it has a sample.
+
+## Takeover
+
+`cargo run --release -p treering-ingest --example remote_write_speed -- 6000 7` opens 1.2M series in 750 ns of CPU each, and replays
+a sample in 50 ns. So 400,000 series with 7M samples cost 0.65 CPU-seconds, and 1.2M with a full log of 27M cost 2.3. Decoding and hashing are spread over
+the cores; registering and appending are not. A full log at the peak misses the budget. The next steps are to flush samples at a third of the
+bytes that lines are, while a series still gets several samples in each file, and to stop decoding the last flush for each series' newest time.
