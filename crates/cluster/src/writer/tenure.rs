@@ -26,6 +26,8 @@ use crate::{
 
 /// A damaged database is not tried again at once, and meanwhile its error can be read.
 const KEEP_DAMAGED_FOR: Duration = Duration::from_secs(10);
+/// Queries may be waiting for a database that no write needs.
+const GIVE_WAY_FOR: Duration = Duration::from_secs(4);
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 #[derive(Clone)]
@@ -185,9 +187,14 @@ impl Tenure {
         }
         let exclusive_from = cx.exclusive_from(target);
         // Those that take the present's records need the cores first.
-        let map = cx.view.map();
-        let may_wait = map.database(target.database).is_some_and(|own| !own.is_current(&map));
-        while may_wait && !self.is_awaited.load(Ordering::Relaxed) && writer.is_taking_over() {
+        let may_wait = || {
+            let map = cx.view.map();
+            let is_current = map.database(target.database).is_none_or(|own| own.is_current(&map));
+            !is_current && !self.is_awaited.load(Ordering::Relaxed)
+        };
+        // One whose time has come meanwhile must not wait for itself.
+        let until = cx.now() + GIVE_WAY_FOR;
+        while may_wait() && writer.is_taking_over() && cx.now() < until {
             tokio::time::sleep(LOOK_EVERY).await;
         }
         if opening.replay.is_none() {
