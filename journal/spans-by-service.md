@@ -44,7 +44,8 @@ compaction. CPU time on one thread of a busy machine, without link-time optimisa
 | Every span | 910 ms; 170 warm | 91%, 102, 850 ms; 390 warm | 93%, 345, 840 ms |
 | Whole traces with an error | 990 ms; 58 warm | 96%, 67, 780 ms; 320 warm | 109%, 610, 1.4 s |
 
-The searches were measured with the spans in two segments, at 26.33 bytes. The changes were made together, so only the totals are known.
+The searches were measured with the spans in two segments, at 26.33 bytes. The changes were made together, so only the totals
+are known. Flushes had a value index with a sixteenth of the present sparsity.
 
 ## What each index costs
 
@@ -82,7 +83,8 @@ memory is worth in the bill, so a head that nobody reads stays as records, at ab
 
 **Describing the winners** decompressed a flushed block for each service of each trace, though only the root's name is not in a
 front. That name is now a field of its own. And one false zone in 64 files, over the hundreds of files of an hour, was most of a
-search for an id, so a flush's postings have four more bits and half the zone. Neither was timed alone.
+search for an id, so a flush's postings have four more bits and half the zone. Neither was timed alone, and in the run above, whose spans are mostly
+unflushed, the two together changed the queries' CPU by less than the noise.
 
 ## Stopping early
 
@@ -110,18 +112,19 @@ of a structural operator through the indexes, and to put name and kind in a flus
 
 ## The whole process
 
-`treering bench --signals traces --scale 0.02 --duration 720s --flat-out --steps send`: 5.8M spans of 120 services, one node, with
-the generator on the same three busy cores. Single runs.
+`treering bench --signals traces --scale 0.02 --duration 720s --flat-out --steps send --settle 50s`, with `--flush-interval 20s` and
+`--quiet-after 8s` so that the last compaction counts: 5.8M spans of 120 services and no queries, on one node, with the generator on
+the same three busy cores. Release builds, single runs.
 
 | | Spans a CPU-second | Peak memory, MiB |
 | --- | --- | --- |
-| Format 1 | 205,000 | 762 |
-| Format 2, before its first compaction | 320,000 | 1,114 |
-| VictoriaTraces, on the first 1.2M spans | 19,900 | 453 |
+| Format 1 | 164,000 | 811 |
+| Format 2 | 212,000 | 1,029 |
+| VictoriaTraces, on 1.2M spans and without settling | 19,900 | 453 |
 
-A compaction takes about twice a flush's time, and the flushes took 780 ns a span here, so with it format 2 should be near 215,000:
-level with a run of format 1 that may itself have had compaction left to do. The log's Zstandard was 25% of the process, shredding 15% and gzip 12%.
-Memory rose because flushed files stay in the cache for two minutes, and are now 68 bytes a span: 395 MB in that run.
+The gain of 1.3 times includes other changes to the write path, and the goal was 1.55. Of format 2's 4,700 ns, the flush takes 820 and
+the compaction 1,100. Before the compaction, the log's Zstandard was 25% of the process, shredding 15% and gzip 12%. Memory rose,
+probably because flushed files stay in the cache for two minutes and are now 68 bytes a span: 395 MB in that run.
 
 One writer's share of the incident (`--scale 0.083 --incident 10s --ramp 20s --dashboards 6`, 60 s, two cores) answered 1,527
 queries at 5.7 ms (p50) and 55 ms (p99), for 5.2 CPU-ms each, with acknowledgment p99 at 400 ms.
