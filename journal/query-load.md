@@ -44,3 +44,8 @@ the checker compared a gap with 1.1 intervals in milliseconds, and Prometheus in
 windows in which the two disagree found exactly one, in `shipment-router`: samples at 2.589, 8.559, 14.559 and 20.559 s, and a gap of
 6.589 s, which is 1.1 × 5.990 s. Prometheus 2.42, given those samples, answers 1.4694, as the product does. The checker said 1.6694.
 It now compares in seconds, and a test holds Prometheus's value.
+
+**And a second one.** In a full run, one of 180,000 answers was called wrong: a search returned a trace that "should not be there". Every
+lane has some number that gives any id, and the checker took the first lane whose number was under 2^40, which by chance is a wrong one
+for about one id in 5,000. It took lane 672 and number 1,031,111,319,114. It now takes the least number, and the trace so found does
+have a failed span in the service that was searched.

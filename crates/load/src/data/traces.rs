@@ -70,9 +70,9 @@ impl World {
         let of_number = Random::before_bits((id >> 64) as u64).before_at(1);
         let places =
             (0..self.lanes.len()).map(|lane| (lane, self.traces(lane).random.key_of(of_number)));
-        places
-            .into_iter()
-            .find(|&(lane, number)| number < 1 << 40 && self.trace_id(lane, number) == id)
+        // Every lane has some number that gives the id, but only one has a number that a run reaches.
+        let (lane, number) = places.min_by_key(|&(_, number)| number)?;
+        (number < 1 << 32 && self.trace_id(lane, number) == id).then_some((lane, number))
     }
 
     /// Appends a trace's spans, parents before children.
