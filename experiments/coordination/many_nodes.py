@@ -36,6 +36,7 @@ def measure(running: Cluster, coordinator: int) -> dict[str, float]:
     figures = {
         "cores": sum(used) / MEASURED_SECONDS,
         "coordinator_cores": used[coordinator] / MEASURED_SECONDS,
+        "busiest_cores": max(used) / MEASURED_SECONDS,
         "median_cores": sorted(used)[len(used) // 2] / MEASURED_SECONDS,
         "coordinator_sockets": counts[coordinator],
         "median_sockets": sorted(counts)[len(counts) // 2],
@@ -63,7 +64,7 @@ def main() -> None:
             print("loaded:", measure(running, coordinator), flush=True)
         print(f"{running.lost_leases()} leases lost")
         time.sleep(3)
-        with timed_writes(running.url(gateways[0]), gap=0.25) as waits:
+        with timed_writes(running.url(gateways[0]), gap=0.25, services=5000) as waits:
             time.sleep(3)
             running.nodes[coordinator].send_signal(signal.SIGKILL)
             time.sleep(8)

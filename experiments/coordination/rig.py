@@ -108,14 +108,15 @@ def cluster(binary: str, nodes: int) -> Iterator[Cluster]:
 
 
 @contextmanager
-def timed_writes(url: str, gap: float = 0.1) -> Iterator[list[float]]:
-    """Sends lines of 300 services every `gap`, never twice. A failed write counts as infinite."""
+def timed_writes(url: str, gap: float = 0.1, services: int = 300) -> Iterator[list[float]]:
+    """Sends a line of each service every `gap`, never twice. A failed write counts as infinite."""
     waits: list[float] = []
     stop = threading.Event()
 
     def write() -> None:
         began, values = time.time(), [[str(time.time_ns()), "line"]]
-        streams = [{"stream": {"service_name": f"s{n}"}, "values": values} for n in range(300)]
+        names = (f"s{number}" for number in range(services))
+        streams = [{"stream": {"service_name": name}, "values": values} for name in names]
         try:
             call(f"{url}/loki/api/v1/push", {"streams": streams})
             waits.append(time.time() - began)
