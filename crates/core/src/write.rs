@@ -53,7 +53,6 @@ pub enum Reason {
     Conflict,
     SeriesLimit,
     Unsupported,
-    /// Given only by gateways, since versions up to 0.2.0 cannot read it.
     Damaged,
     StreamLimit,
 }

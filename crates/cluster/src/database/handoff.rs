@@ -34,6 +34,7 @@ pub(super) struct Handed {
     pub changes: [Changes; 3],
     /// So that the coordinator does not take a database that has just moved for an idle one.
     pub load_bytes_per_second: u64,
+    pub weighted_load: u64,
 }
 
 impl Database {
@@ -68,7 +69,11 @@ impl Database {
             (
                 records,
                 next_slot,
-                Handed { changes, load_bytes_per_second: self.load_bytes_per_second() },
+                Handed {
+                    changes,
+                    load_bytes_per_second: self.load_bytes_per_second(),
+                    weighted_load: self.weighted_load(),
+                },
             )
         };
         Ok(wire::encode(&sent))

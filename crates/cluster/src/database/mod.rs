@@ -82,6 +82,7 @@ pub(crate) struct Database {
     /// What the budget has been told that each table holds.
     memory_bytes: Mutex<[u64; 3]>,
     load: Mutex<Rate>,
+    weighted_load: Mutex<Rate>,
 }
 
 impl Database {
@@ -155,7 +156,11 @@ impl Database {
         self.abandon();
     }
 
-    pub fn load_bytes_per_second(&self) -> u64 {
+    pub fn weighted_load(&self) -> u64 {
+        self.weighted_load.lock().per_second_so_far(self.cx.now())
+    }
+
+    fn load_bytes_per_second(&self) -> u64 {
         self.load.lock().per_second_so_far(self.cx.now())
     }
 

@@ -115,7 +115,8 @@ impl Opening {
         let phases = describe(&tables, started_at);
         tracing::info!(database = %target.database, token = target.token.0, is_direct, %phases, "opened");
 
-        let load = Rate::of(handed.as_ref().map_or(0, |own| own.load_bytes_per_second), cx.now());
+        let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
+        let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
         let state = State::new(stored.manifest.clone(), &tables, cx.now());
         let database = Arc::new(Database {
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
@@ -126,6 +127,7 @@ impl Opening {
             applied: Default::default(),
             memory_bytes: Default::default(),
             load: load.into(),
+            weighted_load: weighted_load.into(),
             cx,
             shared,
             target,

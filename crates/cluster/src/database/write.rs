@@ -9,6 +9,7 @@ use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRa
 use super::Database;
 use crate::{
     Token,
+    protocol::message::load_of,
     wal::{Landing, Landings, Packed, Record},
 };
 
@@ -91,6 +92,7 @@ impl Database {
         room?;
         let part = packed.open()?;
         self.load.lock().add(part.len() as u64, now);
+        self.weighted_load.lock().add(load_of(signal, part.len()), now);
         let log = Appender { database: self, signal, part: part.clone(), packed };
         let outcome = self.tables[index].write(part, bounds, &log).await?;
         if outcome.incomplete.is_empty() {

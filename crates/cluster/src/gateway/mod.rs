@@ -32,7 +32,7 @@ use crate::{
     membership::Membership,
     owners::Attempts,
     protocol::{
-        message::{PartHead, Sample, Target},
+        message::{PartHead, Sample, Target, load_of},
         timers::{HORIZON_STEP, MAP_WRITE_GAP, WRITE_DEADLINE},
         view::nanos,
     },
@@ -151,7 +151,7 @@ impl Gateway {
         let (mut sampler, places, now) = (self.sampler.lock(), batch.places(), self.cx.now());
         for Part { rows, encoded, .. } in parts {
             let key = |position: usize| places[rows[position] as usize].0;
-            sampler.add(now, encoded.plain_length() as u64, rows.len(), key);
+            sampler.add(now, load_of(batch.signal(), encoded.plain_length()), rows.len(), key);
         }
     }
 

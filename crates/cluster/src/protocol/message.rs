@@ -152,6 +152,7 @@ pub(crate) struct Compaction {
 pub(crate) struct LeaseReport {
     pub target: Target,
     pub progress: Progress,
+    /// By [`load_of`].
     pub load_bytes_per_second: u64,
     /// Only a new epoch can free much of the memory that it holds.
     pub is_bloated: bool,
@@ -166,6 +167,12 @@ pub(crate) enum Progress {
     HandedOver,
     Released(Dormant),
     Failed,
+}
+
+/// What a part counts for when ranges are cut and dealt. A byte of samples takes about four times
+/// the CPU of a byte of lines or spans, and series also draw most of the memory and the queries.
+pub(crate) fn load_of(signal: Signal, plain_bytes: usize) -> u64 {
+    plain_bytes as u64 * if signal == Signal::Metrics { 4 } else { 1 }
 }
 
 /// A key, standing for so many bytes a second.

@@ -198,7 +198,7 @@ impl Writer {
         let report = |tenure: &Arc<Tenure>| LeaseReport {
             target: tenure.target,
             progress: tenure.progress(),
-            load_bytes_per_second: tenure.database().map_or(0, |d| d.load_bytes_per_second()),
+            load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
             is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
         tenures.iter().map(report).collect()
