@@ -9,7 +9,7 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp};
 
-use super::loads::Loads;
+use super::{drains::Drains, loads::Loads};
 use crate::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     protocol::{
@@ -82,6 +82,7 @@ pub(super) struct Roster {
     /// The members that have been told to expect a database.
     pub heirs: BTreeMap<DatabaseId, MemberId>,
     pub loads: Loads,
+    drains: Drains,
     pub requests: Requests,
     /// Since when all members' flags have agreed with the map.
     pub unanimous_since: Option<Duration>,
@@ -301,6 +302,10 @@ impl Roster {
             map.members.remove(&id);
         }
 
+        let mut drains = std::mem::take(&mut self.drains);
+        drains.update(map, self, now);
+        self.drains = drains;
+
         // Of two processes at one address, the one that was heard first has ended.
         let mut newest = BTreeMap::new();
         let is_listed = |id: MemberId| self.is_well(id, now) || map.members.contains_key(&id);
@@ -322,7 +327,7 @@ impl Roster {
         self.cordons.retain(|_, cordon| has_writer || *cordon != Cordon::Store);
         for (_, _, id) in newest.into_values() {
             let (member, cordon) = (&self.peers[&id].last.member, self.cordons.get(&id).copied());
-            let leaving = member.leaving || cordon.is_some();
+            let leaving = member.leaving || cordon.is_some() || self.drains.includes(id);
             map.members.insert(id, Member { leaving, cordon, ..member.clone() });
         }
         map.unheard =

@@ -63,7 +63,7 @@ impl Roles {
 pub struct Member {
     pub address: String,
     pub roles: Roles,
-    /// It is shutting down or cordoned, and should be given no new work.
+    /// It is shutting down, drained or cordoned, and should be given no new work.
     pub leaving: bool,
     pub cordon: Option<Cordon>,
 }

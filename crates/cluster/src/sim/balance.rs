@@ -187,3 +187,28 @@ fn the_wanted_writers_follow_the_cores_in_use() {
         }
     });
 }
+
+#[test]
+fn a_starved_writer_is_drained_but_its_ranges_do_not_tour_a_cluster_that_is_all_late() {
+    simulate(async {
+        let cluster = Cluster::usual(8, 12).await;
+        let (hosts, late) = (cluster.world.hosts(), Duration::from_millis(500));
+        let handoffs = || cluster.total(|counters| counters.handoffs);
+        hosts.iter().for_each(|host| *host.write_delay.lock() = late);
+        cluster.longest_wait(sleep(seconds(20))).await;
+        assert_eq!(handoffs(), 0);
+
+        hosts[1..].iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        cluster.clients.avoided.lock().insert(0);
+        cluster.longest_wait(sleep(seconds(12))).await;
+        assert_eq!((cluster.node(0).counters().databases_owned, handoffs()), (0, 4));
+        assert!(cluster.longest_wait(sleep(seconds(5))).await < late);
+
+        // As if one of its ranges were the cause.
+        let heir = (1..12).find(|&at| cluster.node(at).counters().handoffs > 0).unwrap();
+        *hosts[heir].write_delay.lock() = late;
+        cluster.longest_wait(sleep(seconds(20))).await;
+        assert_eq!(handoffs(), 4);
+        cluster.audit(1).await;
+    });
+}

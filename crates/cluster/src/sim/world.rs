@@ -68,6 +68,8 @@ pub struct Host {
     frozen: Mutex<(Duration, Option<Instant>)>,
     /// How many cores it seems to have kept busy all along.
     pub busy_cores: Mutex<f64>,
+    /// How long its writes wait for a core.
+    pub write_delay: Mutex<Duration>,
     /// The tasks to wake, while the process is stopped.
     paused: Mutex<Option<Vec<Waker>>>,
     killed: CancellationToken,
@@ -134,7 +136,11 @@ impl Host {
 struct Process(Arc<Host>);
 
 impl Spawner for Process {
-    fn spawn(&self, _: Lane, task: BoxFuture<'static, ()>) {
+    fn spawn(&self, lane: Lane, task: BoxFuture<'static, ()>) {
+        let delay = *self.0.write_delay.lock();
+        if lane == Lane::Ingest && !delay.is_zero() {
+            return drop(self.0.run(sleep(delay).then(|()| task)));
+        }
         drop(self.0.run(task));
     }
 }
@@ -244,6 +250,7 @@ impl World {
             rate: 0.99 + self.pick(0..20_000) as f64 / 1e6,
             frozen: Mutex::default(),
             busy_cores: Mutex::default(),
+            write_delay: Mutex::default(),
             paused: Mutex::default(),
             killed: CancellationToken::new(),
         });

@@ -31,6 +31,8 @@ use crate::{
 /// A part that waited this long for a core is refused, which brakes its flow at the gateway. With
 /// a longer queue, senders would time out and add their retries to it.
 const MAX_QUEUE_TIME: Duration = Duration::from_millis(750);
+/// One that waited this long has missed its tick, and held up a whole request.
+const LATE_QUEUE_TIME: Duration = Duration::from_millis(300);
 
 #[derive(Default)]
 struct Tenures {
@@ -44,6 +46,8 @@ pub(crate) struct Writer {
     pub shared: Arc<Shared>,
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
+    /// When a part last waited long for a core.
+    late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
     arrivals: Arrivals,
     standbys: standby::Standbys,
@@ -56,6 +60,7 @@ impl Writer {
             shared: Arc::new(Shared::new(cx.clone())),
             arrivals: Arrivals::new(&cx.config),
             news: Notify::new(),
+            late_at: Mutex::default(),
             tenures: Mutex::default(),
             standbys: standby::Standbys::default(),
             inbox: inbox::Inbox::default(),
@@ -132,6 +137,9 @@ impl Writer {
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {
             let waited = writer.cx.now().saturating_sub(arrived_at);
+            if waited >= LATE_QUEUE_TIME {
+                *writer.late_at.lock() = Some(writer.cx.now());
+            }
             let refusal = match admitted {
                 Ok((admitted, part)) if waited < MAX_QUEUE_TIME => {
                     return writer.store(head, part, admitted.leeway).await;
@@ -187,6 +195,11 @@ impl Writer {
     /// The age of the oldest write of a slot or a manifest that is not yet stored.
     pub fn put_latency(&self) -> Duration {
         self.cx.data.write_latency()
+    }
+
+    /// Whether a part has been late in the last second.
+    pub fn is_late(&self) -> bool {
+        self.late_at.lock().is_some_and(|at| self.cx.now() < at + Duration::from_secs(1))
     }
 
     pub fn lease_reports(&self) -> Vec<LeaseReport> {
