@@ -16,14 +16,13 @@ Simulated figures are the longest write in the worst of 20 seeds, with the store
 | Grant wait | 2.65 s | 0 | Read leases |
 | Opening and the first slot | inside the wait | about 0.7 s | |
 
-With the waits gone, the floor is the lease and four round trips to the store: 2.4 s. The simulation gives 2.6 s.
+With the waits gone, the floor is the lease and four round trips to the store: 2.4 s. The simulation gives 2.7 s.
 
 | Design | A killed writer |
 | --- | --- |
 | Format 1 | 6.4 s |
-| The new timers, with the grant wait kept (`Safeguard::Wait` always applied) | MEASURE_NOEXCL |
-| With read leases, on a log for each database | 3.0 s |
-| With one log for each writer as well | 2.6 s |
+| The new timers and read leases, on a log for each database | 3.0 s |
+| With one log for each writer as well | 2.7 s |
 
 ## Ending the right to read with the lease
 
@@ -50,9 +49,9 @@ coordinator's second of waiting to learn who is alive.
 
 | Fault | Before | Now |
 | --- | --- | --- |
-| The coordinator is killed | 6.2 s | 2.6 s |
+| The coordinator is killed | 6.2 s | 2.7 s |
 | A node sends nothing, or receives nothing | not measured | 3.3 s |
-| No node can call a writer | 27 s | 5.7 s |
+| No node can call a writer | 27 s | 6.2 s |
 | A split, with 1 to 6 of 8 nodes keeping the bucket | 14 to 20 s, on real processes | 6.7 s |
 
 A split is slow because the lost members' grantor is lost with them, so the grant wait applies. Two first attempts took 7.7 and 8.0 s:
@@ -74,6 +73,11 @@ Its heartbeats are fine, and after an outage of the whole store every node repor
 reports alone would therefore move leases as an outage ends, and would take them from a node whose link is merely full. So reports only
 start a test: a 16 KiB probe on the suspect and on two other members at the same moment, four times over. It has no lease after 5.4 s
 at the median, and 10.7 s if it was the coordinator, which must stand down first. Forty outages of four kinds moved none.
+
+A writer that is short of CPU passes that test. In a run on 48 machines, two on starved hosts held every write for 100 s. Such a
+writer is now drained by planned handoffs, if its parts are late for 5 s while most writers have cores to spare. The cause may be its
+range instead, so a database that makes a second writer late stays there. This has run only in the simulation, whose first trial
+drained the last two writers to recover from an overload of all.
 
 ## A clock that stands still
 
