@@ -59,12 +59,16 @@ One real node with 4 ranges and a twelfth of Larkspur, 270 s, on 4 shared cores:
 - **That a replay can share the download window.** Noise had held one node's window at 1 MiB, so 225 MiB took 15 s and every write waited.
 - **That a moved database's load can be measured afresh.** The coordinator took it for idle, and after a shrink one writer had 1.6 times
   the mean. The owner now hands over its rate.
+- **That a database can wait for "any current opening".** Ended and future epochs give way to the ones that take writes. One whose epoch
+  began meanwhile waited for itself, until a write came. Two random simulations caught it, as reads that never ended.
 
 ## Failover at peak load
 
 With 1.1M series, which is one of 48 writers at the incident's peak, an idle 3-core node loads the table in 1.3 to 1.6 s and replays
 41 MiB of samples in 1.1 s more. Lines and spans (113 MiB) are done in 0.9 s beside that. An heir has about 2.4 s from the first
 suspicion, so 3.5 s holds only while the log of samples is short. On separate machines a kill at 0.3 of the load held writes for 3.9 s.
+Three nodes on 4 shared cores, just after two cutovers, so that the heirs had databases of three epochs to replay, took 8.5 s. That led to
+the order of openings and to flushing an epoch when it ends, and was not run again.
 
 Acknowledging before the replay ends was weighed and not built. It would help lines and spans, which are not the ones that are late.
 A sample cannot be checked for a conflict or against the series limit without the table, and OTLP deltas rely on hearing of conflicts.
