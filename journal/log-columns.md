@@ -1,0 +1,61 @@
+# A block's columns lie apart, and an index comes in partitions
+
+**Problem.** Over 30 days, log volume by level fetched 1,852 MB: whole blocks, for two columns. `| json | trace_id="…"` fetched 25 times the bytes
+of `|=`, since JSON may spell any character as `\u00XX` and no filter could rule that out. A selector with only a pod read every file's index, and
+one service read the index of all.
+
+## Levels
+
+A level is about one bit, but a time in nanoseconds is 3 to 4 bytes of a line's 24, so setting the two columns apart gives only a fifth.
+
+| Option | Why not |
+| --- | --- |
+| Counts by level for each run, in the index | A small service's run spans hours, and so several steps |
+| Times as seconds and a remainder | The remainders lose their order, which costs several bits a line |
+| Counts for each second and level | Windows that cut a second would need the text |
+| **Each line's second again, with its level** | Chosen; the others were weighed on paper |
+
+Grafana's windows end on whole seconds, and then that column is all that is read. Other windows add the times. It holds `detected_level` and `level`,
+because Grafana groups by both, and it answers filters on them too.
+
+**A wrong guess:** that this would be enough. It gave 27.9 MB where 179 had been. Concurrent senders make runs overlap, partitions and files of one
+compaction were compared with each other, and each overlap fetched both blocks' times. Files that were written together cannot share a line. Skipping
+those gave 12.9 MB.
+
+## Escapes
+
+Noting only whether a block has `\u00` would do for our generator and fail on Go, whose JSON escapes `<`, `>` and `&`. So the index has a bit for each
+ASCII character that is escaped, and a value's own characters decide. The bits are nearly constant, and cost a few bytes a partition.
+
+## Partitions and the directory
+
+An index is cut every 512 streams, and the manifest has each partition's services. For pods, a filter of labels in each summary would add about 350 bytes
+to a file's 100 in every manifest. One in each file would still cost a request for each. So the last file of a compaction has the filters of all, and a pod
+costs one request for up to 64 files. Fetching lanes partition by partition took 54 requests for an absent word where there had been 8, so they are fetched
+by file.
+
+## Figures
+
+One node, 8M generated lines of 30 services over 29 days, pods replaced daily, the store at 20 to 200 ms, caches emptied before each query. Single runs, on
+a busy machine. The answers were byte for byte the same.
+
+| MB fetched | Before | After |
+| --- | --- | --- |
+| Volume by level, hourly steps | 179 | 12.9; 20.7 in a run that was asked 8 s after its last write |
+| The same, with steps that cut seconds | 179 | 49 |
+| `\|=` an id that one line has | 4.2 | 4.3 |
+| `\| json` and a filter on that id | 179 | 4.3 |
+| `index/volume` | 95 to 107 | 2.2; 9.5 in that run |
+| An absent pod | 0.16 | under 0.01 |
+| One pod's lines with a word, in a small service | 2.2 | 2.4 |
+| The same for a long-lived pod of a large service | 2.9 | **27** |
+
+Patterns of a large service took 0.9 CPU-seconds where they had taken 3.2.
+
+**The last row is a loss.** Its likely cause, not confirmed: a large service now settles in each 8 MiB batch of the [head](log-head.md), so one block has all
+its pods, where a whole flush gave several blocks with a few pods each. Settling early only from about 10,000 lines a batch would keep storms as they are and
+undo this for the rest. It would also make searches of those services' unflushed lines dearer, and has not been tried.
+
+`log_stages` stores 23.73 bytes a line, from 23.59. Sparse streams pay more for their seconds: the column of levels is up to 7% of the month above.
+
+Reading text now takes two requests where it took one, side by side.
