@@ -13,8 +13,8 @@ byte or less of time.
   proves all of them at once. At 24 bits, a quarter of 4.5M series would share a name, and the writer would have too many choices to try.
 - **In the log** ordinals are now dense over the whole database, and series are sent again in the order that they first came, so most
   names take no byte. Coding a value against its series' last would save another byte, but replay would then depend on files of samples.
-- **Parts are joined.** With 48 ranges a request of 2,000 samples has 42 in a part, and a head and an outcome with named fields are
-  larger than half of that. A joined part that is all stored or all sent again would make every sender pay for one new series. One
+- **Parts are joined.** With 48 ranges a request of 2,000 samples has 42 in a part, and a head and an outcome with named fields were
+  estimated at 140 bytes, or over 3 a sample. A joined part that is all stored or all sent again would make every sender pay for one new series. One
   that reports at the end would hold back that sender's second trip by a log interval. So the writer reports at once, and goes on with the rest.
 
 | Three nodes, 12 ranges, 540,000 series, steady | Bytes a sample |
@@ -50,6 +50,9 @@ Neither Treering run had finished compacting. In one process, with warm caches a
 quarter, most of it waiting for memory. The key is a hash of the packed labels and part of the storage format, so each sample's 250 bytes of
 labels must be decompressed, packed and hashed. A gateway that knew series by a hash of their raw bytes could skip the packing, for a table of every series in
 every gateway, which is about 500 MB at Larkspur's size.
+
+Small requests gained under a tenth. Paced, side by side, format 1 took 67,000 samples a CPU-second in requests of 10 (version 1.0, 6,000 samples a
+second) and now 73,000. In requests of 100 (version 2.0, 60,000 a second) it was 451,000 and is 489,000. They were not profiled.
 
 ## Memory
 

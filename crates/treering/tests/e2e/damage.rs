@@ -48,3 +48,36 @@ fn after_labels_are_lost_only_the_queries_that_need_them_fail() {
     let (status, text) = ask(url, now - HOUR_MS);
     assert!(status >= 500 && text.contains("/segments/"), "{status} {text}");
 }
+
+#[test]
+fn a_running_owner_stores_lost_labels_again() {
+    let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "2s")]);
+    let (url, start) = (cluster.url(0), now_millis() - 3 * HOUR_MS);
+    write(url, start, 1.0);
+    let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
+    let first_flush = eventually("a flush", || {
+        let names = fs::read_dir(&folder).ok()?.map(|file| file.unwrap().file_name());
+        Some(Vec::from_iter(names)).filter(|names| names.len() == 2)
+    });
+    for name in &first_flush {
+        fs::remove_file(folder.join(name)).unwrap();
+    }
+    let mut time_ms = start;
+    eventually("labels that outlast the cache", || {
+        time_ms += 1000;
+        write(url, time_ms, 2.0);
+        let uncached = HTTP.post(format!("{url}/admin/empty-caches")).send().unwrap();
+        assert!(uncached.status().is_success());
+        // Once this fails, the manifest lists the lost files.
+        let (status, text) = ask(url, start);
+        let query = format!(
+            "{url}/api/v1/query?query=last_over_time(m[500ms])&time={}",
+            time_ms as f64 / 1e3
+        );
+        let reply = HTTP.get(query).send().unwrap().json::<serde_json::Value>().unwrap();
+        (reply["status"] == "success" && status >= 500).then(|| {
+            assert_eq!(only_value(&reply["data"]["result"]), 2.0);
+            assert!(text.contains("/segments/"), "{text}");
+        })
+    });
+}
