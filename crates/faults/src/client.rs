@@ -29,6 +29,8 @@ pub struct Client {
     pub http: reqwest::Client,
     grpc: reqwest::Client,
     pub tenant: String,
+    /// Whether the nodes still run the version before an upgrade.
+    pub is_old: AtomicBool,
     /// Nodes that a load balancer has taken out of service.
     drained: Vec<AtomicBool>,
     newest_status: Mutex<Arc<Status>>,
@@ -59,6 +61,7 @@ impl Client {
             // A tenant of its own lets a run share a cluster with other runs.
             tenant: format!("faults-{}", history.now_us()),
             drained: urls.iter().map(|_| AtomicBool::new(false)).collect(),
+            is_old: AtomicBool::new(false),
             newest_status: Mutex::default(),
             history,
             urls,
@@ -170,8 +173,13 @@ impl Client {
             if let (Some(reroutes), Some(resident)) =
                 (value("treering_reroutes_total "), value("process_resident_memory_bytes "))
             {
-                let gauges =
-                    Event::Gauges { reroutes: reroutes as u64, resident_bytes: resident as u64 };
+                let reused_results =
+                    value("treering_result_cache_hits_total ").unwrap_or(0.0) as u64;
+                let gauges = Event::Gauges {
+                    reroutes: reroutes as u64,
+                    resident_bytes: resident as u64,
+                    reused_results,
+                };
                 self.history.record(start_us, Some(node), gauges);
             } else {
                 self.history.note(

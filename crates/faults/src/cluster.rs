@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 
 use crate::client::{Client, PATIENCE, TOKEN, until};
+use crate::frozen_clock;
 use crate::history::{Event, Recorder, Settings};
 use crate::network::{Callee, Network};
 
@@ -37,8 +39,10 @@ impl Drop for Process {
 
 pub struct Layout {
     pub binary: PathBuf,
-    /// If given, it lays out the bucket, and each node runs it until that node is upgraded.
+    /// If given, it lays out the bucket, and nodes run it until the upgrade.
     pub old_binary: Option<PathBuf>,
+    /// The library with which a pause can be hidden from a node's clocks.
+    pub frozen_clock: Option<PathBuf>,
     pub flush_interval: humantime::Duration,
     pub series_limit: u32,
     pub dir: PathBuf,
@@ -81,7 +85,8 @@ pub struct Cluster {
     store: Mutex<Option<Process>>,
     store_rules: tokio::sync::Mutex<Vec<Value>>,
     nodes: Vec<Mutex<Option<Process>>>,
-    upgraded: Mutex<Vec<usize>>,
+    /// It starts with a short retention and a long max-future, which must never prevail.
+    pub misconfigured: Mutex<Option<usize>>,
     http: reqwest::Client,
 }
 
@@ -126,11 +131,12 @@ impl Cluster {
             store_port,
             store: Mutex::default(),
             store_rules: Default::default(),
-            upgraded: Mutex::default(),
+            misconfigured: Mutex::default(),
             nodes: (0..layout.nodes).map(|_| Mutex::default()).collect(),
             http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?,
             layout,
         });
+        this.client.is_old.store(this.layout.old_binary.is_some(), Ordering::Relaxed);
         let mut store = this.command(false, store_port, "store");
         store.args([
             "store",
@@ -153,6 +159,7 @@ impl Cluster {
             let (from_nodes, to_store) = (bind(Port::FromNodes).await?, bind(Port::ToStore).await?);
             this.network.relay(from_nodes, port(Port::Listen), None, Callee::Node(node))?;
             this.network.relay(to_store, store_port, Some(node), Callee::Store)?;
+            this.client.history.note(Some(node), Event::Address(this.address(node)));
         }
         Ok(this)
     }
@@ -165,10 +172,14 @@ impl Cluster {
         format!("node-{node}")
     }
 
-    /// The node runs the new binary from its next start on.
-    pub fn upgrade(&self, node: usize) {
-        self.upgraded.lock().push(node);
-        self.client.history.note(Some(node), Event::Fault("upgrade".into()));
+    /// Nodes run the new binary from their next start on.
+    pub fn upgrade(&self) {
+        self.client.is_old.store(false, Ordering::Relaxed);
+        self.client.history.note(None, Event::Upgrade);
+    }
+
+    fn is_old(&self) -> bool {
+        self.client.is_old.load(Ordering::Relaxed)
     }
 
     fn command(&self, is_old: bool, store_port: u16, key_id: &str) -> Command {
@@ -184,9 +195,8 @@ impl Cluster {
     }
 
     async fn run_tool(&self, arguments: &[&str]) -> Result<(bool, String)> {
-        let is_old = self.upgraded.lock().is_empty();
         let mut command =
-            tokio::process::Command::from(self.command(is_old, self.store_port, "tool"));
+            tokio::process::Command::from(self.command(self.is_old(), self.store_port, "tool"));
         let output =
             command.args(arguments).args(["--store", BUCKET]).kill_on_drop(true).output().await?;
         Ok((
@@ -221,14 +231,17 @@ impl Cluster {
         )
     }
 
+    fn address(&self, node: usize) -> String {
+        self.layout.node_url(self.advertised_port(node))
+    }
+
     /// The node that the map knows by this address.
-    pub fn node_at(&self, address: &Option<String>) -> Option<usize> {
-        self.nodes()
-            .find(|node| *address == Some(self.layout.node_url(self.advertised_port(*node))))
+    pub fn node_at(&self, address: &str) -> Option<usize> {
+        self.nodes().find(|node| address == self.address(*node))
     }
 
     pub fn coordinator(&self) -> Option<usize> {
-        self.node_at(&self.client.status().coordinator)
+        self.node_at(self.client.status().coordinator.as_ref()?)
     }
 
     /// Starts the node unless it is running, in its old working directory or an empty one.
@@ -246,17 +259,24 @@ impl Cluster {
         std::fs::create_dir_all(&disk)?;
         let port = |port| node_port(self.store_port, node, port);
         let mut command = self.command(
-            !self.upgraded.lock().contains(&node),
+            self.is_old(),
             if *is_hurried { port(Port::ToStore) } else { self.store_port },
             &Self::key_id(node),
         );
         command.current_dir(&disk).env("HOME", &disk).env("TMPDIR", &disk);
         command.env("TREERING_CLOCK_SKEW_SECS", skew_seconds.to_string());
+        if let Some(library) = &self.layout.frozen_clock {
+            frozen_clock::preload(&mut command, library, &self.frozen_file(node))?;
+        }
+        let (retention_ms, max_future_ms) = match *self.misconfigured.lock() == Some(node) {
+            true => (30 * 60_000, 48 * 3_600_000),
+            false => (settings.retention_ms, settings.max_future_ms),
+        };
         command.args(["serve", "--store", BUCKET, "--cores=2"]).args([
             format!("--listen=127.0.0.1:{}", port(Port::Listen)),
             format!("--advertise=127.0.0.1:{}", self.advertised_port(node)),
-            format!("--retention={}ms", settings.retention_ms),
-            format!("--max-future={}ms", settings.max_future_ms),
+            format!("--retention={retention_ms}ms"),
+            format!("--max-future={max_future_ms}ms"),
             format!("--tenant-series={}", self.layout.series_limit),
         ]);
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
@@ -339,6 +359,20 @@ impl Cluster {
             kill_process(Pid::from_child(&process.child), signal).ok()?;
         }
         Some(process.child.id())
+    }
+
+    fn frozen_file(&self, node: usize) -> PathBuf {
+        self.layout.dir.join(format!("node-{node}.frozen"))
+    }
+
+    /// A pause that the node's clocks do not show.
+    pub async fn freeze(&self, node: usize, duration: Duration) -> Result<()> {
+        self.signal(node, Signal::STOP);
+        // Its threads take a moment to stop.
+        tokio::time::sleep(duration + Duration::from_millis(100)).await;
+        frozen_clock::hide(&self.frozen_file(node), duration)?;
+        self.signal(node, Signal::CONT);
+        Ok(())
     }
 
     /// Sends SIGTERM and waits for the end, with SIGKILL if that takes too long.

@@ -134,6 +134,12 @@ pub enum Probe {
     Trace,
     /// A live tail of lines that are over 5 minutes late
     LateTail,
+    /// Identical lines with whole seconds, in batches that end within a second
+    AccessLog,
+    /// OTLP deltas from two pods, all in one millisecond
+    Sources,
+    /// A recording rule, which must leave out no time
+    Rule,
 }
 
 /// The part of `GET /admin/status` that the promises speak of. Times are in nanoseconds.
@@ -167,16 +173,30 @@ pub struct Database {
     pub token: Option<u64>,
 }
 
+impl Status {
+    /// The owners of the databases that take records of this time, once for each.
+    pub fn owners_at(&self, time_us: i64) -> impl Iterator<Item = &String> {
+        let epoch = self.epochs.iter().rfind(|epoch| epoch.start < Some(time_us * 1000));
+        epoch.into_iter().flat_map(|epoch| &epoch.databases).flat_map(|database| &database.owner)
+    }
+}
+
 /// A fault with a stated recovery target.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trial {
     WriterCrash,
     CoordinatorCrash,
+    WriterPause,
+    CoordinatorPause,
     RollingRestart,
     FailingStore,
     Outage,
-    /// One node is restarted as a newer version, and an epoch is opened.
-    Upgrade,
+    /// Some nodes get SIGTERM together, and stay away.
+    Leave,
+    /// They start again, and must be given ranges.
+    Join,
+    /// One node's PUTs fail, or take seconds, and its GETs work.
+    CannotPut,
     /// Two nodes cannot reach each other, and both reach the rest.
     CutLink,
     /// No node can call this one, and its own calls arrive.
@@ -234,9 +254,15 @@ pub enum Event {
     Gauges {
         reroutes: u64,
         resident_bytes: u64,
+        #[serde(default)]
+        reused_results: u64,
     },
     Fault(String),
     Trial(Trial),
+    /// Every node of the old version has been killed.
+    Upgrade,
+    /// The address by which the map knows a node.
+    Address(String),
     /// A node ended though nobody asked it to, or ended badly when asked.
     Exit(String),
     /// Something that must work once the faults are over did not.

@@ -6,6 +6,7 @@ mod check;
 mod client;
 mod cluster;
 mod crowd;
+mod frozen_clock;
 mod history;
 mod loki;
 mod nemesis;
@@ -18,6 +19,7 @@ mod scenario;
 mod send;
 mod series;
 mod tail;
+mod trials;
 mod workload;
 
 use std::path::{Path, PathBuf};
@@ -38,6 +40,8 @@ use workload::{Load, Pattern, Workload};
 const HISTORY_FILE: &str = "history.jsonl";
 /// Enough for the recorded series and their padding.
 const LEAST_SERIES_LIMIT: u32 = 30_000;
+const DEFAULT_MAX_FUTURE_MS: i64 = 600_000;
+const DEFAULT_RANGES_PER_WRITER: u32 = 4;
 const RETENTION_SECONDS: u64 = 12 * 3600;
 
 /// Start a store and nodes, inject faults under load, and check the history
@@ -57,7 +61,7 @@ pub struct Run {
     /// Chooses the faults and the records. Their timing still varies
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// How long to go on starting faults. The recovery scenario takes 7 minutes regardless
+    /// How long to go on starting faults. The recovery and leases scenarios take about 6 minutes regardless
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     duration: Duration,
     #[arg(long, default_value_t = 4)]
@@ -68,7 +72,7 @@ pub struct Run {
     /// Give the nodes TLS and a credentials file
     #[arg(long)]
     secure: bool,
-    /// The nodes' --flush-interval, except in the recovery scenario. A longer one leaves more to replay
+    /// The nodes' --flush-interval, except in the recovery and leases scenarios. A longer one leaves more to replay
     #[arg(long, default_value = "3s")]
     flush_interval: humantime::Duration,
     /// The first loopback port to try. A run takes 32
@@ -102,7 +106,7 @@ pub struct Observe {
     #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
     retention: Duration,
     /// The cluster's max-future
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     max_future: Duration,
     /// Open an epoch of 1 to 7 ranges this often
     #[arg(long, value_parser = humantime::parse_duration)]
@@ -125,10 +129,13 @@ impl Run {
     pub async fn run(&self) -> Result<Report> {
         ensure!((2..=MAX_NODES).contains(&self.nodes), "--nodes must be from 2 to {MAX_NODES}");
         let history = new_history(&self.dir)?;
-        let is_hurried = self.scenario != Scenario::Recovery;
-        // A short max-future brings cutovers sooner. The default one accepts senders that are 90 s ahead.
-        let max_future_ms =
-            if is_hurried && !self.seed.is_multiple_of(4) { 10_000 } else { 120_000 };
+        let is_hurried = !self.scenario.is_timed();
+        // A short max-future brings cutovers sooner. Two minutes accept senders that are 90 s ahead.
+        let max_future_ms = match is_hurried {
+            false => DEFAULT_MAX_FUTURE_MS,
+            true if self.seed.is_multiple_of(4) => 120_000,
+            true => 10_000,
+        };
         let settings = Settings {
             retention_ms: RETENTION_SECONDS as i64 * 1000,
             max_future_ms,
@@ -140,6 +147,9 @@ impl Run {
         let layout = Layout {
             binary: find(&self.binary)?,
             old_binary: self.old_binary.as_ref().map(find).transpose()?,
+            frozen_clock: (self.scenario == Scenario::Frozen)
+                .then(|| frozen_clock::build(&self.dir.canonicalize()?))
+                .transpose()?,
             flush_interval: self.flush_interval,
             // A large crowd just fits, so that one series counted too many is refused.
             series_limit: self.load.crowd.max(LEAST_SERIES_LIMIT),
@@ -166,7 +176,12 @@ impl Run {
         let kept = [(9, 1), (7, 3), (5, 2), (3, 1), (2, 2), (1, ranges)]
             .map(|(hours, n)| (now - hours * 3600, n));
         match self.scenario {
-            Scenario::Recovery => vec![(now - 3600, ranges)],
+            Scenario::Recovery | Scenario::Leases => {
+                vec![(now - 3600, DEFAULT_RANGES_PER_WRITER * ranges)]
+            }
+            Scenario::Elastic => {
+                [&expiring[..], &kept, &[(now - 600, DEFAULT_RANGES_PER_WRITER * ranges)]].concat()
+            }
             Scenario::Churn => [&expiring[..], &[(now - 600, ranges)]].concat(),
             _ => [&expiring[..], &kept].concat(),
         }
@@ -179,7 +194,7 @@ impl Run {
         for node in cluster.nodes() {
             let skews = [-90, 90, 0];
             let skew_seconds = match self.scenario {
-                Scenario::Recovery => 0,
+                Scenario::Recovery | Scenario::Leases => 0,
                 Scenario::LateRecords => skews[node % 3],
                 _ => skews[random.random_range(0..3)],
             };
@@ -187,7 +202,7 @@ impl Run {
         }
         let nodes = ready_nodes(client, true).await;
         let pattern = match self.scenario {
-            Scenario::Recovery => Pattern::Steady,
+            Scenario::Recovery | Scenario::Leases => Pattern::Steady,
             Scenario::Churn => Pattern::Churning,
             _ => Pattern::Varied,
         };

@@ -42,6 +42,12 @@ pub enum Fault {
     LostStoreReplies,
     LateWrites,
     Outage,
+    /// A pause that the node's clocks do not show. It needs the `frozen` scenario's library.
+    #[value(skip)]
+    Freeze,
+    /// Its PUTs fail or take seconds, and its GETs work.
+    #[value(skip)]
+    CannotPut,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -54,7 +60,7 @@ pub enum Moment {
     Deletion,
     /// A node has been killed, and another is sealing or replaying its logs.
     Takeover,
-    /// A node has just woken from a pause too short to cost its leases, in which others began to read its databases.
+    /// A node has just woken from a pause of about its lease, in which others began to read its databases.
     FalseAlarm,
 }
 
@@ -92,6 +98,12 @@ impl Nemesis {
         cluster.client.history.record(start_us, Some(victim), Event::Fault(text));
         // A handoff or takeover began by ending a node, and a start may have come too early to succeed.
         cluster.nodes().try_for_each(|node| self.start(node))
+    }
+
+    /// Another, to strike at the same time.
+    pub fn fork(&mut self) -> Self {
+        let random = StdRng::from_rng(&mut self.random);
+        Self { cluster: self.cluster.clone(), workload: self.workload.clone(), random }
     }
 
     fn any_node(&mut self) -> usize {
@@ -140,7 +152,7 @@ impl Nemesis {
             Moment::FalseAlarm => {
                 let node = only.unwrap_or_else(|| self.any_node());
                 cluster.signal(node, Signal::STOP)?;
-                self.wait_ms(1200..2400).await;
+                self.wait_ms(700..2400).await;
                 cluster.signal(node, Signal::CONT);
                 self.wait_ms(0..4000).await;
                 Some(node)
@@ -205,7 +217,7 @@ impl Nemesis {
         timeout(Duration::from_secs(8), search).await.ok()?
     }
 
-    async fn apply(&mut self, fault: Fault, victim: usize, duration: Duration) -> Result<()> {
+    pub async fn apply(&mut self, fault: Fault, victim: usize, duration: Duration) -> Result<()> {
         let cluster = self.cluster.clone();
         match fault {
             Fault::Kill => {
@@ -221,6 +233,7 @@ impl Nemesis {
                 sleep(duration).await;
                 cluster.signal(victim, Signal::CONT);
             }
+            Fault::Freeze => cluster.freeze(victim, duration).await?,
             Fault::Restart => cluster.terminate(victim).await,
             Fault::RollingRestart => {
                 for node in cluster.nodes().cycle().skip(victim).take(cluster.nodes().len()) {
@@ -241,6 +254,7 @@ impl Nemesis {
             | Fault::StoreErrors
             | Fault::LostStoreReplies
             | Fault::LateWrites
+            | Fault::CannotPut
             | Fault::Outage => {
                 let rules = self.store_rules(fault, victim);
                 cluster.trouble_store(&rules, duration, self.random.random()).await?;
@@ -300,6 +314,12 @@ impl Nemesis {
             ],
             Fault::LostStoreReplies => {
                 vec![some(json!("lose_reply")), some(json!("error_after_effect"))]
+            }
+            Fault::CannotPut => {
+                let faults =
+                    [json!("internal_error"), json!("black_hole"), json!({"latency": "5s..8s"})];
+                let (fault, key_id) = (faults.choose(&mut self.random), Cluster::key_id(victim));
+                return vec![json!({"fault": fault, "operations": ["put"], "key_id": key_id})];
             }
             Fault::LateWrites => {
                 vec![

@@ -2,17 +2,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::ValueEnum;
 use futures::future::join_all;
 use rand::prelude::*;
-use serde_json::json;
 use tokio::time::{Instant, sleep};
 
-use crate::Run;
 use crate::history::{Event, Trial};
 use crate::nemesis::{Fault, Moment, Nemesis, Strike};
 use crate::network::{Callee, Cut, Direction};
+use crate::{Run, trials};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Scenario {
@@ -32,10 +31,25 @@ pub enum Scenario {
     CutLinks,
     /// From two nodes to all of them get SIGTERM at once, and a fault meets most of these handoffs
     Exodus,
-    /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
+    /// Under load, every node of --old-binary gets SIGKILL, and --binary opens the bucket; then as mixed
     Upgrade,
+    /// Nodes leave and join, so that leases move, and a fault meets most moves. In between, a node cannot PUT
+    Elastic,
+    /// A node is paused together with its clocks, and wakes with requests in hand. It needs a C compiler
+    Frozen,
+    /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
+    Minority,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
+    /// Times how leases move from a paused node, one that cannot PUT and ones that leave, and to ones that join
+    Leases,
+}
+
+impl Scenario {
+    /// Whether it measures, with default timers and a steady load.
+    pub fn is_timed(self) -> bool {
+        matches!(self, Self::Recovery | Self::Leases)
+    }
 }
 
 fn seconds(count: u64) -> Duration {
@@ -50,12 +64,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
     match run.scenario {
         Scenario::Cutovers => cutovers(run, nemesis, end).await,
         Scenario::Mixed | Scenario::Churn | Scenario::Upgrade => {
-            let random = StdRng::from_rng(&mut nemesis.random);
-            let second = Nemesis {
-                cluster: nemesis.cluster.clone(),
-                workload: nemesis.workload.clone(),
-                random,
-            };
+            let second = nemesis.fork();
             // The second lane rests longer, so that some faults strike alone and some overlap.
             tokio::try_join!(mixed(run, nemesis, end, 5), mixed(run, second, end, 25)).map(|_| ())
         }
@@ -64,7 +73,11 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
         Scenario::Zombie => zombie(nemesis, end).await,
         Scenario::LateRecords => late_records(nemesis, end).await,
         Scenario::LongAbsence => long_absence(nemesis, end).await,
-        Scenario::Recovery => recovery(nemesis).await,
+        Scenario::Elastic => elastic(run, nemesis, end).await,
+        Scenario::Frozen => frozen(nemesis, end).await,
+        Scenario::Minority => minority(nemesis, end).await,
+        Scenario::Recovery => trials::play(nemesis, trials::RECOVERY).await,
+        Scenario::Leases => trials::play(nemesis, trials::LEASES).await,
     }
 }
 
@@ -171,31 +184,78 @@ async fn exodus(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     Ok(())
 }
 
-/// A rolling upgrade as the manual describes it. Each mixture of versions meets a cutover and a crash of each version.
+/// The old nodes leave files, a cutover and unflushed logs, and have requests in hand.
 async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
     let cluster = nemesis.cluster.clone();
-    let client = &cluster.client;
-    let mut order: Vec<_> = cluster.nodes().collect();
-    order.shuffle(&mut nemesis.random);
-    sleep(seconds(20)).await;
-    for (index, &node) in order.iter().enumerate() {
-        let (start_us, was_in_service) = (client.history.now_us(), client.is_in_service(node));
-        cluster.upgrade(node);
-        restart_gently(nemesis, node).await?;
-        client.set_drained(node, !was_in_service);
-        client.scale(node, nemesis.random.random_range(4..=7)).await;
-        sleep(seconds(25)).await;
-        client.history.record(start_us, Some(node), Event::Trial(Trial::Upgrade));
-        // The trial's last requests must end before the crashes begin.
-        sleep(seconds(5)).await;
-        for victim in [node, order[(index + 1) % order.len()]] {
-            cluster.kill(victim);
-            client.history.note(Some(victim), Event::Fault("SIGKILL".into()));
-            sleep(seconds(6)).await;
-            cluster.start_node(victim, 0, true)?;
-            client.wait_until_ready(victim).await;
-        }
+    sleep(seconds(10)).await;
+    cluster.client.scale(0, nemesis.random.random_range(4..=7)).await;
+    sleep(seconds(nemesis.random.random_range(15..45))).await;
+    cluster.nodes().for_each(|node| cluster.kill(node));
+    cluster.upgrade();
+    cluster.nodes().try_for_each(|node| nemesis.start(node))
+}
+
+async fn elastic(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let (cluster, mut faults) = (nemesis.cluster.clone(), Vec::new());
+    let history = &cluster.client.history;
+    while Instant::now() < end {
         sleep(seconds(8)).await;
+        let count = nemesis.random.random_range(1..cluster.nodes().len());
+        let leavers = cluster.nodes().choose_multiple(&mut nemesis.random, count);
+        let start_us = history.now_us();
+        join_all(leavers.iter().map(|node| cluster.terminate(*node))).await;
+        sleep(seconds(8)).await;
+        cluster.nodes().try_for_each(|node| nemesis.start(node))?;
+        history.record(start_us, None, Event::Fault(format!("{leavers:?} left and joined")));
+        let fault = deal(&mut faults, &run.faults, &mut nemesis.random);
+        for (fault, rest, length) in [(fault, 1..10, 5), (Fault::CannotPut, 3..6, 12)] {
+            sleep(seconds(nemesis.random.random_range(rest))).await;
+            let (moment, at_coordinator) = (Moment::Any, nemesis.random.random_ratio(1, 3));
+            nemesis
+                .strike(Strike { fault, moment, at_coordinator, duration: seconds(length) })
+                .await?;
+        }
+    }
+    Ok(())
+}
+
+async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let mut moments = Vec::new();
+    while Instant::now() < end {
+        sleep(seconds(5)).await;
+        let chosen = [Moment::Any, Moment::Flush, Moment::WakeUp, Moment::Cutover];
+        let strike = Strike {
+            fault: Fault::Freeze,
+            moment: deal(&mut moments, &chosen, &mut nemesis.random),
+            at_coordinator: nemesis.random.random(),
+            duration: seconds(nemesis.random.random_range(4..12)),
+        };
+        nemesis.strike(strike).await?;
+    }
+    Ok(())
+}
+
+async fn minority(mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    let cluster = nemesis.cluster.clone();
+    sleep(seconds(10)).await;
+    *cluster.misconfigured.lock() = Some(0);
+    cluster.terminate(0).await;
+    nemesis.start(0)?;
+    let faults = [Fault::Pause, Fault::Kill, Fault::CutOff, Fault::Restart].into_iter().cycle();
+    for fault in faults.take_while(|_| Instant::now() < end) {
+        sleep(seconds(10)).await;
+        let start_us = cluster.client.history.now_us();
+        let others = cluster.nodes().skip(1).map(|node| {
+            let mut lane = nemesis.fork();
+            async move { lane.apply(fault, node, seconds(15)).await }
+        });
+        futures::future::try_join_all(others).await?;
+        if matches!(fault, Fault::Kill | Fault::Restart) {
+            sleep(seconds(12)).await;
+        }
+        let text = format!("{fault:?} of all but the misconfigured node");
+        cluster.client.history.record(start_us, None, Event::Fault(text));
+        cluster.nodes().try_for_each(|node| nemesis.start(node))?;
     }
     Ok(())
 }
@@ -267,82 +327,5 @@ async fn long_absence(mut nemesis: Nemesis, end: Instant) -> Result<()> {
             .await?;
         sleep(seconds(30)).await;
     }
-    Ok(())
-}
-
-async fn recovery(mut nemesis: Nemesis) -> Result<()> {
-    use Trial::*;
-    let cluster = nemesis.cluster.clone();
-    let client = &cluster.client;
-    for trial in [
-        FailingStore,
-        WriterCrash,
-        CoordinatorCrash,
-        WriterCrash,
-        CoordinatorCrash,
-        RollingRestart,
-        Outage,
-    ] {
-        // Long enough for a node that has returned to be given a range.
-        sleep(seconds(20) + Duration::from_millis(nemesis.random.random_range(0..1000))).await;
-        let start_us = client.history.now_us();
-        let mut victim = None;
-        match trial {
-            WriterCrash | CoordinatorCrash => {
-                let (status, coordinator) = (client.status(), cluster.coordinator());
-                let current =
-                    status.epochs.iter().rfind(|epoch| epoch.start < Some(start_us * 1000));
-                let owners = current.into_iter().flat_map(|epoch| &epoch.databases);
-                let owners = owners.filter_map(|database| cluster.node_at(&database.owner));
-                let fitting = owners
-                    .filter(|node| (Some(*node) == coordinator) == (trial == CoordinatorCrash));
-                let node = fitting
-                    .choose(&mut nemesis.random)
-                    .with_context(|| format!("no writer fits {trial:?}"))?;
-                client.set_drained(node, true);
-                cluster.kill(node);
-                victim = Some(node);
-                sleep(seconds(15)).await;
-            }
-            RollingRestart => {
-                for node in cluster.nodes() {
-                    restart_gently(&nemesis, node).await?;
-                }
-                sleep(seconds(15)).await;
-            }
-            FailingStore => {
-                let faults = ["slow_down", "internal_error", "drop_connection", "lose_reply"];
-                let rules = faults.map(|fault| json!({"fault": fault, "probability": 0.026}));
-                cluster.trouble_store(&rules, seconds(60), nemesis.random.random()).await?;
-            }
-            Upgrade | CutLink | Uncallable => unreachable!("these have scenarios of their own"),
-            Outage => {
-                cluster.trouble_store(&[json!({"fault": "black_hole"})], seconds(60), 0).await?
-            }
-        }
-        client.history.record(start_us, victim, Event::Trial(trial));
-        if let Some(node) = victim {
-            return_to_service(&nemesis, node).await?;
-        }
-    }
-    sleep(seconds(20)).await;
-    Ok(())
-}
-
-async fn restart_gently(nemesis: &Nemesis, node: usize) -> Result<()> {
-    nemesis.cluster.client.set_drained(node, true);
-    // A load balancer stops choosing a node a moment before it is told to stop.
-    sleep(Duration::from_millis(200)).await;
-    nemesis.cluster.terminate(node).await;
-    return_to_service(nemesis, node).await
-}
-
-async fn return_to_service(nemesis: &Nemesis, node: usize) -> Result<()> {
-    nemesis.cluster.start_node(node, 0, false)?;
-    anyhow::ensure!(
-        nemesis.cluster.client.wait_until_ready(node).await,
-        "node {node} did not become ready"
-    );
-    nemesis.cluster.client.set_drained(node, false);
     Ok(())
 }

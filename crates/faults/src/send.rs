@@ -102,7 +102,7 @@ pub async fn exchange(request: RequestBuilder) -> Result<(u16, String), Failure>
 /// How many records the reply refuses for good, and why.
 pub fn refusals((status, body): (u16, String)) -> Result<(u64, String), Failure> {
     match (status, stated_count(&body)) {
-        (204, _) => Ok((0, body)),
+        (202 | 204, _) => Ok((0, body)),
         (200, _) => {
             rejected_by_otlp(&body).map_err(|error| Failure::Garbled(format!("{error}: {body}")))
         }

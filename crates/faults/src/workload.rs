@@ -53,6 +53,9 @@ pub struct Load {
     /// Short exchanges with one right answer. One of each kind starts every 2 s
     #[arg(long, value_enum, value_delimiter = ',')]
     pub probes: Vec<Probe>,
+    /// Send early records about this far ahead, and not up to max-future. No epoch can start before the latest of them
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub ahead: Option<Duration>,
 }
 
 /// Which records are sent.
@@ -72,6 +75,7 @@ pub struct Workload {
     pattern: Pattern,
     prober: Prober,
     started_ms: i64,
+    ahead_ms: i64,
     next_id: AtomicU64,
     sent: [Mutex<Vec<Record>>; Signal::ALL.len()],
     in_flight: Semaphore,
@@ -90,6 +94,7 @@ impl Workload {
         client.history.note(None, Event::Settings(settings.clone()));
         let this = Arc::new(Self {
             started_ms: client.history.now_ms(),
+            ahead_ms: load.ahead.map_or(settings.max_future_ms, |ahead| ahead.as_millis() as i64),
             prober: Prober::new(client.clone(), settings.clone()),
             client,
             settings,
@@ -154,6 +159,7 @@ impl Workload {
                 this.prober.revisit(random).await
             });
         }
+        this.repeat(2.0 * f64::from(load.rate), &mut seeds, Self::move_window);
         this
     }
 
@@ -252,7 +258,7 @@ impl Workload {
 
     fn make_batch(&self, signal: Signal, random: &mut StdRng) -> Vec<Record> {
         let now_ms = self.client.history.now_ms();
-        let Settings { retention_ms, max_future_ms, .. } = self.settings;
+        let retention_ms = self.settings.retention_ms;
         match self.pattern {
             Pattern::Steady => return self.new_records(now_ms, 1, random),
             Pattern::Churning => return self.churning_batch(signal, random),
@@ -285,7 +291,7 @@ impl Workload {
             23..25 => (now_ms - SKEW_MS, 200),
             25..28 => (now_ms + SKEW_MS, 200),
             // Here records race the horizon, and with it the start of the next epoch.
-            28..36 => (now_ms + max_future_ms + random.random_range(-6000..16_000), 1000),
+            28..36 => (now_ms + self.ahead_ms + random.random_range(-6000..16_000), 1000),
             36..44 => {
                 let streams = (0..STREAMS).choose_multiple(random, 4);
                 let newest = streams.into_iter().filter_map(|stream| self.newest(signal, stream));
@@ -420,6 +426,24 @@ impl Workload {
         let now_ms = self.client.history.now_ms();
         let query = Query::covering(signal, scope, form, (now_ms - 2 * SKEW_MS, now_ms), 15_000);
         self.client.read(self.client.pick_node(&mut random), query).await;
+    }
+
+    /// Few panels on few nodes, whose windows move with the present, with the floor, or to and fro over a cutover.
+    async fn move_window(self: Arc<Self>, mut random: StdRng) {
+        let (now_ms, status) = (self.client.history.now_ms(), self.client.status());
+        let signal = [Signal::Metrics, Signal::Logs, Signal::Traces][random.random_range(0..3)];
+        let cutover = status.epochs.iter().rev().nth(2).and_then(|epoch| epoch.start);
+        // A node keeps one run of steps for a question, so each window has a step of its own.
+        let (end_ms, step_ms) = match (random.random_range(0..4), cutover) {
+            (0, _) => (now_ms - self.settings.retention_ms + 60_000, 10_000),
+            (1, Some(start)) => (start / 1_000_000 + random.random_range(0..20_000), 3000),
+            _ => (now_ms, 2000),
+        };
+        let form = if random.random() { Form::Sums } else { Form::Counts };
+        let query =
+            Query::covering(signal, Scope::All, form, (end_ms - 10 * step_ms, end_ms), step_ms);
+        let node = self.client.pick_node(&mut random).min(self.client.pick_node(&mut random));
+        self.client.read(node, query).await;
     }
 
     /// Reads on one side of a recent or coming cutover, or across it.

@@ -8,6 +8,7 @@ mod recovery;
 mod service;
 #[cfg(test)]
 mod tests;
+mod whole_seconds;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -32,6 +33,8 @@ pub enum Violation {
     Doubled,
     /// A listed record was not sent before, was refused, or is outside the query.
     Phantom,
+    /// A node listed a record older than a floor that it had shown 10 s before.
+    Expired,
     /// Two values of one sample were each acknowledged or read.
     Overwritten,
     /// A count or sum is outside what the records allow.

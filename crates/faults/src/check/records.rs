@@ -6,13 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{CLOCK_MARGIN_MS, Report, Violation, time_of_day};
+use super::map::statuses;
+use super::{CLOCK_MARGIN_MS, Report, Violation, time_of_day, whole_seconds};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
 };
 use crate::series::{replicas, shift};
 
 const NEVER: i64 = i64::MAX;
+/// A node that works on a query may have an older map than the one that was asked, but not a stale one.
+const MAP_LAG_US: i64 = 10_000_000;
 /// The floor and horizon may lag or lead, so a refusal is required only this far past a limit.
 const REFUSAL_SLACK_MS: i64 = 600_000;
 
@@ -81,6 +84,10 @@ struct Ledger<'a> {
     fates: BTreeMap<Identity, Fate>,
     /// When each value of each record was first sent, even if it was then refused.
     attempts: BTreeMap<Identity, BTreeMap<u64, i64>>,
+    /// How many times a line may count, by its id, where that can be more than once.
+    allowances: BTreeMap<u64, u64>,
+    /// The floors that each node showed, by when it had.
+    floors_ms: BTreeMap<(Option<usize>, i64), i64>,
     report: &'a mut Report,
 }
 
@@ -93,13 +100,27 @@ struct Doubt<'a> {
 }
 
 pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
-    let mut ledger = Ledger { settings, fates: BTreeMap::new(), attempts: BTreeMap::new(), report };
     let writes = || {
         history.iter().filter_map(|entry| match &entry.event {
             Event::Write { reply: Err(Failure::Unreachable), .. } => None,
             Event::Write { signal, records, reply } => Some((entry, *signal, records, reply)),
             _ => None,
         })
+    };
+    let upgrade = history.iter().find(|entry| matches!(entry.event, Event::Upgrade));
+    let upgraded_us = upgrade.map_or(0, |entry| entry.start_us);
+    let lines = writes()
+        .filter(|write| write.1 == Signal::Logs)
+        .map(|(entry, _, records, _)| (&records[..], entry.start_us > upgraded_us));
+    let floors = statuses(history)
+        .map(|(entry, status)| ((entry.node, entry.end_us), status.floor / 1_000_000));
+    let mut ledger = Ledger {
+        settings,
+        fates: BTreeMap::new(),
+        attempts: BTreeMap::new(),
+        allowances: whole_seconds::allowances(lines),
+        floors_ms: floors.collect(),
+        report,
     };
     for (entry, signal, records, _) in writes() {
         for record in records {
@@ -175,6 +196,17 @@ impl Ledger<'_> {
     /// Records from this time on are within retention until the entry ends.
     fn kept_from_ms(&self, entry: &Entry) -> i64 {
         entry.end_us / 1000 - self.settings.retention_ms + CLOCK_MARGIN_MS
+    }
+
+    /// Records before this time had expired everywhere when the entry began.
+    fn floor_ms(&self, entry: &Entry) -> i64 {
+        let seen_us = entry.start_us - MAP_LAG_US;
+        let shown = self.floors_ms.range((entry.node, 0)..(entry.node, seen_us)).next_back();
+        shown.map_or(i64::MIN, |(_, floor_ms)| *floor_ms)
+    }
+
+    fn allowance(&self, id: u64) -> u64 {
+        self.allowances.get(&id).copied().unwrap_or(1)
     }
 
     /// A tail's last look began after the lines of its earlier looks were sent. So all its lines together are a listing
@@ -273,6 +305,10 @@ impl Ledger<'_> {
         let kept_from_ms = self.kept_from_ms(entry);
         for copies in listing.chunk_by(|a, b| a == b) {
             let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
+            let allowance = self.allowance(record.id);
+            if record.time_ms < self.floor_ms(entry) {
+                self.report.flag(Violation::Expired, entry, format_args!("{record:?} in {query}"));
+            }
             let is_covered = is_sought(selection, &identity)
                 && selection
                     .scope
@@ -291,7 +327,7 @@ impl Ledger<'_> {
             fate.last_seen_us = fate.last_seen_us.max(entry.start_us);
             fate.settle(record, entry, self.report);
             let (found, sent) = (copies.len() as u64, selection.signal.copies(record.id));
-            if found > sent || found < sent && record.time_ms >= kept_from_ms {
+            if found > sent * allowance || found < sent && record.time_ms >= kept_from_ms {
                 let violation = if found > sent { Violation::Doubled } else { Violation::Lost };
                 self.report.flag(
                     violation,
@@ -426,6 +462,7 @@ impl Ledger<'_> {
         };
         // For each group: the least possible, the answer, and the most possible.
         let mut groups = BTreeMap::<u32, [u64; 3]>::new();
+        let floor_ms = self.floor_ms(entry);
         totals.iter().for_each(|(group, total)| groups.entry(*group).or_default()[1] += total);
         for stream in selection.scope.streams() {
             let [least, _, most] =
@@ -441,8 +478,8 @@ impl Ledger<'_> {
                 if self.is_owed(entry, identity, fate) {
                     *least += amounts().min().unwrap_or(0);
                 }
-                if fate.invisible_until_us() < entry.end_us {
-                    *most += amounts().max().unwrap_or(0);
+                if fate.invisible_until_us() < entry.end_us && identity.2 >= floor_ms {
+                    *most += amounts().max().unwrap_or(0) * self.allowance(identity.3);
                 }
             }
         }

@@ -7,6 +7,24 @@ use super::service::outcome;
 use super::{Report, Violation};
 use crate::history::{Entry, Event, Failure, Signal, Trial};
 
+const FAILOVER_SECONDS: f64 = 3.5;
+const CUT_SECONDS: f64 = 7.0;
+const CORDON_SECONDS: f64 = 15.0;
+const JOIN_SECONDS: f64 = 20.0;
+
+/// Seconds from the trial's start until a status first showed that its node had a current range, or that it had none.
+fn seconds_until_owning(history: &[Entry], trial: &Entry, is_owning: bool) -> f64 {
+    let address = history.iter().find_map(|entry| match &entry.event {
+        Event::Address(address) if entry.node == trial.node => Some(address),
+        _ => None,
+    });
+    let first = statuses(history).find(|(entry, status)| {
+        entry.start_us > trial.start_us
+            && status.owners_at(entry.start_us).any(|owner| Some(owner) == address) == is_owning
+    });
+    first.map_or(f64::INFINITY, |(entry, _)| (entry.end_us - trial.start_us) as f64 / 1e6)
+}
+
 /// Seconds until each signal has had a request acknowledged whose records were all made after `since_us`.
 fn seconds_to_resume(history: &[Entry], since_us: i64) -> f64 {
     let first_acknowledgment_us = |wanted| {
@@ -28,8 +46,13 @@ pub fn check(history: &[Entry], report: &mut Report) {
     for entry in history {
         let Event::Trial(trial) = entry.event else { continue };
         let is_during = |other: &Entry| (entry.start_us..entry.end_us).contains(&other.start_us);
-        let requests =
-            || history.iter().filter(|other| is_during(other) && outcome(other).is_some());
+        // A victim's own clients are not spared.
+        let is_counted = |other: &&Entry| {
+            is_during(other)
+                && outcome(other).is_some()
+                && (entry.node.is_none() || other.node != entry.node)
+        };
+        let requests = || history.iter().filter(is_counted);
         let errors: Vec<_> = requests().filter_map(|request| outcome(request).flatten()).collect();
         let longest = |is_write| {
             let requests = requests().filter(|request| {
@@ -45,27 +68,41 @@ pub fn check(history: &[Entry], report: &mut Report) {
             errors.len()
         );
         let (is_met, figure) = match trial {
-            Trial::WriterCrash | Trial::CoordinatorCrash => {
+            Trial::WriterCrash
+            | Trial::CoordinatorCrash
+            | Trial::WriterPause
+            | Trial::CoordinatorPause => {
                 // The margin keeps out a batch that the victim took in the instant before it died.
                 let seconds = seconds_to_resume(history, entry.start_us + 100_000) + 0.1;
-                let limit = if trial == Trial::WriterCrash { 7.0 } else { 10.0 };
                 (
-                    seconds <= limit,
-                    format!("writes resumed after {seconds:.2} s, of {limit} s allowed"),
+                    errors.is_empty() && seconds.max(write_wait) <= FAILOVER_SECONDS,
+                    format!(
+                        "writes resumed after {seconds:.2} s, of {FAILOVER_SECONDS} s allowed; {waits}"
+                    ),
                 )
             }
-            Trial::RollingRestart => (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits),
-            // Senders that give up early are part of this workload, so only the nodes' own errors count.
-            Trial::Upgrade => {
-                let stated: Vec<_> =
-                    errors.iter().filter(|error| matches!(error, Failure::Status(..))).collect();
+            Trial::RollingRestart | Trial::Leave => {
+                (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits)
+            }
+            Trial::Join => {
+                let seconds = seconds_until_owning(history, entry, true);
                 (
-                    stated.is_empty(),
-                    format!("{} errors, the first {:?}", stated.len(), stated.first()),
+                    errors.is_empty() && seconds <= JOIN_SECONDS,
+                    format!(
+                        "it had a range after {seconds:.2} s, of {JOIN_SECONDS} s allowed; {waits}"
+                    ),
+                )
+            }
+            Trial::CannotPut => {
+                let seconds = seconds_until_owning(history, entry, false);
+                (
+                    seconds <= CORDON_SECONDS,
+                    format!(
+                        "it had no range after {seconds:.2} s, of {CORDON_SECONDS} s allowed; {waits}"
+                    ),
                 )
             }
             Trial::CutLink | Trial::Uncallable => {
-                let limit = if trial == Trial::CutLink { 10.0 } else { 30.0 };
                 let is_refused = |request: &&Entry| {
                     matches!(outcome(request).flatten(), Some(Failure::Status(..)))
                 };
@@ -73,8 +110,8 @@ pub fn check(history: &[Entry], report: &mut Report) {
                 let seconds =
                     last_us.map_or(0.0, |last_us| (last_us - entry.start_us) as f64 / 1e6);
                 (
-                    seconds <= limit,
-                    format!("requests were refused for {seconds:.2} s, of {limit} s allowed"),
+                    seconds <= CUT_SECONDS,
+                    format!("requests were refused for {seconds:.2} s, of {CUT_SECONDS} s allowed"),
                 )
             }
             Trial::FailingStore => {

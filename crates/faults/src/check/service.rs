@@ -28,7 +28,7 @@ fn is_heavy(entry: &Entry) -> bool {
 pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
     let (mut unavailable, mut unanswered, mut faults, mut peak_bytes, mut peak_reroutes) =
         (0, 0, 0, 0, 0);
-    let mut last_gauges = BTreeMap::new();
+    let (mut last_gauges, mut last_reused, mut reused) = (BTreeMap::new(), BTreeMap::new(), 0);
     for entry in history {
         match outcome(entry).flatten() {
             Some(Failure::Status(503, _)) => unavailable += 1,
@@ -69,7 +69,9 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             Event::Fsck { is_clean: false, output } => {
                 report.flag(Violation::Damaged, entry, output)
             }
-            &Event::Gauges { reroutes, .. } => {
+            &Event::Gauges { reroutes, reused_results, .. } => {
+                let earlier = last_reused.insert(entry.node, reused_results).unwrap_or(0);
+                reused += reused_results.saturating_sub(earlier);
                 let (since_us, before) = last_gauges
                     .insert(entry.node, (entry.start_us, reroutes))
                     .unwrap_or((0, reroutes));
@@ -97,6 +99,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
     report.figures.push(format!(
         "{faults} faults and scalings; {unavailable} requests got 503 and {unanswered} no reply"
     ));
+    report.figures.push(format!("{reused} kept results were used again"));
     report.figures.push(format!(
         "peaks: {} MiB a node, {peak_reroutes} reroutes a request",
         peak_bytes >> 20

@@ -31,7 +31,8 @@ impl Story {
 
     fn then(mut self, event: Event) -> Self {
         let start_us = NOW_MS * 1000 + self.entries.len() as i64 * 1_000_000;
-        self.entries.push(Entry { start_us, end_us: start_us + 500_000, node: Some(0), event });
+        let node = (!matches!(event, Event::Trial(_))).then_some(0);
+        self.entries.push(Entry { start_us, end_us: start_us + 500_000, node, event });
         self
     }
 
@@ -319,7 +320,8 @@ fn the_map_only_moves_forward() {
 
 #[test]
 fn a_node_that_spins_swells_or_dies_is_caught() {
-    let gauges = |reroutes, resident_bytes| Event::Gauges { reroutes, resident_bytes };
+    let gauges =
+        |reroutes, resident_bytes| Event::Gauges { reroutes, resident_bytes, reused_results: 0 };
     let story = || Story::new(Signal::Logs).then(gauges(0, 1));
     story().then(gauges(20, 1000)).breaks(&[]);
     story().then(gauges(100_000, 1)).breaks(&[UnboundedRetries]);
@@ -331,33 +333,78 @@ fn a_node_that_spins_swells_or_dies_is_caught() {
 
 #[test]
 fn a_slow_recovery_is_caught() {
-    let resumes_after = |trial, seconds| {
+    let resumes_after = |trial, wait_ms: i64| {
         let crashed = Story::new(Signal::Logs).then(Event::Trial(trial));
-        let waited = (Signal::ALL.len()..seconds).fold(crashed, |story, _| story.unanswered(&[B]));
-        let fresh = Record { time_ms: NOW_MS + 12_000, ..A };
-        Signal::ALL
+        let (index, fresh) = (crashed.entries.len() - 1, Record { time_ms: NOW_MS + 12_000, ..A });
+        let mut story = Signal::ALL
             .into_iter()
-            .fold(waited, |story, signal| Story { signal, ..story }.acked(&[fresh]))
+            .fold(crashed, |story, signal| Story { signal, ..story }.acked(&[fresh]));
+        let resumed_us = story.entries.last().unwrap().end_us;
+        (story.entries[index].start_us, story.entries[index].end_us) =
+            (resumed_us - wait_ms * 1000, resumed_us);
+        story
     };
-    resumes_after(Trial::WriterCrash, 6).breaks(&[]);
-    resumes_after(Trial::WriterCrash, 7).breaks(&[SlowRecovery]);
-    resumes_after(Trial::CoordinatorCrash, 9).breaks(&[]);
-    resumes_after(Trial::CoordinatorCrash, 10).breaks(&[SlowRecovery]);
+    for trial in [Trial::WriterCrash, Trial::CoordinatorCrash, Trial::WriterPause] {
+        resumes_after(trial, 3400).breaks(&[]);
+        resumes_after(trial, 3600).breaks(&[SlowRecovery]);
+    }
+    Story::new(Signal::Logs).then(Event::Trial(Trial::Join)).breaks(&[SlowRecovery]);
     let restarting = Story::new(Signal::Logs).then(Event::Trial(Trial::RollingRestart));
     restarting.unanswered(&[A]).concurrently().breaks(&[SlowRecovery]);
 }
 
 #[test]
-fn errors_during_an_upgrade_or_long_after_a_link_is_cut_are_caught() {
+fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
     let refuses_after = |trial, seconds: i64| {
         let mut story = Story::new(Signal::Logs).then(Event::Trial(trial));
         story.entries.last_mut().unwrap().end_us += 20_000_000;
         let waited = (1..seconds).fold(story, |story, _| story.unanswered(&[B]));
         waited.write(&[A], Err(Failure::Status(503, String::new())))
     };
-    refuses_after(Trial::CutLink, 9).breaks(&[]);
-    refuses_after(Trial::CutLink, 11).breaks(&[SlowRecovery]);
-    refuses_after(Trial::Upgrade, 1).breaks(&[SlowRecovery]);
+    refuses_after(Trial::CutLink, 6).breaks(&[]);
+    refuses_after(Trial::CutLink, 8).breaks(&[SlowRecovery]);
+    refuses_after(Trial::Leave, 1).breaks(&[SlowRecovery]);
+}
+
+#[test]
+fn a_resent_line_may_count_again_only_if_its_clock_showed_whole_seconds_and_its_batch_changed() {
+    // This id has three copies.
+    let (whole, single) = (
+        Record { time_ms: NOW_MS + 1000, id: 16, ..A },
+        Record { time_ms: NOW_MS + 1000, id: 17, ..A },
+    );
+    let (fine, other) = (
+        Record { time_ms: NOW_MS + 1, id: 18, ..A },
+        Record { stream: 9, time_ms: NOW_MS + 1, id: 19 },
+    );
+    let sent =
+        |first: &[Record], second: &[Record]| Story::new(Signal::Logs).acked(first).acked(second);
+    let with = |copies, rest: Record| [vec![whole; copies], vec![rest]].concat();
+    sent(&[whole], &[whole, other]).lists(&with(6, other)).breaks(&[]);
+    sent(&[whole], &[whole, other]).lists(&with(9, other)).breaks(&[Doubled]);
+    sent(&[other, whole], &[whole, other]).lists(&with(6, other)).breaks(&[Doubled]);
+    sent(&[whole, fine], &[fine, whole]).lists(&with(6, fine)).breaks(&[Doubled]);
+    sent(&[single], &[single, other]).lists(&[single, single, other]).breaks(&[Doubled]);
+}
+
+#[test]
+fn a_record_below_a_floor_that_its_node_has_shown_is_caught() {
+    let floor = (A.time_ms + 1) * 1_000_000;
+    let expired = || {
+        let mut story = Story::new(Signal::Logs).acked(&[A]);
+        story.entries[0].event = Event::Settings(Settings {
+            retention_ms: 10_000,
+            max_future_ms: 120_000,
+            memory_bytes: None,
+        });
+        story.entries.iter_mut().for_each(|entry| entry.end_us = entry.start_us);
+        let shown = story.then(Event::Status(Status { floor, ..Status::default() }));
+        (0..10).fold(shown, |story, _| story.unanswered(&[B]))
+    };
+    let report = |story: Story| super::check(&story.entries).unwrap().violations;
+    assert!(report(expired().lists(&[A])).contains_key(&Expired));
+    assert!(report(expired().counts(&[(A.stream, 1)])).contains_key(&WrongTotal));
+    assert!(!report(expired().counts(&[])).contains_key(&WrongTotal));
 }
 
 #[test]

@@ -1,8 +1,10 @@
 //! Short exchanges about what the ledger of records cannot express. Each has series of its own, and retries every write
 //! until it is acknowledged, so no write is in doubt and each query has exactly one right answer.
 
+mod distinct;
 mod late_tail;
 mod lines;
+mod rule;
 mod samples;
 mod spans;
 
@@ -24,6 +26,8 @@ use crate::send::{exchange, refusals};
 const ROUNDS: i64 = 8;
 /// Keeps a probe's times clear of retention and max-future.
 const MARGIN_MS: i64 = 6000;
+/// A rule takes effect within about 15 s, to which its interval and a fault may add.
+const RULES_BEGIN_MS: i64 = 45_000;
 
 /// A path with its parameters, and the facts that its reply must state.
 #[derive(Clone)]
@@ -76,6 +80,8 @@ fn facts(probe: Probe, body: &str) -> Result<Vec<String>> {
     match probe {
         Probe::Lines => Ok(lines::facts(&reply)),
         Probe::Trace => Ok(spans::facts(&reply)),
+        Probe::AccessLog | Probe::Sources => Ok(distinct::facts(&reply)),
+        Probe::Rule => rule::facts(&reply),
         _ => samples::facts(&reply),
     }
 }
@@ -86,11 +92,14 @@ pub struct Prober {
     next_number: AtomicU64,
     /// Queries whose answers can no longer change.
     settled: Mutex<Vec<Ask>>,
+    /// When each rule was stored, and what the audits ask of it.
+    rules: Mutex<Vec<(i64, Ask)>>,
 }
 
 impl Prober {
     pub fn new(client: Arc<Client>, settings: Settings) -> Self {
-        Self { client, settings, next_number: AtomicU64::new(0), settled: Mutex::default() }
+        let (settled, rules) = Default::default();
+        Self { client, settings, next_number: AtomicU64::new(0), settled, rules }
     }
 
     fn tenant(&self) -> String {
@@ -114,11 +123,21 @@ impl Prober {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         // Rounds 40 s apart outlast PromQL's lookback.
         let interval_ms = if random.random() { 1000 } else { 40_000 };
-        let start_ms = self.choose_start_ms(interval_ms, &mut random);
+        let mut start_ms = self.choose_start_ms(interval_ms, &mut random);
+        if self.client.is_old.load(Ordering::Relaxed) {
+            match probe {
+                Probe::AccessLog | Probe::Sources | Probe::Rule => return,
+                // A line with a whole second may count again if its resend spans the upgrade.
+                Probe::Lines => start_ms += 1,
+                _ => {}
+            }
+        }
         let name = format!("probe{number}");
         let setting = Setting { probe, number, name, start_ms, interval_ms };
         let plan: Box<dyn Plan> = match probe {
             Probe::LateTail => return late_tail::play(self, setting, random).await,
+            Probe::Rule => return rule::play(self, setting, random).await,
+            Probe::AccessLog | Probe::Sources => Box::new(distinct::Lookalikes(setting)),
             Probe::Lines => Box::new(lines::Lines { setting, writes: paired_rounds(&mut random) }),
             Probe::Trace => Box::new(spans::Chain { setting, writes: paired_rounds(&mut random) }),
             _ => Box::new(samples::Samples::new(setting, &mut random)),
@@ -150,7 +169,9 @@ impl Prober {
     }
 
     pub async fn audit(&self, nodes: &[usize]) {
-        let asks = self.settled.lock().clone();
+        let mut asks = self.settled.lock().clone();
+        let begun_ms = self.client.history.now_ms() - RULES_BEGIN_MS;
+        asks.extend(self.rules.lock().iter().filter(|it| it.0 < begun_ms).map(|it| it.1.clone()));
         let ask = |(&node, ask)| async move {
             if !until(PATIENCE, || self.ask(node, ask)).await {
                 let problem = format!("the audit got no answer to {}", ask.path);
