@@ -25,7 +25,7 @@ use crate::{
     protocol::{
         map::Map,
         message::{self, Request},
-        timers::{CALL_TIMEOUT, PING_TIMEOUT, READ_DEADLINE},
+        timers::{CALL_TIMEOUT, PING_TIMEOUT},
     },
     watched::Watched,
 };
@@ -84,13 +84,7 @@ impl Context {
             // A lease must not depend on a third node.
             return self.exchange_and_note(address, request, tail).await;
         }
-        let exchange = self.exchange_by_best_way(address, request, tail);
-        if !matches!(request, Request::Read { .. } | Request::Changes { .. }) {
-            return exchange.await;
-        }
-        // A query may have minutes, and must not spend them on a call that a healed cut swallowed.
-        let lost = |_| Error::Stale(format!("{address} did not answer in {READ_DEADLINE:?}"));
-        timeout(READ_DEADLINE, exchange).await.map_err(lost)?
+        self.exchange_by_best_way(address, request, tail).await
     }
 
     /// Calls directly, and has the address probed if no reply comes.
