@@ -34,6 +34,7 @@ finish it. Nothing now grows in one step: states are in pages, and the map is in
 The limit was for one database at 128 bytes a series. A writer now has several databases, so they share one count, at 256 bytes. A fixed limit for
 each tenant still lets three offenders fill the writer, so each may have twice what is left of the whole, as a switch shares its buffer:
 81, 27, 9 and 3 parts of 121. The count is for each epoch, since a cutover would otherwise refuse a sound tenant's series for good.
+The first version counted introduced series at once. That refused the replacements of pods which ended around a cutover, so they have a count of their own again.
 Refused samples cause no flush, so a tenant at its limit sweeps by itself.
 
 One tenant sent 50,000 new series a second for 45 s to a 1 GiB node, in its second epoch. It was refused from 1,047,659 series on.

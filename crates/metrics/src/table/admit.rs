@@ -28,6 +28,7 @@ pub struct Admission {
     pub slots: Vec<Option<u32>>,
     /// How many more series the tenant may have, and how many it has, once that has been asked.
     room: Option<(usize, usize)>,
+    has_arrivals: bool,
     stored: String,
 }
 
@@ -80,6 +81,7 @@ impl State {
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
             room: None,
+            has_arrivals: false,
             stored: String::new(),
         };
         self.active.cover(part.time);
@@ -121,8 +123,9 @@ impl State {
         if part.rows.is_empty() {
             self.introduce(part, start_ms, &mut out);
         }
-        if out.room.is_some() {
+        if out.room.is_some() || out.has_arrivals {
             self.tenants.tell(part.tenant);
+            self.awaited.tell(part.tenant);
         }
         out
     }
@@ -135,6 +138,9 @@ impl State {
 
     #[inline]
     fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission) {
+        if self.series.hot(slot).has(Hot::AWAITED) {
+            self.note_arrival(slot, out);
+        }
         let hot = self.series.hot(slot);
         let name = match hot.has(Hot::SAMPLED) && !hot.has(Hot::SHARES_ORDINAL) {
             true => Name::Ordinal(hot.ordinal),
@@ -145,13 +151,24 @@ impl State {
         out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
     }
 
+    /// An introduced series is never refused, but counts from its first sample.
+    fn note_arrival(&mut self, slot: u32, out: &mut Admission) {
+        let tenant = &mut self.series.cold_mut(slot).tenant;
+        *tenant = self.awaited.move_series(*tenant, &mut self.tenants);
+        self.series.hot_mut(slot).set(Hot::AWAITED, false);
+        out.has_arrivals = true;
+        if let Some((room, series)) = &mut out.room {
+            (*room, *series) = (room.saturating_sub(1), *series + 1);
+        }
+    }
+
     /// Adds the series of a part without rows, as if each had its last sample just before the
     /// database's first time.
     fn introduce(&mut self, part: &ParsedPart<'_>, start_ms: i64, out: &mut Admission) {
         let before_ms = start_ms.saturating_sub(1);
         for new in &part.labelled {
             if self.series.find(new.hash).is_none()
-                && let Some(slot) = self.add(part.tenant, new, before_ms, out)
+                && let Some(slot) = self.add(part, new, before_ms, out)
             {
                 self.series.hot_mut(slot).set_newest_ms(before_ms);
             }
@@ -164,7 +181,7 @@ impl State {
         let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
         // The part may name it twice.
         let slot = self.series.find(new.hash).or_else(|| {
-            let slot = self.add(part.tenant, new, time_ms, out)?;
+            let slot = self.add(part, new, time_ms, out)?;
             self.series.hot_mut(slot).set(Hot::SAMPLED, true);
             Some(slot)
         });
@@ -177,17 +194,20 @@ impl State {
 
     fn add(
         &mut self,
-        tenant: &str,
+        part: &ParsedPart<'_>,
         new: &Labelled<'_>,
         first_ms: i64,
         out: &mut Admission,
     ) -> Option<u32> {
-        let (room, series) = out.room.get_or_insert_with(|| self.tenants.room(tenant));
+        let (tenant, is_awaited) = (part.tenant, part.rows.is_empty());
+        let count = if is_awaited { &mut self.awaited } else { &mut self.tenants };
+        let (room, series) = out.room.get_or_insert_with(|| count.room(tenant));
         let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
         (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
         let id = Id { family: new.family, group: new.group, ordinal };
+        let slot = self.series.push(new.hash, id, first_ms, count.add_series(tenant));
         self.store_labels((id, first_ms), tenant, new, out);
-        let slot = self.series.push(new.hash, id, first_ms, self.tenants.add_series(tenant));
+        self.series.hot_mut(slot).set(Hot::AWAITED, is_awaited);
         self.series.hot_mut(slot).set(Hot::TOUCHED, true);
         Some(slot)
     }

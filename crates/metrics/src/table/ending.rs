@@ -89,7 +89,7 @@ impl State {
 
     /// Ends the idle series that have no chain, and none of the flags `spared`.
     fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Mutex<VecDeque<Vec<Staged>>>) {
-        let Self { series, ending, tenants, .. } = self;
+        let Self { series, ending, tenants, awaited, .. } = self;
         let moved = series.retain(|series, slot| {
             let hot = *series.hot(slot);
             series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
@@ -97,7 +97,8 @@ impl State {
             let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);
             if ends && series.cold(slot).tenant != Cold::NO_TENANT {
                 ending.end(series.id(slot), hot.newest_ms());
-                tenants.remove_series(series.cold(slot).tenant);
+                let count = if hot.has(Hot::AWAITED) { &mut *awaited } else { &mut *tenants };
+                count.remove_series(series.cold(slot).tenant);
             }
             !ends
         });
@@ -107,6 +108,7 @@ impl State {
             }
             self.ending.sweeps += 1;
             self.tenants.tell_all();
+            self.awaited.tell_all();
         }
         self.pasts.retain(|hash| self.series.find(hash).is_some());
     }

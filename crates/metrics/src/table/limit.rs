@@ -114,6 +114,16 @@ impl Tenants {
         number
     }
 
+    /// Has another count take over a series, and returns its tenant's number there.
+    pub fn move_series(&mut self, tenant: u32, to: &mut Self) -> u32 {
+        self.remove_series(tenant);
+        to.add_series(&self.all[tenant as usize].name)
+    }
+
+    pub fn has_epoch(&self) -> bool {
+        self.epoch.is_some()
+    }
+
     pub fn remove_series(&mut self, tenant: u32) {
         self.all[tenant as usize].series -= 1;
     }

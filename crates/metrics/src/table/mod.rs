@@ -67,6 +67,9 @@ struct Staged {
 struct State {
     series: SeriesSet,
     tenants: Tenants,
+    /// Introduced series have a count of their own, since one that never comes must not take the
+    /// place of one that does.
+    awaited: Tenants,
     /// Above that of every series that the database has had.
     next_ordinal: u32,
     /// Only until replay is over.
@@ -144,7 +147,9 @@ impl SampleTable {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
         state.names = None;
-        state.tenants.enter_epoch(start_ms);
+        if !state.tenants.has_epoch() {
+            state.enter_epoch(start_ms);
+        }
         if !part.labelled.is_empty() {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }

@@ -114,7 +114,8 @@ async fn state_without(
     let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
     let mut state = State {
         series: SeriesSet::with_room(0),
-        tenants: Tenants::new(limit),
+        tenants: Tenants::new(limit.clone()),
+        awaited: Tenants::new(limit),
         next_ordinal: 0,
         names: None,
         active: GenerationWriter::new(0),
@@ -182,6 +183,20 @@ impl State {
             tokio::task::yield_now().await;
         }
         Ok(names)
+    }
+
+    /// Ends recovery. A series of which it met no sample may only have been introduced.
+    pub fn enter_epoch(&mut self, start_ms: i64) {
+        for slot in 0..self.series.count() as u32 {
+            if !self.series.hot(slot).has(Hot::SAMPLED) {
+                let tenant = &mut self.series.cold_mut(slot).tenant;
+                *tenant = self.tenants.move_series(*tenant, &mut self.awaited);
+                self.series.hot_mut(slot).set(Hot::AWAITED, true);
+            }
+        }
+        self.tenants.enter_epoch(start_ms);
+        // No epoch starts there.
+        self.awaited.enter_epoch(start_ms + 1);
     }
 
     fn note_ordinal(&mut self, ordinal: u32) {

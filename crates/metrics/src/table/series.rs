@@ -49,6 +49,8 @@ impl Hot {
     pub const SHARES_ORDINAL: u16 = 1 << 6;
     /// Its labels were in a file that is lost.
     pub const NEEDS_LABELS: u16 = 1 << 7;
+    /// It may only have been introduced, and is counted apart until its next sample.
+    pub const AWAITED: u16 = 1 << 8;
 
     #[inline]
     pub fn newest_ms(&self) -> i64 {

@@ -85,6 +85,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
         flush(&database, hour).await;
         early_bytes = if hour == 5 { database.table.memory_bytes() } else { early_bytes };
     }
+    // The shards of the map grow one by one, so its size varies a little with which series it has.
     assert!(database.table.memory_bytes() <= early_bytes * 21 / 20);
 
     let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());

@@ -148,8 +148,37 @@ async fn a_cutover_counts_each_series_once_and_a_writers_ranges_together() {
     send(&neighbour, introduction(6..12)).await;
     let unknown = send(&neighbour, without_labels(9..12, START_MS, 1.0)).await.0.incomplete;
     assert!(unknown.contains(&1) && unknown.contains(&2), "introductions have the same limit");
+    send(&new, without_labels(0..6, START_MS, 1.0)).await;
+    send(&neighbour, without_labels(6..10, START_MS, 1.0)).await;
     let outcome = send(&neighbour, part(&scrape(6..12, START_MS, 1.0))).await.0;
     assert_eq!(outcome.refusals.rows, [4, 5]);
     drop(new);
     assert!(send(&neighbour, part(&scrape(6..12, START_MS, 1.0))).await.0.refusals.is_empty());
+}
+
+#[tokio::test]
+async fn an_introduced_series_counts_toward_the_limit_only_from_its_first_sample() {
+    let open = async |files: &treering_core::Files, list: FileList| {
+        let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(10)));
+        let mut database = Stepped::open(files.clone(), list.clone()).await;
+        Arc::get_mut(&mut database).unwrap().table =
+            engine.open(files.clone(), list).await.unwrap();
+        database
+    };
+    for is_taken_over in [false, true] {
+        let files = Stepped::new().await.files.clone();
+        let mut database = open(&files, FileList::default()).await;
+        send(&database, introduction(0..12)).await;
+        if is_taken_over {
+            flush(&database, 1).await;
+            let list = database.list.lock().clone();
+            database = open(&files, list).await;
+        }
+        let unknown = send(&database, without_labels(0..12, START_MS, 1.0)).await.0.incomplete;
+        assert_eq!(unknown, [10, 11], "introductions have the same limit");
+        for (pods, refused) in [(20..23, 0), (0..5, 0), (23..27, 2)] {
+            let outcome = send(&database, part(&scrape(pods, START_MS, 1.0))).await.0;
+            assert_eq!(outcome.refusals.count(), refused);
+        }
+    }
 }
