@@ -32,7 +32,7 @@ padded to one size, so the manifest alone locates a page, and the look-up shares
 would have saved the padding and cost a fourth round trip, of the five that fit in a second.
 
 Reading through gaps of up to 256 KiB then dominated: among 6,000 pods one namespace fetched 23.1 MB and one pod 7.0 MB. Gaps are now
-taken narrowest first, until they match the wanted bytes. @GAPS@
+taken narrowest first, until they match the wanted bytes. That left 16.4 and 3.8 MB, for 116 and 82 GETs in place of 40 and 63.
 
 ## Summaries
 
@@ -48,4 +48,18 @@ window's start. By arithmetic the two cost the same, and blocks need no second i
 
 ## Results
 
-@RESULTS@
+[docs/history.md](../docs/history.md) has the table. The old code was not run on this generator, so its figures above are from another.
+
+| Target | Measured | |
+| --- | --- | --- |
+| A service within 3 times its bytes, plus 2 MB | 0.2 to 0.6 MB for a small one. Its 30 days are 1.7 MB, and took 2.7 | met |
+| A large service's 5 minutes in 1 s | 0.74 s for 148,536 series, of which 0.6 is three GETs in turn | met |
+| 30 days in 200 GETs and 1.5 s | 124 GETs and 0.7 to 1.1 s, with one run an epoch. At Larkspur's volume about 250 | met here |
+| A `[30d]` rule in 10 ms | 2.0 ms for 12 series at a time, 6.9 ms for 72 | met for small services |
+| 2.16M series over an hour in 3 s and 200 GETs | 4.1 s on 4 cores, and 200 GETs. It is bound by CPU, so about 3 s on 6 | not shown |
+| A warm scan at 4 ns a sample | 4.3 to 7.8. Of an hour's, pco is a fifth, and finding each step's window a tenth | missed |
+| A pod in 10 MB | 3.3 MB, with 42 metrics in 4 databases | met here |
+| Stored bytes at most 10% more | 0.661 bytes a sample against 0.628, from `sample_stages 100 2400 50`, closed. Live it is 0.757 against 0.613, since fresh flushes stay unmerged | met |
+
+A namespace without a metric name still reads 17 MB for 0.4 MB of samples: a block of labels and one of samples for each family, and the
+gaps between them.

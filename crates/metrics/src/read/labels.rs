@@ -7,7 +7,7 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Charge, Labels, Matcher, Result, Shard, TimeRange, Weigh};
+use treering_core::{Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh};
 
 use super::{
     Needs,
@@ -15,7 +15,10 @@ use super::{
     presence::{ROUNDS, take_present},
 };
 use crate::{
-    codec::dictionary::Dictionary, id::Id, identity::unpack_stored, replica::ReplicaLabels,
+    codec::dictionary::Dictionary,
+    id::Id,
+    identity::{unpack_stored, whole_families},
+    replica::ReplicaLabels,
     table::Detail,
 };
 
@@ -140,13 +143,20 @@ async fn texts(
     matchers: &[Matcher],
     time: TimeRange,
 ) -> Result<Vec<String>> {
-    let plan = Plan::new(shard, matchers, time, Detail::OneEach, Needs::default()).await?;
-    let (mut texts, mut places) =
-        (Texts { label, ..Texts::default() }, plan.places(&plan.prefixes()));
-    places.reverse();
-    for places in waves(&places, plan.share_bytes(SHARES)) {
-        let wave = Wave::find(&plan, places, |block| texts.has_unconfirmed(block, &plan)).await?;
-        texts.confirm(&plan, wave).await?;
+    let (mut texts, mut shard) = (Texts { label, ..Texts::default() }, shard.clone());
+    // One series settles a text. So a wide look-up tries without a remote owner's samples first,
+    // rather than have it send some of every series.
+    let is_wide = matchers.iter().all(|own| own.literals().is_none_or(|values| values == [""]));
+    for &detail in &[Detail::None, Detail::OneEach][usize::from(!is_wide)..] {
+        let plan = Plan::new(&shard, matchers, time, detail, Needs::default()).await?;
+        let (mut places, mut unsettled) = (plan.places(&plan.prefixes()), KeySet::default());
+        places.reverse();
+        for places in waves(&places, plan.share_bytes(SHARES)) {
+            let wave =
+                Wave::find(&plan, places, |block| texts.has_unconfirmed(block, &plan)).await?;
+            unsettled = unsettled.union(&texts.confirm(&plan, wave).await?);
+        }
+        shard = shard.within(&unsettled);
     }
     let confirmed = texts.numbers.into_iter().filter(|(_, number)| texts.confirmed[*number]);
     let mut found: Vec<_> = confirmed.map(|(text, _)| text).collect();
@@ -191,8 +201,8 @@ impl Texts<'_> {
         Ok(numbers)
     }
 
-    /// Confirms the texts of a wave's present series.
-    async fn confirm(&mut self, plan: &Plan, wave: Wave) -> Result<()> {
+    /// Confirms the texts of a wave's present series. Returns the families that have others.
+    async fn confirm(&mut self, plan: &Plan, wave: Wave) -> Result<KeySet> {
         let Wave { blocks, mut hits, _charge } = wave;
         let numbers = blocks.iter().map(|block| self.number(block, plan));
         let numbers = numbers.collect::<Result<Vec<_>>>()?;
@@ -216,6 +226,7 @@ impl Texts<'_> {
                 }
             }
         }
-        Ok(())
+        hits.retain(|&hit| texts_of(hit).any(|text| !self.confirmed[text]));
+        Ok(hits.iter().map(|hit| whole_families(hit.id.prefix(), hit.id.prefix())).collect())
     }
 }

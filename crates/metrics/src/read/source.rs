@@ -58,8 +58,9 @@ impl Source {
         let snapshots =
             shard.snapshots(Signal::Metrics, time, Unflushed::request(matchers, detail)).await?;
         let wanted = terms::Wanted::new(shard.query.tenant(), matchers);
-        let opens =
-            snapshots.into_iter().map(|own| Self::open(own, shard, matchers, time, &wanted));
+        let opens = snapshots
+            .into_iter()
+            .map(|own| Self::open(own, shard, matchers, (time, detail), &wanted));
         Ok(try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten().collect())
     }
 
@@ -67,7 +68,7 @@ impl Source {
         snapshot: Snapshot,
         Shard { query, keys, .. }: &Shard,
         matchers: &[Matcher],
-        time: TimeRange,
+        (time, detail): (TimeRange, Detail),
         wanted: &terms::Wanted,
     ) -> Result<Option<Self>> {
         let keys = keys.clip(snapshot.bounds.keys);
@@ -86,7 +87,7 @@ impl Source {
             stats.files_read += read;
             stats.files_pruned += list.len() as u64 - read;
         });
-        if unflushed.is_empty() && sample_files.is_empty() {
+        if detail != Detail::None && unflushed.is_empty() && sample_files.is_empty() {
             return Ok(None);
         }
         sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));

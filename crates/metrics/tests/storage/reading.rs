@@ -224,3 +224,24 @@ async fn one_name_in_a_closed_database_costs_two_requests() {
     let answer = read(&shard, &[Matcher::equal("__name__", "m7")], TimeRange::ALL).await.unwrap();
     assert_eq!((answer.len(), shard.query.stats().requests), (100, 2));
 }
+
+#[tokio::test]
+async fn another_node_lists_names_whose_only_samples_in_the_range_are_unflushed() {
+    let local = local().await;
+    let scrape = |names: &[&str], time_ms| {
+        Vec::from_iter(names.iter().map(|name| (labels(name), time_ms, float(1.0))))
+    };
+    let listed = async |time| {
+        label_values(&shard(&local.cold(), &Tenant::default()), "__name__", &[], time)
+            .await
+            .unwrap()
+    };
+    write(&local, &scrape(&["gone", "kept"], 0)).await;
+    assert_eq!(listed(TimeRange::ALL).await, ["gone", "kept"]);
+    local.flush().await.unwrap();
+    write(&local, &scrape(&["kept"], 1000)).await;
+    assert_eq!(listed(millis(500, 2000)).await, ["kept"]);
+    write(&local, &scrape(&["new"], 1000)).await;
+    assert_eq!(listed(millis(500, 2000)).await, ["kept", "new"]);
+    assert_eq!(listed(millis(0, 500)).await, ["gone", "kept"]);
+}
