@@ -6,12 +6,16 @@ lines a CPU-second, at its memory. Neither was reached.
 **Method.** `treering bench --signals logs --flat-out --in-flight 48 --scale 0.083 --duration 200s`: 4.2M lines by Loki push to one node with one range. The three
 servers ran at once on three cores of a busy machine, so they shared its noise. Single runs.
 
-| | Lines a CPU-second | Against VictoriaLogs | Peak MiB |
-| --- | --- | --- | --- |
-| VictoriaLogs | 42,600 | | 360 |
-| Format 1, with link-time optimisation | 140,000 | 3.3x | 837 |
-| Packed heads with zstd pages, without it (a like run, with 32 in flight) | 111,000 | 2.6x | 565 |
-| Now, without it | 126,000 | 3.0x | 632 |
+| | Lines a CPU-second | Against VictoriaLogs | Peak MiB | Against it |
+| --- | --- | --- | --- | --- |
+| VictoriaLogs | 52,000 | | 374 | |
+| Format 1 | 158,000 | 3.0x | 763 | 2.0x |
+| Now | 167,000 | 3.2x | 547 | 1.5x |
+| By OTLP, 1M lines and so no compaction: VictoriaLogs | 33,400 | | 387 | |
+| Format 1 | 131,000 | 3.9x | 606 | 1.6x |
+| Now | 129,000 | 3.9x | 364 | 0.9x |
+
+In like runs without link-time optimisation, packed heads with zstd pages stood at 2.6x, and the changes below took that to 3.0x.
 
 [Packing the head](log-head.md) costs about 900 ns a line, for a third of the memory and for cheap readers. These won part of that back:
 
