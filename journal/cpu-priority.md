@@ -64,7 +64,7 @@ A write can also wait for a lock or for the store while cores are idle, and slow
 charged only for as long as it competes, which Linux shows as time on the run queue. Raising the cap on a thread's debt from 0.4 to 2 s
 changed nothing: over 80% of the queries' CPU came in stretches of under 150 ms.
 
-The final code was then [run against 0.2.0](../docs/overload.md#cpu) on a quiet machine, three times in turn. 0.2.0 starved the same writes
+The final code was then run against 0.2.0 on a quiet machine, three times in turn. 0.2.0 starved the same writes
 in only one run of three there, and in all three at 225,000 lines a second. Beside busy loops, time-outs fell from 39, 58 and 0 of about
 3,000 reads to 1, 1 and 5, and with TLS and split roles from 38, 69 and 24 to 1, 0 and 0. The price is that a resting thread rests for
 dashboards too, whose median in the storm rose from about 0.1 s to between 0.2 and 1.2 s, and once to 15 s. Charging the rest to the
@@ -72,3 +72,5 @@ queries that used the CPU would need an account for each query, across the tasks
 
 **Chosen:** no niceness, and the governor. The small ranks among the write runtimes went too. They were never measured to help, and each
 gave CPU to the neighbours. The incident on separate machines has not been run again since.
+
+[One order](one-order.md) has since replaced the governor.
