@@ -75,7 +75,9 @@ impl Replay {
         let scanner = |&log: &LogEntry| {
             let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
             let owner = Target { database: id, token: log.token };
-            (log, Scanner::new(cx.data.clone(), log.source, owner, from))
+            let mut scanner = Scanner::new(cx.data.clone(), log.source, owner, from);
+            scanner.is_for_replay = true;
+            (log, scanner)
         };
         let logs = manifest.logs.iter().filter(|log| Some(log.token) != own).map(scanner).collect();
 

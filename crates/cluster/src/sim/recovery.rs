@@ -34,8 +34,7 @@ fn writes_resume_within_7_s_of_a_writers_crash() {
 #[test]
 fn writes_resume_within_7_s_of_a_crash_though_the_log_takes_3_s_to_read() {
     let victim = |cluster: &Cluster| {
-        // Once for the footers, and once for the sections.
-        cluster.world.store.faults.lock().slot_transfer = seconds(3) / 2;
+        cluster.world.store.faults.lock().slot_transfer = seconds(3);
         cluster.other_than_coordinator()
     };
     assert!(
@@ -198,6 +197,7 @@ fn reads_do_not_wait_for_a_planned_handoff() {
 #[test]
 fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
     worst_of("10% of requests failing", async |seed| {
+        // So that flushes meet the failures too.
         let config = Config { flush_interval: seconds(120), ..Config::new("") };
         let cluster = Cluster::start(seed, 5, config).await;
         let before = cluster.world.store.map().unwrap();

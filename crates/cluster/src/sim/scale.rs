@@ -43,6 +43,7 @@ fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
 /// writer in a tick, when each gateway has nine requests a tick, as Larkspur's have on 48 nodes.
 fn busy_gateways(nodes: usize, skew_nanos: u64) -> (Duration, Duration, f64) {
     simulate(async {
+        // The counts of ticks and the limits on waits below follow from this interval.
         let config = Config { log_interval: Duration::from_millis(200), ..Config::new("") };
         let cluster = Cluster::start(0, nodes, config).await;
         for host in cluster.world.hosts() {

@@ -39,6 +39,9 @@ async fn fetch_sections(
         budget::download(bytes, async move { bucket.download(&path, range).await }).await
     };
     if let Some(spans) = &slot.spans {
+        if let Some(whole) = &slot.whole {
+            return Ok(cut(spans, whole, 0));
+        }
         let needed = spans.iter().zip(wanted).filter_map(|(span, is)| span.as_ref().filter(|_| is));
         let Some(all) = needed.map(|span| span.bytes.clone()).reduce(|a, b| a.start..b.end) else {
             return Ok(cut(spans, &Bytes::new(), 0));

@@ -5,6 +5,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectMeta, path::Path};
 use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
@@ -23,7 +24,9 @@ use crate::{
 
 /// Enough for sixteen busy databases. A longer footer takes a second request.
 const USUAL_DIRECTORY_BYTES: u64 = 2 << 10;
-const FOOTERS_AT_ONCE: usize = 128;
+const FOOTERS_AT_ONCE: usize = 256;
+/// A replay reads a log of up to this size whole, in one round and not two.
+const SHORT_LOG_BYTES: u64 = 4 << 20;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
 
@@ -37,6 +40,8 @@ pub(crate) struct Slot {
     pub(super) size: u64,
     /// By signal. `None` if no footer has said.
     pub(super) spans: Option<[Option<Span>; 3]>,
+    /// If it has been read already.
+    pub(super) whole: Option<Bytes>,
     /// Above the time of every record in it.
     newest: Timestamp,
 }
@@ -44,7 +49,7 @@ pub(crate) struct Slot {
 impl Slot {
     /// A slot of which nothing else is known.
     pub fn at(source: Source, owner: Target, number: u64) -> Self {
-        Self { source, owner, number, size: 0, spans: None, newest: Timestamp::MAX }
+        Self { source, owner, number, size: 0, spans: None, whole: None, newest: Timestamp::MAX }
     }
 
     pub fn path(&self) -> Path {
@@ -77,12 +82,15 @@ pub(crate) struct Scanner {
     pub has_ended: bool,
     /// Whether `next` was free when the log was last listed.
     is_at_tail: bool,
+    /// The records will be fetched too.
+    pub is_for_replay: bool,
 }
 
 /// What the footers that were read have said between them.
 #[derive(Default)]
 struct Index {
     directories: BTreeMap<u64, Arc<Directory>>,
+    whole: BTreeMap<u64, Bytes>,
     stored_below: u64,
     needed_from: u64,
     /// Of the last footer, with its slot.
@@ -96,7 +104,16 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false }
+        Self {
+            bucket,
+            source,
+            owner,
+            folder,
+            next,
+            has_ended,
+            is_at_tail: false,
+            is_for_replay: false,
+        }
     }
 
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
@@ -154,6 +171,7 @@ impl Scanner {
                 slots.push(Slot {
                     size,
                     spans,
+                    whole: index.whole.remove(&number),
                     newest,
                     ..Slot::at(self.source, self.owner, number)
                 });
@@ -171,8 +189,11 @@ impl Scanner {
     async fn read_footers(&self, log: LogId, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
         let mut index = Index::default();
         let last = sizes.last_key_value().map_or(0, |(&last, _)| last);
+        let is_short = self.is_for_replay
+            && sizes.len() <= FOOTERS_AT_ONCE
+            && sizes.values().sum::<u64>() <= SHORT_LOG_BYTES;
         let is_usual = |slot: u64| {
-            slot.is_multiple_of(INDEX_EVERY) || slot / INDEX_EVERY == last / INDEX_EVERY
+            is_short || slot.is_multiple_of(INDEX_EVERY) || slot / INDEX_EVERY == last / INDEX_EVERY
         };
         for is_first_round in [true, false] {
             let is_unknown =
@@ -185,10 +206,11 @@ impl Scanner {
                 }
             };
             let wanted = Vec::from_iter(sizes.clone().into_iter().filter(is_wanted));
-            let footers =
-                stream::iter(wanted).map(|(slot, size)| self.read_footer(log, slot, size));
+            let footers = stream::iter(wanted)
+                .map(|(slot, size)| self.read_footer(log, slot, size, is_short));
             let footers: Vec<_> = footers.buffered(FOOTERS_AT_ONCE).try_collect().await?;
-            for footer in footers.into_iter().flatten() {
+            for (footer, tail) in footers.into_iter().flatten() {
+                index.whole.extend(is_short.then_some((footer.slot, tail)));
                 index.directories.extend(footer.directories());
                 index.stored_below = index.stored_below.max(footer.stored_below);
                 index.needed_from = index.needed_from.max(footer.needed_from);
@@ -198,14 +220,21 @@ impl Scanner {
         Ok(index)
     }
 
-    async fn read_footer(&self, log: LogId, slot: u64, size: u64) -> Result<Option<Footer>> {
+    /// Gives the bytes that were read too.
+    async fn read_footer(
+        &self,
+        log: LogId,
+        slot: u64,
+        size: u64,
+        is_whole: bool,
+    ) -> Result<Option<(Footer, Bytes)>> {
         let path = layout::slot(&self.folder, slot);
         let last =
             async |bytes| self.bucket.download(&path, Some(size.saturating_sub(bytes)..size)).await;
         let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };
         let read = async {
             let mut tail = if size > 0 {
-                last(directories * USUAL_DIRECTORY_BYTES).await?
+                last(if is_whole { size } else { directories * USUAL_DIRECTORY_BYTES }).await?
             } else {
                 Default::default()
             };
@@ -213,9 +242,9 @@ impl Scanner {
             if length > tail.len() as u64 && length <= size {
                 tail = last(length).await?;
             }
-            Footer::decode(&tail, log, slot)
+            Ok((Footer::decode(&tail, log, slot)?, tail))
         };
-        unless_damaged(read.await.map_err(|error| error.in_object(&path)))
+        unless_damaged(read.await.map_err(|error: Error| error.in_object(&path)))
     }
 
     async fn read_trailer(&self, end: Option<u64>, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
