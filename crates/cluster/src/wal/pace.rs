@@ -38,6 +38,8 @@ struct State {
 struct Window {
     began_at: Duration,
     writes: u32,
+    /// The longest tick that any writer has announced.
+    longest_other: Duration,
     /// How many are late, and would be with a tick that is one step longer, two, and so on.
     late: [u32; MOST_STEPS + 1],
 }
@@ -61,11 +63,20 @@ impl Pace {
         self.longest / STEPS_PER_INTERVAL
     }
 
+    pub fn note_other(&self, interval: Duration) {
+        let window = &mut self.state.lock().window;
+        window.longest_other = window.longest_other.max(interval);
+    }
+
     /// Notes how long a request waited for its acknowledgment.
     pub fn note_write(&self, took: Duration, now: Duration) {
         let (mut state, goal) = (self.state.lock(), self.longest + REST);
+        if now < state.changes_at + goal {
+            state.window = Window::default();
+            return;
+        }
         // It met a failover or an overload, which no tick would cure.
-        if took > goal + self.longest || now < state.changes_at + goal {
+        if took > goal + self.longest {
             return;
         }
         let window = &mut state.window;
@@ -77,13 +88,17 @@ impl Pace {
         if now < window.began_at + WINDOW || window.writes < LEAST_WRITES {
             return;
         }
-        let Window { writes, late, .. } = std::mem::take(window);
+        let Window { writes, late, longest_other, .. } = std::mem::take(window);
         let (allowed, steps) = (writes / WRITES_PER_LATE, state.steps[1]);
         let spare = late[1..].iter().take_while(|&&late| late <= allowed).count() as u32;
         let agreed = spare.min(std::mem::replace(&mut state.last_spare, spare));
         let next = match late[0] > allowed.max(1) {
             true => (steps + 1 + late[0] * 10 / writes).min(MOST_STEPS as u32),
-            false => steps.saturating_sub(agreed),
+            // The longest tick sets the wait, so a shorter one gains nothing.
+            false => {
+                let fits = |&own: &u32| self.longest - self.step() * own <= longest_other;
+                (0..steps).find(fits).unwrap_or(steps).min(steps.saturating_sub(agreed))
+            }
         };
         if next != steps {
             (state.steps, state.changes_at, state.last_spare) = ([steps, next], now + NOTICE, 0);
