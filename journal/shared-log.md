@@ -52,7 +52,8 @@ One real node with 4 ranges and a twelfth of Larkspur, 270 s, on 4 shared cores:
 - **That the hops are under 35 ms.** On 12 separate machines the p99 was 520 ms at rest, and a run counts only under 500. So the tick now
   follows lateness, in steps of 23 ms. Halving it when late would have doubled the bill for want of 30 ms. A change of tick makes
   gateways hold parts for the wrong moment, so they are told to hold nothing for a second first. With PUTs 80 ms slower the simulation
-  settles at 5.5 slots a second and a p99 of 465 ms.
+  settles at 5.2 slots a second and a p99 of 478 ms. It went back only to 4.2 to 4.8 afterwards, since the first nodes to lengthen their
+  ticks used up the spare time. A node now also follows the longest tick that it hears of, which gives 3.7.
 - **That a query which has waited 300 ms has a silent owner.** Under overload every querier scanned every slow owner's log ten times a
   second: 4,000 LISTs and 17,000 GETs a second on 48 nodes. The simulation has no CPU, so its owners were never slow. Now a probe on
   the control connection comes first.
