@@ -24,6 +24,9 @@ that chooses at every poll. The account is a thread-local, which left engines on
 Wrong guess: that the first rule's worst case was a flood of heavy queries. It was a flood of small ones. Leaving writes a quarter more
 than their busy time idled 0.7 cores, since that time already includes waiting for a core, and was dropped.
 
+On separate machines, nodes that were refusing writes still gave 0.9 cores to queries. So the floors now shrink while writes need every
+core. That came after the figures were taken, and only a unit test covers it.
+
 ## The link
 
 The first window fell to 1 MiB on a delay of 10 ms in two pings. On virtual machines whose network shares the cores, it then sat there for

@@ -20,6 +20,10 @@ use crate::{Budget, Class, Refusal, WriteThreads, queue::Queue, task::Runnable};
 
 /// By class: whatever else runs, it may have one thread for one part in this many of the time.
 const FLOORS: [u32; 5] = [1, 1, 1, 4, 4];
+/// The same while writes need every core.
+const LEAST_FLOORS: [u32; 5] = [1, 1, 4, 8, 8];
+/// So much of a floor can be saved up, since it is looked at only at ticks.
+const FLOOR_CREDIT: Duration = Duration::from_millis(20);
 /// How often floors are looked at while tasks wait.
 const BUSY_TICK: Duration = Duration::from_millis(10);
 /// Cheap queries get a second thread once they have been busy this long. Most end sooner, and waking
@@ -44,6 +48,7 @@ struct State {
     /// What writes leave, in whole cores that change at each tick, and the fraction carried over.
     free_cores: usize,
     carried: f64,
+    floors: [u32; 5],
     /// Since when cheap queries have had a thread without a break.
     cheap_since: Option<Instant>,
     /// By class.
@@ -85,6 +90,7 @@ impl Cores {
             polls: Vec::new(),
             free_cores: count,
             carried: 0.0,
+            floors: FLOORS,
             cheap_since: None,
             idle: Vec::new(),
         };
@@ -208,7 +214,9 @@ impl Budget {
             let for_link = is_due.then(|| self.0.downloads.waiting_queries());
             let state = &mut *self.0.cores.state.lock();
             let Cores { count, write_threads, .. } = &self.0.cores;
-            let free = (*count as f64 - write_threads.cores_needed()).max(0.0) + state.carried;
+            let left = *count as f64 - write_threads.cores_needed();
+            let free = left.max(0.0) + state.carried;
+            state.floors = if left > 0.0 { FLOORS } else { LEAST_FLOORS };
             (state.free_cores, state.carried) = (free as usize, free.fract());
             state.demote_long_polls(*count);
             if let Some(for_link) = for_link {
@@ -234,7 +242,9 @@ impl State {
         let Poll { class, started, is_of_oldest, .. } = self.polls.swap_remove(at);
         let index = class as usize;
         self.running[index] -= 1;
-        self.floor_due[index] = started + started.elapsed() * FLOORS[index];
+        let earliest = started.checked_sub(FLOOR_CREDIT).unwrap_or(started);
+        let due = self.floor_due[index].clamp(earliest, started);
+        self.floor_due[index] = due + started.elapsed() * self.floors[index];
         self.used[index].total += used;
         if used > LONG_POLL {
             self.used[index].unyielding += used;

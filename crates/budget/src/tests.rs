@@ -124,7 +124,10 @@ async fn heavy_queries_have_only_their_floor_while_writes_use_every_core() {
     let crowded = share_of_a_thread().await;
     is_over.store(true, SeqCst);
     writes.shutdown_background();
-    assert!(idle > 1.0 && crowded < 0.3, "{idle} of a thread alone, {crowded} beside writes");
+    assert!(
+        idle > 1.0 && (0.01..0.3).contains(&crowded),
+        "{idle} of a thread alone, {crowded} beside writes"
+    );
 }
 
 #[tokio::test]

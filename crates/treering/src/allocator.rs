@@ -1,6 +1,8 @@
 //! The process's allocator: mimalloc, with a count of the bytes that are in use.
 //!
 //! Resident memory alone cannot tell what a node needs from what it merely once touched.
+//! mimalloc is built without huge pages: one block in use keeps a whole one, which doubled a writer's
+//! memory.
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -67,17 +69,6 @@ unsafe impl GlobalAlloc for Counting {
 
 pub fn live_bytes() -> u64 {
     LIVE_BYTES.load(Ordering::Relaxed).max(0) as u64
-}
-
-/// One block in use keeps a whole huge page, which doubled a writer's memory, so mimalloc is built to
-/// turn them off for the process. Where only maps that ask for them get them, those still may.
-pub fn allow_requested_huge_pages() {
-    #[cfg(target_os = "linux")]
-    if std::fs::read_to_string("/sys/kernel/mm/transparent_hugepage/enabled")
-        .is_ok_and(|modes| modes.contains("[madvise]"))
-    {
-        let _ = rustix::thread::disable_transparent_huge_pages(false);
-    }
 }
 
 /// Keeps free pages until [`give_back`]. On a virtual machine, touching a page that was given back

@@ -67,7 +67,6 @@ pub fn watch(shares: &Shares, cache: Cache, threads: &Threads) -> io::Result<()>
     let workers = threads.budget.clone();
     let resident_bytes = || memory_stats::memory_stats().map_or(0, |own| own.physical_mem as u64);
     allocator::keep_free_pages();
-    allocator::allow_requested_huge_pages();
     let watch = move || {
         let (started, mut slack) = (Instant::now(), Slack::new(total));
         loop {
