@@ -15,7 +15,6 @@ use serde_json::json;
 use crate::history::{Event, Failure, Record, Recorder, Signal, Status};
 use crate::query::Query;
 use crate::send::{self, Protocol, exchange};
-use crate::series::FIRST_PADDING_STREAM;
 
 /// Longer than any pause, so that what a woken node answers is heard.
 pub const PATIENCE: Duration = Duration::from_secs(70);
@@ -108,12 +107,14 @@ impl Client {
         is_final
     }
 
-    /// Load that is not recorded. Unless it is padding, it has another tenant and the same names, so a leak shows as
-    /// records never sent.
-    pub async fn write_ballast(&self, node: usize, signal: Signal, records: &[Record]) {
+    pub async fn write_unrecorded(
+        &self,
+        node: usize,
+        tenant: &str,
+        signal: Signal,
+        records: &[Record],
+    ) {
         let request = send::request(&self.http, &self.urls[node], signal, records, Protocol::Usual);
-        let is_padding = records.iter().all(|record| record.stream >= FIRST_PADDING_STREAM);
-        let tenant = if is_padding { &self.tenant } else { "faults-ballast" };
         let _ =
             exchange(request.header(TENANT_HEADER, tenant).timeout(Duration::from_secs(10))).await;
     }

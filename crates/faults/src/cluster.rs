@@ -44,7 +44,7 @@ pub struct Layout {
     /// The library with which a pause can be hidden from a node's clocks.
     pub frozen_clock: Option<PathBuf>,
     pub flush_interval: humantime::Duration,
-    pub series_limit: u32,
+    pub series_limit: Option<u32>,
     pub dir: PathBuf,
     pub first_port: u16,
     pub nodes: usize,
@@ -197,8 +197,7 @@ impl Cluster {
     async fn run_tool(&self, arguments: &[&str]) -> Result<(bool, String)> {
         let mut command =
             tokio::process::Command::from(self.command(self.is_old(), self.store_port, "tool"));
-        let output =
-            command.args(arguments).args(["--store", BUCKET]).kill_on_drop(true).output().await?;
+        let output = command.args(arguments).kill_on_drop(true).output().await?;
         Ok((
             output.status.success(),
             String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into(),
@@ -212,13 +211,33 @@ impl Cluster {
         };
         let epochs: Vec<_> =
             epochs.iter().map(|(start, ranges)| format!("{}={ranges}", time(*start))).collect();
-        let (is_done, output) = self.run_tool(&["init", "--history", &epochs.join(",")]).await?;
+        let (is_done, output) =
+            self.run_tool(&["init", "--store", BUCKET, "--history", &epochs.join(",")]).await?;
         ensure!(is_done, "treering init: {output}");
         Ok(())
     }
 
+    /// Repeats the operator's command until a node confirms it.
+    pub async fn shorten_retention(&self, length: Duration) {
+        self.client.history.note(None, Event::Retention(length.as_millis() as i64));
+        let length = &format!("--retention={}s", length.as_secs());
+        let mut urls = self.client.urls.iter().cycle().map(|url| format!("--url={url}"));
+        let attempt = |url: String| async move {
+            let mut arguments = vec!["settings", length, "--delete-older", &url];
+            let (token, certificate) = (
+                format!("--token={TOKEN}"),
+                format!("--tls-ca={}", self.layout.dir.join("cert.pem").display()),
+            );
+            arguments.extend([&*token, &certificate].into_iter().filter(|_| self.layout.is_secure));
+            matches!(self.run_tool(&arguments).await, Ok((true, _)))
+        };
+        if !until(PATIENCE, || attempt(urls.next().unwrap_or_default())).await {
+            self.client.history.note(None, Event::Stuck("the retention was never changed".into()));
+        }
+    }
+
     pub async fn fsck(&self) -> Result<()> {
-        let (is_clean, output) = self.run_tool(&["fsck"]).await?;
+        let (is_clean, output) = self.run_tool(&["fsck", "--store", BUCKET]).await?;
         self.client.history.note(None, Event::Fsck { is_clean, output });
         Ok(())
     }
@@ -277,8 +296,8 @@ impl Cluster {
             format!("--advertise=127.0.0.1:{}", self.advertised_port(node)),
             format!("--retention={retention_ms}ms"),
             format!("--max-future={max_future_ms}ms"),
-            format!("--tenant-series={}", self.layout.series_limit),
         ]);
+        command.args(self.layout.series_limit.map(|limit| format!("--tenant-series={limit}")));
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
         if self.layout.is_secure {
             command.args([

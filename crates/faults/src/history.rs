@@ -259,6 +259,8 @@ pub enum Event {
     },
     Fault(String),
     Trial(Trial),
+    /// From now on, an operator asks for this shorter retention, in milliseconds.
+    Retention(i64),
     /// Every node of the old version has been killed.
     Upgrade,
     /// The address by which the map knows a node.

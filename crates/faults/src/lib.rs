@@ -151,8 +151,9 @@ impl Run {
                 .then(|| frozen_clock::build(&self.dir.canonicalize()?))
                 .transpose()?,
             flush_interval: self.flush_interval,
-            // A large crowd just fits, so that one series counted too many is refused.
-            series_limit: self.load.crowd.max(LEAST_SERIES_LIMIT),
+            // A large crowd just fits, so that one series counted too many is refused. An explosion meets the default.
+            series_limit: (self.load.explosion == 0)
+                .then(|| self.load.crowd.max(LEAST_SERIES_LIMIT)),
             dir: self.dir.canonicalize()?,
             first_port: self.port,
             nodes: self.nodes,

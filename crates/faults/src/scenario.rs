@@ -39,6 +39,8 @@ pub enum Scenario {
     Frozen,
     /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
     Minority,
+    /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
+    Deletion,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
     /// Times how leases move from a paused node, one that cannot PUT and ones that leave, and to ones that join
@@ -73,6 +75,17 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
         Scenario::Zombie => zombie(nemesis, end).await,
         Scenario::LateRecords => late_records(nemesis, end).await,
         Scenario::LongAbsence => long_absence(nemesis, end).await,
+        Scenario::Deletion => {
+            let cluster = nemesis.cluster.clone();
+            // Probes reach back six hours.
+            let shortening = async {
+                for minutes in [660, 539, 390] {
+                    sleep(run.duration / 4).await;
+                    cluster.shorten_retention(seconds(60 * minutes)).await;
+                }
+            };
+            tokio::join!(mixed(run, nemesis, end, 5), shortening).0
+        }
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,

@@ -44,6 +44,9 @@ pub struct Load {
     /// Further records a second, for each signal, which are not recorded
     #[arg(long, default_value_t = 0)]
     pub ballast: u32,
+    /// New series and log streams a second of yet another tenant, which alone may be refused
+    #[arg(long, default_value_t = 0)]
+    pub explosion: u32,
     /// Series of another tenant that are scraped every 2 s, and checked by their sums. Half end at each cutover
     #[arg(long, default_value_t = 1000)]
     pub crowd: u32,
@@ -160,6 +163,10 @@ impl Workload {
             });
         }
         this.repeat(2.0 * f64::from(load.rate), &mut seeds, Self::move_window);
+        for signal in [Signal::Metrics, Signal::Logs] {
+            let rate = f64::from(load.explosion) / BALLAST_BATCH as f64;
+            this.repeat(rate, &mut seeds, move |this, random| this.explode(signal, random));
+        }
         this
     }
 
@@ -493,7 +500,29 @@ impl Workload {
             id: random.random_range(1..1 << 40),
         };
         let records: Vec<_> = (first..first + BALLAST_BATCH).map(record).collect();
-        self.client.write_ballast(self.client.pick_node(&mut random), signal, &records).await;
+        // Other ballast has the same names as the records, so a leak shows as records never sent.
+        let tenant = if is_padding { &self.client.tenant } else { "faults-ballast" };
+        self.client
+            .write_unrecorded(self.client.pick_node(&mut random), tenant, signal, &records)
+            .await;
+    }
+
+    async fn explode(self: Arc<Self>, signal: Signal, mut random: StdRng) {
+        let time_ms = self.client.history.now_ms();
+        let record = |id| Record {
+            stream: random.random_range(FIRST_PADDING_STREAM..u32::MAX),
+            time_ms,
+            id,
+        };
+        let records: Vec<_> = (1..=BALLAST_BATCH).map(record).collect();
+        self.client
+            .write_unrecorded(
+                self.client.pick_node(&mut random),
+                "faults-explosion",
+                signal,
+                &records,
+            )
+            .await;
     }
 
     /// Starts nothing more, and waits for the senders' backlogs to drain.

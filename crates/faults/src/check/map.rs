@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{CLOCK_MARGIN_MS, Report, Violation};
+use super::{CLOCK_MARGIN_MS, Report, Retention, Violation};
 use crate::history::{Entry, Epoch, Event, Settings, Status};
 
 /// The horizon is rounded up to this.
@@ -23,7 +23,7 @@ fn shape(epoch: &Epoch) -> (Option<i64>, Vec<(&str, u64)>) {
 }
 
 pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
-    let mut newest_by_node = BTreeMap::new();
+    let (mut newest_by_node, retention) = (BTreeMap::new(), Retention::new(history, settings));
     for (entry, status) in statuses(history) {
         let newest = newest_by_node.entry(entry.node).or_insert((entry.end_us, status.generation));
         if status.generation > newest.1 {
@@ -36,7 +36,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             );
         }
         let latest_ms = entry.end_us / 1000 + CLOCK_MARGIN_MS;
-        let floor_lead_ms = status.floor / 1_000_000 - (latest_ms - settings.retention_ms);
+        let floor_lead_ms = status.floor / 1_000_000 - (latest_ms - retention.during_ms(entry));
         let horizon_lead_ms =
             status.horizon / 1_000_000 - (latest_ms + settings.max_future_ms + ALIGNMENT_MS);
         if floor_lead_ms > 0 || horizon_lead_ms > 0 {

@@ -16,7 +16,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 
-use crate::history::{Entry, Event};
+use crate::history::{Entry, Event, Settings};
 
 /// How far cluster time, which the store gives in whole seconds, may be from the checker's clock.
 const CLOCK_MARGIN_MS: i64 = 5000;
@@ -82,6 +82,26 @@ impl Report {
             time_of_day(entry.end_us)
         );
         self.violations.entry(violation).or_default().push(text);
+    }
+}
+
+/// The shortest retention that may have been in force during an entry.
+struct Retention {
+    /// Since when, and how long. The first is the longest.
+    steps: Vec<(i64, i64)>,
+}
+
+impl Retention {
+    fn new(history: &[Entry], settings: &Settings) -> Self {
+        let changes = history.iter().filter_map(|entry| match entry.event {
+            Event::Retention(length_ms) => Some((entry.start_us, length_ms)),
+            _ => None,
+        });
+        Self { steps: [(0, settings.retention_ms)].into_iter().chain(changes).collect() }
+    }
+
+    fn during_ms(&self, entry: &Entry) -> i64 {
+        self.steps.iter().rfind(|step| step.0 <= entry.end_us).unwrap_or(&self.steps[0]).1
     }
 }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::map::statuses;
-use super::{CLOCK_MARGIN_MS, Report, Violation, time_of_day, whole_seconds};
+use super::{CLOCK_MARGIN_MS, Report, Retention, Violation, time_of_day, whole_seconds};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
 };
@@ -81,6 +81,7 @@ impl Fate {
 
 struct Ledger<'a> {
     settings: &'a Settings,
+    retention: Retention,
     fates: BTreeMap<Identity, Fate>,
     /// When each value of each record was first sent, even if it was then refused.
     attempts: BTreeMap<Identity, BTreeMap<u64, i64>>,
@@ -116,6 +117,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
         .map(|(entry, status)| ((entry.node, entry.end_us), status.floor / 1_000_000));
     let mut ledger = Ledger {
         settings,
+        retention: Retention::new(history, settings),
         fates: BTreeMap::new(),
         attempts: BTreeMap::new(),
         allowances: whole_seconds::allowances(lines),
@@ -195,7 +197,7 @@ fn weight(signal: Signal, records: &[&Record]) -> u64 {
 impl Ledger<'_> {
     /// Records from this time on are within retention until the entry ends.
     fn kept_from_ms(&self, entry: &Entry) -> i64 {
-        entry.end_us / 1000 - self.settings.retention_ms + CLOCK_MARGIN_MS
+        entry.end_us / 1000 - self.retention.during_ms(entry) + CLOCK_MARGIN_MS
     }
 
     /// Records before this time had expired everywhere when the entry began.
