@@ -226,6 +226,7 @@ impl Budget {
                     &for_link,
                     reviewed.elapsed().min(2 * REVIEW_EVERY),
                 );
+                state.queue.limit_pauses(&self.0.memory, REVIEW_EVERY);
                 if self.0.memory.is_exhausted() {
                     state.queue.refuse_heavy(Refusal::Headroom);
                 }

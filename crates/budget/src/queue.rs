@@ -23,6 +23,9 @@ const BURST: Duration = Duration::from_secs(4);
 /// that are answered have waited nearly as long.
 const PATIENCE: [Duration; 2] = [Duration::from_millis(300), Duration::from_secs(1)];
 
+/// A query that has paused this long for memory is refused, even at the front. The one that it waits
+/// for may be waiting for it, through work that they share or on another node.
+const MAX_PAUSE: Duration = Duration::from_secs(5);
 /// The share of the cheap and of the heavy queries' time that goes to the oldest.
 const SHARE_OF_OLDEST: [f64; 2] = [0.3, 0.5];
 
@@ -60,6 +63,7 @@ struct Entry {
     /// Since the last review.
     was_polled: bool,
     waited: Duration,
+    paused: Duration,
 }
 
 impl Queue {
@@ -77,9 +81,11 @@ impl Queue {
     }
 
     pub fn open(&mut self, usage: Arc<Usage>) {
-        let (tasks, waited) = Default::default();
-        self.queries
-            .insert(usage.id, Entry { usage, tasks, place: None, was_polled: false, waited });
+        let (tasks, waited, paused) = Default::default();
+        self.queries.insert(
+            usage.id,
+            Entry { usage, tasks, place: None, was_polled: false, waited, paused },
+        );
     }
 
     /// Each task keeps its account open, so none is left.
@@ -195,6 +201,19 @@ impl Queue {
     pub fn refuse_heavy(&mut self, refusal: Refusal) {
         let heavy: Vec<_> = self.heavy().map(|usage| usage.id).collect();
         heavy.into_iter().for_each(|id| self.refuse(id, refusal));
+    }
+
+    /// Counts `time` against the queries that are paused for memory.
+    pub fn limit_pauses(&mut self, memory: &Memory, time: Duration) {
+        let may_run = memory.may_run(self.heavy());
+        let paused = self.heavy().filter(|usage| !may_run(usage)).map(|usage| usage.id);
+        for id in paused.collect::<Vec<_>>() {
+            let entry = self.entry(id);
+            entry.paused += if entry.tasks.is_empty() { Duration::ZERO } else { time };
+            if entry.paused >= MAX_PAUSE {
+                self.refuse(id, Refusal::Memory);
+            }
+        }
     }
 
     /// Counts `time` against the queries that have no seat at the cores or the link, and refuses

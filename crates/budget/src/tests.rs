@@ -241,3 +241,12 @@ async fn the_oldest_query_finishes_while_newcomers_take_all_that_they_can() {
         finished = old.run(compute(20)) => assert_eq!(finished, Ok(())),
     }
 }
+
+#[tokio::test]
+async fn a_query_does_not_pause_for_ever_behind_one_that_is_stuck() {
+    let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
+    let [stuck, young] = [(); 2].map(|()| query(&budget, 0));
+    assert_eq!((stuck.hold(100 * MIB), young.hold(100 * MIB)), (Ok(()), Ok(())));
+    young.spawn(async {}).await;
+    assert_eq!((stuck.hold(0), young.hold(0)), (Ok(()), Err(Refusal::Memory)));
+}
