@@ -203,8 +203,7 @@ impl ChunkWriter {
         let (segments, index, base_ms, has_histograms) = Default::default();
         let (first_ms, last_ms) = (Millis::EMPTY.first.into(), Millis::EMPTY.last.into());
         let chunks = Chunks { segments, index, base_ms, first_ms, last_ms, has_histograms };
-        let index = IndexWriter { expected: expected_series, ..IndexWriter::default() };
-        Self { chunks: Arc::new(chunks), index, lines: 0 }
+        Self { chunks: Arc::new(chunks), index: IndexWriter::new(expected_series), lines: 0 }
     }
 
     pub fn is_full(&self) -> bool {
