@@ -133,7 +133,7 @@ impl State {
     #[inline]
     fn warm(&self, rows: &[Row], slots: &[Option<u32>]) {
         let slots = rows.iter().take(WARM_AT_ONCE).filter_map(|row| slots[row.series as usize]);
-        slots.for_each(|slot| self.active.chunks.warm(self.series.hot(slot).tail));
+        slots.for_each(|slot| self.active.chunks.warm(self.series.tail(slot)));
     }
 
     #[inline]
@@ -268,7 +268,7 @@ impl State {
         let frozen = all.frozen.as_ref().and_then(|frozen| {
             Some((&frozen.chunks, frozen.chunks.reader().find(self.series.id(late[0].slot))?))
         });
-        let active = (&all.active.chunks, self.series.hot(late[0].slot).tail);
+        let active = (&all.active.chunks, self.series.tail(late[0].slot));
         let (mut held, mut histograms, mut codes) = (Vec::new(), Vec::new(), Vec::new());
         for (chunks, tail) in frozen.into_iter().chain([active]) {
             chunks.copy(tail, &mut codes);

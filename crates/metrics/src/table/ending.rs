@@ -91,7 +91,7 @@ impl State {
     fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Mutex<VecDeque<Vec<Staged>>>) {
         let Self { series, ending, tenants, awaited, .. } = self;
         let moved = series.retain(|series, slot| {
-            let hot = *series.hot(slot);
+            let hot = *series.hot_mut(slot);
             series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
             let is_idle = hot.newest_ms() <= now_ms.saturating_sub(ACTIVE_MS);
             let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);

@@ -95,7 +95,7 @@ impl GenerationWriter {
         time_ms: i64,
         sample: &Sample,
     ) -> Tail {
-        if !set.hot(slot).tail.is_started() {
+        if !set.tail(slot).is_started() {
             set.hot_mut(slot).tail = self.chunks.start(set.id(slot));
         }
         let hot = set.hot_mut(slot);

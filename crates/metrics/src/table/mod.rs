@@ -49,7 +49,7 @@ use limit::Tenants;
 use loss::Losses;
 use past::Pasts;
 use recover::Names;
-use series::{Hot, SeriesSet};
+use series::SeriesSet;
 use survey::{Findings, Survey};
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
 
@@ -264,11 +264,7 @@ impl Table for SampleTable {
         let mut guard = self.state.lock();
         let (state, frozen) = (&mut *guard, self.generations.load_full());
         state.names = None;
-        for hot in state.series.all_hot() {
-            let tail = std::mem::take(&mut hot.tail);
-            hot.set(Hot::WAS_FROZEN, tail.is_started());
-            hot.set(Hot::CONTINUES, false);
-        }
+        state.series.freeze();
         state.freeze_marks(&self.staged);
         state.losses.freeze();
 

@@ -132,7 +132,10 @@ async fn state_without(
         // Only speed rests on these files. Whatever needs a damaged one will name it.
         newest => newest.unwrap_or((now_ms, Vec::new())),
     };
-    state.series.all_hot().for_each(|hot| hot.set_newest_ms(hot.newest_ms().max(unread_ms)));
+    for slot in 0..state.series.count() as u32 {
+        let hot = state.series.hot_mut(slot);
+        hot.set_newest_ms(hot.newest_ms().max(unread_ms));
+    }
     for some in newest.chunks(SERIES_AT_ONCE) {
         for &(id, time_ms) in some {
             if let Some(slot) = names.slot(&state.series, Name::Whole(id)) {
@@ -252,7 +255,7 @@ impl State {
                 let slot = names.slot(&self.series, name).or_else(|| self.orphan(name, time_ms));
                 slots.push(slot.ok_or_else(|| damaged("an unknown series"))?);
             }
-            slots.iter().for_each(|&slot| self.active.chunks.warm(self.series.hot(slot).tail));
+            slots.iter().for_each(|&slot| self.active.chunks.warm(self.series.tail(slot)));
             for (&slot, (_, time_ms, sample)) in slots.iter().zip(few) {
                 if *time_ms <= self.series.hot(slot).newest_ms() {
                     self.note_late(slot, *time_ms);

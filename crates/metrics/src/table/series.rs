@@ -3,7 +3,8 @@
 //!
 //! A series' state lies at its *slot*. Slots are in order of arrival, which is roughly the order in
 //! which series are sent again, so a part's states share cache lines. Nothing here grows in one
-//! large step: states are in pages, and the map from hashes is in shards.
+//! large step: states are in pages, and the map from hashes is in shards. A freeze reaches a page only
+//! when that is next changed.
 
 use super::{chunks::Tail, prefetch::prefetch};
 use crate::{id::Id, identity::ShortHash, life::Tick};
@@ -24,6 +25,7 @@ pub struct Hot {
     pub ordinal: u32,
     /// Between the last two times, if it is [`Hot::CONTINUES`].
     pub step_ms: i32,
+    /// Read it with [`SeriesSet::tail`], or through [`SeriesSet::hot_mut`].
     pub tail: Tail,
 }
 
@@ -102,6 +104,18 @@ struct Page {
     cold: [Cold; PAGE_SERIES],
 }
 
+impl Page {
+    /// Ends every chain, as each of some freezes would have.
+    #[cold]
+    fn catch_up(&mut self, freezes: u64) {
+        for hot in &mut self.hot {
+            let tail = std::mem::take(&mut hot.tail);
+            hot.set(Hot::WAS_FROZEN, freezes == 1 && tail.is_started());
+            hot.set(Hot::CONTINUES, false);
+        }
+    }
+}
+
 /// Open addressing with linear probing, at most four fifths full. An entry is a hash's prefix
 /// above 1 more than a slot, or 0.
 #[derive(Default)]
@@ -153,7 +167,9 @@ impl Shard {
 
 pub struct SeriesSet {
     shards: [Shard; 1 << SHARD_BITS],
-    pages: Vec<Box<Page>>,
+    /// Each with how many freezes it has had.
+    pages: Vec<(Box<Page>, u64)>,
+    freezes: u64,
     count: usize,
 }
 
@@ -164,7 +180,7 @@ impl SeriesSet {
             0 => Shard::default(),
             count => Shard::with_room(count),
         };
-        Self { shards: std::array::from_fn(shard), pages: Vec::new(), count: 0 }
+        Self { shards: std::array::from_fn(shard), pages: Vec::new(), freezes: 0, count: 0 }
     }
 
     pub fn count(&self) -> usize {
@@ -176,34 +192,47 @@ impl SeriesSet {
         map + self.pages.len() * size_of::<Page>()
     }
 
+    /// Ends every series' chain.
+    pub fn freeze(&mut self) {
+        self.freezes += 1;
+    }
+
+    /// A series' chain in the active generation.
+    #[inline]
+    pub fn tail(&self, slot: u32) -> Tail {
+        let is_current = self.pages[slot as usize / PAGE_SERIES].1 == self.freezes;
+        if is_current { self.hot(slot).tail } else { Tail::default() }
+    }
+
+    /// Its tail, [`Hot::CONTINUES`] and [`Hot::WAS_FROZEN`] may be from before a freeze.
     #[inline]
     pub fn hot(&self, slot: u32) -> &Hot {
-        &self.pages[slot as usize / PAGE_SERIES].hot[slot as usize % PAGE_SERIES]
+        &self.pages[slot as usize / PAGE_SERIES].0.hot[slot as usize % PAGE_SERIES]
     }
 
     #[inline]
     pub fn hot_mut(&mut self, slot: u32) -> &mut Hot {
-        &mut self.pages[slot as usize / PAGE_SERIES].hot[slot as usize % PAGE_SERIES]
+        let (page, freezes) = &mut self.pages[slot as usize / PAGE_SERIES];
+        if *freezes != self.freezes {
+            page.catch_up(self.freezes - std::mem::replace(freezes, self.freezes));
+        }
+        &mut page.hot[slot as usize % PAGE_SERIES]
     }
 
     #[inline]
     pub fn cold(&self, slot: u32) -> &Cold {
-        &self.pages[slot as usize / PAGE_SERIES].cold[slot as usize % PAGE_SERIES]
+        &self.pages[slot as usize / PAGE_SERIES].0.cold[slot as usize % PAGE_SERIES]
     }
 
     #[inline]
     pub fn cold_mut(&mut self, slot: u32) -> &mut Cold {
-        &mut self.pages[slot as usize / PAGE_SERIES].cold[slot as usize % PAGE_SERIES]
+        &mut self.pages[slot as usize / PAGE_SERIES].0.cold[slot as usize % PAGE_SERIES]
     }
 
     #[inline]
     pub fn id(&self, slot: u32) -> Id {
         let Cold { family, group, .. } = *self.cold(slot);
         Id { family, group, ordinal: self.hot(slot).ordinal }
-    }
-
-    pub fn all_hot(&mut self) -> impl Iterator<Item = &mut Hot> {
-        self.pages.iter_mut().flat_map(|page| &mut page.hot).take(self.count)
     }
 
     #[inline]
@@ -262,7 +291,7 @@ impl SeriesSet {
         if self.count.is_multiple_of(PAGE_SERIES) {
             let cold = Cold { family: 0, group: 0, first: Tick(0), tenant: 0 };
             let page = Page { hot: [Hot::default(); PAGE_SERIES], cold: [cold; PAGE_SERIES] };
-            self.pages.push(Box::new(page));
+            self.pages.push((Box::new(page), self.freezes));
         }
         self.count += 1;
         self.count as u32 - 1
@@ -283,13 +312,20 @@ impl SeriesSet {
         &mut self,
         mut keep: impl FnMut(&mut Self, u32) -> bool,
     ) -> Option<Vec<Option<u32>>> {
-        let (mut moved, mut kept) = (Vec::with_capacity(self.count), 0);
+        let (mut moved, mut kept) = (Vec::new(), 0);
         for slot in 0..self.count as u32 {
             let is_kept = keep(self, slot);
             if is_kept && kept < slot {
-                (*self.hot_mut(kept), *self.cold_mut(kept)) = (*self.hot(slot), *self.cold(slot));
+                let own = (*self.hot_mut(slot), *self.cold(slot));
+                (*self.hot_mut(kept), *self.cold_mut(kept)) = own;
             }
-            moved.push(is_kept.then_some(kept));
+            if !is_kept && kept == slot {
+                moved.reserve_exact(self.count);
+                moved.extend((0..slot).map(Some));
+            }
+            if !is_kept || kept < slot {
+                moved.push(is_kept.then_some(kept));
+            }
             kept += u32::from(is_kept);
         }
         if kept as usize == self.count {
@@ -306,7 +342,23 @@ impl SeriesSet {
 
 #[cfg(test)]
 mod tests {
-    use super::*;
+    use super::{super::chunks::ChunkWriter, *};
+
+    #[test]
+    fn a_page_that_missed_freezes_is_as_if_it_had_them() {
+        for freezes in 0..3 {
+            let mut set = SeriesSet::with_room(0);
+            let slot = set.push(ShortHash::default(), Id::MIN, 0, 0);
+            set.hot_mut(slot).tail = ChunkWriter::new(0).start(Id::MIN);
+            set.hot_mut(slot).set(Hot::CONTINUES, true);
+            (0..freezes).for_each(|_| set.freeze());
+            assert_eq!(set.tail(slot).is_started(), freezes == 0);
+            let hot = *set.hot_mut(slot);
+            assert_eq!(hot.tail.is_started(), freezes == 0);
+            assert_eq!(hot.has(Hot::CONTINUES), freezes == 0);
+            assert_eq!(hot.has(Hot::WAS_FROZEN), freezes == 1);
+        }
+    }
 
     #[test]
     fn every_series_is_found_as_the_set_grows_and_shrinks() {
