@@ -19,9 +19,6 @@ use crate::{
 
 pub(crate) const MAX_ROWS: usize = 16 << 10;
 const MAX_TEXT_BYTES: usize = 4 << 20;
-/// A block's templates and word filter take a few kilobytes, which this many entries make up for.
-const SETTLED_ROWS: usize = 4096;
-const SETTLED_TEXT_BYTES: usize = 2 << 20;
 
 /// A block's columns, which follow the lanes of its filters. This one also has each row's second.
 pub(crate) const LEVELS: usize = LANES;
@@ -38,6 +35,11 @@ pub(crate) struct Room {
 
 impl Room {
     pub const MOST: Self = Self { rows: MAX_ROWS, text_bytes: MAX_TEXT_BYTES };
+    /// A block's templates and word filter take a few kilobytes, which this much makes up for.
+    pub const SETTLED: Self = Self { rows: 4096, text_bytes: 2 << 20 };
+    /// A block settled from one batch of a table has all the service's streams, so a reader of one
+    /// fetches them all. Only a service that dominates the batch saves enough CPU to be worth that.
+    pub const SETTLED_EARLY: Self = Self { rows: 10_000, text_bytes: MAX_TEXT_BYTES };
 }
 
 /// A block being filled.
@@ -67,11 +69,14 @@ impl Draft {
         draft
     }
 
-    /// The even blocks of a service that has enough entries for blocks of its own.
-    pub fn settled<'a>(service: &'a Service<'_>) -> Option<impl Iterator<Item = Self> + Send + 'a> {
+    /// The even blocks of a service whose entries fill `least`, and so get blocks of their own.
+    pub fn settled<'a>(
+        service: &'a Service<'_>,
+        least: Room,
+    ) -> Option<impl Iterator<Item = Self> + Send + 'a> {
         let rows = service.entries.len();
         let bytes: usize = service.entries.iter().map(|entry| entry.text.len()).sum();
-        if rows < SETTLED_ROWS && bytes < SETTLED_TEXT_BYTES {
+        if rows < least.rows && bytes < least.text_bytes {
             return None;
         }
         let blocks = rows.div_ceil(MAX_ROWS).max(bytes.div_ceil(MAX_TEXT_BYTES * 7 / 8));

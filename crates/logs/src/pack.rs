@@ -79,7 +79,10 @@ impl<'a> Gathered<'a> {
                 packer.packed.repeats += sort_and_deduplicate(entries, start) as u64;
                 streams.streams.push((stream, entries.len()));
             }
-            match (purpose != Purpose::Read).then(|| Draft::settled(&streams)).flatten() {
+            match (purpose != Purpose::Read)
+                .then(|| Draft::settled(&streams, Room::SETTLED_EARLY))
+                .flatten()
+            {
                 Some(drafts) => {
                     for draft in drafts {
                         packer.add(draft.encode(true), |columns| Held::Encoded(columns.into()));

@@ -68,7 +68,7 @@ impl<'a> SegmentWriter<'a> {
     }
 
     pub async fn add_service(&mut self, service: &Service<'_>) -> Result<()> {
-        if let Some(drafts) = Draft::settled(service) {
+        if let Some(drafts) = Draft::settled(service, Room::SETTLED) {
             for draft in drafts {
                 self.encode(draft, true).await?;
             }

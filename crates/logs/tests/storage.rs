@@ -307,3 +307,39 @@ async fn a_table_packs_its_lines_into_less_memory() {
     log.0.tidy().await.unwrap();
     assert!(log.0.memory_bytes() < before / 2, "{} of {before}", log.0.memory_bytes());
 }
+
+#[tokio::test]
+async fn one_pod_of_a_large_service_is_read_from_a_small_share_of_its_bytes() {
+    let local = stored([]).await;
+    // The large service has a quarter of the lines, and so over 4,096 in each batch that is packed.
+    for request in 0..160 {
+        let mut builder = LogBatchBuilder::new(&Tenant::default());
+        for pod in 0..100 {
+            let service = if pod < 25 { "large".to_owned() } else { format!("s{pod}") };
+            let labels = [(SERVICE_NAME, service), ("pod", format!("p{pod}"))];
+            builder.stream(Labels::from_pairs(labels).iter());
+            for number in (0..20).map(|line| (request * 100 + pod) * 20 + line) {
+                let text =
+                    format!("{} trace_id={}", "served a request ".repeat(12), trace_id(number));
+                builder.push(Timestamp(number), &text, LabelsRef::default());
+            }
+        }
+        local.write(Arc::new(builder.finish())).await.unwrap();
+        local.tidy().await.unwrap();
+    }
+    local.flush().await.unwrap();
+    let read = async |name: &str, value: &str| {
+        let (query, mut lines) = (Query::default(), 0);
+        let select = Select::all(vec![Matcher::equal(name, value)], TimeRange::ALL);
+        for unit in
+            scan(&local.cold().shard(&query), select, Order::OldestFirst).await.unwrap().units
+        {
+            lines +=
+                unit.read().await.unwrap().map(|own| own.unwrap().times().len()).sum::<usize>();
+        }
+        (lines, query.stats().bytes_fetched)
+    };
+    let (pod, service) = (read("pod", "p7").await, read(SERVICE_NAME, "large").await);
+    assert_eq!((pod.0, service.0), (3200, 80_000));
+    assert!(pod.1 < service.1 / 2, "{pod:?} of {service:?}");
+}
