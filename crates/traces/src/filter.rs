@@ -7,7 +7,7 @@ use treering_core::{MatchOp, Matcher};
 use crate::{Field, Place, Value, Values, value::Type};
 
 /// A condition on one span.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub enum Filter {
     #[default]
     All,
@@ -26,7 +26,7 @@ pub enum Filter {
 }
 
 /// A condition on one value. An array passes if any element does.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
     Present,
     /// A string that the matcher accepts. Its name is not used.

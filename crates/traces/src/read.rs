@@ -25,7 +25,7 @@ use treering_core::{
 pub use unit::Unit;
 
 use self::{
-    hits::{keep_traces, require},
+    hits::keep_traces,
     spans::{Grouping, Order},
 };
 use crate::{
@@ -80,31 +80,21 @@ impl Reader {
 
     /// Every span of these traces, as columns.
     pub async fn trace_columns(&self, ids: &[TraceId], fields: &[Field]) -> Result<Spans> {
-        let mut spans = self.whole_traces(self.keys(ids), &[], fields).await?;
+        let mut spans = self.whole_traces(self.keys(ids), &Filter::All, fields).await?;
         // Two ids can share a key.
         let wanted: foldhash::HashSet<_> = ids.iter().collect();
         spans.traces.retain(|(id, _)| wanted.contains(id));
         Ok(spans)
     }
 
-    /// Every span of those traces that have, for each of `required`, a span that passes.
+    /// The spans of these traces: at least those that pass `needed`.
     async fn whole_traces(
         &self,
-        mut keys: Vec<Key>,
-        required: &[Filter],
+        keys: Vec<Key>,
+        needed: &Filter,
         fields: &[Field],
     ) -> Result<Spans> {
-        // Most traces usually lack something, and few fields tell which.
-        if !required.is_empty() {
-            let tested = Filter::And(required.to_vec()).fields_with(&[]);
-            let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(&tested)).await?;
-            for filter in required {
-                require(&mut all, filter)?;
-                tokio::task::yield_now().await;
-            }
-            keys = all.iter().flat_map(Hits::keys).collect();
-        }
-        let mut all = self.gather(keys, TimeRange::ALL, Detail::Fields(fields)).await?;
+        let mut all = self.gather_passing(keys, needed, fields).await?;
         let mut order = Order::of(self.query(), &all, Grouping::ByTrace)?;
         if !order.unsettled.is_empty() {
             // A span may be a repeat. Its trace is read again, with all content.

@@ -116,6 +116,8 @@ pub struct Projection {
     kind: Option<Slot>,
     numbers_every_trace: bool,
     pub whole_traces: bool,
+    /// Whether a span's fields or relations depend on the other spans of its trace.
+    pub every_span: bool,
     pub parent_ids: bool,
 }
 
@@ -139,12 +141,13 @@ impl Projection {
     }
 
     pub fn need_tree(&mut self) {
-        self.whole_traces = true;
+        (self.whole_traces, self.every_span) = (true, true);
         self.kind = Some(self.slot(Place::Kind.into()));
     }
 
     pub fn bind(&mut self, field: &Field) -> Source {
         self.whole_traces |= field.needs_trace();
+        self.every_span |= field.needs_trace();
         self.parent_ids |= *field == Intrinsic::ParentId.into();
         let slots: Vec<_> = stored_fields(field).into_iter().map(|f| self.slot(f)).collect();
         match (field, &slots[..]) {

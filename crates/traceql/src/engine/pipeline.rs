@@ -6,7 +6,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use itertools::Itertools;
 use treering_core::{Result, TimeRange};
-use treering_traces::Search;
+use treering_traces::{Filter, Search};
 
 use super::{Condition, Frame, Projection, Row, condition::Node, pushdown};
 use crate::{
@@ -38,8 +38,10 @@ enum Step {
 
 pub struct Program {
     pub projection: Projection,
-    prefilter: treering_traces::Filter,
-    required: Vec<treering_traces::Filter>,
+    prefilter: Filter,
+    required: Vec<Filter>,
+    /// Passes each span that reaches the first stage to look at several together.
+    needed: Filter,
     filters: Vec<Condition>,
     /// How many steps give each set an attribute.
     annotations: usize,
@@ -68,10 +70,12 @@ impl Program {
 
     fn empty(pipeline: &[Stage]) -> Self {
         let prefilter = pushdown::prefilter(pipeline);
+        let leading = pipeline.iter().take_while(|stage| judges_spans_alone(stage)).count();
         Self {
             projection: Projection::default(),
             prefilter,
             required: pushdown::required(pipeline),
+            needed: pushdown::prefilter(&pipeline[..leading]),
             filters: Vec::new(),
             annotations: 0,
             steps: None,
@@ -118,12 +122,14 @@ impl Program {
     pub fn search(&self, time: TimeRange) -> Search {
         let (filter, fields) = (self.prefilter.clone(), self.projection.fields().to_vec());
         let (whole_traces, required) = (self.projection.whole_traces, self.required.clone());
+        let reads_all = self.projection.every_span || self.projection.parent_ids;
         Search {
             time,
             filter,
             fields,
             whole_traces,
             required,
+            needed: if reads_all { Filter::All } else { self.needed.clone() },
             parent_ids: self.projection.parent_ids,
         }
     }

@@ -3,15 +3,17 @@
 use foldhash::HashSet;
 use futures::future::try_join_all;
 use treering_core::{
-    Charge, FileMeta, Files, Key, KeyRange, Query, Result, Shard, Snapshot, TimeRange,
+    Charge, FileMeta, Files, Key, KeyRange, KeySet, Query, Result, Shard, Snapshot, TimeRange,
 };
 
 use super::{
     Hits, Reader,
     extract::{Detail, Wish, extract, name_traces},
+    prune::Pruner,
     snapshots,
 };
 use crate::{
+    Field, Filter,
     head::{Answer, Wanted},
     index::{keys_within, look_up},
     part::Part,
@@ -25,10 +27,26 @@ impl Reader {
     /// The spans in `time` of the traces that have one of `keys`, with repeats.
     pub(super) async fn gather(
         &self,
-        mut keys: Vec<Key>,
+        keys: Vec<Key>,
         time: TimeRange,
         detail: Detail<'_>,
     ) -> Result<Vec<Hits>> {
+        self.gather_wished(keys, &Wish { time, ..Wish::every_span(detail) }).await
+    }
+
+    /// Those spans of the traces that pass, at any time, from only the blocks that the indexes
+    /// leave. Unless the filter is `All`, a parent's id may be any number but 0.
+    pub(super) async fn gather_passing(
+        &self,
+        keys: Vec<Key>,
+        filter: &Filter,
+        fields: &[Field],
+    ) -> Result<Vec<Hits>> {
+        self.gather_wished(keys, &Wish { filter, ..Wish::every_span(Detail::Fields(fields)) }).await
+    }
+
+    async fn gather_wished(&self, mut keys: Vec<Key>, wish: &Wish<'_>) -> Result<Vec<Hits>> {
+        let time = wish.time;
         keys.retain(|&key| self.shard.keys.contains(key));
         keys.sort_unstable();
         keys.dedup();
@@ -44,8 +62,12 @@ impl Reader {
                     time.intersect(snapshot.bounds.time),
                 );
                 async move {
-                    let mut all = stored_spans(self.query(), &snapshot, keys, time, detail).await?;
-                    all.extend(unflushed_spans(self.query(), head)?);
+                    let wish = Wish { time, ..wish.clone() };
+                    let mut all = stored_spans(self.query(), &snapshot, keys, &wish).await?;
+                    if let Some(mut hits) = unflushed_spans(self.query(), head)? {
+                        hits.narrow(wish.filter)?;
+                        all.push(hits);
+                    }
                     all.retain_mut(|hits| {
                         hits.source.frame().narrow_to(time, &mut hits.rows);
                         !hits.rows.is_empty()
@@ -132,9 +154,10 @@ async fn stored_spans(
     query: &Query,
     snapshot: &Snapshot,
     keys: &[Key],
-    time: TimeRange,
-    detail: Detail<'_>,
+    wish: &Wish<'_>,
 ) -> Result<Vec<Hits>> {
+    let time = wish.time;
+    let pruner = &(*wish.filter != Filter::All).then(|| Pruner::new(wish.filter));
     let list: Vec<_> = snapshot.list.iter().filter(|file| file.time.overlaps(time)).collect();
     let located = locate_files(&snapshot.files, &list, keys).await?;
     query.record(|stats| {
@@ -145,7 +168,8 @@ async fn stored_spans(
     let each = located.iter().map(|(file, located)| async move {
         let sections = Stored::open(&snapshot.files, file).await?;
         let own = sections.iter().filter(|stored| stored.section().tenant == *query.tenant());
-        try_join_all(own.map(|stored| section_spans(query, stored, located, time, detail))).await
+        try_join_all(own.map(|stored| section_spans(query, stored, located, wish, pruner.as_ref())))
+            .await
     });
     Ok(try_join_all(each).await?.into_iter().flatten().flatten().collect())
 }
@@ -154,14 +178,19 @@ async fn section_spans(
     query: &Query,
     stored: &Stored,
     located: &[(u64, Key)],
-    time: TimeRange,
-    detail: Detail<'_>,
+    wish: &Wish<'_>,
+    pruner: Option<&Pruner>,
 ) -> Result<Vec<Hits>> {
-    let (traces, blocks) = locate_blocks(stored, located, time).await?;
-    let wish = Wish { traces: Some(&traces), ..Wish::every_span(detail) };
+    let (traces, mut blocks) = locate_blocks(stored, located, wish.time).await?;
+    if let Some(pruner) = pruner {
+        let possible = pruner.blocks(stored, &KeySet::all(), wish.time).await?;
+        blocks.retain(|block| possible.binary_search_by_key(block, |own| own.0).is_ok());
+    }
+    let wish = Wish { traces: Some(&traces), time: TimeRange::ALL, ..wish.clone() };
     let mut extracts = extract(query, stored, &blocks, &wish).await?;
     name_traces(stored, &mut extracts).await?;
-    if extracts.iter().any(|extract| extract.frame.has_ranked_parents()) {
+    // Ranks count every span of a trace, so they cannot be resolved among those that pass a filter.
+    if pruner.is_none() && extracts.iter().any(|extract| extract.frame.has_ranked_parents()) {
         let mut census = Census::default();
         extracts.iter().for_each(|extract| census.add(&extract.frame));
         let ids = census.finish().await;

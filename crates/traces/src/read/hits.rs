@@ -53,17 +53,6 @@ pub(super) fn keep_traces(all: &mut Vec<Hits>, wants: impl Fn(Key) -> bool) {
     });
 }
 
-/// Keeps the traces in which some span passes.
-pub(super) fn require(all: &mut Vec<Hits>, filter: &Filter) -> Result<()> {
-    let mut keys = Keys::default();
-    for mut hits in all.iter().cloned() {
-        hits.narrow(filter)?;
-        keys.extend(hits.keys());
-    }
-    keep_traces(all, |key| keys.contains(&key));
-    Ok(())
-}
-
 /// Finds a time from which on there are one or two times `count` of the spans that it sees.
 pub(crate) struct Newest {
     count: usize,

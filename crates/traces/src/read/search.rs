@@ -42,6 +42,9 @@ pub struct Search {
     pub whole_traces: bool,
     /// With `whole_traces`, leaves out a trace unless some span of it, at any time, passes each.
     pub required: Vec<Filter>,
+    /// With `whole_traces`, spans that fail this may be left out. Unless it is `All`, a parent's id
+    /// may then be any number but 0.
+    pub needed: Filter,
     /// Without this or `whole_traces`, a parent's id may be any number but 0. Finding the right
     /// one can take reading the whole trace.
     pub parent_ids: bool,
@@ -50,13 +53,14 @@ pub struct Search {
 impl Default for Search {
     /// Every span's ids and times.
     fn default() -> Self {
-        let (filter, fields, required) = Default::default();
+        let (filter, fields, required, needed) = Default::default();
         Self {
             time: TimeRange::ALL,
             filter,
             fields,
             whole_traces: false,
             required,
+            needed,
             parent_ids: false,
         }
     }

@@ -235,7 +235,13 @@ impl Unit {
                 keys.retain(|&key| claimed.insert(key));
                 charge.add(CLAIM_BYTES * keys.len())?;
             }
-            return reader.whole_traces(keys, &search.required, &search.fields).await;
+            // Most traces usually lack something. The scan has already tested its own filter.
+            for filter in search.required.iter().filter(|filter| **filter != search.filter) {
+                let passing = reader.gather_passing(keys, filter, &[]).await?;
+                keys = passing.iter().flat_map(Hits::keys).collect();
+                tokio::task::yield_now().await;
+            }
+            return reader.whole_traces(keys, &search.needed, &search.fields).await;
         }
         let mut order = Order::of(reader.query(), &matches, Grouping::Loose)?;
         let mut keys: Keys = std::mem::take(&mut order.unsettled);

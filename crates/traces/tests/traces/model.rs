@@ -196,6 +196,38 @@ async fn check_search(reader: &Reader, spans: &[&Single], search: Search) {
     assert!(!search.whole_traces || listed == traces.len());
 }
 
+/// Whole traces that need only some spans have each of those once, also from outside the time.
+async fn check_needed(reader: &Reader, spans: &[&Single]) {
+    let start = |single: &Single| Timestamp(single.span().start_time_unix_nano as i64);
+    let Some(middle) = spans.get(spans.len() / 2).map(|single| start(single)) else { return };
+    let time = TimeRange::new(middle, Timestamp::MAX);
+    for filter in [Filter::Root, Filter::Field(Field::service(), Test::Present)] {
+        let passing = spans.iter().filter(|single| passes(single, &filter));
+        let in_time = passing.clone().filter(|single| time.contains(start(single)));
+        let traces: BTreeSet<_> = in_time.map(|single| single.trace_id()).collect();
+        let expected = passing.filter(|single| traces.contains(&single.trace_id())).count();
+        let (needed, fields) = (filter.clone(), vec![Field::service()]);
+        let search = Search {
+            time,
+            filter: filter.clone(),
+            needed,
+            fields,
+            whole_traces: true,
+            ..Search::default()
+        };
+        let mut found = 0;
+        for unit in split_units(reader, search).await {
+            let own = unit.read().await.unwrap();
+            let passes = |&row: &usize| match filter {
+                Filter::Root => own.parent_ids[row] == 0,
+                _ => !own.columns[0].codes(row).is_empty(),
+            };
+            found += (0..own.starts.len()).filter(passes).count();
+        }
+        assert_eq!(found, expected, "{filter:?}");
+    }
+}
+
 async fn check_tags(reader: &Reader, spans: &[&Single], random: &mut Random) {
     let (field, time) = (field(random), time(random));
     let service = Test::Text(Matcher::equal("", random.pick(&WORDS)));
@@ -251,10 +283,19 @@ async fn check(local: &Local, tenant: &Tenant, model: &Model, random: &mut Rando
         check_search(
             &reader,
             &spans,
-            Search { time, filter, fields, whole_traces, required, parent_ids: true },
+            Search {
+                time,
+                filter,
+                fields,
+                whole_traces,
+                required,
+                needed: Filter::All,
+                parent_ids: true,
+            },
         )
         .await;
     }
+    check_needed(&reader, &spans).await;
     let (reader, spans) =
         (Reader::new(local.shard(&query(tenant))), Vec::from_iter(model.values()));
     for _ in 0..4 {
