@@ -16,6 +16,7 @@ use treering_core::{
 
 use crate::{
     names::Names,
+    source::gallop,
     summary::{INDEX, Summary},
     values::{put_integers, take_integers},
 };
@@ -150,7 +151,7 @@ pub(crate) async fn look_up(
         {
             let mut rest = &page.0[..];
             for &key in *keys {
-                rest = &rest[rest.partition_point(|entry| entry.prefix < prefix(key))..];
+                rest = &rest[gallop(rest, |entry| entry.prefix < prefix(key))..];
                 let entries = rest.iter().take_while(|entry| entry.prefix == prefix(key));
                 found.extend(entries.map(|entry| (entry.sequence, key)));
             }

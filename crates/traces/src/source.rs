@@ -184,7 +184,7 @@ impl Frame {
         rows.iter().map(move |&row| {
             at += usize::from(self.traces[at].rows.end <= row);
             if self.traces[at].rows.end <= row {
-                at += self.traces[at..].partition_point(|trace| trace.rows.end <= row);
+                at += gallop(&self.traces[at..], |trace| trace.rows.end <= row);
             }
             (&self.traces[at], row)
         })
@@ -194,6 +194,16 @@ impl Frame {
 #[inline(always)]
 pub(crate) fn duration_nanos(start: i64, end: i64) -> u64 {
     (end as u64).saturating_sub(start as u64)
+}
+
+/// Like `partition_point`, but quicker when the point is near the start.
+#[inline(always)]
+pub(crate) fn gallop<T>(items: &[T], is_before: impl Fn(&T) -> bool) -> usize {
+    let (mut start, mut step) = (0, 8);
+    while items.get(start + step - 1).is_some_and(&is_before) {
+        (start, step) = (start + step, 2 * step);
+    }
+    start + items[start..items.len().min(start + step)].partition_point(is_before)
 }
 
 /// The distinct members of `ids`, which are below `bound`.
