@@ -52,9 +52,13 @@ a busy machine. The answers were byte for byte the same.
 
 Patterns of a large service took 0.9 CPU-seconds where they had taken 3.2.
 
-**The last row is a loss.** Its likely cause, not confirmed: a large service now settles in each 8 MiB batch of the [head](log-head.md), so one block has all
-its pods, where a whole flush gave several blocks with a few pods each. Settling early only from about 10,000 lines a batch would keep storms as they are and
-undo this for the rest. It would also make searches of those services' unflushed lines dearer, and has not been tried.
+**The last row was a loss.** A service with 4,096 lines settled in each 8 MiB batch of the [head](log-head.md), so one block had all its pods, where a
+whole flush gives several blocks with a few pods each. A batch now settles a service only from 10,000 lines or 4 MiB. In a test with 25 pods in a service
+that has a quarter of 320,000 lines, one pod went from 1,287 kB, which is the whole service, to 216 kB. The month above was not run again.
+
+In `log_stages 16 0.01`, with both builds sharing one core, the stages' sum changed by -0.1%, +1.6% and -0.3% in three runs: packing fell by 140 to 210 ns a
+line, and the flush rose by 160 to 240. Stored bytes fell from 24.05 to 23.89 a line. Searches of such a service's unflushed lines now read pages, which was not
+timed. A service with 10,000 lines in a batch, about a third of it at 245 bytes a line and less with shorter lines, still has all its pods in each block.
 
 `log_stages` stores 23.73 bytes a line, from 23.59. Sparse streams pay more for their seconds: the column of levels is up to 7% of the month above.
 

@@ -17,7 +17,7 @@ the memory is four times as much.
 | Keep pages as the first level of files, and encode once | 60 to 100 | Saves a fifth of the write CPU, but the newest half hour, which is searched most, would have no word filter and take three times the cache. On paper |
 | **Pages for small services, final blocks for large ones** | about 100; 30 | Chosen |
 
-Every 8 MiB, parts are sorted by stream. A service with 4,096 lines gets the blocks that the file will have, so a storm is encoded once
+Every 8 MiB, parts are sorted by stream. A service with 10,000 lines ([at first 4,096](log-columns.md#figures)) gets the blocks that the file will have, so a storm is encoded once
 and never compressed in between. The rest go into pages. Each batch has an index like a file's, so tallies, limits, filters and the search
 for repeats are one code for both, and a flush is a compaction of batches. The digests, and the writer's own filtering, went.
 

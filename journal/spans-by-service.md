@@ -107,8 +107,23 @@ over 24 flushed files. Format 1's figures are from [span-search-speed.md](span-s
 | `rate` of all spans by service | 477 | | 1,757 | 933 | 846 |
 | `compare` for one service | 2,043 | | 5,103 | 6,017 | 5,758 |
 
-That was accepted, since an incident's searches are by id, service, status, duration or value. The cure is to search the rarer side
-of a structural operator through the indexes, and to put name and kind in a flushed block's front.
+Two later changes won part of it back. First, a trace's spans are gathered through a filter, from only the blocks that the indexes leave:
+for each required side that the scan has not tested, and for the spans that an aggregate counts. Second, two binary searches that nearly
+always end close to their start (a row's trace, and a key in a page of the trace index) now gallop. `search 6`, in CPU ms. Each pair ran at
+once on the same two cores, because runs at different times differ by 30%.
+
+| | Before, and with filters | With filters, and also galloping |
+| --- | --- | --- |
+| `{ service } >> { status = error }` | 692, 506 | 478, 480 |
+| `{ name = "absent" } >> { kind = client }` | 1,370, 914 | 828, 620 |
+| `{ name = "absent" } > { status = error }` | 866, 308 | 266, 194 |
+| `{ status = error } \| count() > 100` | 464, 428 | 356, 284 |
+| `{ service } \| count() > 100` | 518, 280 | 208, 110 |
+
+That is still three to six times format 1. Gathering was expected to be most of the cost, but the scan and the look-up of its keys are as
+much. Scanning the rarer side instead was not built: that side may match at any time, so without the returned side's keys it would
+search the whole retention. The first row's largest cost is decompressing flushed blocks for the traces that pass. Name and kind in a
+flushed block's front would spare that, and would change the format.
 
 ## The whole process
 
