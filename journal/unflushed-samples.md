@@ -40,6 +40,29 @@ Refused samples cause no flush, so a tenant at its limit sweeps by itself.
 One tenant sent 50,000 new series a second for 45 s to a 1 GiB node, in its second epoch. It was refused from 1,047,659 series on.
 The node peaked at 331 MiB, and another tenant's 200 requests, each with new series, were all acknowledged, the slowest in 0.44 s.
 
+## Short holds of the lock
+
+In the full incident, acknowledgments had a p99 of 1.5 to 3 s while new series kept arriving, and 0.55 s afterwards. The hottest tables grew from 1M to 3.5M
+series, and their logs lost ticks. A request waits for its slowest database, so we timed each hold of a table's lock, in `remote_write_speed -- 17500 1`
+(3.5M series, one table). One run each, with only this crate fully optimised, beside a compiler on the same cores, so single holds are noisy.
+
+| Longest hold, ms | Write of new series | Freeze | Freeze with a sweep that ends nothing |
+| --- | --- | --- | --- |
+| Before | 117 | 34 | 72 |
+| Indexes lie in pages, and each insert copies 16 positions to the larger one | 19 | 19 (unchanged code) | 59 (unchanged code) |
+| A freeze reaches a page of series when that next changes, and a sweep lists slots only once one ends | 30 (unchanged code) | under 0.1 | 24 |
+
+Readers still see one table, since the smaller serves until the larger is whole. Shards would have a reader take 64 references, and tables that are never merged
+would make each miss probe them all. Pages also spare the first write after a freeze a 32 MB allocation, which matters where fresh memory costs 4 s a GB.
+
+Then one node with one range took `bench --signals metrics --scale 0.05 --incident 10s --ramp 40s --duration 65s`: up to 2.7M series and 480,000 samples a second, with
+queries. Two of about 10,000 writes held the lock for over 12 ms, both for 15. A freeze took at most 6.7 ms, of which 5.9 went in appending 96,000 samples in flight again.
+
+- **The stall of seconds did not appear on that node, before or after**: p99 was 481 and 466 ms. So these holds are not shown to be its cause.
+- Freeing a generation was a wrong guess. It takes at most 11 ms, outside the lock. The series map's shards did not show either.
+- In the example, one write soon after a flush takes 40 to 50 ms in every variant. We did not find why. The node, whose allocator keeps free pages, has no such write.
+- **A sweep still passes over every series under the lock**, at the first freeze and every 15 minutes. If it ends any, it also rebuilds the map, which we did not time.
+
 ## Lost labels
 
 A file of living series has no end in time, so every query needed it. Giving the lost file an end, in the manifest, makes the usual pruning
