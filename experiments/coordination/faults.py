@@ -8,7 +8,7 @@ import signal
 import sys
 import time
 
-from rig import Cluster, call, cluster, timed_writes
+from nodes import Cluster, call, cluster, timed_writes
 
 NODES = 6
 

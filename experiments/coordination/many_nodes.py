@@ -11,7 +11,7 @@ import sys
 import time
 from pathlib import Path
 
-from rig import Cluster, call, cluster, timed_writes
+from nodes import Cluster, call, cluster, timed_writes
 
 MEASURED_SECONDS = 10
 GATEWAYS = 4

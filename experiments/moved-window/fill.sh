@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One node with 31 days of samples in 11 epochs, at 6 s scrapes and with pods replaced daily. It then
-# goes on taking samples while measure.py moves windows over them.
+# goes on taking samples while move.py moves windows over them.
 #
 # Usage: fill.sh TREERING BENCH DIR PORT SCALE
 set -euo pipefail
@@ -21,4 +21,4 @@ data=(--cluster "$dir/cluster.json" --signals metrics --scale "$scale" --pod-lif
 "$bench" bench "${data[@]}" --duration 5m --dashboards 0 >/dev/null 2>&1 &
 pids+=($!)
 sleep 10
-python3 "$(dirname "$0")/measure.py" "http://127.0.0.1:$port"
+python3 "$(dirname "$0")/move.py" "http://127.0.0.1:$port"

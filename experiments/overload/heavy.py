@@ -106,4 +106,6 @@ with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
         if "cpu_seconds" in name and seconds > 0.1:
             print(name, round(seconds, 1))
     logs = "".join(path.read_text() for path in rig.folder.glob("node-*.log"))
-    print("peak MiB", [node.peak_mib() for node in rig.nodes], "leases lost", logs.count("lost its"))
+    print(
+        "peak MiB", [node.peak_mib() for node in rig.nodes], "leases lost", logs.count("lost its")
+    )

@@ -81,9 +81,7 @@ def cluster(
         folder = Path(name)
         flags = f"dev --nodes {nodes} --dir {name} --port {port} --store-latency 20ms..200ms"
         quiet = subprocess.DEVNULL
-        dev = subprocess.Popen(
-            [binary, *flags.split(), *dev_flags.split()], stdout=quiet
-        )
+        dev = subprocess.Popen([binary, *flags.split(), *dev_flags.split()], stdout=quiet)
         try:
             while not (folder / "cluster.json").exists():
                 assert dev.poll() is None, "treering dev stopped"

@@ -31,4 +31,6 @@ with cluster(args.binary, args.port, args.nodes, args.cores) as rig:
         if any(name in line for name in (": all writes", ": dashboards  ")):
             print(*line.split())
     logs = "".join(path.read_text() for path in rig.folder.glob("node-*.log"))
-    print("peak MiB", [node.peak_mib() for node in rig.nodes], "leases lost", logs.count("lost its"))
+    print(
+        "peak MiB", [node.peak_mib() for node in rig.nodes], "leases lost", logs.count("lost its")
+    )

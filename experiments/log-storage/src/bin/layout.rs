@@ -38,7 +38,8 @@ fn parquet(times: &[i64], lines: &[&[u8]], level: i32) -> usize {
 fn templates(times: &[i64], lines: &[&[u8]]) -> (usize, usize) {
     let (mut encoder, mut out) = (Encoder::new(Effort::Tight), Vec::new());
     encoder.integers(times, &mut out);
-    let filters = encoder.text(&lines.iter().copied().collect(), times, &mut out).lanes.concat().len();
+    let filters =
+        encoder.text(&lines.iter().copied().collect(), times, &mut out).lanes.concat().len();
     (out.len(), filters)
 }
 

@@ -1,6 +1,6 @@
 """Times 30-day queries whose window moves, with kept results and without, and compares the answers.
 
-Usage: measure.py URL
+Usage: move.py URL
 """
 
 import json
