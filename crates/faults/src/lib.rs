@@ -42,6 +42,8 @@ const HISTORY_FILE: &str = "history.jsonl";
 const LEAST_SERIES_LIMIT: u32 = 30_000;
 const DEFAULT_MAX_FUTURE_MS: i64 = 600_000;
 const DEFAULT_RANGES_PER_WRITER: u32 = 4;
+/// Probes and the crowd expect their records to stay until the run ends.
+const OLDEST_PROBE: Duration = Duration::from_secs(20 * 60);
 const RETENTION_SECONDS: u64 = 12 * 3600;
 
 /// Start a store and nodes, inject faults under load, and check the history
@@ -102,7 +104,7 @@ pub struct Observe {
     /// How long to send for. The faults must be over by then
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The cluster's retention
+    /// The cluster's retention, which must be 20 minutes longer than the run
     #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
     retention: Duration,
     /// The cluster's max-future
@@ -247,6 +249,12 @@ async fn ready_nodes(client: &Client, needs_all: bool) -> Vec<usize> {
 
 impl Observe {
     pub async fn run(&self) -> Result<Report> {
+        let least = self.duration + OLDEST_PROBE;
+        ensure!(
+            self.retention >= least,
+            "the check needs a retention of {} s or more",
+            least.as_secs()
+        );
         let urls = self.urls.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let client = Arc::new(Client::new(new_history(&self.dir)?, urls, None)?);
         let (retention_ms, max_future_ms) =
