@@ -28,6 +28,7 @@ use std::{
         Arc,
         atomic::{AtomicU32, AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use arc_swap::{ArcSwap, ArcSwapOption};
@@ -35,6 +36,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time::timeout};
 use treering_core::{
     Bounds, Error, FileList, FileMeta, FileWriter, Files, Log, Outcome, Query, Replay, Result,
     Selection, Table, TimeRange, View,
@@ -55,6 +57,11 @@ pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
 const WARM_AT_ONCE: usize = 64;
+/// So many parts read files at once. Without a bound, retries that come after a flush fill the link,
+/// every read times out, and all are sent again.
+const LOOKUPS_AT_ONCE: usize = 32;
+/// A part that waits longer for its turn would miss its sender's deadline.
+const LOOKUP_WAIT: Duration = Duration::from_secs(2);
 
 /// A sample that is appended, and hidden until its record is durable.
 struct Staged {
@@ -100,6 +107,7 @@ pub struct SampleTable {
     series_bytes: AtomicUsize,
     /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
     share_to_introduce: AtomicU32,
+    lookups: Semaphore,
 }
 
 /// How far a write came under one hold of the lock.
@@ -124,6 +132,7 @@ impl SampleTable {
             hidden,
             series_bytes,
             share_to_introduce,
+            lookups: Semaphore::new(LOOKUPS_AT_ONCE),
         };
         table.measure(&table.state.lock());
         Ok(table)
@@ -220,17 +229,25 @@ impl Table for SampleTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
         let (bytes, mut findings) = (part, Findings::default());
         let part = ParsedPart::parse(&bytes, bounds)?;
+        let mut turn = None;
         let (outcome, appended) = loop {
-            match self.try_write(&part, bounds.time.start.millis(), &findings, log)? {
+            let start_ms = bounds.time.start.millis();
+            let (survey, unread) = match self.try_write(&part, start_ms, &findings, log)? {
                 Progress::Done(outcome, appended) => break (outcome, appended),
-                Progress::Unsure(survey, unread) if survey.questions.is_empty() => {
-                    findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
-                }
-                Progress::Unsure(survey, _) => self.search_pasts(survey).await?,
+                Progress::Unsure(survey, unread) => (survey, unread),
+            };
+            if turn.is_none() {
+                let behind = |_| Error::Overloaded("checks of late samples are behind".into());
+                turn = timeout(LOOKUP_WAIT, self.lookups.acquire()).await.map_err(behind)?.ok();
+            }
+            if survey.questions.is_empty() {
+                findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
+            } else {
+                self.search_pasts(survey).await?;
             }
         };
         drop(part);
-        drop((bytes, findings));
+        drop((bytes, findings, turn));
         if let Some(appended) = appended {
             appended.await?;
         }

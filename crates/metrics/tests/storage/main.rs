@@ -5,6 +5,7 @@ mod damage;
 mod durability;
 mod hot_names;
 mod introductions;
+mod late;
 mod losses;
 mod model;
 mod reading;
