@@ -63,3 +63,16 @@ Each language has a test that moves generated queries over arriving and late dat
 
 Not cut by step: subqueries, `@`, scalars that vary, TraceQL that needs whole traces, and LogQL functions that need every value. These
 are kept whole. LogQL with a template is not kept, since a template can read the clock.
+
+## Against the release
+
+`experiments/moved-window/fill.sh`, on one 8-core machine: 31 days in 11 epochs, 1.16 billion samples. CPU in ms for a 30-day window
+that has moved, one run of each build.
+
+| Query | c2538e2 | b3faadf: not kept, kept | 2811524: not kept, kept |
+| --- | --- | --- | --- |
+| Error ratio panel | 707 | 599, 10.5 | 600, 16.5 |
+| Quantile panel | 1,671 | 1,135, 13.0 | 1,115, 14.5 |
+| A rule over `[30d]` | 699 | 36 | 36, 35.5 |
+
+So keeping steps gains 36 to 87 times by itself on a panel, and nothing on a rule, whose gain comes from the read path alone.
