@@ -24,8 +24,8 @@ RERUNS
 ## Run 9: one node stopped everything
 
 Forty-seven nodes were busy but well. One had 6,203 connections to the store and 8 GB resident, received 87 MB/s and sent 2. It had
-lost its lease for want of CPU, rejoined, and been given a hot range. Its requests were GETs of that range's newest file, and a third
-of its CPU went to the HTTP pool's list of waiters.
+lost its lease, rejoined, and been given a hot range. Its requests were GETs of that range's newest file, and a third
+of its CPU went to pruning a queue, by its look the HTTP pool's waiters.
 
 That range had been flushed while senders were retrying. A retried sample that is not its series' newest has to be compared with
 the files. Such lookups had no bound, and a part runs to its end even when its sender has given up. So each wave of retries added
@@ -41,9 +41,9 @@ and a part that has waited 2 s is refused before it has cost anything. The numbe
   So the ramp's p99 is over a second while its p50 stays at 380 ms. Spreading the scrapes would have been an easier scenario, and was not done.
 - **Queries go to the owner.** At the peak the mean node used 1.75 cores and the busiest 3.7. Ranges are dealt by writes, so the owner of
   a name that dashboards ask for sheds while others idle. That is why 3 cores do not do.
-- **Shrinking reads cold.** When 36 nodes leave, their caches go too, and the rest made 4,600 GETs a second. They also held four times
-  their share of unflushed data, and one refused spans for 7 s at its memory limit.
-- **The tunnel takes about a quarter of a machine's CPU**, and steal took up to 40% more. A 3-core writer had about 2 cores.
+- **Shrinking reads cold.** When 36 nodes leave, their caches go too, and the rest made 4,600 GETs a second. One reached its limit
+  for unflushed data, and refused spans for 7 s.
+- **The tunnel takes about a quarter of a machine's CPU**, and steal took up to 40% more. One saturated 3-core writer got 1.5 cores.
 
 ## Wrong guesses
 
