@@ -3,9 +3,12 @@
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <linux/futex.h>
+#include <stdarg.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 #include <time.h>
 
 static int (*real)(clockid_t, struct timespec *);
@@ -25,4 +28,23 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     int64_t nanos = time->tv_sec * 1000000000 + time->tv_nsec - before;
     *time = (struct timespec){nanos / 1000000000, nanos % 1000000000};
     return 0;
+}
+
+// Rust waits on a futex until a time on its own clock. The kernel's is later, so such a wait would end early.
+long syscall(long number, ...) {
+    static long (*next)(long, ...);
+    if (!next) next = dlsym(RTLD_NEXT, "syscall");
+    long arguments[6];
+    va_list list;
+    va_start(list, number);
+    for (int index = 0; index < 6; index++) arguments[index] = va_arg(list, long);
+    va_end(list);
+    struct timespec until;
+    if (number == SYS_futex && (arguments[1] & FUTEX_CMD_MASK & 0xff) == FUTEX_WAIT_BITSET && arguments[3] && missed) {
+        until = *(struct timespec *)arguments[3];
+        int64_t nanos = until.tv_nsec + *missed;
+        until = (struct timespec){until.tv_sec + nanos / 1000000000, nanos % 1000000000};
+        arguments[3] = (long)&until;
+    }
+    return next(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
 }
