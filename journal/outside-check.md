@@ -188,7 +188,7 @@ The check was then wrong once more. OTLP's count of rejected points stopped incl
 the check took refused exemplars for acknowledged ones. Five runs reported them lost (seeds 30019, 30020, 31001, 31004 and 31005).
 It now reads their number from the reply's message, and with that reading the same five histories hold.
 
-## The last runs
+## The last runs before format 2
 
 While the code changed, 71 runs took 350 minutes (seeds 20033, 30000 to 30057 and 31001 to 31009). Eight failed: those five, the two
 that found the faults above, and 31002 again with only the tail fixed. Simulation seeds 500,000 to 515,999 passed. Then the whole
@@ -253,3 +253,75 @@ cores of an idle machine, with busy loops for 60 s. One run each.
 
 The last row looks as 32004 did. Every promise held in all six, and no read that began after the loops had ended failed. So the collapse
 lasts as long as the starvation and does not feed itself. How much TLS adds to it was not measured.
+
+## After shared logs, moving leases and kept results
+
+### What the check had to learn
+
+| Change | Why this way |
+| --- | --- |
+| A line at a whole second may count once for each differently composed request that shows a whole-second clock | The first five runs with re-batched lines reported `Doubled`, all for three copies of a line at `.000`, which is what `docs/writing.md` now allows. Keeping such lines out of the workload would have hidden the rule's edges. So the workload stayed, and the oracle has the rule, written from the document. With it those histories hold. |
+| `upgrade` kills every old node under load | The upgrade is no longer rolling, so its target of no errors went too. This replaces the four upgrade runs that failed for lack of CPU. In the first run, four `lines` probes had a write in flight at the kill, and their whole-second lines counted twice, as the changelog warns. Probes begun before the upgrade are now 1 ms off the second. |
+| Records below the floor must be hidden | Nothing bounded an answer from above there, so a kept result could have shown them for ever. The first version used the floor that the asked node had just shown, and failed four histories, since the node that computes may have a map 3 s older. It now uses the floor of 10 s before. |
+| Panels whose windows move, with steps of 2 to 10 s | The old panels moved once in 15 s. A run now reuses thousands of results, where it reused dozens. |
+| A frozen clock | A preloaded `clock_gettime` subtracts what a file says, and the file grows while the node is stopped. It took 50 lines of C, and no hook in the product. |
+| Limits: 3.5 s for a crash or pause, with no error at other nodes, and 7 s for a cut | They were 7, 10, 10 and 30 s. The pause before a false alarm is 0.7 to 2.4 s, and was 1.2 to 2.4, since the lease is shorter. |
+| `elastic`, `minority`, `deletion`, `leases`, `--explosion`, and three probes | New promises. They are scenarios and flags, so that an old seed deals the faults that it always did. |
+
+As a control, the last release ran `minority` with the `access-log` and `sources` probes (seed 41032). It gave 13 `ClockFollowed`,
+430 `WrongAnswer` and 2 `WrongTotal`, so the new checks can fail. No such control was run for the frozen clock or the rule probe.
+
+### What it found
+
+| Seed | Finding | Outcome |
+| --- | --- | --- |
+| 41017 | Introduced series held their tenant's limit again, so 15,000 replacements were refused for good. The test that guarded the earlier fix had been replaced in a rewrite. Reading that replacement showed it, and this run confirmed it. | Fixed, and the old test restored. The seed then passed. |
+| None | A simulated slow log had been halved, from 3 s a read, after a two-round replay failed it. | Restored. A short log is now read in one round. |
+| 41029, 42014 | Under frozen clocks, nodes with a few megabytes of data reached 870 MiB, and one aborted when it could not start a thread. | The check's fault. The first guess, uncharged memory for reading files, was wrong. Rust waits on a futex until an absolute time, which the kernel saw as past, so idle blocking threads ended at once and were replaced: one node had 8,025. With the deadline shifted too, the same seeds pass, with about 120 threads and 202 MiB. |
+| 41013 | Reads on all nodes waited up to 1.9 s, of 2 s allowed, while one node replayed six databases in a rolling restart. | Open. The first guess, a leaving coordinator, was wrong. |
+| 41002 | A writer that woke from a long pause logged that a file of labels was lost. Its heir had compacted it. | No answer was affected. |
+
+Two simulations still pin the former flush interval and tick, so none has a tenth of requests failing with today's defaults.
+`recovery` does that with real nodes. The test that a failed takeover leaves nothing behind has no successor.
+
+### The runs while the code changed
+
+On `2fb6e22` and `b3faadf`, up to six at once on six cores. None is left out.
+
+| Scenario | Seeds |
+| --- | --- |
+| `mixed` | **1**, **41000**, 1 again, 41019 with an explosion, 41021, 41023 with heavy readers, 41024, 41027 |
+| `cutovers` | **41001**, **41017 failed**, 41017 after the fix, 41035 |
+| `zombie`, `late-records` | **41002**, 41031; **41003**, 41033 |
+| `churn`, `long-absence`, `cut-links`, `exodus` | 41004, 41026; 41015; 41011; 41014, 41034 |
+| `upgrade` | **41005**, 41022 |
+| `frozen`, `minority` | **41006**, 41029; **41010** |
+| `elastic`, `deletion` | 41009, 41025; 41018, 41030 |
+| `leases`, `recovery` | 41007; 41013 |
+
+The other eight in bold failed for the check's own reasons above. Seven of those histories hold when judged again, and 41005 cannot be.
+
+### The final runs
+
+On 18 cores, up to twelve at once. Most had every probe.
+
+| Scenario | `2811524` | `4d1984f` |
+| --- | --- | --- |
+| `recovery`, `leases`, at first with `--ballast 2000` | **42000 failed**, 42001 | 44003, 44006 |
+| `upgrade` from `c2538e2` | 42002, and 42018 with TLS and split roles | 44007 |
+| `mixed` | 1, 42003, 42022 with long replays, 42024 with TLS and split roles | 1, 44001 |
+| `mixed` with `--explosion 30000`, and with `--crowd 100000 --heavy-readers 16` | 42019, 42021 | |
+| `cutovers --crowd 30000`, `zombie`, `churn` | 42005, 42006, 42008 | 44002, 44009, 44005 |
+| `late-records` | 42007 never started: another run held its store's port | 42007 |
+| `long-absence`, `cut-links`, `exodus` | 42009, 42010, 42011 | 44013, 44017, 44014 |
+| `elastic`, `minority`, `deletion` | 42013, 42015, 42017 | 44010, 44015, 44011 |
+| `frozen` | **42014 failed** | 42014 and 41029, with the clock mended |
+
+In 42000, one trace search took 3.35 s in the rolling restart, where 2 s are allowed. Its node had started 3 s before, with an empty
+cache, and 42014's threads shared the cores then. Neither was shown to be the cause, nothing was changed for it, and 44003 does not
+replace it. A further run of 42014 with the faulty clock, made to count threads, took the load average to 850 and was stopped unjudged.
+
+| On separate machines | Result |
+| --- | --- |
+| 43001 on `b3faadf`, with a retention of 10 minutes | **Failed**, with 962 `WrongAnswer` and 1 `WrongTotal`. Those shown were late-tail lines of 11 to 18 minutes refused as too old, and the crowd's sums asked 613 s after their time, so the probes outlasted the retention. The rest were not examined. `observe` now refuses such a retention. |
+| 43002 on `2811524`, with 25 minutes | Every promise held, and `fsck` was clean. The benchmark's audit beside it was exact, for 73M samples, 6M lines and 10M spans. |
