@@ -275,3 +275,20 @@ compaction), on the product code of `5cc5343`. Beside them, two nodes of 1 GiB o
 | Dashboards that failed in the storm, of about 282 | 18, 22, 23 | 0, 0, 0 | |
 | Their p99, s | 21, 23, 21 | 8.8, 11, 8.1 | 0.42 |
 | The nodes' peak MiB | 699, 700, 735 | 700, 746, 714 | 1.02 |
+
+## Mimir, Loki and Tempo
+
+Version 0.1.0, one run each. A peer ran as one process on an 8-core machine, and then one Treering node on the same machine:
+`--scale 0.02 --duration 720s --flat-out --signals ONE`. The peers write to local disk.
+
+| Peer | Records a CPU-second: Treering, peer | | Stored bytes a record, with indexes | |
+| --- | --- | --- | --- | --- |
+| VictoriaMetrics 1.150 | 898k, 247k | 3.6x | 0.87, 2.96 | 0.29x |
+| Mimir 3.2 | 740k, 55k | 13x | 0.87, 4.68 | 0.19x |
+| VictoriaLogs of July 2025 | 155k, 60k | 2.6x | 24.3, 53.8 | 0.45x |
+| Loki of August 2026 | 202k, 56k | 3.6x | 24.3, 53.0 | 0.46x |
+| VictoriaTraces of July 2025 | 203k, 22k | 9.1x | 23.5, 80.7 | 0.29x |
+| Tempo 3.0, still compacting | 165k, 9.9k | 17x | 23.5, 147 | 0.16x |
+
+Scaled to Larkspur with one copy of the data, and the smallest size that each reached in any run (Mimir 3.59 bytes, Tempo 110), CPU and
+storage alone come to $6,540 a month for Mimir, Loki and Tempo (99 cores, 176 TB), and $12,180 for the Victoria servers (34 cores, 142 TB of disk).
