@@ -66,7 +66,7 @@ the cluster is busy, and let a slow log PUT close every node's download window, 
 ## The bill
 
 Larkspur with its queries costs $3,715 a month by use, against an aim of $2,150. One node had suggested 48 PUTs a second for twelve. On
-separate machines they made 89 PUTs and LISTs, since a writer shortens its tick while acknowledgments are late, and there they mostly are. The first minute made
+separate machines they made 89 PUTs and LISTs, since a writer shortens its tick while acknowledgments are late, and there they mostly are. Seconds 40 to 95 made
 under 50 GETs a second and the five minutes 550, so a longer run may cost more yet. Storage came to 60.5 TB against the release's 51. Format 2 accounts for
 about 5%, and the rest was not looked into. The stores' memory was too small for a five-minute log, and filled at 300 s.
 
