@@ -21,7 +21,7 @@ Runs 1 to 5 used a build without link-time optimization. All are at full scale u
 | 9 | 3 | The cold start put senders 30 s behind. From 70 s, no sample was acknowledged again | See below | Lookups are bounded |
 | 10 | 3, the seed of run 9 | The same collapse, but no node had over 740 connections to the store | Openings took 9 to 21 s on nodes with no idle CPU, while senders retried. So the bound ends the flood, and not the collapse | |
 | 11 | 6, another seed | Behind by 20 s at 130 s, caught up, and collapsed at 175 s | See below | |
-@13
+| 12 | 6, a third seed | 24 s behind at 184 s, and collapsed after a cutover at 190 s | The machine that had 60% steal in run 11 had 44%, and was still serving after its drain began. Then store requests timed out, as in run 11 | |
 
 ## Run 9: one node stopped everything
 
@@ -41,7 +41,8 @@ and a part that has waited 2 s is refused before it has cost anything. The numbe
 The coordinator had planned an epoch of the same 48 ranges, cut anew, and it began at 175 s. GETs rose from 250 to 10,400 a second. Six of
 eight stores then sent over 100 MB/s, and two stayed busy for as long as was looked at. Log PUTs timed out behind the reads, ranges moved, and each
 opening read more. One machine had 60% steal throughout. Run 8 showed no such rise. The likely readers are the new owners' queries, which
-reach back into the old epoch with cold caches, and retried samples. They were not told apart. This is not mended. To try next: hold back a re-cut while
+reach back into the old epoch with cold caches, and retried samples. They were not told apart. This is not mended. Runs 11 and 12 had the bound on lookups and run 8 did not, so the
+bound is not cleared of a part in it, though no sender's report named its refusal. To try next: hold back a re-cut while
 the cluster is busy, and let a slow log PUT close every node's download window, since today each paces only by its own link.
 
 ## What holds the latency back
@@ -60,7 +61,7 @@ the cluster is busy, and let a slow log PUT close every node's download window, 
 - That a build without link-time optimization would only be a little slower. The same PromQL took 1,769 ns a series against about
   1,000. Five runs' profiles pointed partly at calls that the release inlines. Fat optimization took over nine minutes on one core,
   and thin stayed.
-- That the wrong answers of runs 7 and 9 to 11 were the product's. Those that were read came after the senders had given records up, and were
+- That the wrong answers of runs 7, 9, 10 and 11 were the product's. Those that were read came after the senders had given records up, and were
   for the times of those records, which the benchmark still expects. Run 5's one wrong answer was a fault in the benchmark's check.
 
 ## The bill
