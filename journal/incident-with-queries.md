@@ -45,6 +45,12 @@ reach back into the old epoch with cold caches, and retried samples. They were n
 bound is not cleared of a part in it, though no sender's report named its refusal. To try next: hold back a re-cut while
 the cluster is busy, and let a slow log PUT close every node's download window, since today each paces only by its own link.
 
+**Why it stays down.** Run 12 was still stopped 90 s after its queries had fallen back. Seven stores were idle by then. The eighth had 8,826
+connections, 5,768 of them orphans, with 455 MB in its sockets' buffers and its tunnel at a full core. So it seems that one store
+machine tipped over, and that time-outs kept it there: each closes a connection and opens another. Every log has slots on that machine.
+The test store was thus a limit in these runs, but the nodes did not let it recover. A bound on each node's connections to the store, which shrinks on
+time-outs, is the first thing to try.
+
 ## What holds the latency back
 
 - **New series come in bursts.** The generator first scrapes a wave of added pods within 0.67 s: about 2M series, and 180,000 on each hot
