@@ -325,3 +325,11 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | --- | --- |
 | 43001 on `b3faadf`, with a retention of 10 minutes | **Failed**, with 962 `WrongAnswer` and 1 `WrongTotal`. Those shown were late-tail lines of 11 to 18 minutes refused as too old, and the crowd's sums asked 613 s after their time, so the probes outlasted the retention. The rest were not examined. `observe` now refuses such a retention. |
 | 43002 on `2811524`, with 25 minutes | Every promise held, and `fsck` was clean. The benchmark's audit beside it was exact, for 73M samples, 6M lines and 10M spans. |
+
+### Totals of the last runs
+
+| Code | Where | Runs | Failed | Minutes | Records acknowledged | Answers checked | Probes' answers | Tails | Most memory in a node |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `4d1984f` | One machine | 17 | 0 | 54 | 1,022,686 | 363,628 | 63,409 | 341 | 487 MiB of 1 GiB |
+| `2811524`, one fix earlier | One machine, with `--explosion` and `--heavy-readers` too | 20 | 2 | 73 | 1,188,145 | 468,848 | 122,246 | 418 | 880 MiB of 1 GiB |
+| `2811524` | [Separate machines](#on-separate-machines) | 1 | 0 | 5 | 67,394 | 42,020 | 20,685 | 51 | |
