@@ -332,4 +332,4 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `4d1984f` | One machine | 17 | 0 | 54 | 1,022,686 | 363,628 | 63,409 | 341 | 487 MiB of 1 GiB |
 | `2811524`, one fix earlier | One machine, with `--explosion` and `--heavy-readers` too | 20 | 2 | 73 | 1,188,145 | 468,848 | 122,246 | 418 | 880 MiB of 1 GiB |
-| `2811524` | [Separate machines](#on-separate-machines) | 1 | 0 | 5 | 67,394 | 42,020 | 20,685 | 51 | |
+| `2811524` | Separate machines | 1 | 0 | 5 | 67,394 | 42,020 | 20,685 | 51 | |
