@@ -13,6 +13,8 @@ use crate::{admission::Permit, gzip};
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 /// Streamed decompression asks for budget in steps of at least this.
 const FIRST_STEP_BYTES: usize = 16 << 10;
+/// Each stream of deflate sets up a decoder, which takes far longer than reading an empty one.
+const MAX_FRAMES: usize = 1 << 16;
 /// The Collector says `snappy` for a block, and over gRPC or in older versions for a stream. No
 /// block starts so.
 const SNAPPY_STREAM_START: &[u8] = b"\xff\x06\0\0sNaPpY";
@@ -41,25 +43,21 @@ impl Encoding {
         })
     }
 
+    /// Uses all of the body up, or refuses it. Protobuf messages in a row are one message, so the
+    /// first of several frames would decode well alone.
     pub fn decompress(self, body: Bytes, max_bytes: usize, permit: &mut Permit) -> Result<Bytes> {
-        let invalid = |cause: &dyn std::fmt::Display| {
-            Error::Invalid(format!("the body is not valid {self:?} data: {cause}"))
-        };
-        let mut reader: Box<dyn Read> = match self {
+        match self {
             _ if body.is_empty() => return Ok(body),
             Self::Identity => return Ok(body),
-            Self::Snappy if body.starts_with(SNAPPY_STREAM_START) => {
-                Box::new(snap::read::FrameDecoder::new(&body[..]))
-            }
-            Self::Snappy => {
-                let length = snap::raw::decompress_len(&body).map_err(|e| invalid(&e))?;
+            Self::Snappy if !body.starts_with(SNAPPY_STREAM_START) => {
+                let length = snap::raw::decompress_len(&body).map_err(|e| self.invalid(e))?;
                 check_size(length, max_bytes)?;
                 permit.grow(length + body.len())?;
                 if let Some(plain) = crate::snappy::decompress(&body) {
                     return Ok(plain);
                 }
                 let plain = snap::raw::Decoder::new().decompress_vec(&body);
-                return Ok(plain.map_err(|e| invalid(&e))?.into());
+                return Ok(plain.map_err(|e| self.invalid(e))?.into());
             }
             Self::Gzip => {
                 if let Some(length) = gzip::stated_length(&body).filter(|&n| n <= max_bytes) {
@@ -68,26 +66,57 @@ impl Encoding {
                         return Ok(plain.into());
                     }
                 }
-                Box::new(flate2::bufread::MultiGzDecoder::new(&body[..]))
             }
-            Self::Zlib => Box::new(flate2::bufread::ZlibDecoder::new(&body[..])),
-            Self::RawDeflate => Box::new(flate2::bufread::DeflateDecoder::new(&body[..])),
-            Self::Zstd => Box::new(zstd::Decoder::with_buffer(&body[..]).map_err(|e| invalid(&e))?),
-            Self::Lz4 => Box::new(lz4_flex::frame::FrameDecoder::new(&body[..])),
-        };
-        let mut plain = Vec::new();
-        loop {
-            let step = plain.len().max(body.len() * 8).max(FIRST_STEP_BYTES);
-            let step = step.min(max_bytes + 1 - plain.len());
-            permit.grow(step)?;
-            plain.reserve_exact(step);
-            let read = reader.by_ref().take(step as u64).read_to_end(&mut plain);
-            let read = read.map_err(|e| invalid(&e))?;
+            _ => {}
+        }
+        let (mut rest, mut plain) = (&body[..], Vec::new());
+        let mut drain = |reader: &mut dyn Read| loop {
+            if plain.len() == plain.capacity() {
+                let step = plain.len().max(body.len() * 8).max(FIRST_STEP_BYTES);
+                let step = step.min(max_bytes + 1 - plain.len());
+                permit.grow(step)?;
+                plain.reserve_exact(step);
+            }
+            let room = plain.capacity() - plain.len();
+            let read = reader.take(room as u64).read_to_end(&mut plain);
+            let read = read.map_err(|e| self.invalid(e))?;
             check_size(plain.len(), max_bytes)?;
-            if read < step {
+            if read < room {
+                return Ok(());
+            }
+        };
+        for _ in 0..MAX_FRAMES {
+            self.take_frame(&mut rest, &mut drain)?;
+            if rest.is_empty() {
                 return Ok(plain.into());
             }
         }
+        Err(Error::Limit(format!(
+            "the body has more than {MAX_FRAMES} {self:?} frames: compress it in larger pieces"
+        )))
+    }
+
+    /// Hands `drain` the reader of one frame or more, and moves `rest` past them.
+    fn take_frame(
+        self,
+        rest: &mut &[u8],
+        drain: &mut impl FnMut(&mut dyn Read) -> Result<()>,
+    ) -> Result<()> {
+        match self {
+            Self::Identity => drain(rest),
+            Self::Snappy => drain(&mut snap::read::FrameDecoder::new(rest)),
+            Self::Gzip => drain(&mut flate2::bufread::MultiGzDecoder::new(rest)),
+            Self::Zlib => drain(&mut flate2::bufread::ZlibDecoder::new(rest)),
+            Self::RawDeflate => drain(&mut flate2::bufread::DeflateDecoder::new(rest)),
+            Self::Zstd => {
+                drain(&mut zstd::Decoder::with_buffer(rest).map_err(|e| self.invalid(e))?)
+            }
+            Self::Lz4 => drain(&mut crate::lz4::Frames::new(rest).map_err(|e| self.invalid(e))?),
+        }
+    }
+
+    fn invalid(self, cause: impl std::fmt::Display) -> Error {
+        Error::Invalid(format!("the body is not valid {self:?} data: {cause}"))
     }
 }
 

@@ -15,6 +15,7 @@ mod ledger;
 mod level;
 mod lines;
 mod loki;
+mod lz4;
 mod native;
 mod otlp;
 mod remote_write;

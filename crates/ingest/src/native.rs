@@ -85,6 +85,9 @@ pub(crate) fn validate(histogram: &Histogram) -> Result<(), String> {
     if histogram.count < 0.0 || histogram.zero_count < 0.0 || histogram.zero_threshold < 0.0 {
         return Err("has a negative count or zero threshold".into());
     }
+    if histogram.zero_threshold.is_nan() {
+        return Err("has a zero threshold that is not a number".into());
+    }
     validate_side(&histogram.positive_spans, &histogram.positive_buckets, &indexes)?;
     validate_side(&histogram.negative_spans, &histogram.negative_buckets, &indexes)
 }

@@ -80,6 +80,21 @@ pub fn compress(encoding: &str, body: &[u8]) -> Vec<u8> {
             flate2::read::GzEncoder::new(body, level).read_to_end(&mut compressed).unwrap();
             compressed
         }
+        "deflate" => {
+            let (level, mut compressed) = (flate2::Compression::fast(), Vec::new());
+            flate2::read::ZlibEncoder::new(body, level).read_to_end(&mut compressed).unwrap();
+            compressed
+        }
+        "x-snappy-framed" => {
+            let mut compressed = Vec::new();
+            snap::read::FrameEncoder::new(body).read_to_end(&mut compressed).unwrap();
+            compressed
+        }
+        "lz4" => {
+            let mut encoder = lz4::EncoderBuilder::new().build(Vec::new()).unwrap();
+            std::io::Write::write_all(&mut encoder, body).unwrap();
+            encoder.finish().0
+        }
         _ => body.to_vec(),
     }
 }

@@ -1,6 +1,7 @@
 //! Damaged and hostile bodies, sent through the router to a sink that only keeps count.
 
 mod bodies;
+mod frames;
 mod harness;
 mod hostile;
 
@@ -114,5 +115,19 @@ fn an_odd_record_in_protobuf_refuses_only_itself() {
         let encoding = endpoint.encodings()[0];
         let reply = gateway.post(endpoint, encoding, harness::compress(encoding, &body));
         assert!(reply.places.len() == 2 && reply.text.contains(refused), "{reply:?}");
+    }
+}
+
+#[test]
+fn a_histogram_whose_zero_threshold_is_not_a_number_refuses_only_itself() {
+    let gateway = Gateway::new();
+    let thresholds = [f64::NAN, 0.001].map(f64::to_bits);
+    let native = thresholds.map(|bits| message(4, &[fixed64(5, bits), bodies::varint(15, 1)]));
+    let series = message(1, &[bodies::pair(1, "__name__", "a"), native.concat()]);
+    let points = thresholds.map(|bits| message(1, &[fixed64(3, 1 << 40), fixed64(14, bits)]));
+    let metric = bytes(1, bytes(2, message(2, &[bytes(1, "a"), message(10, &points)])));
+    for (to, body) in [(Endpoint::RemoteWrite1, series), (Endpoint::Otlp(Signal::Metrics), metric)] {
+        let reply = gateway.post(to, "identity", body);
+        assert!(reply.places.len() == 1 && reply.text.contains("zero threshold"), "{reply:?}");
     }
 }

@@ -138,11 +138,12 @@ impl Histogram {
         let &treering_metrics::Histogram { schema, zero_threshold, zero_count, count, sum, .. } =
             stored;
         let is_custom = schema == CUSTOM_BUCKETS_SCHEMA;
-        if !(is_custom || EXPONENTIAL_SCHEMAS.contains(&schema)) || zero_threshold.is_nan() {
-            let cause =
-                format!("a histogram has schema {schema} and zero threshold {zero_threshold}");
-            return Err(Error::Execution(format!("{cause}, which cannot be evaluated")));
+        if !(is_custom || EXPONENTIAL_SCHEMAS.contains(&schema)) {
+            let cause = format!("a histogram has schema {schema}, which cannot be evaluated");
+            return Err(Error::Execution(cause));
         }
+        // Formats 1 and 2 may hold such a threshold. With no width, every count keeps its bucket.
+        let zero_threshold = if zero_threshold.is_nan() { 0.0 } else { zero_threshold };
         let shared = before.and_then(|before| before.bounds.clone());
         let shared = shared.filter(|bounds| **bounds == *stored.custom_values);
         Ok(Self {
@@ -238,5 +239,25 @@ impl fmt::Display for Histogram {
             write!(f, ", {open}{lower},{upper}{close}:{count}")?;
         }
         f.write_str("}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_zero_threshold_that_is_not_a_number_has_no_width() {
+        let stored = treering_metrics::Histogram {
+            zero_threshold: f64::NAN,
+            zero_count: 2.0,
+            count: 3.0,
+            positive_spans: vec![Span { offset: 0, length: 1 }],
+            positive_buckets: vec![1.0],
+            ..Default::default()
+        };
+        let read = Histogram::from_stored(&stored, None).unwrap();
+        let buckets: Vec<_> = read.buckets().map(|own| (own.lower, own.upper, own.count)).collect();
+        assert_eq!(buckets, [(0.0, 0.0, 2.0), (0.5, 1.0, 1.0)]);
     }
 }
