@@ -1,5 +1,7 @@
 # Identical lines of whole seconds count from a hash of their request
 
+Later seconds are now hashed too: see [the loss that this rule left](bug-whole-second-late-line.md).
+
 **Problem.** A line's identity had its place among identical lines *in its request*. An access log dated to the second has many
 identical lines, and a batch ends in the middle of a second. The next batch counted from zero again and looked like a resend: of
 6,000 lines (200 a second, of 20 kinds), 3,651 came back. No protocol has request ids, so the request's content must decide.

@@ -8,7 +8,7 @@ use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
     entry::put_text,
-    ordinal,
+    ordinal, origin,
     part::{EntryWriter, PartWriter},
     stream::StreamId,
 };
@@ -82,7 +82,7 @@ impl LogBatchBuilder {
     pub fn finish_request(mut self) -> LogBatch {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
         rows.sort_by_key(|row| row.stream);
-        ordinal::set_origins(rows, texts, |stream| streams[stream as usize].0.0);
+        origin::set_origins(rows, texts, |stream| streams[stream as usize].0.0);
         self.finish()
     }
 

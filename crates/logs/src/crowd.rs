@@ -12,6 +12,7 @@ use treering_core::{Result, budget::give_way};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
+    ordinal::Seen,
     piece::Piece,
     rows::{Columns, Rows},
 };
@@ -56,14 +57,14 @@ impl Crowd {
                 continue;
             }
 
-            let mut seen = HashSet::new();
+            let mut seen = Seen::default();
             self.each_block(Columns::TEXT, |member, piece, rows| {
                 let ties = instants(piece, rows).filter(|own| tied.contains(&own.2)).collect_vec();
                 let texts = rows.texts(&ties.iter().map(|tie| tie.0).collect_vec())?;
                 for (&(row, stream, _), text) in ties.iter().zip(texts.iter()) {
                     let (time, ordinal) =
                         (rows.times.nanos[row as usize], rows.times.ordinal(row as usize));
-                    if !seen.insert((stream, ordinal, time, xxh3_128(text))) {
+                    if !seen.insert((stream, time, xxh3_128(text)), ordinal) {
                         repeats[member].push(row);
                     }
                 }

@@ -3,8 +3,9 @@
 //! The text is the line, then, if there is metadata, `FF` and `name FE value FF` for each label.
 //! Neither byte occurs in UTF-8.
 
-use hashbrown::HashSet;
 use treering_core::LabelsRef;
+
+use crate::ordinal::Seen;
 
 pub(crate) const END: u8 = 0xff;
 const EQUALS: u8 = 0xfe;
@@ -63,15 +64,15 @@ pub(crate) fn sort_and_deduplicate(all: &mut Vec<Entry<'_>>, start: usize) -> us
         return 0;
     }
     entries.sort_by_key(|entry| entry.time);
-    let (mut seen, mut kept) = (HashSet::new(), 0);
+    let (mut seen, mut kept) = (Seen::default(), 0);
     for index in 0..entries.len() {
         let entry = entries[index];
         let follows = kept > 0 && entries[kept - 1].time == entry.time;
         let leads = entries.get(index + 1).is_some_and(|next| next.time == entry.time);
         if !follows && !seen.is_empty() {
-            seen = HashSet::new();
+            seen = Seen::default();
         }
-        if !(follows || leads) || seen.insert(entry) {
+        if !(follows || leads) || seen.insert(entry.text, entry.ordinal) {
             entries[kept] = entry;
             kept += 1;
         }

@@ -23,6 +23,7 @@ mod head;
 mod index;
 mod levels;
 mod ordinal;
+mod origin;
 mod output;
 mod overlap;
 mod pack;

@@ -1,84 +1,168 @@
 //! Ordinals, which tell identical lines of one instant apart while a resend collapses onto them.
 //!
-//! With a fine clock, identical lines in two requests are taken for a resend, so an ordinal counts
-//! from zero in each request. With a clock of whole seconds they are common, and a request may go
-//! on with the second in which an earlier one stopped. Those lines count from a hash of their
-//! request, which only an unchanged resend shares.
+//! An ordinal is an origin, and a count of the identical lines before it in its request. Two lines
+//! with one count are the same if their origins are equal, or if one's is what an earlier release
+//! would have given the other. Stored lines keep their origins, and resends span upgrades.
 
-use hashbrown::HashMap;
-use treering_core::Timestamp;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use std::hash::Hash;
+
+use hashbrown::{HashMap, HashSet, hash_map::Entry};
 
 use crate::batch::Row;
 
 pub(crate) const SECOND_NANOS: i64 = 1_000_000_000;
 /// An ordinal's bits above these are its origin, and are stored apart.
 pub(crate) const COUNT_BITS: u32 = 24;
-/// The origin of a whole second that begins inside its request.
-const BEGUN_HERE: u64 = 1 << COUNT_BITS;
-/// Set in every origin that is a hash.
-const HASHED: u64 = 1 << 62;
+/// Set in an origin that is a [`Place`] above a hash of the request.
+const PLACED: u64 = 1 << 39;
+const HASH_BITS: u32 = 37;
+/// Set in format 2's origin of a request's first seconds, above the top 38 bits of its hash.
+const FORMAT_2_FIRST: u64 = 1 << 38;
+/// The bits of that hash that a placed origin has too.
+const FORMAT_2_MASK: u64 = (1 << 14) - 1;
 
-fn is_whole(row: &Row) -> bool {
-    row.time.0 % SECOND_NANOS == 0
+/// Two hashes of a request.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Request {
+    /// Of its lines in any order, as in format 2.
+    pub lines: u64,
+    /// Of each stream's in their order.
+    pub order: u64,
 }
 
-/// Gives the lines of clocks of whole seconds their origins. `rows` are by stream, and then in the
-/// order sent. `stream_hash` names a stream in any request.
-pub(crate) fn set_origins(rows: &mut [Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) {
-    if !rows.iter().any(is_whole) {
-        return;
+/// Where a line that is known by its request lies, as format 2 judged it.
+#[derive(Clone, Copy)]
+pub(crate) enum Place {
+    /// Its request does not show a clock of whole seconds.
+    Unsure,
+    First,
+    Later,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct Origin(u64);
+
+impl Origin {
+    /// A line at a finer time, and any line of format 1.
+    const NONE: Self = Self(0);
+    /// Format 2's, for a second that begins inside its request.
+    const FORMAT_2_LATER: Self = Self(1);
+    /// A fine clock's line that falls on a whole second.
+    pub const BY_CHANCE: Self = Self(2);
+    /// A line at a whole second that has a finer time in its metadata.
+    pub const OBSERVED: Self = Self(3);
+    /// Never stored: it stands for each of format 2's hashes.
+    const ANY_FORMAT_2_FIRST: Self = Self(4);
+
+    pub fn of(request: Request, place: Place) -> Self {
+        let order = (request.order % (1 << HASH_BITS)) & !FORMAT_2_MASK;
+        let lines = request.lines >> (COUNT_BITS + 2) & FORMAT_2_MASK;
+        Self(PLACED | (place as u64) << HASH_BITS | order | lines)
     }
-    // One line alone says nothing of its clock, but a request of several whole seconds does.
-    let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
-    let mut request = None;
-    let hash = |row: &Row| {
-        xxh3_64_with_seed(&texts[row.text.clone()], stream_hash(row.stream) ^ row.time.0 as u64)
-    };
-    let mut start = 0;
-    while let Some(stream) = rows[start..].chunk_by(|a, b| a.stream == b.stream).next() {
-        let own = start..start + stream.len();
-        start = own.end;
-        if !all_are_coarse && !has_coarse_clock(stream) {
-            continue;
+
+    pub fn first_ordinal(self) -> u64 {
+        self.0 << COUNT_BITS
+    }
+
+    fn as_format_2_first(self) -> Self {
+        Self(FORMAT_2_FIRST | self.0 & FORMAT_2_MASK)
+    }
+
+    /// The origins that a copy of this line may have, besides its own.
+    fn aliases(self) -> [Option<Self>; 3] {
+        let others = match self {
+            Self::BY_CHANCE => [None, None],
+            Self::OBSERVED => [Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST)],
+            _ if self.0 & PLACED == 0 => return [None; 3],
+            _ => match (self.0 & !PLACED) >> HASH_BITS {
+                place if place == Place::First as u64 => [Some(self.as_format_2_first()), None],
+                place if place == Place::Later as u64 => [Some(Self::FORMAT_2_LATER), None],
+                _ => [Some(Self::BY_CHANCE), None],
+            },
+        };
+        [Some(Self::NONE), others[0], others[1]]
+    }
+
+    /// What others' aliases call it.
+    fn names(self) -> [Option<Self>; 2] {
+        match self.0 & (PLACED | FORMAT_2_FIRST) {
+            0 => [Some(self), None],
+            FORMAT_2_FIRST => [Some(self.as_format_2_first()), Some(Self::ANY_FORMAT_2_FIRST)],
+            _ => [None, None],
         }
-        let shared_until = shared_until(stream);
-        // A sum, since senders list streams in any order.
-        let request = *request.get_or_insert_with(|| {
-            let sum = rows.iter().map(hash).fold(0, u64::wrapping_add);
-            HASHED | sum >> (COUNT_BITS + 2) << COUNT_BITS
-        });
-        for row in rows[own].iter_mut().filter(|row| is_whole(row)) {
-            row.ordinal = if row.time <= shared_until { request } else { BEGUN_HERE };
-        }
+    }
+
+    /// With its names and aliases in the roles given.
+    fn marks(self, name: Role, alias: Role) -> impl Iterator<Item = (Role, Self)> {
+        let names = self.names().into_iter().flatten().map(move |own| (name, own));
+        let aliases = self.aliases().into_iter().flatten().map(move |own| (alias, own));
+        [(Role::Own, self)].into_iter().chain(names).chain(aliases)
+    }
+
+    fn left(self) -> impl Iterator<Item = (Role, Self)> {
+        self.marks(Role::Name, Role::Alias)
+    }
+
+    /// The marks that a copy of this line would have left.
+    fn sought(self) -> impl Iterator<Item = (Role, Self)> {
+        self.marks(Role::Alias, Role::Name)
     }
 }
 
-/// Whether a stream's lines at whole seconds are there for their clock, and not by chance.
-fn has_coarse_clock(rows: &[Row]) -> bool {
-    let whole = rows.iter().filter(|row| is_whole(row)).count();
-    if whole < 2 || whole == rows.len() {
-        return whole >= 2;
-    }
-    // A stream may mix both clocks, as when only some of its lines have a time to parse.
-    let [seconds, finer_instants] = [true, false].map(|wanted| {
-        let own = rows.iter().filter(|row| is_whole(row) == wanted);
-        own.map(|row| row.time).collect::<hashbrown::HashSet<_>>().len()
-    });
-    // One dense second may be a fine clock's burst, such as a stack trace.
-    seconds >= 2 && whole * finer_instants > 2 * (rows.len() - whole) * seconds
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Role {
+    Own,
+    Name,
+    Alias,
 }
 
-/// The latest second that an earlier request may have begun: the first one sent, or as much later
-/// as the stream steps back in time.
-fn shared_until(rows: &[Row]) -> Timestamp {
-    let times = || rows.iter().filter(|row| is_whole(row)).map(|row| row.time.0);
-    let (mut latest, mut disorder) = (i64::MIN, 0);
-    for time in times() {
-        latest = latest.max(time);
-        disorder = disorder.max(latest.saturating_sub(time));
+/// A set of lines. `K` is all of a line's identity but its ordinal.
+pub(crate) struct Seen<K> {
+    /// By key and count: the first origin, and a number for the marks of the others.
+    firsts: HashMap<(K, u32), (Origin, u32)>,
+    marks: HashSet<(u32, (Role, Origin))>,
+}
+
+impl<K> Default for Seen<K> {
+    fn default() -> Self {
+        Self { firsts: HashMap::new(), marks: HashSet::new() }
     }
-    Timestamp(times().next().unwrap_or(i64::MIN)).plus_nanos(disorder)
+}
+
+fn split(ordinal: u64) -> (Origin, u32) {
+    (Origin(ordinal >> COUNT_BITS), (ordinal % (1 << COUNT_BITS)) as u32)
+}
+
+impl<K: Hash + Eq> Seen<K> {
+    pub fn is_empty(&self) -> bool {
+        self.firsts.is_empty()
+    }
+
+    pub fn contains(&self, key: K, ordinal: u64) -> bool {
+        let (origin, count) = split(ordinal);
+        self.firsts.get(&(key, count)).is_some_and(|&group| self.has_copy(group, origin))
+    }
+
+    /// Adds a line unless it is a repeat, and returns whether it did.
+    pub fn insert(&mut self, key: K, ordinal: u64) -> bool {
+        let ((origin, count), number) = (split(ordinal), self.firsts.len() as u32);
+        let group = match self.firsts.entry((key, count)) {
+            Entry::Occupied(known) => *known.get(),
+            Entry::Vacant(new) => {
+                new.insert((origin, number));
+                return true;
+            }
+        };
+        let is_new = !self.has_copy(group, origin);
+        self.marks.extend(origin.left().filter(|_| is_new).map(|mark| (group.1, mark)));
+        is_new
+    }
+
+    fn has_copy(&self, (first, number): (Origin, u32), origin: Origin) -> bool {
+        origin
+            .sought()
+            .any(|mark| first.left().any(|own| own == mark) || self.marks.contains(&(number, mark)))
+    }
 }
 
 /// Adds to each ordinal how many identical entries came before. `rows` are by stream and time.

@@ -6,7 +6,7 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use hashbrown::{HashMap, HashSet};
+use hashbrown::HashMap;
 use itertools::Itertools;
 use treering_columns::token_hash;
 use treering_core::{Labels, Result, Tenant, TimeRange, budget::give_way};
@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     crowd::Crowd,
+    ordinal::Seen,
     piece::{Pick, Piece, Rival},
     rows::{Columns, Rows},
     source::Source,
@@ -259,23 +260,14 @@ fn shared_rows(sides: [(&Source, &Rows); 2], mut ties: Ties) -> Result<Vec<u32>>
             ties.chunk_by(|a, b| a.0 == b.0).zip(texts.iter()).flat_map(|(ties, text)| {
                 let digest = xxh3_128(text);
                 ties.iter().map(move |&(row, run)| {
-                    (
-                        row,
-                        (
-                            run,
-                            rows.times.nanos[row as usize],
-                            rows.times.ordinal(row as usize),
-                            digest,
-                        ),
-                    )
+                    let (times, at) = (&rows.times, row as usize);
+                    (row, (run, times.nanos[at], digest), times.ordinal(at))
                 })
             });
         Result::<Vec<_>>::Ok(identities.collect())
     });
-    let theirs: HashSet<_> = theirs?.into_iter().map(|(_, identity)| identity).collect();
-    Ok(own?
-        .into_iter()
-        .filter(|(_, identity)| theirs.contains(identity))
-        .map(|own| own.0)
-        .collect())
+    let mut seen = Seen::default();
+    theirs?.into_iter().for_each(|(_, key, ordinal)| _ = seen.insert(key, ordinal));
+    let shared = own?.into_iter().filter(|&(_, key, ordinal)| seen.contains(key, ordinal));
+    Ok(shared.map(|own| own.0).collect())
 }

@@ -8,6 +8,8 @@ const NOW_MS: i64 = 1_800_000_000_000;
 const DAY_MS: i64 = 86_400_000;
 const A: Record = Record { stream: 1, time_ms: NOW_MS, id: 1 };
 const B: Record = Record { stream: 2, time_ms: NOW_MS, id: 2 };
+/// Off the whole second, so that as a line too it counts once in any company.
+const FINE_B: Record = Record { time_ms: NOW_MS + 1, ..B };
 const RIVAL_OF_A: Record = Record { id: 3, ..A };
 
 /// Each step takes half a second, and starts a second after the one before.
@@ -153,7 +155,9 @@ fn lost_stale_doubled_and_partial_listings_are_caught() {
         story().lists(&[A, B]).lists(&[]).breaks(&[Lost]);
         story().lists(&[]).lists(&[A, B]).breaks(&[Stale]);
         story().lists(&[A, B]).lists(&[B]).lists(&[A, B]).breaks(&[Stale]);
-        story().acked(&[A]).lists(&[A, B, A]).breaks(&[Doubled]);
+        story().acked(&[A, B]).lists(&[A, B, A]).breaks(&[Doubled]);
+        let resent = Story::new(signal).acked(&[A, FINE_B]).acked(&[FINE_B]);
+        resent.lists(&[A, FINE_B, FINE_B]).breaks(&[Doubled]);
     }
 }
 
@@ -168,7 +172,7 @@ fn an_unacknowledged_record_must_stay_once_seen() {
 #[test]
 fn counts_and_sums_are_as_exact_as_listings() {
     for signal in Signal::ALL {
-        let story = || Story::new(signal).acked(&[A, B]).acked(&[B]);
+        let story = || Story::new(signal).acked(&[A, FINE_B]).acked(&[FINE_B]);
         story().counts(&[(1, 1), (2, 2)]).breaks(&[WrongTotal]);
         story().counts(&[(1, 1)]).breaks(&[WrongTotal]);
         story().answers(Answer::Sums(vec![(1, 1), (2, 2)])).breaks(&[]);
@@ -367,7 +371,7 @@ fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
 }
 
 #[test]
-fn a_resent_line_may_count_again_only_if_its_clock_showed_whole_seconds_and_its_batch_changed() {
+fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_its_batch_changed() {
     // This id has three copies.
     let (whole, single) = (
         Record { time_ms: NOW_MS + 1000, id: 16, ..A },
@@ -384,7 +388,10 @@ fn a_resent_line_may_count_again_only_if_its_clock_showed_whole_seconds_and_its_
     sent(&[whole], &[whole, other]).lists(&with(9, other)).breaks(&[Doubled]);
     sent(&[other, whole], &[whole, other]).lists(&with(6, other)).breaks(&[Doubled]);
     sent(&[whole, fine], &[fine, whole]).lists(&with(6, fine)).breaks(&[Doubled]);
-    sent(&[single], &[single, other]).lists(&[single, single, other]).breaks(&[Doubled]);
+    sent(&[single], &[single, other]).lists(&[single, single, other]).breaks(&[]);
+    sent(&[single], &[single, other]).lists(&[single, single, single, other]).breaks(&[Doubled]);
+    sent(&[other, single], &[single, other]).lists(&[single, single, other]).breaks(&[Doubled]);
+    sent(&[single], &[single, fine]).lists(&[single, single, fine]).breaks(&[Doubled]);
 }
 
 #[test]

@@ -1,5 +1,5 @@
-//! The one case in which `docs/writing.md` lets a resent line count again: a request showed that its stream's clock has
-//! whole seconds, and the line was also sent in a request with other records.
+//! The one case in which `docs/writing.md` lets a resent line count again: it is at a whole second, and was sent in
+//! different requests that did not show its stream's clock to be finer.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -25,15 +25,34 @@ fn shows_whole_seconds(request: &[Record], stream: u32) -> bool {
         || spans_seconds && request.iter().all(is_whole)
 }
 
+/// The different requests that a line came in, apart from those that showed its clock to be fine.
+#[derive(Default)]
+struct Guises {
+    coarse: BTreeSet<Vec<Record>>,
+    /// It was its stream's only line. A copy beside finer times is a repeat of any of these.
+    alone: BTreeSet<Vec<Record>>,
+    has_fine: bool,
+}
+
 /// For each line at a whole second, how many times it may count. Each request comes with whether its node knows the rule.
+/// What any other node stored is a repeat of every copy.
 pub fn allowances<'a>(requests: impl Iterator<Item = (&'a [Record], bool)>) -> BTreeMap<u64, u64> {
-    let mut guises = BTreeMap::<u64, BTreeSet<_>>::new();
-    for (request, knows_rule) in requests {
+    let mut all = BTreeMap::<u64, Guises>::new();
+    for (request, _) in requests.filter(|(_, knows_rule)| *knows_rule) {
+        // Streams have no order, and each one's lines do.
+        let mut request = request.to_vec();
+        request.sort_by_key(|record| record.stream);
         for record in request.iter().filter(|record| is_whole(record)) {
-            let company = (knows_rule && shows_whole_seconds(request, record.stream))
-                .then(|| request.iter().collect::<BTreeSet<_>>());
-            guises.entry(record.id).or_default().insert(company);
+            let guises = all.entry(record.id).or_default();
+            if shows_whole_seconds(&request, record.stream) {
+                guises.coarse.insert(request.clone());
+            } else if request.iter().filter(|other| other.stream == record.stream).count() == 1 {
+                guises.alone.insert(request.clone());
+            } else {
+                guises.has_fine = true;
+            }
         }
     }
-    guises.into_iter().map(|(id, guises)| (id, guises.len() as u64)).collect()
+    let times = |own: Guises| own.coarse.len() + own.alone.len().max(own.has_fine.into());
+    all.into_iter().map(|(id, guises)| (id, times(guises) as u64)).collect()
 }

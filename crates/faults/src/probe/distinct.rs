@@ -13,12 +13,15 @@ const WRITES: i64 = 4;
 pub struct Lookalikes(pub Setting);
 
 impl Lookalikes {
-    /// Each batch ends in the middle of a second, which the next continues with the same lines.
+    /// Each batch ends in the middle of a second, which the next continues with the same lines after
+    /// a slow request's older one. A quiet stream has the same line in every batch.
     fn access_log(&self, write: i64) -> Value {
         let rounds = (2 * write..=2 * write + 2).flat_map(|round| [round; 2]);
         let line = |round| json!([format!("{}000000", self.0.time_ms(round)), "GET / 200"]);
-        let lines: Vec<_> = rounds.map(line).collect();
-        json!({"streams": [{"stream": {"service_name": self.0.name}, "values": lines}]})
+        let lines: Vec<_> = [0].into_iter().chain(rounds).map(line).collect();
+        let finer = json!([format!("{}000001", self.0.time_ms(write)), "dated by the agent"]);
+        let stream = |file, lines: &[Value]| json!({"stream": {"service_name": self.0.name, "file": file}, "values": lines});
+        json!({"streams": [stream("busy", &lines), stream("quiet", &[line(0)]), stream("fine", &[finer])]})
     }
 
     /// Two pods each add 1, and every write falls in the same millisecond.
@@ -55,7 +58,7 @@ impl Plan for Lookalikes {
         vec![match self.0.probe {
             Probe::AccessLog => {
                 let query = format!(r#"sum(count_over_time({{service_name="{name}"}}{rest}"#);
-                self.0.ask(format!("/loki/api/v1/query?query={query}"), [6 * done])
+                self.0.ask(format!("/loki/api/v1/query?query={query}"), [9 * done])
             }
             _ => {
                 let query = format!("sum by (instance) (sum_over_time({name}{rest}");

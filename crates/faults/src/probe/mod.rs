@@ -123,14 +123,11 @@ impl Prober {
         let number = self.next_number.fetch_add(1, Ordering::Relaxed);
         // Rounds 40 s apart outlast PromQL's lookback.
         let interval_ms = if random.random() { 1000 } else { 40_000 };
-        let mut start_ms = self.choose_start_ms(interval_ms, &mut random);
-        if self.client.is_old.load(Ordering::Relaxed) {
-            match probe {
-                Probe::AccessLog | Probe::Sources | Probe::Rule => return,
-                // A line with a whole second may count again if its resend spans the upgrade.
-                Probe::Lines => start_ms += 1,
-                _ => {}
-            }
+        let start_ms = self.choose_start_ms(interval_ms, &mut random);
+        if self.client.is_old.load(Ordering::Relaxed)
+            && matches!(probe, Probe::AccessLog | Probe::Sources | Probe::Rule)
+        {
+            return;
         }
         let name = format!("probe{number}");
         let setting = Setting { probe, number, name, start_ms, interval_ms };

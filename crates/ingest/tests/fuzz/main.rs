@@ -126,7 +126,8 @@ fn a_histogram_whose_zero_threshold_is_not_a_number_refuses_only_itself() {
     let series = message(1, &[bodies::pair(1, "__name__", "a"), native.concat()]);
     let points = thresholds.map(|bits| message(1, &[fixed64(3, 1 << 40), fixed64(14, bits)]));
     let metric = bytes(1, bytes(2, message(2, &[bytes(1, "a"), message(10, &points)])));
-    for (to, body) in [(Endpoint::RemoteWrite1, series), (Endpoint::Otlp(Signal::Metrics), metric)] {
+    for (to, body) in [(Endpoint::RemoteWrite1, series), (Endpoint::Otlp(Signal::Metrics), metric)]
+    {
         let reply = gateway.post(to, "identity", body);
         assert!(reply.places.len() == 1 && reply.text.contains("zero threshold"), "{reply:?}");
     }

@@ -1,0 +1,151 @@
+//! Chooses the origins of a request's lines, which decide what they can be repeats of.
+//!
+//! With a fine clock, identical lines in two requests are taken for a resend. With a coarse one
+//! they are common, and no request shows which instants it shares with others: a slow line, a sorted
+//! batch or a second sender can reach into any. So those lines are known by their request, which
+//! only an unchanged resend shares.
+
+use hashbrown::{HashMap, HashSet};
+use treering_core::Timestamp;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::{
+    batch::Row,
+    entry::{labels_of, line_of},
+    ordinal::{Origin, Place, Request, SECOND_NANOS},
+};
+
+const MILLISECOND_NANOS: i64 = 1_000_000;
+/// The metadata that has the time at which an OTLP sender read a line.
+const OBSERVED: &[u8] = b"observed_timestamp";
+
+fn is_whole(row: &Row) -> bool {
+    row.time.0 % SECOND_NANOS == 0
+}
+
+fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
+    rows.chunk_by(|a, b| a.stream == b.stream)
+}
+
+/// `rows` are by stream, and then in the order sent. `stream_hash` names a stream in any request.
+pub(crate) fn set_origins(rows: &mut [Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) {
+    // One line alone says nothing of its clock, but a request of several whole seconds does.
+    let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
+    let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
+    for stream in by_stream(rows) {
+        let is_coarse = all_are_coarse || has_coarse_clock(stream);
+        let first_until = is_coarse.then(|| edges(stream.iter().filter(|row| is_whole(row))).0);
+        let (storm, is_alone) = (Storm::of(stream, texts), stream.len() == 1);
+        for (at, row) in (start..).zip(stream) {
+            let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
+            let mut of = |place| {
+                Origin::of(*request.get_or_insert_with(|| hash(rows, texts, &stream_hash)), place)
+            };
+            let origin = match first_until.filter(|_| is_whole) {
+                _ if is_whole && is_finely_observed(text) => Origin::OBSERVED,
+                Some(until) if row.time <= until => of(Place::First),
+                Some(_) => of(Place::Later),
+                None if is_whole && is_alone => of(Place::Unsure),
+                None if storm.as_ref().is_some_and(|storm| storm.may_go_on(row.time, text)) => {
+                    of(Place::Unsure)
+                }
+                None if is_whole => Origin::BY_CHANCE,
+                None => continue,
+            };
+            ordinals.push((at, origin.first_ordinal()));
+        }
+        start += stream.len();
+    }
+    ordinals.into_iter().for_each(|(at, ordinal)| rows[at].ordinal = ordinal);
+}
+
+/// Sums, since senders list streams in any order.
+fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request {
+    let mut request = Request::default();
+    for stream in by_stream(rows) {
+        let (seed, mut chain) = (stream_hash(stream[0].stream), 0);
+        for row in stream {
+            let own = xxh3_64_with_seed(&texts[row.text.clone()], seed ^ row.time.0 as u64);
+            request.lines = request.lines.wrapping_add(own);
+            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain);
+        }
+        request.order = request.order.wrapping_add(chain);
+    }
+    request
+}
+
+/// Whether the line's metadata holds a time finer than a millisecond, which no other line shares.
+fn is_finely_observed(text: &[u8]) -> bool {
+    let mut labels = labels_of(&text[line_of(text).len()..]);
+    let nanos = labels
+        .find(|label| label.0 == OBSERVED)
+        .and_then(|label| str::from_utf8(label.1).ok()?.parse::<i64>().ok());
+    // A time in seconds or milliseconds is another sender's field of that name.
+    nanos.is_some_and(|nanos| nanos > SECOND_NANOS.pow(2) && nanos % MILLISECOND_NANOS != 0)
+}
+
+/// Whether a stream's lines at whole seconds are there for their clock, and not by chance.
+fn has_coarse_clock(rows: &[Row]) -> bool {
+    let whole = rows.iter().filter(|row| is_whole(row)).count();
+    if whole < 2 || whole == rows.len() {
+        return whole >= 2;
+    }
+    // A stream may mix both clocks, as when only some of its lines have a time to parse.
+    let [seconds, finer_instants] = [true, false].map(|wanted| {
+        let own = rows.iter().filter(|row| is_whole(row) == wanted);
+        own.map(|row| row.time).collect::<HashSet<_>>().len()
+    });
+    // One dense second may be a fine clock's burst, such as a stack trace.
+    seconds >= 2 && whole * finer_instants > 2 * (rows.len() - whole) * seconds
+}
+
+/// The first and the last time sent, each moved inwards by as much as the rows step back in time.
+fn edges<'a>(rows: impl Iterator<Item = &'a Row>) -> (Timestamp, Timestamp) {
+    let (mut first, mut latest, mut disorder) = (None, i64::MIN, 0);
+    for row in rows {
+        first.get_or_insert(row.time);
+        latest = latest.max(row.time.0);
+        disorder = disorder.max(latest.saturating_sub(row.time.0));
+    }
+    (first.unwrap_or(Timestamp::MIN).plus_nanos(disorder), Timestamp(latest).plus_nanos(-disorder))
+}
+
+/// A stream that repeats a text faster than its clock of milliseconds ticks, and goes on doing so.
+struct Storm<'a> {
+    edges: (Timestamp, Timestamp),
+    texts: HashMap<&'a [u8], Sightings>,
+}
+
+struct Sightings {
+    last: Timestamp,
+    at_once: bool,
+    apart: bool,
+}
+
+impl<'a> Storm<'a> {
+    fn of(rows: &[Row], all_texts: &'a [u8]) -> Option<Self> {
+        if rows.iter().any(|row| row.time.0 % MILLISECOND_NANOS != 0)
+            || rows.iter().all(is_whole)
+            || rows.is_sorted_by(|a, b| a.time < b.time)
+        {
+            return None;
+        }
+        let mut texts = HashMap::new();
+        for row in rows {
+            let again = |seen: &mut Sightings| {
+                let is_tied = std::mem::replace(&mut seen.last, row.time) == row.time;
+                (seen.at_once, seen.apart) = (seen.at_once || is_tied, seen.apart || !is_tied);
+            };
+            let first = Sightings { last: row.time, at_once: false, apart: false };
+            texts.entry(&all_texts[row.text.clone()]).and_modify(again).or_insert(first);
+        }
+        let is_storm = texts.values().any(|seen| seen.at_once && seen.apart);
+        is_storm.then(|| Self { edges: edges(rows.iter()), texts })
+    }
+
+    /// Whether the request before or after may well have this line too.
+    fn may_go_on(&self, time: Timestamp, text: &[u8]) -> bool {
+        let recurs = |seen: &Sightings| seen.at_once || seen.apart;
+        (time <= self.edges.0 || time >= self.edges.1) && self.texts.get(text).is_some_and(recurs)
+    }
+}

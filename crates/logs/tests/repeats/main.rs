@@ -1,0 +1,252 @@
+//! Which identical lines are a resend, and which are lines of their own.
+
+mod earlier;
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use treering_core::{
+    Batch, Labels, Phase, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_logs::{LogBatchBuilder, LogEngine, volumes};
+
+const START_MS: i64 = 1_799_151_747_000;
+
+/// A stream, a time in milliseconds, and a kind of text.
+type Line = (u32, i64, u32);
+
+fn labels(stream: u32) -> Labels {
+    Labels::from_pairs([(SERVICE_NAME, stream.to_string())])
+}
+
+/// Kinds from here on are observed at a nanosecond of their own.
+const OBSERVED: u32 = 1000;
+
+fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
+    let nanos = START_MS * 1_000_000 + i64::from(kind);
+    (
+        format!("GET /{kind} 200"),
+        (kind >= OBSERVED).then(|| ("observed_timestamp", nanos.to_string())),
+    )
+}
+
+fn builder(request: &[Line]) -> LogBatchBuilder {
+    let mut builder = LogBatchBuilder::new(&Tenant::default());
+    for &(stream, millis, kind) in request {
+        let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
+        builder.stream(labels(stream).iter());
+        builder.push(time, &line, Labels::from_pairs(metadata).iter());
+    }
+    builder
+}
+
+fn today(request: &[Line]) -> Arc<dyn Batch> {
+    Arc::new(builder(request).finish_request())
+}
+
+async fn count<'a>(requests: impl IntoIterator<Item = &'a [Line]>) -> u64 {
+    count_batches(requests.into_iter().map(today), 7).await
+}
+
+/// How many lines these requests leave. Every layout must agree.
+async fn count_batches(batches: impl IntoIterator<Item = Arc<dyn Batch>>, per_flush: usize) -> u64 {
+    let local = Local::new(Arc::new(LogEngine::default())).await.unwrap();
+    for (number, batch) in batches.into_iter().enumerate() {
+        local.write(batch).await.unwrap();
+        if number % per_flush == 1 % per_flush {
+            local.flush().await.unwrap();
+        }
+    }
+    let sizes = volumes(&local.shard(&Query::default()), &[], TimeRange::ALL).await.unwrap();
+    let entries = sizes.iter().map(|stream| stream.entries).sum();
+    local.flush().await.unwrap();
+    local.compact(Phase::Closed).await.unwrap();
+    assert_eq!(local.verify().await.unwrap(), entries);
+    entries
+}
+
+/// What a few senders make of logs with whole seconds, some lines of which are late, in batches
+/// that may be sorted. No two requests have the same lines in each stream's order.
+fn generated_requests(rng: &mut StdRng) -> Vec<Vec<Line>> {
+    let mut requests = Vec::new();
+    for _ in 0..rng.random_range(1..=3) {
+        let [streams, kinds, per_second] = [4, 6, 40].map(|most| rng.random_range(1..=most));
+        let (late, sorts) = (rng.random_range(0.0..0.1), rng.random());
+        let line = |n: u32| {
+            let behind = if rng.random_bool(late) { rng.random_range(1..4) } else { 0 };
+            let millis = (i64::from(n / per_second) - behind) * 1000;
+            (rng.random_range(0..streams), millis, rng.random_range(0..kinds))
+        };
+        let log: Vec<Line> = (0..200).map(line).collect();
+        let (mut rest, most) = (&log[..], 1 << rng.random_range(0..7));
+        while let Some(batch @ [_, ..]) =
+            rest.split_off(..rng.random_range(1..=most).min(rest.len()))
+        {
+            let mut batch = batch.to_vec();
+            batch.sort_by_key(|line| (line.0, if sorts { line.1 } else { 0 }));
+            // An agent reads other files too, which have finer times.
+            batch.extend(rng.random_ratio(1, 4).then(|| (9, 1000 * requests.len() as i64 + 1, 0)));
+            requests.push(batch);
+        }
+    }
+    let mut seen = BTreeSet::new();
+    requests.retain(|request| seen.insert(request.clone()));
+    requests
+}
+
+/// 200 lines a second of 20 kinds, for 30 seconds.
+fn access_log() -> Vec<Line> {
+    let mut rng = StdRng::seed_from_u64(1);
+    (0..6000).map(|n| (0, n / 200 * 1000, rng.random_range(0..20))).collect()
+}
+
+#[tokio::test]
+async fn a_log_of_whole_seconds_counts_exactly_however_it_is_batched_and_resent_unchanged() {
+    let log = access_log();
+    for (first, size) in [(200, 200), (90, 200), (1, 37), (500, 1000)] {
+        let requests = || [&log[..first]].into_iter().chain(log[first..].chunks(size));
+        assert_eq!(count(requests()).await, 6000);
+        assert_eq!(count(requests().chain(requests())).await, 6000);
+    }
+}
+
+#[tokio::test]
+async fn whole_seconds_count_exactly_whatever_their_order_senders_and_unchanged_resends() {
+    for seed in 0..60 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let requests = generated_requests(&mut rng);
+        let mut sent: Vec<_> = requests.iter().map(|request| today(request)).collect();
+        for request in &requests {
+            let mut again = request.clone();
+            // Senders list streams in any order.
+            again.sort_by_key(|line| !line.0);
+            if rng.random_ratio(1, 3) {
+                sent.insert(rng.random_range(0..=sent.len()), today(&again));
+            }
+        }
+        let counted = count_batches(sent, rng.random_range(5..200)).await;
+        assert_eq!(counted, requests.concat().len() as u64, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
+    for seed in 0..20 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut requests = generated_requests(&mut rng);
+        requests.truncate(10);
+        requests.push(vec![(0, 0, OBSERVED + 1), (0, 1000, OBSERVED + 2), (1, 0, OBSERVED + 3)]);
+        requests.push(vec![(0, 0, 1), (0, 1, 1), (0, 1, 1), (0, 2, 1), (1, 0, 1), (1, 1, 2)]);
+        for (request, earlier) in requests
+            .iter()
+            .flat_map(|own| [(own, earlier::format_1(own)), (own, earlier::format_2(own))])
+        {
+            let (old, new) = (earlier, today(request));
+            let sent = if rng.random() { [old, new.clone(), new] } else { [new, old.clone(), old] };
+            let counted = count_batches(sent, rng.random_range(1..4)).await;
+            assert_eq!(counted, request.len() as u64, "seed {seed}: {request:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_log_that_goes_on_across_the_upgrade_from_format_2_counts_exactly() {
+    let log = access_log();
+    for (size, per_flush) in [(37, 3), (37, 100), (250, 1), (1000, 2)] {
+        let requests = || log[..3000].chunks(size);
+        let (before, half) = (requests().map(earlier::format_2), requests().count() / 2);
+        let sent = before.take(half + 1).chain(requests().skip(half).map(today));
+        assert_eq!(count_batches(sent, per_flush).await, 3000);
+    }
+}
+
+#[tokio::test]
+async fn whole_seconds_that_were_finely_observed_count_once_however_they_are_split() {
+    let log: Vec<Line> = (1..=60).map(|n| (0, i64::from(n / 9) * 1000, OBSERVED + n)).collect();
+    assert_eq!(count([60, 1, 7, 25].iter().flat_map(|&size| log.chunks(size))).await, 60);
+}
+
+#[tokio::test]
+async fn a_storm_of_identical_lines_with_milliseconds_counts_exactly() {
+    for (per_ms, size) in [(3, 10), (50, 170), (50, 1000), (7, 100)] {
+        let log: Vec<Line> = (0..3400).map(|n| (0, 990 + n / per_ms, 0)).collect();
+        assert_eq!(count(log.chunks(size).chain(log.chunks(size))).await, 3400, "{per_ms} {size}");
+    }
+}
+
+#[tokio::test]
+async fn two_senders_that_log_the_same_whole_seconds_in_one_stream_both_count() {
+    let log = access_log();
+    assert_eq!(count([&log[..], &log[..3050], &log[3050..]]).await, 12_000);
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn identical_lines_in_identical_requests_both_count() {
+    assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 2, "known issue: these are a resend's bytes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn identical_lines_of_one_millisecond_in_two_requests_both_count() {
+    let requests: [&[Line]; 2] = [&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 1), (0, 3, 2)]];
+    assert_eq!(count(requests).await, 4, "known issue: these are a re-batched resend's bytes");
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn whole_seconds_that_are_batched_anew_count_once() {
+    let log = [(0, 0, 1), (0, 0, 2), (0, 1000, 3), (0, 1000, 4)];
+    let counted = count([&log[..], &log[..2], &log[2..]]).await;
+    assert_eq!(counted, 4, "known issue: these are the bytes of two senders that logged the same");
+}
+
+#[tokio::test]
+async fn a_line_that_goes_on_with_a_second_is_kept() {
+    let cases: [[&[Line]; 2]; 7] = [
+        // After a slow request's line.
+        [&[(0, 0, 1), (0, 3000, 1)], &[(0, 1000, 2), (0, 3000, 1), (0, 4000, 1)]],
+        // Alone in its stream both times, beside finer times.
+        [&[(0, 1000, 1), (1, 1, 1)], &[(0, 1000, 1), (1, 2, 1)]],
+        // With the same company, in another order.
+        [&[(0, 0, 1), (0, 0, 2)], &[(0, 0, 2), (0, 0, 1)]],
+        // Alone in its request.
+        [&[(0, 0, 1), (0, 1000, 1)], &[(0, 1000, 1)]],
+        // In a quiet stream beside a busy one.
+        [&[(0, 1000, 1), (1, 0, 1), (1, 1000, 2)], &[(0, 1000, 1), (1, 2000, 3)]],
+        // Dated by when its request began, and so out of order.
+        [&[(0, 0, 1), (0, 3000, 1)], &[(0, 2000, 2), (0, 3000, 1), (0, 1000, 2)]],
+        // Among lines that the agent dated.
+        [
+            &[(0, 0, 1), (0, 0, 2), (0, 0, 3), (0, 250, 4), (0, 1000, 1), (0, 1000, 2)],
+            &[(0, 1000, 1), (0, 1000, 2), (0, 1750, 4), (0, 2000, 1), (0, 2000, 2), (0, 2000, 3)],
+        ],
+    ];
+    for requests in cases {
+        assert_eq!(count(requests).await, requests.concat().len() as u64, "{requests:?}");
+    }
+}
+
+#[tokio::test]
+async fn finer_times_count_once_however_they_are_split() {
+    for (streams, step_ms) in [(1, 1), (1, 500), (3, 250)] {
+        let log: Vec<Line> =
+            (0..30).map(|n| (n % streams, (n / streams) as i64 * step_ms, 0)).collect();
+        for sizes in [[1, 30], [30, 1], [1, 2], [2, 3], [7, 4]] {
+            let requests: Vec<_> = sizes.iter().flat_map(|&size| log.chunks(size)).collect();
+            // A whole second's line that is its stream's only one in two different requests is kept.
+            let alone = |line: &Line| {
+                let own = |all: &[Line]| all.iter().filter(|own| own.0 == line.0).eq([line]);
+                requests.iter().filter(|all| own(all)).collect::<BTreeSet<_>>().len()
+            };
+            let kept = log.iter().filter(|line| line.1 % 1000 == 0 && alone(line) == 2).count();
+            assert_eq!(count(requests).await, 30 + kept as u64, "{streams} {step_ms} {sizes:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_fine_clocks_burst_on_a_whole_second_counts_once() {
+    let log = [(0, 999, 0), (0, 1000, 1), (0, 1000, 2), (0, 1000, 2), (0, 1001, 0), (0, 1002, 0)];
+    assert_eq!(count([&log[..], &log[..1], &log[1..5], &log[5..]]).await, 6);
+}

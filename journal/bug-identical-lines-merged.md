@@ -1,0 +1,39 @@
+# Identical lines in separate requests counted once (narrowed; the rest has no fix)
+
+**Found by** the project's own notes, and shown by the outside test of the core: the same text at the same second, and at the same
+millisecond, each alone in two requests.
+
+**Cause.** No protocol has request ids. A stream's only line in a request, and any line with a finer time, was known by its content alone.
+
+**Fixed.**
+
+- A line at a whole second that is its stream's only one is now known by its request, so any difference between the two requests keeps
+  both. A copy that comes beside finer times of its stream is still its repeat.
+- A storm with a clock of milliseconds lost lines at every batch's edge. Where a request has one text twice in a millisecond and again in
+  another, the recurring lines at that stream's edges are known by their request.
+
+**No fix is possible** where these two histories meet:
+
+| | One sender | Another |
+| --- | --- | --- |
+| Its log | `GET /` at 12:00:00, twice | `GET /` at 12:00:00, once |
+| First request | That line | That line. The reply is lost |
+| Second request | That line | That line |
+| Right count | 2 | 1 |
+
+The server gets the very same bytes, and cannot know whether a reply arrived. An unchanged resend must count once, so this counts once.
+It is the case of the script, which still fails.
+
+**Left open by choice.** With a finer clock, `[a, x]` then `[x, b]` counts `x` once. A sender that logged `x` twice in a millisecond sends
+those bytes. So does one that logged it once, lost the reply to `[a, x]`, and resent it as `[x, b]` and `[a]`. Keeping both would mean
+knowing every line by its request, and then every re-batched retry of any log would double. The same holds for a whole second's line
+that comes twice beside finer times of its stream. Waiting to see whether `a` comes again would tell most such histories apart, but a line's
+count would then rest on other lines, in other files and epochs, and change after it was shown. That was weighed on paper only.
+
+**Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and
+`a_storm_of_identical_lines_with_milliseconds_counts_exactly`. The two cases above are there as tests that are expected to fail.
+
+**Cost.** A fine clock's line that falls on `.000`, and is its stream's only line in two different requests, now counts twice. The outside
+check demanded once for those bytes, so its allowance grew by exactly that case, and by a request whose lines change their order within a stream. In
+return its probe sends a quiet stream's twin lines, and no longer avoids whole seconds before an upgrade. Streams of milliseconds that have ties pay
+one more hash of each line.
