@@ -2,15 +2,21 @@
 
 use std::{
     fmt::Write,
+    net::TcpListener,
+    ops::Range,
     process::{Command, Stdio},
 };
 
+use prost::Message;
 use reqwest::blocking::Client;
 use rustix::process::Signal;
 
-use crate::harness::{
-    Cluster, HTTP, Running, TREERING, await_ready, client, eventually, free_ports, now_millis,
-    output, promql, signal, treering, write_file,
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, TREERING, await_ready, client, eventually, free_ports, now_millis,
+        only_value, output, promql, signal, treering, write_file,
+    },
+    senders::{Label, Sample, deliver, remote_write, series, snappy},
 };
 
 #[test]
@@ -55,6 +61,156 @@ fn a_prometheus_history_is_imported_exactly_and_read_under_mimirs_prefix() {
         let copied = all(&format!("{}/prometheus", cluster.url(1)));
         assert!(copied.len() == 40 && copied == all(&source));
     }
+}
+
+/// A remote write request, with the histograms that [`crate::senders`] leaves out.
+#[derive(Clone, Message)]
+struct MixedWrite {
+    #[prost(message, repeated, tag = "1")]
+    series: Vec<MixedSeries>,
+}
+
+#[derive(Clone, Message)]
+struct MixedSeries {
+    #[prost(message, repeated, tag = "1")]
+    labels: Vec<Label>,
+    #[prost(message, repeated, tag = "2")]
+    samples: Vec<Sample>,
+    #[prost(message, repeated, tag = "4")]
+    histograms: Vec<Histogram>,
+}
+
+#[derive(Clone, Message)]
+struct Histogram {
+    #[prost(uint64, tag = "1")]
+    count: u64,
+    #[prost(double, tag = "3")]
+    sum: f64,
+    #[prost(sint32, tag = "4")]
+    schema: i32,
+    #[prost(double, tag = "5")]
+    zero_threshold: f64,
+    #[prost(uint64, tag = "6")]
+    zero_count: u64,
+    #[prost(message, repeated, tag = "8")]
+    negative_spans: Vec<Span>,
+    #[prost(sint64, repeated, tag = "9")]
+    negative_deltas: Vec<i64>,
+    #[prost(message, repeated, tag = "11")]
+    positive_spans: Vec<Span>,
+    #[prost(sint64, repeated, tag = "12")]
+    positive_deltas: Vec<i64>,
+    #[prost(int64, tag = "15")]
+    millis: i64,
+}
+
+#[derive(Clone, Message)]
+struct Span {
+    #[prost(sint32, tag = "1")]
+    offset: i32,
+    #[prost(uint32, tag = "2")]
+    length: u32,
+}
+
+/// It gains buckets, is reset, and changes its resolution and zero threshold.
+fn histogram(step: i64, millis: i64) -> Histogram {
+    let (level, length) = ((step % 170).pow(3) + 1, 1 + step % 170 / 40);
+    Histogram {
+        count: (level * (length + 2)) as u64,
+        sum: level as f64 / 7.0,
+        schema: (step / 100 - 2) as i32,
+        zero_threshold: [0.0, 2f64.powi(-128), 0.001][step as usize / 100],
+        zero_count: level as u64,
+        negative_spans: vec![Span { offset: -3, length: 1 }],
+        negative_deltas: vec![level],
+        positive_spans: vec![Span { offset: 2, length: length as u32 }],
+        positive_deltas: (0..length).map(|place| if place == 0 { level } else { 0 }).collect(),
+        millis,
+    }
+}
+
+#[test]
+fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chunks() {
+    let Some(prometheus) = client("prometheus") else { return };
+    let cluster = Cluster::start(1, &[]);
+    let dir = cluster.dir.path();
+    // A rule's result is a histogram of floats, which has an encoding of its own.
+    let rules = "groups: [{name: g, interval: 1s, rules: [{record: summed, expr: sum(whole), \
+                 labels: {kind: floats}}]}]";
+    let config = format!("rule_files: [{}]", write_file(dir, "rules.yml", rules));
+    let (source, config) =
+        (format!("127.0.0.1:{}", free_ports(1)), write_file(dir, "p.yml", &config));
+    let mut command = Command::new(prometheus);
+    command.args(["--config.file", &config, "--web.listen-address", &source]);
+    command.args(["--web.enable-remote-write-receiver", "--enable-feature=native-histograms"]);
+    command.arg("--storage.tsdb.path").arg(dir.join("tsdb"));
+    let (_prometheus, source) =
+        (Running::start(command.stderr(Stdio::null())), format!("http://{source}"));
+    await_ready(&format!("{source}/-/ready"));
+
+    let (first, stale) = (now_millis() - 700_000, f64::from_bits(0x7ff0_0000_0000_0002));
+    let time = |step: i64| first + step * 2000 + step * step % 701;
+    let send = |name, samples: Vec<Sample>, histograms: Vec<Histogram>| {
+        let labels = series(&[("__name__", name), ("kind", name)], &[]).labels;
+        let body = MixedWrite { series: vec![MixedSeries { labels, samples, histograms }] };
+        let write = remote_write(&source, Vec::new()).body(snappy(&body.encode_to_vec()));
+        assert_eq!(deliver(write), (204, String::new()));
+    };
+    let floats = |steps: Range<i64>| {
+        let value = |step| if step == 20 { stale } else { (step / 3) as f64 / 7.0 };
+        steps.map(|step| Sample { value: value(step), millis: time(step) }).collect()
+    };
+    let histograms = |steps: Range<i64>| {
+        let each = steps.map(|step| match step {
+            150 => Histogram { sum: stale, millis: time(step), ..Histogram::default() },
+            _ => histogram(step, time(step)),
+        });
+        each.collect()
+    };
+    send("whole", Vec::new(), histograms(0..300));
+    send("mixed", floats(0..140), histograms(140..200));
+    send("mixed", floats(200..300), Vec::new());
+    let recorded = || only_value(&promql(&source, "count_over_time(summed[1h])", now_millis()));
+    eventually("the rule", || (recorded() >= 2.0).then_some(()));
+    send("whole", Vec::new(), vec![histogram(120, now_millis())]);
+    let (before, mut last) = (recorded(), Histogram::default());
+    for step in 121..124 {
+        eventually("the rule", || (recorded() > before + (step - 121) as f64).then_some(()));
+        last = histogram(step, now_millis());
+        send("whole", Vec::new(), vec![last.clone()]);
+    }
+
+    // The import starts inside a chunk, and takes nothing from before its start.
+    let [start, end] = [time(5) / 1000, last.millis / 1000];
+    let range = format!("[{}ms]", (end - start) * 1000);
+    let [from, to] = [start, end].map(|time| time.to_string());
+    treering(&["import", &source, "--start", &from, "--end", &to, "--url", cluster.url(0)]);
+    for name in ["whole", "mixed", "summed"] {
+        let copied = promql(cluster.url(0), &format!("{name}[1d]"), now_millis());
+        assert!(copied[0]["histograms"].as_array().is_some_and(|all| all.len() > 1), "{name}");
+        assert_eq!(copied, promql(&source, &format!("{name}{range}"), end * 1000), "{name}");
+    }
+    for step in [20, 150] {
+        assert_eq!(promql(cluster.url(0), "mixed", time(step)), serde_json::json!([]));
+    }
+}
+
+#[test]
+fn an_import_fails_if_the_source_warns_that_its_list_of_names_is_short() {
+    let source = TcpListener::bind("127.0.0.1:0").unwrap();
+    let url = format!("http://{}", source.local_addr().unwrap());
+    source.set_nonblocking(true).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    runtime.spawn(async {
+        let names = async || r#"{"status":"success","data":[],"warnings":["a store is down"]}"#;
+        let routes =
+            axum::Router::new().route("/api/v1/label/__name__/values", axum::routing::get(names));
+        axum::serve(tokio::net::TcpListener::from_std(source).unwrap(), routes).await
+    });
+    let arguments = ["import", &url, "--start", "1", "--end", "2", "--url", &url];
+    let outcome = Command::new(TREERING).args(arguments).output().unwrap();
+    assert!(!outcome.status.success());
+    assert!(String::from_utf8(outcome.stderr).unwrap().contains("a store is down"));
 }
 
 #[test]

@@ -1,7 +1,11 @@
 //! `treering import`: copies a Prometheus's history, by remote read and remote write.
 //!
 //! A series has the same bytes in both protocols, so values, stale markers and native histograms
-//! pass through untouched.
+//! pass through untouched. Prometheus 2.40 to 2.43 ends a series at its first native histogram in
+//! such a reply, so those releases are asked for their chunks instead.
+
+mod chunks;
+mod streamed;
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
@@ -12,8 +16,9 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
-use reqwest::{Client, Method, RequestBuilder, StatusCode};
+use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
+use serde_json::Value;
 use treering_core::{METRIC_NAME, Tenant, Timestamp};
 use url::Url;
 
@@ -28,6 +33,9 @@ const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 16;
 const WRITE_BYTES: usize = 2 << 20;
 const WRITE_ATTEMPTS: usize = 300;
+const CHUNKS_REPLY: i32 = 1;
+const READ_BY_CHUNKS: [&str; 4] = ["2.40.", "2.41.", "2.42.", "2.43."];
+const NOT_PROMETHEUS: &str = "the source does not answer as Prometheus does";
 const TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(clap::Args)]
@@ -52,6 +60,9 @@ pub struct Args {
 struct ReadRequest {
     #[prost(message, repeated, tag = "1")]
     queries: Vec<ReadQuery>,
+    /// Without one, the reply is of samples.
+    #[prost(int32, repeated, tag = "2")]
+    reply_types: Vec<i32>,
 }
 
 #[derive(Message)]
@@ -84,6 +95,7 @@ struct Import {
     source: Client,
     /// A write without its body.
     write: RequestBuilder,
+    reads_chunks: bool,
     series: AtomicU64,
     refused_requests: AtomicU64,
 }
@@ -94,7 +106,10 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(start <= end, "--start is after the end");
     let write = protobuf(args.target.request(Method::POST, "/api/v1/write")?).timeout(TIMEOUT);
     let (source, write) = (Client::builder().timeout(TIMEOUT).build()?, args.as_tenant(write));
-    let import = Import { args, source, write, series: 0.into(), refused_requests: 0.into() };
+    let (series, refused_requests) = Default::default();
+    let mut import = Import { args, source, write, reads_chunks: false, series, refused_requests };
+    let version = import.version().await.context("cannot learn the source's version")?;
+    import.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
     for first in (start..=end).step_by(WINDOW_MS as usize) {
         let from = show_time(Timestamp::from_millis(first));
         let copied = import.copy(first, end.min(first + WINDOW_MS - 1)).await;
@@ -115,6 +130,21 @@ fn compressed(message: &impl Message) -> Result<Vec<u8>> {
     Ok(snap::raw::Encoder::new().compress_vec(&message.encode_to_vec())?)
 }
 
+async fn ask(request: RequestBuilder) -> Result<Bytes> {
+    body(reach(request).await?).await
+}
+
+async fn reach(request: RequestBuilder) -> Result<Response> {
+    request.send().await.map_err(reqwest::Error::without_url).context("the source does not answer")
+}
+
+async fn body(reply: Response) -> Result<Bytes> {
+    let (status, body) = (reply.status(), reply.bytes().await?);
+    let text = String::from_utf8_lossy(&body[..body.len().min(500)]);
+    ensure!(status.is_success(), "the source answered {status}: {}", text.trim());
+    Ok(body)
+}
+
 impl Args {
     fn as_tenant(&self, request: RequestBuilder) -> RequestBuilder {
         self.tenant
@@ -124,15 +154,28 @@ impl Args {
 }
 
 impl Import {
+    /// Empty for a source that does not give one as Prometheus does.
+    async fn version(&self) -> Result<String> {
+        let reply = reach(self.source(Method::GET, "status/buildinfo")).await?;
+        if reply.status() == StatusCode::NOT_FOUND {
+            return Ok(String::new());
+        }
+        let info: Value = serde_json::from_slice(&body(reply).await?).context(NOT_PROMETHEUS)?;
+        Ok(info["data"]["version"].as_str().unwrap_or_default().into())
+    }
+
     async fn copy(&self, first_ms: i64, last_ms: i64) -> Result<()> {
         #[derive(Deserialize)]
         struct Names {
             data: Vec<String>,
+            #[serde(default)]
+            warnings: Vec<String>,
         }
         let range = [("start", first_ms / 1000), ("end", last_ms / 1000 + 1)];
         let names = self.source(Method::GET, "label/__name__/values").query(&range);
-        let Names { data } = serde_json::from_slice(&self.ask(names).await?)
-            .context("the source does not answer as Prometheus does")?;
+        let Names { data, warnings } =
+            serde_json::from_slice(&ask(names).await?).context(NOT_PROMETHEUS)?;
+        ensure!(warnings.is_empty(), "the source may have left out names: {}", warnings.join("; "));
         let reads = stream::iter(data).map(|name| self.read(name, first_ms, last_ms));
         let series =
             reads.buffer_unordered(READS_AT_ONCE).map_ok(|all| stream::iter(all).map(anyhow::Ok));
@@ -154,9 +197,16 @@ impl Import {
         let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
         while let Some((first_ms, last_ms)) = pending.pop() {
             let equals = vec![Equal { name: METRIC_NAME.into(), value: name.clone() }];
-            let query = ReadRequest { queries: vec![ReadQuery { first_ms, last_ms, equals }] };
+            let query = ReadRequest {
+                queries: vec![ReadQuery { first_ms, last_ms, equals }],
+                reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
+            };
             let request = protobuf(self.source(Method::POST, "read")).body(compressed(&query)?);
-            match self.ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await {
+            match ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await {
+                Ok(reply) if self.reads_chunks => series.extend(
+                    streamed::series(reply, first_ms..=last_ms)
+                        .with_context(|| format!("cannot read {name}"))?,
+                ),
                 Ok(reply) => {
                     let reply = Bytes::from(snap::raw::Decoder::new().decompress_vec(&reply)?);
                     for result in List::decode(reply)?.items {
@@ -176,15 +226,6 @@ impl Import {
     fn source(&self, method: Method, path: &str) -> RequestBuilder {
         let url = format!("{}/api/v1/{path}", self.args.source.as_str().trim_end_matches('/'));
         self.args.as_tenant(self.source.request(method, url))
-    }
-
-    async fn ask(&self, request: RequestBuilder) -> Result<Bytes> {
-        let reply = request.send().await.map_err(reqwest::Error::without_url);
-        let reply = reply.context("the source does not answer")?;
-        let (status, body) = (reply.status(), reply.bytes().await?);
-        let text = String::from_utf8_lossy(&body[..body.len().min(500)]);
-        ensure!(status.is_success(), "the source answered {status}: {}", text.trim());
-        Ok(body)
     }
 
     async fn write(&self, request: List) -> Result<()> {

@@ -1,0 +1,69 @@
+//! Remote read's streamed reply, turned into the series of a remote write.
+
+use std::ops::RangeInclusive;
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{Buf, Bytes};
+use crc_fast::{CrcAlgorithm::Crc32Iscsi, checksum};
+use prost::Message;
+
+use super::chunks::{self, Histogram, Sample};
+
+#[derive(Message)]
+struct Frame {
+    #[prost(message, repeated, tag = "1")]
+    series: Vec<ChunkedSeries>,
+}
+
+#[derive(Message)]
+struct ChunkedSeries {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    labels: Vec<Bytes>,
+    #[prost(message, repeated, tag = "2")]
+    chunks: Vec<Chunk>,
+}
+
+#[derive(Message)]
+struct Chunk {
+    #[prost(int32, tag = "3")]
+    encoding: i32,
+    #[prost(bytes = "bytes", tag = "4")]
+    data: Bytes,
+}
+
+#[derive(Message)]
+struct Series {
+    #[prost(bytes = "bytes", repeated, tag = "1")]
+    labels: Vec<Bytes>,
+    #[prost(message, repeated, tag = "2")]
+    samples: Vec<Sample>,
+    #[prost(message, repeated, tag = "4")]
+    histograms: Vec<Histogram>,
+}
+
+/// The encoded series of a reply, with their samples of these times.
+pub fn series(mut reply: Bytes, millis: RangeInclusive<i64>) -> Result<Vec<Bytes>> {
+    let mut all = Vec::new();
+    while !reply.is_empty() {
+        let (length, sum) = (prost::decode_length_delimiter(&mut reply)?, reply.try_get_u32()?);
+        ensure!(length <= reply.len(), "the source's reply is cut short");
+        let frame = reply.split_to(length);
+        ensure!(checksum(Crc32Iscsi, &frame) == u64::from(sum), "the source's reply is damaged");
+        for ChunkedSeries { labels, chunks } in Frame::decode(frame)?.series {
+            let mut series = Series { labels, ..Series::default() };
+            for Chunk { encoding, data } in chunks {
+                let decoded = match encoding {
+                    1 => chunks::floats(&data).map(|own| series.samples.extend(own)),
+                    2 => chunks::integer_histograms(&data).map(|own| series.histograms.extend(own)),
+                    3 => chunks::float_histograms(&data).map(|own| series.histograms.extend(own)),
+                    _ => bail!("the source sent a chunk in the unknown encoding {encoding}"),
+                };
+                decoded.context("the source sent a damaged chunk")?;
+            }
+            series.samples.retain(|sample| millis.contains(&sample.millis));
+            series.histograms.retain(|histogram| millis.contains(&histogram.millis));
+            all.push(series.encode_to_vec().into());
+        }
+    }
+    Ok(all)
+}
