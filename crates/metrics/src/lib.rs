@@ -35,7 +35,7 @@ pub use read::{
     Needs, Part, Series, SeriesReader, Windows, label_names, label_values, select, selector_keys,
     series,
 };
-pub use replica::{REPLICA_LABEL, list_replica_labels};
+pub use replica::{REPLICA_LABEL, ReplicaLabels, list_replica_labels};
 pub use table::SeriesLimit;
 
 /// The bits of the NaN that ends a series.

@@ -16,7 +16,7 @@ mod syntax;
 mod timing;
 mod values;
 
-pub use api::router;
+pub use api::{ReplicaNames, router};
 pub use engine::{Answer, Data, Points, evaluate};
 pub use histogram::Histogram;
 pub use inspect::{metrics_read, selector};

@@ -1,8 +1,12 @@
 //! Exemplars and metric metadata, which are stored as log lines in annexes of the tenant.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use futures::future::try_join_all;
+use axum::Extension;
+use futures::{TryFutureExt, future::try_join_all};
 use serde_json::json;
 use treering_core::{
     Error, Labels, Matcher, Result, TimeRange, Timestamp,
@@ -13,6 +17,7 @@ use treering_eval::{
     json::{push_labels, push_list, push_time},
     text::push_float,
 };
+use treering_metrics::ReplicaLabels;
 
 use super::{
     Call,
@@ -22,7 +27,20 @@ use crate::syntax::Expr;
 
 /// Prometheus keeps this many exemplars in all.
 const MAX_EXEMPLARS: usize = 100_000;
+/// An exemplar without a time takes that of each replica's scrape, by each replica's clock.
+const REPLICA_SKEW_NANOS: i64 = 200_000_000_000;
 const MAX_METADATA_LINES: usize = 2_000_000;
+
+/// The labels that tell HA replicas apart, as an extension of requests. Unlike a series, a stored
+/// exemplar does not list its own.
+#[derive(Clone, Default)]
+pub struct ReplicaNames(Arc<str>);
+
+impl ReplicaNames {
+    pub fn new(names: &[String]) -> Self {
+        Self(names.join(",").into())
+    }
+}
 
 impl Call {
     /// Every matching line, or an error if there are more than `most`.
@@ -72,23 +90,35 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     Ok(Reply::of(&metrics))
 }
 
-pub(super) async fn exemplars(call: Call) -> Result<Reply, Failure> {
+pub(super) async fn exemplars(
+    names: Option<Extension<ReplicaNames>>,
+    call: Call,
+) -> Result<Reply, Failure> {
     let (expr, time) = (call.expression()?, call.time_range()?);
-    let mut reads = Vec::new();
+    let Extension(ReplicaNames(names)) = names.unwrap_or_default();
+    let (replica_labels, mut reads) = (ReplicaLabels::of(&names), Vec::new());
     for selector in expr.walk().filter_map(Expr::selector) {
-        reads.push(call.lines(
-            EXEMPLARS,
-            Exemplar::matchers(&selector.matchers)?,
-            time,
-            MAX_EXEMPLARS,
-        ));
+        let merges = !replica_labels.are_named_in(&selector.matchers);
+        let matchers = Exemplar::matchers(&selector.matchers)?;
+        let lines = call.lines(EXEMPLARS, matchers, time, MAX_EXEMPLARS);
+        reads.push(lines.map_ok(move |lines| (lines, merges)));
     }
     // Two selectors may match one series, and a set drops the repeats.
-    let mut by_series = BTreeMap::<_, BTreeSet<_>>::new();
-    for (stream, time, line) in try_join_all(reads).await?.into_iter().flatten() {
-        if let Some(Exemplar { series, labels, value }) = Exemplar::from_line(&stream, &line) {
-            by_series.entry(series).or_default().insert((time, labels, value.to_bits()));
+    let mut copies = BTreeMap::<_, BTreeSet<_>>::new();
+    for (lines, merges) in try_join_all(reads).await? {
+        for (stream, time, line) in lines {
+            if let Some(Exemplar { series, labels, value }) = Exemplar::from_line(&stream, &line) {
+                let shown =
+                    series.iter().filter(|label| !merges || !replica_labels.contains(label.0));
+                let exemplar = (Labels::from_sorted(shown), labels, value.to_bits());
+                copies.entry(exemplar).or_default().insert((series, time));
+            }
         }
+    }
+    let mut by_series = BTreeMap::<_, BTreeSet<_>>::new();
+    for ((series, labels, bits), copies) in copies {
+        let times = once_for_all_replicas(copies).into_iter();
+        by_series.entry(series).or_default().extend(times.map(|time| (time, labels.clone(), bits)));
     }
     let mut reply = Reply::new();
     push_list(&mut reply.body, ["[", "]"], by_series, |out, (series, exemplars)| {
@@ -105,4 +135,18 @@ pub(super) async fn exemplars(call: Call) -> Result<Reply, Failure> {
         });
     });
     Ok(reply)
+}
+
+/// The times of one exemplar: all of the first replica's, and those of the others that fill gaps.
+fn once_for_all_replicas(copies: BTreeSet<(Labels, Timestamp)>) -> BTreeSet<Timestamp> {
+    let mut kept = BTreeSet::new();
+    for replica in Vec::from_iter(copies).chunk_by(|a, b| a.0 == b.0) {
+        let is_new = |time: &Timestamp| {
+            let near = time.plus_nanos(-REPLICA_SKEW_NANOS)..=time.plus_nanos(REPLICA_SKEW_NANOS);
+            kept.range(near).next().is_none()
+        };
+        let new: Vec<_> = replica.iter().map(|copy| copy.1).filter(is_new).collect();
+        kept.extend(new);
+    }
+    kept
 }

@@ -18,6 +18,7 @@ use serde_json::json;
 use treering_core::{Backend, Error, Query, Result, TimeRange, Timestamp};
 use treering_eval::{http::Params, text::parse_rfc3339};
 
+pub use self::annex::ReplicaNames;
 use self::reply::Reply;
 use crate::Timing;
 

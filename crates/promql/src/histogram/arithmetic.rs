@@ -6,6 +6,9 @@ use itertools::{EitherOrBoth, Itertools};
 
 use super::{Hint, Histogram};
 
+/// Prometheus and its clients take bounds from a table whose last digits are not exact.
+const TABLE_ERROR: f64 = 1e-12;
+
 /// What a histogram counts in.
 pub trait Count: Copy + Default {
     fn add(&mut self, other: Self);
@@ -103,12 +106,20 @@ impl<C: Count> Histogram<C> {
         }
     }
 
+    /// A bound, or the zero threshold if that is the same bound as a client's table has it.
+    fn bound_beside(&self, index: i32, threshold: f64) -> f64 {
+        let bound = self.bound(index);
+        if (bound / threshold - 1.0).abs() < TABLE_ERROR { threshold } else { bound }
+    }
+
     /// Raises the zero threshold to `threshold`, or past it to the end of a bucket in use.
     fn widen_zero_bucket(&mut self, mut threshold: f64) {
-        let below = |h: &Self, index: i32, threshold| h.bound(index.saturating_sub(1)) < threshold;
+        let below = |h: &Self, index: i32, threshold| {
+            h.bound_beside(index.saturating_sub(1), threshold) < threshold
+        };
         for &(index, count) in self.positive.iter().chain(&self.negative) {
             if !count.is_zero() && below(self, index, threshold) {
-                threshold = threshold.max(self.bound(index));
+                threshold = threshold.max(self.bound_beside(index, threshold));
             }
         }
         let [positive, negative] = [&self.positive, &self.negative]
@@ -196,15 +207,22 @@ impl Histogram {
         let (mut now, mut before) = (Cow::Borrowed(self), Cow::Borrowed(before));
         if now.bounds != before.bounds {
             now.to_mut().share_bounds(before.to_mut());
-        } else if (now.schema, now.zero_threshold) != (before.schema, before.zero_threshold) {
+        }
+        // Widening to the same threshold would still take in a bucket that straddles it.
+        if now.zero_threshold != before.zero_threshold {
             before.to_mut().widen_zero_bucket(now.zero_threshold);
+        }
+        if now.schema != before.schema {
             before.to_mut().reduce_schema(now.schema);
         }
+        let is_compared = |index| {
+            now.is_custom() || now.bound_beside(index, now.zero_threshold) > now.zero_threshold
+        };
         let fell = |now: &[(i32, f64)], before: &[(i32, f64)]| {
             now.iter().merge_join_by(before, |a, b| a.0.cmp(&b.0)).any(|pair| match pair {
                 EitherOrBoth::Left(_) => false,
-                EitherOrBoth::Right(before) => before.1 != 0.0,
-                EitherOrBoth::Both(now, before) => now.1 < before.1,
+                EitherOrBoth::Right(before) => before.1 != 0.0 && is_compared(before.0),
+                EitherOrBoth::Both(now, before) => now.1 < before.1 && is_compared(now.0),
             })
         };
         now.zero_threshold != before.zero_threshold

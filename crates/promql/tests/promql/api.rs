@@ -11,6 +11,7 @@ use treering_core::{
     local::Local,
 };
 use treering_logs::{LogBatchBuilder, LogEngine};
+use treering_promql::ReplicaNames;
 
 use crate::{
     script,
@@ -194,6 +195,41 @@ async fn exemplars_and_metadata_come_from_their_annexes() {
     let known = json!({ "wait": [{ "type": "histogram", "help": "Waiting.", "unit": "" }] });
     assert_eq!(client.data("metadata", &[("limit", "40000")]).await, known);
     assert_eq!(client.data("metadata", &[("metric", "other")]).await, json!({}));
+}
+
+#[tokio::test]
+async fn an_ha_pairs_exemplars_read_as_one_series_unless_a_replica_is_named() {
+    for name in ["__replica__", "twin"] {
+        let engine = Arc::new(LogEngine::default());
+        let local = Local::new(engine).await.unwrap().with_worker(treering_logql::work);
+        let mut batch = LogBatchBuilder::new(&Tenant::default().annex(EXEMPLARS));
+        // Without a time of its own, an exemplar takes that of each replica's scrape.
+        for (replica, trace, secs) in
+            [("a", "x", 1), ("b", "x", 1), ("a", "y", 2), ("b", "y", 3), ("b", "z", 4)]
+        {
+            let series = Labels::from_pairs([("__name__", "wait"), (name, replica)]);
+            let exemplar =
+                Exemplar { series, labels: Labels::from_pairs([("id", trace)]), value: 1.0 };
+            batch.stream(exemplar.stream().iter());
+            batch.push(Timestamp::from_secs(secs), exemplar.line().packed(), Default::default());
+        }
+        local.write(Arc::new(batch.finish())).await.unwrap();
+        let mut client = Client::of(local);
+        client.0 = client.0.layer(Extension(ReplicaNames::new(&["twin".into()])));
+        let exemplars = |all: [(&str, i64); 3]| {
+            all.map(|(id, secs)| json!({ "labels": { "id": id }, "value": "1", "timestamp": secs }))
+        };
+        assert_eq!(
+            client.data("query_exemplars", &[("query", "wait")]).await,
+            json!([{ "seriesLabels": { "__name__": "wait" },
+                "exemplars": exemplars([("x", 1), ("y", 2), ("z", 4)]) }])
+        );
+        assert_eq!(
+            client.data("query_exemplars", &[("query", &format!("wait{{{name}='b'}}"))]).await,
+            json!([{ "seriesLabels": { "__name__": "wait", name: "b" },
+                "exemplars": exemplars([("x", 1), ("y", 3), ("z", 4)]) }])
+        );
+    }
 }
 
 #[tokio::test]
