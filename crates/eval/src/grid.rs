@@ -29,11 +29,13 @@ impl Grid {
         } else if step <= 0 {
             "zero or negative query resolution step widths are not accepted. \
              Try a positive integer"
-        } else if end.saturating_sub(start) / step > MAX_STEPS as i64 {
+        } else if end.checked_sub(start).is_none() {
+            "the time range is longer than 292 years"
+        } else if (end - start) / step > MAX_STEPS as i64 {
             "exceeded maximum resolution of 11,000 points per timeseries. \
              Try decreasing the query resolution (?step=XX)"
         } else {
-            return Ok(Self { start, step, len: (end.saturating_sub(start) / step) as usize + 1 });
+            return Ok(Self { start, step, len: ((end - start) / step) as usize + 1 });
         };
         Err(Error::Invalid(refusal.into()))
     }
@@ -101,11 +103,12 @@ impl Grid {
     /// The steps `t` whose window `(t - width, t]` holds `time`. The step must be positive.
     #[inline]
     pub fn steps_covering(&self, time: i64, width: i64) -> Range<usize> {
-        let first_at_or_after = |time: i64| {
-            let ahead = time.saturating_sub(self.start).max(0) as u64;
+        let first_at_or_after = |ahead: i128| {
+            let ahead = ahead.clamp(0, u64::MAX.into()) as u64;
             ahead.div_ceil(self.step as u64).min(self.len as u64) as usize
         };
-        first_at_or_after(time)..first_at_or_after(time.saturating_add(width))
+        let ahead = i128::from(time) - i128::from(self.start);
+        first_at_or_after(ahead)..first_at_or_after(ahead + i128::from(width))
     }
 }
 
@@ -123,5 +126,13 @@ mod tests {
             let holding = (0..grid.len).filter(|&step| windows[step].contains(&position));
             assert!(holding.eq(grid.steps_covering(time, 20)));
         }
+    }
+
+    #[test]
+    fn windows_at_the_ends_of_time_hold_what_they_cover() {
+        assert_eq!(Grid::instant(i64::MAX).steps_covering(1000, i64::MAX - 5), 0..1);
+        let from_the_first = Grid { start: i64::MIN, step: i64::MAX / 2, len: 3 };
+        assert_eq!(from_the_first.steps_covering(1000, 5), 3..3);
+        assert!(Grid::new(i64::MIN, i64::MAX, i64::MAX / 10).is_err());
     }
 }

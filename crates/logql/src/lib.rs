@@ -21,7 +21,7 @@ use treering_eval::{Column, Grid};
 use treering_logs::Order;
 
 pub use self::{
-    api::router,
+    api::{Permission, router},
     template::alert::{AlertTemplate, Expansion, Queried, Subject},
     worker::work,
 };

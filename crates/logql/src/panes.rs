@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, ops::Range};
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{TimeRange, Timestamp, budget::give_way, results::Piece};
+use treering_core::{Error, Result, TimeRange, Timestamp, budget::give_way, results::Piece};
 use treering_eval::{
     ABSENT, Grid, OverTime,
     math::{Mean, Sum, Variance},
@@ -44,6 +44,17 @@ impl Pane {
 impl Windows {
     pub fn new(query: &RangeQuery, grid: Grid) -> Self {
         Self { grid: grid.earlier(query.offset_nanos), width: query.range_nanos }
+    }
+
+    /// Refuses steps at or past the limits of time, where a window would not be the one asked for.
+    pub fn check(query: &RangeQuery, grid: Grid) -> Result<Self> {
+        let windows = Self::new(query, grid);
+        let ends = [grid.start, grid.end(), windows.grid.start, windows.grid.end()];
+        if ends.contains(&i64::MIN) || ends.contains(&i64::MAX) {
+            let cause = "a step, with or without its offset, lies outside the years 1678 to 2261";
+            return Err(Error::Invalid(cause.into()));
+        }
+        Ok(windows)
     }
 
     pub fn time(self) -> TimeRange {

@@ -5,14 +5,19 @@
 //! Lines are only ever added, so a second whose count is unchanged holds nothing new. The others
 //! are read again, and the lines that were not sent before go out. Each poll also counts a
 //! stretch of older seconds, in turn, so that no line is too late to be noticed.
+//!
+//! The first poll sends only the newest of what it finds, so the socket opens after it: whatever
+//! is acknowledged once the client is connected is then news.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
+    sync::Arc,
     time::Duration,
 };
 
 use axum::{
+    Extension,
     extract::{
         WebSocketUpgrade,
         ws::{CloseFrame, Message, WebSocket, close_code},
@@ -20,6 +25,7 @@ use axum::{
     response::Response,
 };
 use itertools::Itertools;
+use tokio::time::{Instant, sleep, timeout};
 use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::{
     Column, Grid, Grouping,
@@ -33,7 +39,7 @@ use crate::{
     convert::SECOND,
     evaluate::{evaluate, stated_labels},
     syntax::{self, Expr, LogQuery, Metric, RangeOp, RangeQuery, Stage},
-    worker::{Entries, Entry},
+    worker::{Entries, Entry, Source},
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -51,19 +57,35 @@ const REMEMBERED_LINE_BYTES: usize = 32;
 /// What a WebSocket's closing frame can carry.
 const MAX_REASON_BYTES: usize = 123;
 
-pub async fn open(upgrade: WebSocketUpgrade, request: Request) -> Response {
-    match Tail::new(request) {
-        Ok(tail) => upgrade.on_upgrade(|socket| tail.serve(socket)),
-        Err(error) => failure(error),
+/// Tells whether a request's credentials still hold, or why not. A tail outlasts their first check.
+#[derive(Clone)]
+pub struct Permission(Arc<dyn Fn() -> Result<(), String> + Send + Sync>);
+
+impl Permission {
+    pub fn new(check: impl Fn() -> Result<(), String> + Send + Sync + 'static) -> Self {
+        Self(Arc::new(check))
     }
 }
+
+pub async fn open(
+    upgrade: WebSocketUpgrade,
+    permission: Option<Extension<Permission>>,
+    request: Request,
+) -> Result<Response, Response> {
+    let permission = permission.map_or_else(|| Permission::new(|| Ok(())), |given| given.0);
+    let mut tail = Tail::new(request).map_err(failure)?;
+    let history = tail.poll_patiently().await.map_err(failure)?;
+    Ok(upgrade.on_upgrade(|socket| tail.serve(socket, history, permission)))
+}
+
+/// A line's time, and its origin plus its place among equal lines.
+type LineId = (Timestamp, u64);
 
 #[derive(Default)]
 struct Second {
     /// The count that was taken before it was last read.
     stored: f64,
-    /// Each line that was read: its time, and its origin plus its place among equal lines.
-    seen: BTreeSet<(Timestamp, u64)>,
+    seen: BTreeSet<LineId>,
     /// Its lines before this were counted but are not in `seen`, so new ones cannot be told apart.
     known_from: Option<Timestamp>,
 }
@@ -81,6 +103,7 @@ struct Tail {
     logs: LogQuery,
     /// How many earlier lines the first poll sends. `None` once it has.
     history: Option<usize>,
+    asked_at: Timestamp,
     /// The time that the request starts at, and the time from which lines are followed.
     start: Timestamp,
     floor: Timestamp,
@@ -103,6 +126,7 @@ impl Tail {
             request,
             logs,
             history,
+            asked_at: now(),
             start,
             floor: start.max(now().plus_nanos(-FOLLOWED_PAST_SECONDS * SECOND)),
             swept_down_to: i64::MAX,
@@ -110,32 +134,30 @@ impl Tail {
         })
     }
 
-    async fn serve(mut self, mut socket: WebSocket) {
-        let mut last_success = tokio::time::Instant::now();
-        let error = loop {
-            self.request.query = self.request.query.renewed();
-            let limits = *self.request.query.limits();
-            let poll = tokio::time::timeout(limits.timeout, self.poll()).await;
-            match poll
-                .unwrap_or_else(|_| Err(Error::Limit("a poll passed the query time-out".into())))
-            {
-                Ok(News { entries, dropped }) => {
-                    last_success = tokio::time::Instant::now();
-                    let frames = entries.chunks(ENTRIES_PER_FRAME).map(|part| (part, &[][..]));
-                    let notice = (!dropped.is_empty()).then_some((&[][..], &dropped[..]));
-                    for (entries, dropped) in frames.chain(notice).collect_vec() {
-                        if socket.send(self.frame(entries, dropped)).await.is_err() {
-                            return;
-                        }
-                    }
+    async fn serve(mut self, mut socket: WebSocket, mut news: News, permission: Permission) {
+        let error = 'polls: loop {
+            let frames = news.entries.chunks(ENTRIES_PER_FRAME).map(|part| (part, &[][..]));
+            let notice = (!news.dropped.is_empty()).then_some((&[][..], &news.dropped[..]));
+            for (entries, dropped) in frames.chain(notice).collect_vec() {
+                if let Err(cause) = permission.0() {
+                    break 'polls cause;
+                } else if socket.send(self.frame(entries, dropped)).await.is_err() {
+                    return;
                 }
-                Err(error) if error.is_transient() && last_success.elapsed() < PATIENCE => {}
-                Err(error) => break error.to_string(),
             }
+            let next = async {
+                sleep(POLL_INTERVAL).await;
+                permission.0()?;
+                self.poll_patiently().await.map_err(|error| error.to_string())
+            };
             let closed = async { while let Some(Ok(_)) = socket.recv().await {} };
-            if tokio::time::timeout(POLL_INTERVAL, closed).await.is_ok() {
-                return;
-            }
+            news = tokio::select! {
+                () = closed => return,
+                next = next => match next {
+                    Ok(next) => next,
+                    Err(cause) => break cause,
+                },
+            };
         };
         let reason = error[..error.floor_char_boundary(MAX_REASON_BYTES)].into();
         // The client may be gone already.
@@ -160,6 +182,19 @@ impl Tail {
         Message::text(out + "}")
     }
 
+    async fn poll_patiently(&mut self) -> Result<News> {
+        let started = Instant::now();
+        loop {
+            self.request.query = self.request.query.renewed();
+            match timeout(self.request.query.limits().timeout, self.poll()).await {
+                Ok(Err(error)) if error.is_transient() && started.elapsed() < PATIENCE => {}
+                Ok(outcome) => return outcome,
+                Err(_) => return Err(Error::Limit("a poll passed the query time-out".into())),
+            }
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
     /// What is new since the last poll. A failed poll changes nothing.
     async fn poll(&mut self) -> Result<News> {
         let (present, first) = (now().0.div_euclid(SECOND), self.floor.0.div_euclid(SECOND));
@@ -173,27 +208,29 @@ impl Tail {
         )?;
         changed.extend(recent);
 
-        // The first poll only counts what is out of reach, and of busy streams some of the rest.
+        // The first poll only counts what is out of reach.
         let mut read_from =
             if is_opening { self.floor.max(Timestamp::from_secs(reach)) } else { self.floor };
         let known = changed.iter().map(|&(second, _)| {
             let from = self.known_from(second).unwrap_or(Timestamp::from_secs(second));
             TimeRange::new(from.max(read_from), Timestamp::from_secs(second + 1))
         });
-        let mut entries = Vec::new();
-        for time in spans(known).into_iter().rev() {
-            entries.extend(self.newest(time, MAX_ENTRIES - entries.len()).await?);
-            match entries.last().filter(|_| entries.len() == MAX_ENTRIES) {
-                None => {}
-                Some(last) if is_opening => {
-                    read_from = last.time.plus_nanos(1);
-                    break;
+        let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
+        let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
+        self.request.query.charge(bytes)?;
+        let (mut entries, mut ids) = (Vec::new(), Vec::new());
+        for mut time in spans(known).into_iter().rev() {
+            while !time.is_empty() {
+                let page = self.page(&mut time).await?;
+                let mut page = self.unseen(page, &mut ids)?;
+                if let Some(limit) = self.history {
+                    let current = page.partition_point(|entry| entry.time >= self.asked_at);
+                    page.truncate(current.max(limit.saturating_sub(entries.len())));
+                } else if ids.len() >= MAX_ENTRIES {
+                    return Err(too_far_behind());
                 }
-                Some(_) => {
-                    return Err(Error::Limit(format!(
-                        "the tail fell more than {MAX_ENTRIES} lines behind: narrow its query"
-                    )));
-                }
+                self.request.query.charge(page.iter().map(Entry::bytes).sum())?;
+                entries.extend(page);
             }
         }
         let missing = self.history.unwrap_or(0).saturating_sub(entries.len());
@@ -204,10 +241,7 @@ impl Tail {
         } else if let Some(last) = earlier.last() {
             read_from = last.time.plus_nanos(1);
         }
-        entries.extend(earlier);
-        let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
-        let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
-        self.request.query.charge(bytes)?;
+        entries.extend(self.unseen(earlier, &mut ids)?);
 
         // Retention can lower a count.
         let is_dropped = |&&(number, stored): &&(i64, f64)| {
@@ -215,7 +249,9 @@ impl Tail {
             second.is_some_and(|second| second.known_from.is_some() && second.stored < stored)
         };
         let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
-        self.keep_unseen(&mut entries);
+        for id in ids {
+            self.seconds.entry(id.0.0.div_euclid(SECOND)).or_default().seen.insert(id);
+        }
         for (number, stored) in changed {
             let second = self.seconds.entry(number).or_default();
             second.stored = stored;
@@ -223,9 +259,16 @@ impl Tail {
                 second.known_from = Some(read_from);
             }
         }
-        self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), reach);
+        // A line that was within reach when it came may be found only after failed polls.
+        let needed_from = reach - PATIENCE.as_secs() as i64;
+        self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), needed_from);
         self.swept_down_to = older.start;
-        entries.truncate(self.history.take().unwrap_or(usize::MAX));
+        if let Some(limit) = self.history.take() {
+            // What was logged while the client waited for this poll is no history.
+            let waited = TimeRange::inclusive(self.asked_at, now());
+            let oldest = entries.iter().rposition(|entry| waited.contains(entry.time));
+            entries.truncate(limit.max(oldest.map_or(0, |place| place + 1)));
+        }
         entries.reverse();
         Ok(News { entries, dropped })
     }
@@ -234,31 +277,30 @@ impl Tail {
         self.seconds.get(&second)?.known_from
     }
 
-    /// Keeps the entries, which are sorted, that are known to be new, and remembers them.
-    fn keep_unseen(&mut self, entries: &mut Vec<Entry>) {
-        let (mut is_new, mut copies) = (Vec::with_capacity(entries.len()), BTreeMap::new());
-        for instant in entries.chunk_by(|a, b| a.time == b.time) {
-            let time = instant[0].time;
+    /// Those of these sorted entries that are known to be new. Adds the ids to remember to `ids`.
+    fn unseen(&self, mut entries: Vec<Entry>, ids: &mut Vec<LineId>) -> Result<Vec<Entry>> {
+        let (mut instant, mut copies) = (None, BTreeMap::new());
+        entries.retain(|&Entry { time, origin, .. }| {
             if time < self.floor {
                 // It is history, and is never read again.
-                is_new.extend(instant.iter().map(|_| true));
-                continue;
+                return true;
+            } else if instant.replace(time) != Some(time) {
+                copies.clear();
             }
-            let second = self.seconds.entry(time.0.div_euclid(SECOND)).or_default();
-            let is_known = second.known_from.is_none_or(|from| from <= time);
-            copies.clear();
-            for Entry { origin, .. } in instant {
-                let copy = *copies.entry(*origin).and_modify(|copy| *copy += 1).or_insert(0);
-                is_new.push(is_known && second.seen.insert((time, origin.wrapping_add(copy))));
-            }
-        }
-        let mut is_new = is_new.into_iter();
-        entries.retain(|_| is_new.next() == Some(true));
+            let copy = *copies.entry(origin).and_modify(|copy| *copy += 1).or_insert(0);
+            let id = (time, origin.wrapping_add(copy));
+            let is_new = self.seconds.get(&time.0.div_euclid(SECOND)).is_none_or(|second| {
+                second.known_from.is_none_or(|from| from <= time) && !second.seen.contains(&id)
+            });
+            ids.extend(is_new.then_some(id));
+            is_new
+        });
+        self.request.query.charge(entries.len() * REMEMBERED_LINE_BYTES).map(|()| entries)
     }
 
-    /// Forgets about this many lines, of the oldest seconds before `reach`.
-    fn forget(&mut self, mut lines: usize, reach: i64) {
-        for (&number, second) in self.seconds.range_mut(..reach) {
+    /// Forgets about this many lines, of the oldest seconds before `end`.
+    fn forget(&mut self, mut lines: usize, end: i64) {
+        for (&number, second) in self.seconds.range_mut(..end) {
             if lines == 0 {
                 break;
             }
@@ -292,11 +334,28 @@ impl Tail {
             .collect())
     }
 
-    async fn newest(&self, time: TimeRange, limit: usize) -> Result<Vec<Entry>> {
-        Entries { logs: self.logs.clone(), time, order: Order::NewestFirst, limit }
-            .fetch(self.request.source())
-            .await
+    /// The newest lines of `time`, in whole instants, which it then loses.
+    async fn page(&self, time: &mut TimeRange) -> Result<Vec<Entry>> {
+        let mut page = self.newest(*time, MAX_ENTRIES).await?;
+        let Some(oldest) = page.get(MAX_ENTRIES - 1).map(|entry| entry.time) else {
+            *time = TimeRange::EMPTY;
+            return Ok(page);
+        };
+        page.retain(|entry| entry.time > oldest);
+        time.end = oldest.plus_nanos(1);
+        if page.is_empty() { Err(too_far_behind()) } else { Ok(page) }
     }
+
+    /// What it reads is charged only while it reads.
+    async fn newest(&self, time: TimeRange, limit: usize) -> Result<Vec<Entry>> {
+        let source = Source { query: &self.request.query.for_task(), ..self.request.source() };
+        let task = Entries { logs: self.logs.clone(), time, order: Order::NewestFirst, limit };
+        task.fetch(source).await
+    }
+}
+
+fn too_far_behind() -> Error {
+    Error::Limit(format!("the tail fell more than {MAX_ENTRIES} lines behind: narrow its query"))
 }
 
 /// Joins rising times that are close, since each costs a round of requests.

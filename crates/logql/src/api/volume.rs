@@ -9,7 +9,7 @@ use treering_eval::{Aggregation, Aggregator, Grouping, Order, Series, sort_by_va
 use super::{Request, query};
 use crate::{
     evaluate::evaluate,
-    syntax::{LogQuery, Metric, RangeOp, RangeQuery},
+    syntax::{LogQuery, Metric, RangeOp, RangeQuery, Stage},
     worker::{Shape, Streams, Volumes},
 };
 
@@ -53,7 +53,10 @@ pub async fn range(request: Request) -> Result<String> {
             found.iter().flat_map(Labels::iter).map(|(name, _)| name.to_owned()).collect()
         }
     };
-    let logs = LogQuery { matchers, stages: Vec::new() };
+    // Metadata would stand in for a label that its stream lacks.
+    let is_required = |name: &String| matchers.iter().any(|m| m.name() == name && !m.matches(""));
+    let stages = Vec::from_iter((!names.iter().all(is_required)).then_some(Stage::DropMetadata));
+    let logs = LogQuery { matchers, stages };
     let range = RangeQuery::by_bucket(RangeOp::Bytes, logs, Grouping::By(names), grid);
     let groups = evaluate(request.source(), &Metric::Range(range), grid).await?;
     query::matrix(&request, &breakdown.apply(&request, groups.into_iter(), grid.len)?, grid)

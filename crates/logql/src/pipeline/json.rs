@@ -38,11 +38,11 @@ fn flatten<'a>(
         let name = label_name(arena, prefix, key);
         if scanner.peek() == Some(b'{') && wanted.includes_prefix(name) {
             let (mut opening, count) = (*scanner, record.added_count());
-            return flatten(scanner, record, wanted, name, depth + 1).inspect_err(|stop| {
+            return flatten(scanner, record, wanted, name, depth + 1).map_err(|stop| {
                 // As in Loki, an object that is cut short gives none of its fields.
-                if matches!(stop, Stop::Malformed(_)) && opening.value().is_err() {
-                    record.truncate_added(count);
-                }
+                let Err(fault) = opening.value() else { return stop };
+                record.truncate_added(count);
+                if matches!(stop, Stop::Done) { fault } else { stop }
             });
         }
         match scanner.value()? {

@@ -86,6 +86,10 @@ impl<'a> Record<'a> {
         }
     }
 
+    pub fn drop_metadata(&mut self) {
+        self.added.retain(|label| label.origin != Origin::Metadata);
+    }
+
     pub fn get(&self, name: &str) -> Option<&'a str> {
         if !self.may_have(name) {
             return None;

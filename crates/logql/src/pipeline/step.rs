@@ -52,6 +52,7 @@ pub enum Step {
     Keep(Vec<LabelChoice>),
     Unwrap(String, Unit),
     Outline(String),
+    DropMetadata,
 }
 
 impl Step {
@@ -77,6 +78,7 @@ impl Step {
             ),
             Stage::LabelFormat(labels) => Self::LabelFormat(assignments(labels)?),
             Stage::Outline(label) => Self::Outline(label.clone()),
+            Stage::DropMetadata => Self::DropMetadata,
             Stage::Decolorize => Self::Decolorize,
             Stage::Drop(labels) => Self::Drop(labels.clone()),
             Stage::Keep(labels) => Self::Keep(labels.clone()),
@@ -99,7 +101,7 @@ impl Step {
                     }
                 },
             },
-            _ if self.only_extracts() && wanted.is_met(record) => {}
+            _ if self.keeps_found_values() && wanted.is_met(record) => {}
             Self::Json => json::all_fields(record, wanted),
             Self::JsonPaths(fields) => json::chosen_fields(record, fields),
             Self::Logfmt(parser) => parser.apply(record, wanted),
@@ -112,6 +114,7 @@ impl Step {
                 finish(record, "PatternParserErr", outcome);
             }
             Self::Outline(label) => record.set(label, outline(record.line, record.arena)),
+            Self::DropMetadata => record.drop_metadata(),
             Self::Unpack => json::unpack(record),
             Self::LineFormat(template) => {
                 let line = template.render(record)?;
@@ -143,6 +146,15 @@ impl Step {
         matches!(self, Json | JsonPaths(_) | Logfmt(_) | Regexp(_) | Pattern(_))
     }
 
+    /// Whether it is a parser that leaves the labels of earlier ones as they are.
+    fn keeps_found_values(&self) -> bool {
+        match self {
+            Self::JsonPaths(_) => false,
+            Self::Logfmt(parser) => parser.fields.is_empty(),
+            _ => self.only_extracts(),
+        }
+    }
+
     pub fn changes_line(&self) -> bool {
         matches!(self, Self::Unpack | Self::LineFormat(_) | Self::Decolorize)
     }
@@ -150,6 +162,7 @@ impl Step {
     pub fn uses_line(&self) -> bool {
         match self {
             Self::Filter(_) | Self::Drop(_) | Self::Keep(_) | Self::Unwrap(..) => false,
+            Self::DropMetadata => false,
             Self::LabelFormat(_) => self.templates().into_iter().any(Template::reads_record),
             _ => true,
         }

@@ -83,7 +83,7 @@ impl Display for Stage {
                 });
                 write!(f, "| label_format {}", each.format(", "))
             }
-            Self::Outline(_) => Ok(()),
+            Self::Outline(_) | Self::DropMetadata => Ok(()),
             Self::Decolorize => f.write_str("| decolorize"),
             Self::Drop(labels) => write!(f, "| drop {}", labels.iter().format(", ")),
             Self::Keep(labels) => write!(f, "| keep {}", labels.iter().format(", ")),

@@ -63,6 +63,8 @@ pub enum Stage {
     Unwrap(String, Unit),
     /// Sets this label to the line's outline. It serves the `patterns` API, and has no syntax.
     Outline(String),
+    /// Serves `index/volume_range`, and has no syntax.
+    DropMetadata,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -71,9 +71,10 @@ impl Entry {
         Self { time: record.time, stream, line: record.line.into(), metadata, parsed, origin }
     }
 
-    fn bytes(&self) -> usize {
-        let labels = self.metadata.packed().len() + self.parsed.packed().len();
-        ENTRY_OVERHEAD_BYTES + self.line.len() + labels
+    pub fn bytes(&self) -> usize {
+        // Entries share their stream's labels, but a reply spells them out for each.
+        let labels = [&self.stream, &self.metadata, &self.parsed].map(|own| own.packed().len());
+        ENTRY_OVERHEAD_BYTES + self.line.len() + labels.iter().sum::<usize>()
     }
 }
 

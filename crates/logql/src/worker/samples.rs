@@ -37,7 +37,7 @@ pub struct Samples {
 impl Samples {
     pub async fn fetch(self, source: Source<'_>) -> Result<Partials> {
         let keys = selector_keys(source.query.tenant(), &self.range.logs.matchers);
-        let time = Windows::new(&self.range, self.grid).time();
+        let time = Windows::check(&self.range, self.grid)?.time();
         let mut total = Partials::default();
         for reply in source.scatter(keys, time, Task::Samples(self)).await? {
             total.merge(reply, source.query)?;

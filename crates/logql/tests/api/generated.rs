@@ -1,5 +1,7 @@
 //! Generated queries: the answer depends on neither the layout nor the plan, and nothing panics.
 
+use std::collections::BTreeMap;
+
 use rand::Rng;
 use serde_json::Value;
 
@@ -97,6 +99,51 @@ async fn answers_are_the_same_without_prefilters_or_index_counts() {
             (store.range(&text, &params).await, store.range(&plain, &params).await);
         assert!(agree(&planned, &unplanned), "{text} {params:?}\n{planned:?}\n{unplanned:?}");
     }
+}
+
+/// A metric query parses only what it needs, and a log query everything.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_count_is_of_the_lines_that_its_log_query_returns() {
+    const PARSERS: &[&str] = &[
+        "",
+        "| json",
+        "| logfmt",
+        r#"| json level="msg""#,
+        r#"| json status="size", level="req.ip""#,
+        r#"| logfmt level="status""#,
+        r#"| logfmt status="size", req_ip="msg""#,
+        "| regexp `(?P<level>[a-z]+)`",
+    ];
+    let mut generator = Generator::new(8);
+    let store = Store::new(Layout::Compacted, &generator.lines(START + 1, 800, true)).await;
+    let (end, mut with_data) = ((START + 7200 * SECOND).to_string(), 0);
+    for _ in 0..400 {
+        let (selector, stages) = (generator.selector(), generator.stages());
+        let [first, second] = [(); 2].map(|()| generator.pick(PARSERS));
+        let label = generator.pick(&["level", "status", "req_ip", "pod_extracted"]);
+        let logs = format!("{selector} {first}{stages} {second} | drop __error__");
+        let mut expected = BTreeMap::<String, usize>::new();
+        let found = match store.range(&logs, &[("limit", "5000"), ("end", &end)]).await {
+            // A line filter after `drop` reads as a condition on its last label.
+            Err((400, cause)) if cause.starts_with("parse error") => continue,
+            found => found.unwrap(),
+        };
+        for stream in items(&found) {
+            let value = stream["stream"][label].as_str().unwrap_or_default();
+            *expected.entry(value.into()).or_default() += items(&stream["values"]).len();
+        }
+        let text = format!("sum by ({label}) (count_over_time({logs} [3h]))");
+        let reply = store.call("query", &[("query", &text), ("time", &end)]).await.unwrap();
+        let mut counted = BTreeMap::<String, usize>::new();
+        for series in items(&reply["data"]["result"]) {
+            let value = series["metric"][label].as_str().unwrap_or_default();
+            *counted.entry(value.into()).or_default() +=
+                series["value"][1].as_str().unwrap().parse::<usize>().unwrap();
+        }
+        assert_eq!(counted, expected, "{text}");
+        with_data += usize::from(!counted.is_empty());
+    }
+    assert!(with_data > 150, "only {with_data} queries found anything");
 }
 
 const FRAGMENTS: &[&str] = &[

@@ -140,6 +140,26 @@ async fn drilldown_gets_volumes() {
 }
 
 #[tokio::test]
+async fn volumes_go_by_stream_labels_and_never_by_metadata() {
+    let line = |stream, metadata| Line::new(stream, START + SECOND, "0123456789", metadata);
+    let lines = [line(r#"app="a" level="info""#, ""), line(r#"app="b""#, r#"level="debug""#)];
+    let store = Store::new(Layout::Head, &lines).await;
+    let sizes = async |path, query, by, size: fn(&Value) -> &Value| {
+        let params = [("query", query), ("aggregateBy", by), ("step", "1h")];
+        let reply = get(&store, path, NANOS, &params).await;
+        let all = reply["data"]["result"].as_array().unwrap().iter();
+        let mut sizes = Vec::from_iter(all.map(|own| format!("{} {}", own["metric"], size(own))));
+        sizes.sort();
+        sizes
+    };
+    for (query, by) in [("{app=~`.+`}", "labels"), ("{app=~`.+`, level!=`warn`}", "series")] {
+        let whole = sizes("index/volume", query, by, |own| &own["value"][1]).await;
+        assert_eq!(whole.len(), 2);
+        assert_eq!(sizes("index/volume_range", query, by, |own| &own["values"][0][1]).await, whole);
+    }
+}
+
+#[tokio::test]
 async fn drilldown_gets_labels_fields_and_patterns() {
     let store = store().await;
     let api = [("query", "{service_name=`api`}"), ("step", "60s")];

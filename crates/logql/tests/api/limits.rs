@@ -1,6 +1,8 @@
 //! Bad and oversized queries get a quick refusal that names the cause.
 
-use treering_core::QueryLimits;
+use async_trait::async_trait;
+use bytes::Bytes;
+use treering_core::{Backend, Error, Matcher, Query, QueryLimits, Result, Scope, TimeRange};
 
 use crate::{
     generate::well_formed_lines,
@@ -178,4 +180,44 @@ async fn a_quantile_of_more_values_than_fit_in_memory_is_exact() {
         }
         assert_eq!(items(&found).len(), 2);
     }
+}
+
+#[tokio::test]
+async fn no_worker_builds_a_reply_of_labels_past_the_querys_memory() {
+    struct Measured(Store);
+
+    #[async_trait]
+    impl Backend for Measured {
+        async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+            let replies = self.0.local.scatter(query, scope, task).await?;
+            assert!(replies.iter().all(|reply| reply.len() as u64 <= query.limits().memory_bytes));
+            Ok(replies)
+        }
+    }
+
+    let line = Line::new(&format!(r#"app="a" note="{}""#, "n".repeat(20_000)), START, "line", "");
+    let lines = Vec::from_iter((1..=2000).map(|n| Line { time: START + n, ..line.clone() }));
+    let backend = Measured(Store::new(Layout::Head, &lines).await);
+    let read = async |limit| {
+        let limits = QueryLimits { memory_bytes: 8 << 20, ..QueryLimits::default() };
+        let (query, matchers) =
+            (Query::new(Default::default(), limits), [Matcher::equal("app", "a")]);
+        treering_logql::lines(&backend, &query, matchers.into(), TimeRange::ALL, limit).await
+    };
+    assert_eq!(read(50).await.unwrap().len(), 50);
+    assert!(matches!(read(2000).await, Err(Error::Limit(_))));
+}
+
+#[tokio::test]
+async fn a_window_at_the_end_of_time_is_refused_and_one_near_it_is_answered() {
+    let line = |secs| Line::new(r#"app="a""#, START + secs * SECOND + 5, "line", "");
+    let store = Store::new(Layout::Head, &[line(0), line(30)]).await;
+    let count = async |window: &str, time: &str| {
+        let query = format!("count_over_time({{app=`a`}}{window})");
+        let reply = store.call("query", &[("query", &query), ("time", time)]).await;
+        reply.map(|reply| reply["data"]["result"][0]["value"][1].clone()).map_err(|error| error.0)
+    };
+    assert_eq!(count("[250y]", "9999-12-30T00:00:00Z").await, Err(400));
+    assert_eq!(count("[250y] offset -250y", "2024-01-01T00:00:00Z").await, Err(400));
+    assert_eq!(count("[250y]", "2262-01-01T00:00:00Z").await, Ok("2".into()));
 }

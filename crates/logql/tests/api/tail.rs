@@ -6,6 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicUsize, Ordering},
     },
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -37,7 +38,7 @@ async fn open(
 async fn next_frame(
     socket: &mut (impl Stream<Item = tungstenite::Result<tungstenite::Message>> + Unpin),
 ) -> Value {
-    let frame = tokio::time::timeout(std::time::Duration::from_secs(30), socket.next()).await;
+    let frame = tokio::time::timeout(Duration::from_secs(30), socket.next()).await;
     serde_json::from_str(frame.unwrap().unwrap().unwrap().to_text().unwrap()).unwrap()
 }
 
@@ -159,9 +160,53 @@ async fn a_tail_waits_for_room_in_its_nodes_memory_for_queries() {
         Query::new(store.tenant.clone(), store.limits).on(Some(budget.query(Default::default()))),
     );
     let router = treering_logql::router(Arc::new(store.local)).layer(query);
-    let mut socket = open(router, &[("query", "{app=`a`}")]).await;
-    let early = tokio::time::timeout(std::time::Duration::from_secs(1), socket.next()).await;
-    assert!(early.is_err(), "{early:?}");
+    let mut opening = std::pin::pin!(open(router, &[("query", "{app=`a`}")]));
+    assert!(tokio::time::timeout(Duration::from_secs(1), &mut opening).await.is_err());
     drop(full);
+    let mut socket = opening.await;
     assert_eq!(until(&mut socket, "line").await, ["line"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_line_that_is_written_after_the_opening_counts_as_history() {
+    /// Answers nothing for a while, as during a takeover.
+    struct Stalled(Store, tokio::time::Instant);
+
+    #[async_trait]
+    impl Backend for Stalled {
+        async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+            tokio::time::sleep_until(self.1).await;
+            self.0.local.scatter(query, scope, task).await
+        }
+    }
+
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, now().0 - age * SECOND, text, "");
+    let store = Store::new(Layout::Head, &[line(9, "history")]).await;
+    let stalled = Stalled(store.clone(), tokio::time::Instant::now() + Duration::from_secs(3));
+    let query = Extension(Query::new(store.tenant.clone(), store.limits));
+    let router = treering_logql::router(Arc::new(stalled)).layer(query);
+    let (mut socket, ()) =
+        tokio::join!(open(router, &[("query", "{app=`a`}"), ("limit", "1")]), async {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            store.write(&[line(0, "waiting 1"), line(0, "waiting 2")]).await;
+        });
+    store.write(&[line(30, "late 1"), line(20, "late 2"), line(0, "last")]).await;
+    let mut sent = until(&mut socket, "last").await;
+    sent.retain(|line| line != "history");
+    assert_eq!(sent, ["last", "late 1", "late 2", "waiting 1", "waiting 2"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_under_five_minutes_late_are_sent_however_busy_the_stream() {
+    let first = now().0 - 100 * SECOND;
+    let template = Line::new(r#"app="a""#, first, "old", "");
+    // Three to an instant, so that a page ends inside one.
+    let busy = (0..210_000).map(|n| Line { time: first + n / 3 * 600_000, ..template.clone() });
+    let store = Store::new(Layout::Head, &Vec::from_iter(busy)).await;
+    let mut socket = open(store.router(), &[("query", "{app=`a`}"), ("limit", "1")]).await;
+    assert_eq!(until(&mut socket, "old").await, ["old"]);
+    let late = (0..42).map(|n| Line::new(r#"app="a""#, first + n * SECOND + 1, "late", ""));
+    store.write(&Vec::from_iter(late)).await;
+    store.write(&[Line::new(r#"app="a""#, now().0, "last", "")]).await;
+    assert_eq!(until(&mut socket, "last").await, [&["last"][..], &["late"; 42]].concat());
 }

@@ -1,6 +1,10 @@
 //! Who is calling, for which tenant, and whether they may.
 
-use std::{collections::HashMap, path::Path, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    path::Path,
+    sync::Arc,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use axum::{
@@ -15,6 +19,7 @@ use parking_lot::RwLock;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use treering_core::Tenant;
+use treering_logql::Permission;
 
 pub const TENANT_HEADER: &str = "x-scope-orgid";
 /// Set by the page, since browsers send `Sec-Fetch-Mode` only over TLS and to loopback.
@@ -117,61 +122,79 @@ impl Access {
         Ok(grants)
     }
 
-    /// Guards the routes, and gives each request that passes its [`Tenant`].
-    pub fn require(&self, right: Right, routes: Router) -> Router {
+    /// Guards the routes, and gives each request that passes the [`Tenant`] for which it has all
+    /// these rights. One that outlives its reply, as a tail does, also gets its [`Permission`].
+    pub fn require(&self, rights: &'static [Right], routes: Router) -> Router {
         let access = self.clone();
         routes.route_layer(middleware::from_fn(move |mut request: Request, next: Next| {
-            let tenant = access.check(right, request.headers());
+            let (access, secret) = (access.clone(), presented(request.headers()));
             async move {
-                match tenant {
-                    Ok(tenant) => {
-                        request.extensions_mut().insert(tenant);
-                        next.run(request).await
-                    }
-                    Err((status, message)) => deny(&request, status, message),
+                let named = named_tenant(request.headers());
+                let tenant = match named.and_then(|named| access.check(rights, secret, named)) {
+                    Ok(tenant) => tenant,
+                    Err((status, message)) => return deny(&request, status, message),
+                };
+                request.extensions_mut().insert(tenant.clone());
+                if request.headers().contains_key(header::UPGRADE) {
+                    request.extensions_mut().insert(Permission::new(move || {
+                        let verdict = access.check(rights, secret, Some(tenant.clone()));
+                        verdict.map(drop).map_err(|(_, message)| message)
+                    }));
                 }
+                next.run(request).await
             }
         }))
     }
 
-    fn check(&self, right: Right, headers: &HeaderMap) -> Result<Tenant, (StatusCode, String)> {
-        let tenant = |name: &str| {
-            Tenant::new(name)
-                .map_err(|error| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {error}")))
-        };
-        let named = headers.get(TENANT_HEADER).filter(|name| !name.is_empty());
-        let named =
-            named.map(|name| tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()?;
+    fn check(
+        &self,
+        rights: &[Right],
+        secret: Option<Fingerprint>,
+        named: Option<Tenant>,
+    ) -> Result<Tenant, Denial> {
         let Some(known) = &self.0 else { return Ok(named.unwrap_or_default()) };
         let known = known.read();
-        let grants = presented(headers).and_then(|fingerprint| known.get(&fingerprint));
-        let grants = grants.ok_or_else(|| {
-            (
-                StatusCode::UNAUTHORIZED,
-                "a known bearer token, or user and password, is needed".to_owned(),
-            )
+        let grants = secret.and_then(|secret| known.get(&secret)).ok_or_else(|| {
+            let needed = "a known bearer token, or user and password, is needed";
+            (StatusCode::UNAUTHORIZED, needed.to_owned())
         })?;
 
-        let grants = grants.iter().filter(|grant| grant.rights.contains(&right));
-        let allowed: Vec<_> = grants.clone().flat_map(|grant| &grant.tenants).collect();
-        let tenant = match (named, allowed.as_slice()) {
-            (Some(named), _) => named,
-            (None, [only]) if *only != ANY_TENANT => tenant(only)?,
-            (None, _) => Tenant::default(),
+        let lacks = |tenant: &str| {
+            rights.iter().find(|&&right| !grants.iter().any(|grant| grant.allows(right, tenant)))
         };
-        let permitted = match right {
-            Right::Admin => grants.count() > 0,
-            _ => allowed.iter().any(|name| *name == ANY_TENANT || *name == tenant.as_str()),
+        let tenant = match named {
+            Some(named) => named,
+            None => {
+                let listed = grants.iter().flat_map(|grant| &grant.tenants);
+                let usable: BTreeSet<_> = listed.filter(|name| lacks(name).is_none()).collect();
+                match usable.first() {
+                    Some(only) if usable.len() == 1 && *only != ANY_TENANT => parse_tenant(only)?,
+                    _ => Tenant::default(),
+                }
+            }
         };
-        if permitted {
-            return Ok(tenant);
-        }
-        Err((
-            StatusCode::FORBIDDEN,
-            format!("these credentials lack the {right:?} right for tenant {tenant}")
-                .to_lowercase(),
-        ))
+        let Some(right) = lacks(tenant.as_str()) else { return Ok(tenant) };
+        let cause = format!("these credentials lack the {right:?} right for tenant {tenant}");
+        Err((StatusCode::FORBIDDEN, cause.to_lowercase()))
     }
+}
+
+impl Grant {
+    fn allows(&self, right: Right, tenant: &str) -> bool {
+        let covers = self.tenants.iter().any(|name| name == ANY_TENANT || name == tenant);
+        self.rights.contains(&right) && (covers || right == Right::Admin)
+    }
+}
+
+type Denial = (StatusCode, String);
+
+fn parse_tenant(name: &str) -> Result<Tenant, Denial> {
+    Tenant::new(name).map_err(|error| (StatusCode::BAD_REQUEST, format!("X-Scope-OrgID: {error}")))
+}
+
+fn named_tenant(headers: &HeaderMap) -> Result<Option<Tenant>, Denial> {
+    let named = headers.get(TENANT_HEADER).filter(|name| !name.is_empty());
+    named.map(|name| parse_tenant(&String::from_utf8_lossy(name.as_bytes()))).transpose()
 }
 
 fn presented(headers: &HeaderMap) -> Option<Fingerprint> {

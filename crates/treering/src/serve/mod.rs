@@ -21,12 +21,13 @@ mod threads;
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Result, ensure};
-use axum::Router;
+use axum::{Extension, Router};
 use treering_cluster::{Clock, Engines, Env, Node, SystemClock};
 use treering_core::{Backend, Cache, Overrides, Timestamp};
 use treering_ingest::{Ingest, Ledger};
 use treering_logs::LogEngine;
 use treering_metrics::MetricsEngine;
+use treering_promql::ReplicaNames;
 use treering_rpc::Client;
 
 pub use self::{
@@ -104,16 +105,15 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let incoming = Incoming { node: node.clone(), worker };
     let mut routes = peers.routes(&threads.budget, incoming).merge(admin.open_routes());
     let usage = page::usage(node.clone(), args.tls_ca.as_deref())?;
-    routes = routes.merge(access.require(Right::Admin, admin.routes().merge(usage)));
-    routes = routes.merge(access.require(Right::Admin, caches.routes()));
+    routes = routes.merge(access.require(&[Right::Admin], admin.routes().merge(usage)));
+    routes = routes.merge(access.require(&[Right::Admin], caches.routes()));
     let tenants = tenants::routes(node.clone(), ledger.clone(), samples, args.tls_ca.as_deref())?;
-    routes = routes.merge(access.require(Right::Admin, tenants)).merge(page::files());
+    routes = routes.merge(access.require(&[Right::Admin], tenants)).merge(page::files());
     if args.roles().gateway {
-        routes =
-            routes.merge(access.require(
-                Right::Write,
-                write_routes(args, shares, &node, overrides.clone(), ledger),
-            ));
+        routes = routes.merge(access.require(
+            &[Right::Write],
+            write_routes(args, shares, &node, overrides.clone(), ledger),
+        ));
     }
     if args.roles().querier {
         let queries = Frontend {
@@ -123,15 +123,17 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
         };
         let ruler = args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone())?;
         tokio::spawn(ruler.clone().run());
-        let prometheus = treering_promql::router(scatter.clone()).merge(ruler.status_routes());
+        let prometheus = treering_promql::router(scatter.clone())
+            .layer(Extension(ReplicaNames::new(&args.replica_labels)))
+            .merge(ruler.status_routes());
         let govern = |routes| queries.clone().govern(reusing_results(routes));
         // Mimir's and Loki's prefix.
         let reads = govern(read_routes(scatter).merge(prometheus.clone()))
             .nest("/prometheus", govern(prometheus))
-            .merge(ruler.reading_routes())
-            // A rule both reads and writes.
-            .merge(access.require(Right::Write, ruler.writing_routes()));
-        routes = routes.merge(access.require(Right::Read, reads));
+            .merge(ruler.reading_routes());
+        routes = routes.merge(access.require(&[Right::Read], reads));
+        // A rule both reads and writes.
+        routes = routes.merge(access.require(&[Right::Read, Right::Write], ruler.writing_routes()));
     }
 
     tracing::info!(%url, store = %args.store, "serving");

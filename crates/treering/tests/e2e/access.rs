@@ -3,11 +3,14 @@
 use std::process::{Command, Stdio};
 
 use reqwest::blocking::{Client, RequestBuilder};
+use rustix::process::Signal;
 use serde_json::json;
+use tungstenite::{Message, client::IntoClientRequest};
 
 use crate::{
     harness::{
-        Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, output, write_file,
+        Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, output, signal,
+        write_file,
     },
     senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
@@ -133,4 +136,50 @@ fn nodes_speak_tls_to_clients_and_to_each_other() {
     let status = output(Command::new(TREERING).args(["status", "--url", &url, "--tls-ca", &cert]));
     assert!(status.contains(&format!("https://{}", addresses[0])), "{status}");
     assert!(HTTP.get(format!("http://{}/ready", addresses[0])).send().is_err());
+}
+
+#[test]
+fn rules_change_only_for_a_tenant_that_the_token_both_reads_and_writes() {
+    let entry = |token, tenant, right| {
+        format!("[[credential]]\ntoken = '{token}'\ntenants = ['{tenant}']\nrights = ['{right}']\n")
+    };
+    let entries = [
+        entry("apart", "sandbox", "read"),
+        entry("apart", "prod", "write"),
+        entry("both", "*", "read"),
+        entry("both", "prod", "write"),
+    ];
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", &entries.concat());
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
+    let url = format!("{}/config/v1/rules/shop", cluster.url(0));
+    let store = || HTTP.post(&url).body("name: g\nrules: [{record: one, expr: vector(1)}]");
+    assert_eq!(deliver(store().bearer_auth("apart")).0, 403);
+    assert_eq!(deliver(store().bearer_auth("both")).0, 202);
+    assert_eq!(deliver(HTTP.delete(&url).bearer_auth("apart")).0, 403);
+    assert_eq!(deliver(HTTP.get(&url).bearer_auth("both").header("X-Scope-OrgID", "prod")).0, 200);
+}
+
+#[test]
+fn a_tail_closes_when_its_token_is_revoked() {
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
+    let url = cluster.url(0);
+    let push = |token, text| {
+        let lines = json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), text]]}]);
+        deliver(loki_push(url, lines).bearer_auth(token)).0
+    };
+    let address = format!("{}/loki/api/v1/tail?query=%7Bapp=%22a%22%7D", url.replace("http", "ws"));
+    let mut request = address.into_client_request().unwrap();
+    request.headers_mut().insert("authorization", "Bearer red-token".parse().unwrap());
+    let (mut socket, _) = tungstenite::connect(request).unwrap();
+    assert_eq!(push("red-token", "before"), 204);
+    assert!(socket.read().unwrap().to_text().unwrap().contains("before"));
+
+    std::fs::write(&file, CREDENTIALS.replace("red-token", "new-token")).unwrap();
+    signal(cluster.nodes[0].pid, Signal::HUP);
+    eventually("the reload", || (push("new-token", "after") == 204).then_some(()));
+    let Message::Close(Some(frame)) = socket.read().unwrap() else { panic!("a line was sent") };
+    assert!(frame.reason.contains("token"), "{frame}");
 }
