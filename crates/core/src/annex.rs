@@ -9,6 +9,8 @@ use crate::{Labels, LabelsRef, METRIC_NAME, Matcher, Result, SERVICE_NAME};
 
 pub const EXEMPLARS: &str = "exemplars";
 pub const METADATA: &str = "metadata";
+/// Not lines, but one series of claims for each series of OTLP deltas.
+pub const DELTAS: &str = "deltas";
 
 /// A gateway stores a metric's metadata at most this often.
 pub const METADATA_PERIOD: Duration = Duration::from_secs(30 * 60);

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::RwLock;
 
-use crate::{QueryLimits, Tenant};
+use crate::{QueryLimits, Tenant, annex};
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct TenantLimits {
@@ -21,7 +21,10 @@ pub struct Overrides(Arc<RwLock<HashMap<u64, TenantLimits>>>);
 
 impl Overrides {
     pub fn replace(&self, all: impl IntoIterator<Item = (Tenant, TenantLimits)>) {
-        *self.0.write() = all.into_iter().map(|(tenant, own)| (tenant.seed(), own)).collect();
+        let with_claims = |(tenant, own): (Tenant, TenantLimits)| {
+            [tenant.seed(), tenant.annex(annex::DELTAS).seed()].map(|seed| (seed, own))
+        };
+        *self.0.write() = all.into_iter().flat_map(with_claims).collect();
     }
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {
@@ -34,5 +37,18 @@ impl Overrides {
         limits.timeout = limits.timeout.min(own.query_timeout.unwrap_or(Duration::MAX));
         limits.memory_bytes = limits.memory_bytes.min(own.query_memory_bytes.unwrap_or(u64::MAX));
         limits
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_claims_of_a_tenants_deltas_have_its_limit() {
+        let (overrides, tenant) = (Overrides::default(), Tenant::default());
+        overrides
+            .replace([(tenant.clone(), TenantLimits { series: Some(7), ..Default::default() })]);
+        assert_eq!(overrides.of(tenant.annex(annex::DELTAS).seed()).series, Some(7));
     }
 }

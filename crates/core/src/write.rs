@@ -147,6 +147,11 @@ impl Refusals {
         self.by_reason.iter().map(|refusal| refusal.count).sum()
     }
 
+    /// Each row that is named, and why it was refused.
+    pub fn by_row(&self) -> impl Iterator<Item = (u32, Reason)> {
+        self.rows.iter().copied().zip(self.reasons.iter().copied())
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Refusal> {
         self.by_reason.iter()
     }

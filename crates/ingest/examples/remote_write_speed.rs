@@ -63,6 +63,7 @@ async fn main() -> Result<()> {
         otlp_promoted: Vec::new(),
         replica_labels: vec!["prometheus_replica".into()],
         cores: 1,
+        store: Arc::new(object_store::memory::InMemory::new()),
         now: Arc::new(move || Timestamp(start_ns)),
     };
     let router = Ingest::router(Arc::new(local.clone()), config);

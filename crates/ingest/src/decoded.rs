@@ -7,6 +7,7 @@ use treering_core::{Batch, Refusals, Tenant, Timestamp};
 use crate::{
     counts::Origins,
     otlp::{Claim, Moves},
+    spellings::{Difference, Spelled},
 };
 
 /// The metadata that this gateway stored lately, as hashes.
@@ -21,6 +22,8 @@ pub(crate) struct Context<'a> {
     pub otlp_promoted: &'a [String],
     /// What came of the claims of an earlier decoding.
     pub moves: &'a Moves,
+    /// See [`crate::spellings::Judge::compare`].
+    pub compare: &'a dyn Fn(&Spelled, &mut Difference),
     /// Those of `--replica-labels` that a series must list.
     pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.

@@ -12,6 +12,7 @@ pub(crate) struct LabelSet {
     order: Vec<usize>,
     joined: String,
     packed: String,
+    has_clash: bool,
     /// That of the labels added next.
     pub origin: Origin,
 }
@@ -113,6 +114,17 @@ impl LabelSet {
         likely.find_map(|name| self.get(name))
     }
 
+    /// Whether labels shared a name when they were last packed.
+    pub fn has_clash(&self) -> bool {
+        self.has_clash
+    }
+
+    /// Each name, and how it was sent, apart from those with no value.
+    pub fn spellings(&self) -> impl Iterator<Item = (&str, &str)> {
+        let pairs = self.pairs.iter().filter(|pair| !pair.value.is_empty());
+        pairs.map(|pair| (&self.text[pair.name.clone()], &self.text[pair.key.clone()]))
+    }
+
     /// A name that was sent twice.
     pub fn repeated_name(&mut self) -> Option<&str> {
         if self.sort() {
@@ -126,6 +138,7 @@ impl LabelSet {
     /// The labels in name order, without empty values.
     pub fn pack(&mut self, clash: Clash) -> LabelsRef<'_> {
         let distinct = self.sort();
+        self.has_clash = !distinct;
         self.packed.clear();
         if !distinct && clash == Clash::Rename {
             return self.pack_renamed();

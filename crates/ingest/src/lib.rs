@@ -22,6 +22,8 @@ mod remote_write;
 mod samples;
 mod service;
 mod snappy;
+mod spellings;
+mod stream_id;
 
 pub use http::refuse;
 pub use ledger::{Ledger, TenantUsage};

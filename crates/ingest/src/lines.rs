@@ -8,6 +8,7 @@ use crate::{
     label_set::{Clash, LabelSet},
     level,
     samples::check_label_limits,
+    stream_id::{STREAM_ID, stream_id},
 };
 
 /// A line and its structured metadata together.
@@ -55,6 +56,9 @@ impl<'a> Lines<'a> {
             let service = labels.first_of(&SERVICE_LABELS);
             let service = service.unwrap_or("unknown_service").to_owned();
             labels.push(SERVICE_NAME, &service);
+        }
+        if let Some(id) = stream_id(self.context, labels) {
+            labels.push(STREAM_ID, &id);
         }
         let level = labels.first_of(&level::FIELDS);
         let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());

@@ -5,6 +5,7 @@ use std::{cell::RefCell, future::poll_fn, pin::pin, sync::Arc};
 use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
+use object_store::ObjectStore;
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
     task::block_in_place,
@@ -22,6 +23,7 @@ use crate::{
     grpc, http,
     ledger::{Ledger, Sender},
     loki, otlp, remote_write,
+    spellings::{Judge, Spellings},
 };
 
 /// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
@@ -54,6 +56,8 @@ pub struct Config {
     pub replica_labels: Vec<String>,
     /// How many requests are decoded at once. The runtime needs a thread more, for sockets and logs.
     pub cores: usize,
+    /// The bucket, for the first spellings of streams.
+    pub store: Arc<dyn ObjectStore>,
     /// Dates metric metadata, so it must not rest on this node's clock alone.
     pub now: Arc<dyn Fn() -> Timestamp + Send + Sync>,
 }
@@ -64,6 +68,7 @@ pub struct Ingest {
     pub(crate) config: Config,
     admission: Arc<Admission>,
     seen_metadata: SeenMetadata,
+    spellings: Spellings,
     /// By signal, since looking them up would show in the cost of a small request.
     meters: [(Counter, Histogram); 3],
 }
@@ -99,7 +104,8 @@ impl Ingest {
             let records = counter!("treering_records_total", "signal" => signal);
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
-        let ingest = Arc::new(Self { sink, config, admission, seen_metadata, meters });
+        let spellings = Spellings::new(config.store.clone());
+        let ingest = Arc::new(Self { sink, config, admission, seen_metadata, spellings, meters });
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
@@ -138,18 +144,7 @@ impl Ingest {
         mut permit: Permit,
     ) -> Result<Stored> {
         let started = Instant::now();
-        let unmoved = otlp::Moves::default();
-        let mut decoded = self.decode(format, encodings, body.clone(), &unmoved, &mut permit)?;
-        let body = (!decoded.claims.is_empty()).then_some(body);
-        if let Some(body) = body {
-            // Its turn on a core ends here, since claims take a round trip to the bucket.
-            permit.decoded(decoded.expanded_bytes, 0, started);
-            let write = |claims| self.write(Some(claims));
-            let moves = otlp::settle(permit.tenant(), &decoded.claims, write).await?;
-            if !moves.is_empty() {
-                decoded = self.decode(format, encodings, body, &moves, &mut permit)?;
-            }
-        }
+        let decoded = self.decode_settled(format, encodings, body, &mut permit).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, .. } =
             decoded;
         let rows = records.places().len();
@@ -178,6 +173,38 @@ impl Ingest {
         let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
         self.config.ledger.note_stored(permit.tenant(), permit.signal(), kept, bytes);
         Ok(Stored { refusals, counts })
+    }
+
+    /// Decodes a body, and again whenever the bucket has had to settle a spelling or moved a delta.
+    async fn decode_settled(
+        &self,
+        format: Format,
+        encodings: &[Encoding],
+        body: Bytes,
+        permit: &mut Permit,
+    ) -> Result<Decoded> {
+        let mut judge = Judge::new(&self.spellings, permit.tenant().clone());
+        let mut moves = otlp::Moves::default();
+        loop {
+            let decoded =
+                self.decode(format, encodings, body.clone(), (&mut judge, &moves), permit)?;
+            if judge.is_settled() && (decoded.claims.is_empty() || !moves.is_empty()) {
+                return Ok(decoded);
+            }
+            // Its turn on a core ends here, since either takes a round trip to the bucket.
+            permit.decoded(body.len() + decoded.expanded_bytes, 0, Instant::now());
+            if !judge.is_settled() {
+                drop(decoded);
+                judge.settle().await.map_err(|error| Error::Unavailable(error.to_string()))?;
+            } else {
+                let write = |claims| self.write(Some(claims));
+                moves = otlp::settle(permit.tenant(), &decoded.claims, write).await?;
+                if moves.is_empty() {
+                    return Ok(decoded);
+                }
+            }
+            permit.decoded(body.len(), 0, Instant::now());
+        }
     }
 
     /// Counts what was refused, or a request that failed as a whole.
@@ -217,7 +244,7 @@ impl Ingest {
         format: Format,
         encodings: &[Encoding],
         mut body: Bytes,
-        moves: &otlp::Moves,
+        (judge, moves): (&mut Judge<'_>, &otlp::Moves),
         permit: &mut Permit,
     ) -> Result<Decoded> {
         for encoding in encodings {
@@ -227,7 +254,7 @@ impl Ingest {
             permit.grow(body.len() * JSON_MEMORY_FACTOR)?;
         }
         let (tenant, signal) = (permit.tenant().clone(), permit.signal());
-        let permit = RefCell::new(permit);
+        let (permit, judge) = (RefCell::new(permit), RefCell::new(judge));
         let replica_labels = self.config.replica_labels.iter().map(String::as_str);
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
@@ -240,6 +267,7 @@ impl Ingest {
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,
             moves,
+            compare: &|spelled, difference| judge.borrow_mut().compare(spelled, difference),
             replica_labels: &replica_labels,
             max_expanded_bytes: self.config.max_request_bytes.saturating_mul(MAX_EXPANSION),
         };

@@ -8,18 +8,17 @@
 
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
-use treering_core::{Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant};
+use foldhash::HashMap;
+use treering_core::{Batch, Labels, METRIC_NAME, Reason, Refusals, Result, Tenant, annex};
 use treering_metrics::SampleBatch;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::samples::Refused;
 
-/// Part of the storage format, like the labels and the value of a claim.
-const ANNEX: &str = "deltas";
 /// How far back each attempt may move a point. Each costs a round trip to the bucket.
 const REACHES_MS: [u64; 4] = [0, 16, 128, 1024];
 
+/// Its labels and its value are part of the storage format.
 #[derive(Clone, Copy)]
 pub(crate) struct Claim {
     /// The hash of the point's metric name, which spreads claims over databases as names do.
@@ -67,31 +66,55 @@ pub(crate) async fn settle<F: Future<Output = Result<Refusals>>>(
         if pending.is_empty() {
             break;
         }
-        let mut batch = SampleBatch::new(&tenant.annex(ANNEX));
+        let mut batch = SampleBatch::new(&tenant.annex(annex::DELTAS));
         for claim in pending.iter().map(|&delta| &claims[delta]) {
             batch.series(claim.labels().iter());
             batch.float(claim.millis_at(attempt), claim.fingerprint.into());
         }
         let refusals = write(Arc::new(batch)).await?;
-        let lost: HashSet<_> = refusals.rows.iter().map(|&row| pending[row as usize]).collect();
         if attempt > 0 {
             moves.0.extend(pending.iter().map(|&at| (at, Ok(claims[at].millis_at(attempt)))));
         }
-        pending.retain(|delta| lost.contains(delta));
-        // Rows are named without their reasons, so all try again if any had a conflict.
-        let has_conflict = refusals.iter().any(|refusal| refusal.reason == Reason::Conflict);
-        let refused = match refusals.iter().find(|refusal| refusal.reason != Reason::Conflict) {
-            Some(refusal) => (refusal.reason, refusal.example.clone()),
-            None => {
-                let cause = "a series has more delta points than milliseconds to keep them in: \
-                             add them up in the sender";
-                (Reason::Conflict, cause.to_owned())
-            }
-        };
-        moves.0.extend(pending.iter().map(|&delta| (delta, Err(refused.clone()))));
-        if !has_conflict {
-            break;
+        let mut lost = Vec::new();
+        for (row, reason) in refusals.by_row() {
+            let delta = pending[row as usize];
+            // Only a conflict lasts. After any other refusal, a resend may get this millisecond.
+            let cause = if reason == Reason::Conflict {
+                lost.push(delta);
+                "a series has more delta points than milliseconds to keep them in: add them up in \
+                 the sender"
+            } else {
+                refusals.iter().find(|own| own.reason == reason).map_or("", |own| &own.example)
+            };
+            moves.0.insert(delta, Err((reason, cause.into())));
         }
+        lost.sort_unstable();
+        pending = lost;
     }
     Ok(moves)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_a_conflict_moves_a_delta() {
+        let claim = |series| Claim { name: 0, series, millis: 5000, fingerprint: 1 };
+        let write = async |batch: Arc<dyn Batch>| {
+            let mut refusals = Refusals::default();
+            if batch.places()[0].1.millis() == 5000 {
+                refusals.add_row(Reason::TooNew, 0, String::new);
+                refusals.add_row(Reason::Conflict, 1, String::new);
+                refusals.add_row(Reason::SeriesLimit, 2, String::new);
+            }
+            Ok(refusals)
+        };
+        let moves = settle(&Tenant::default(), &[0, 1, 2, 3].map(claim), write).await.unwrap();
+        let outcome = |delta| moves.of(delta).map(|own| own.clone().map_err(|refused| refused.0));
+        let moved = Ok(claim(1).millis_at(1));
+        let expected =
+            [Some(Err(Reason::TooNew)), Some(moved), Some(Err(Reason::SeriesLimit)), None];
+        assert_eq!([0, 1, 2, 3].map(outcome), expected);
+    }
 }

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The resource attributes that become stream labels. All else is structured metadata.
-const STREAM_ATTRIBUTES: [&str; 18] = [
+pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
     "service.name",
     "service.namespace",
     "service.instance.id",

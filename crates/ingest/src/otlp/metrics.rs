@@ -5,7 +5,7 @@
 
 use std::collections::hash_map::Entry;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use treering_core::{
     Result,
     annex::Metadata,
@@ -20,7 +20,6 @@ use super::{
 use crate::{
     decoded::{Context, Decoded},
     lines::text,
-    samples::Samples,
 };
 
 const DELTA: u64 = 1;
@@ -33,18 +32,7 @@ const MAX_RESERVED_SERIES: usize = 16 << 10;
 type Instruments<'a> = HashMap<([&'a [u8]; 3], &'static str, Shape, bool), Instrument>;
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let mut points = read(context, body, HashSet::default())?;
-    // Every stream of a collision is marked, so that the order of the points does not matter.
-    if !points.collisions.is_empty() {
-        let collisions = std::mem::take(&mut points.collisions);
-        drop(points);
-        points = read(context, body, collisions)?;
-    }
-    Ok(Decoded { claims: points.claims, ..points.samples.finish() })
-}
-
-fn read<'a>(context: &'a Context<'a>, body: &[u8], marked: HashSet<u64>) -> Result<Points<'a>> {
-    let mut points = Points::new(Samples::new(context), context.moves, marked);
+    let mut points = Points::new(context);
     let series = (body.len() / TYPICAL_BODY_BYTES_PER_SERIES).min(MAX_RESERVED_SERIES);
     points.samples.reserve(series, series * TYPICAL_LABEL_BYTES);
     let mut instruments = Instruments::default();
@@ -52,7 +40,7 @@ fn read<'a>(context: &'a Context<'a>, body: &[u8], marked: HashSet<u64>) -> Resu
         let read = push_resource(context, &mut points, &mut instruments, Fields(resource_metrics?));
         points.refuse_malformed(read)?;
     }
-    Ok(points)
+    Ok(Decoded { claims: points.claims, ..points.samples.finish() })
 }
 
 fn push_resource<'a>(

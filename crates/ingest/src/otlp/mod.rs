@@ -15,7 +15,10 @@ use prost::Message;
 use treering_core::{Error, Reason, Result, Signal};
 use treering_traces::SpanBatch;
 
-pub(crate) use self::deltas::{Claim, Moves, settle};
+pub(crate) use self::{
+    deltas::{Claim, Moves, settle},
+    logs::STREAM_ATTRIBUTES,
+};
 use crate::{
     decoded::{Context, Decoded},
     service::Stored,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use foldhash::{HashMap, HashSet};
+use foldhash::HashMap;
 use treering_core::{
     Labels, LabelsRef, METRIC_NAME, Reason, Result,
     proto::{Fields, Malformed, Value},
@@ -11,22 +11,23 @@ use treering_metrics::STALE_NAN;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{
-    deltas::{Claim, Moves},
+    deltas::Claim,
     exponential::exponential,
     isolated,
-    source::Source,
-    value::{push_attribute, push_id, push_identifying, timestamp},
+    source::{Source, translation_hashes},
+    value::{push_attribute, push_id, push_identifying, spelling_hash, timestamp},
 };
 use crate::{
-    decoded::excerpt,
+    decoded::{Context, excerpt},
     label_set::{Clash, LabelSet},
     samples::{Refused, Samples},
+    spellings::{Difference, Spelled},
 };
 
 const NO_RECORDED_VALUE: u64 = 1;
-/// Tells apart the streams of one request that would otherwise have the same labels.
+/// Tells apart streams that would otherwise have the same labels.
 const STREAM_ID: &str = "otel_stream_id";
-/// What a point takes in the tables that find collisions and repeats.
+/// What a point takes in the tables of spellings and claims.
 const BYTES_PER_STREAM: usize = 64;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -78,18 +79,22 @@ impl Instrument {
     }
 }
 
+/// A point's attributes as they were sent.
+#[derive(Clone, Copy, Default)]
+struct Sent {
+    hash: u64,
+    spelling: u64,
+    /// Some came to share a name.
+    is_joined: bool,
+}
+
 pub(super) struct Points<'a> {
     pub samples: Samples<'a>,
     pub source: Source,
     /// Why the current resource or scope cannot be read.
     pub source_fault: Option<String>,
-    /// The hash of each stream as it was sent, by the hash of the series that it becomes.
-    streams: HashMap<u64, u64>,
-    /// The series that several streams became, in this reading and in the one before.
-    pub collisions: HashSet<u64>,
-    marked: HashSet<u64>,
     pub claims: Vec<Claim>,
-    moves: &'a Moves,
+    context: &'a Context<'a>,
     /// How often each delta that nothing tells from its copies has come.
     copies: HashMap<(u128, u64), u64>,
     /// The milliseconds of the current resource's points.
@@ -111,16 +116,13 @@ pub(super) struct Points<'a> {
 }
 
 impl<'a> Points<'a> {
-    pub fn new(samples: Samples<'a>, moves: &'a Moves, marked: HashSet<u64>) -> Self {
+    pub fn new(context: &'a Context<'a>) -> Self {
         Self {
-            samples,
+            samples: Samples::new(context),
             source: Source::default(),
             source_fault: None,
-            streams: HashMap::default(),
-            collisions: HashSet::default(),
-            marked,
             claims: Vec::new(),
-            moves,
+            context,
             copies: HashMap::default(),
             times: Vec::new(),
             attributes: LabelSet::default(),
@@ -143,8 +145,8 @@ impl<'a> Points<'a> {
         match &self.source_fault {
             Some(cause) => self.samples.refuse_sample((Reason::Malformed, cause.clone())),
             None => {
-                let sent_hash = self.read_common(instrument.shape, point.clone())?;
-                self.keep_apart(instrument, sent_hash)?;
+                let sent = self.read_common(instrument.shape, point.clone())?;
+                self.keep_apart(instrument, sent)?;
                 match self.place(instrument, &point)? {
                     Ok(()) => self.push_samples(instrument, point)?,
                     Err(refused) => self.refuse(refused)?,
@@ -217,9 +219,8 @@ impl<'a> Points<'a> {
         self.samples.expand(self.common.len())
     }
 
-    /// Returns a hash of the attributes as they were sent.
-    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<u64> {
-        let ((attributes, flags, exemplars), mut sent_hash) = (shape.fields(), 0u64);
+    fn read_common(&mut self, shape: Shape, point: Fields<'_>) -> Result<Sent> {
+        let ((attributes, flags, exemplars), mut sent) = (shape.fields(), Sent::default());
         (self.millis, self.stale) = (0, false);
         self.attributes.clear();
         self.exemplars.clear();
@@ -231,7 +232,8 @@ impl<'a> Points<'a> {
                 }
                 (n, Value::Bytes(pair)) if n == attributes => {
                     let hash = push_identifying(&mut self.attributes, "", pair)?;
-                    sent_hash = sent_hash.wrapping_add(hash);
+                    sent.hash = sent.hash.wrapping_add(hash);
+                    sent.spelling = sent.spelling.wrapping_add(spelling_hash(pair)?);
                 }
                 (n, Value::Bytes(message)) if n == exemplars => {
                     self.samples.expand(size_of::<LabelSet>())?;
@@ -249,22 +251,29 @@ impl<'a> Points<'a> {
         (self.common_count, self.suffix) = (self.attributes.len() + self.source.shared_count, None);
         let attributes = self.attributes.pack(Clash::Join);
         self.source.label(&attributes, shape.series().1, &mut self.common);
-        Ok(sent_hash)
+        sent.is_joined = self.attributes.has_clash();
+        Ok(sent)
     }
 
-    /// Notes streams that differ only in what the translation drops, such as `a.b` and `a_b`, or 1
-    /// and "1". Those that an earlier reading noted get a label.
-    fn keep_apart(&mut self, instrument: &Instrument, attributes_hash: u64) -> Result<()> {
-        let stream = attributes_hash ^ instrument.sent_hash ^ self.source.scope_hash.rotate_left(1);
-        let (labels, mut is_marked) = (xxh3_64(self.common.as_bytes()), false);
-        for series in instrument.name_hashes.iter().map(|name| name ^ labels) {
-            if *self.streams.entry(series).or_insert(stream) != stream {
-                self.collisions.insert(series);
-            }
-            is_marked |= !self.marked.is_empty() && self.marked.contains(&series);
+    /// Labels a stream that differs from the first of its series only in what the translation drops,
+    /// such as `a.b` for `a_b`, or 1 for "1".
+    fn keep_apart(&mut self, instrument: &Instrument, sent: Sent) -> Result<()> {
+        let (source, names) = translation_hashes(LabelsRef::from_packed(&self.common));
+        let (labels, of_source) = (xxh3_64(self.common.as_bytes()), self.source.spelling());
+        let mut spelled = Spelled {
+            source,
+            names,
+            series: labels,
+            spelling: [instrument.sent_hash as u32, (sent.spelling ^ of_source) as u32],
+            stream: sent.hash ^ instrument.sent_hash ^ of_source,
+            is_lossy: sent.is_joined || self.common.contains(char::REPLACEMENT_CHARACTER),
+        };
+        let mut difference = Difference::default();
+        for name in &instrument.name_hashes {
+            (spelled.names, spelled.series) = (names ^ name, labels ^ name);
+            (self.context.compare)(&spelled, &mut difference);
         }
-        if is_marked {
-            let id = format!("{stream:016x}");
+        if let Some(id) = difference.id(&spelled) {
             set_label(
                 &self.common,
                 place_of(&self.common, STREAM_ID),
@@ -300,7 +309,7 @@ impl<'a> Points<'a> {
             let copies = self.copies.entry((series, fingerprint)).or_default();
             fingerprint = fingerprint.wrapping_add(std::mem::replace(copies, *copies + 1));
         }
-        let (moved, fingerprint) = (self.moves.of(self.claims.len()), fingerprint as u32);
+        let (moved, fingerprint) = (self.context.moves.of(self.claims.len()), fingerprint as u32);
         self.claims.push(Claim { name, series, millis: self.millis, fingerprint });
         self.samples.expand(2 * BYTES_PER_STREAM)?;
         Ok(moved.cloned().map_or(Ok(()), |moved| moved.map(|millis| self.millis = millis)))

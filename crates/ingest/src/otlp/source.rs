@@ -6,8 +6,9 @@
 use std::collections::BTreeMap;
 
 use treering_core::{Labels, LabelsRef, METRIC_NAME, Result, proto::Fields};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::value::{attribute_hash, push_identifying, text_hash, write_text};
+use super::value::{attribute_hash, push_identifying, spelling_hash, text_hash, write_text};
 use crate::{
     label_set::{Clash, LabelSet},
     lines::text,
@@ -32,7 +33,9 @@ pub(super) struct Source {
     shared: String,
     pub shared_count: usize,
     /// Of the scope as it was sent.
-    pub scope_hash: u64,
+    scope_hash: u64,
+    /// Of the attributes in `job` and `instance` that were not strings.
+    typed_hash: u64,
 }
 
 impl Source {
@@ -40,6 +43,7 @@ impl Source {
     pub fn read_resource(&mut self, resource: &[u8], promote: &[String]) -> Result<()> {
         let [mut namespace, mut service, mut instance] = [const { String::new() }; 3];
         let mut hash = 0u64;
+        self.typed_hash = 0;
         self.attributes.clear();
         self.promoted.clear();
         for attribute in Fields(resource).repeated(1) {
@@ -58,6 +62,9 @@ impl Source {
             hash = hash.wrapping_add(match part.filter(|part| part.is_empty()) {
                 Some(part) => {
                     write_text(part, value)?;
+                    if !matches!(Fields(value).next(), None | Some(Ok((1, _)))) {
+                        self.typed_hash ^= spelling_hash(attribute)?;
+                    }
                     attribute_hash(key, value, part)
                 }
                 None => push_identifying(&mut self.attributes, "", attribute)?,
@@ -71,7 +78,7 @@ impl Source {
         if self.attributes.len() > 0
             || [&namespace, &service, &instance].into_iter().any(is_unclear)
         {
-            self.resource_id = format!("{hash:016x}");
+            (self.resource_id, self.typed_hash) = (format!("{hash:016x}"), 0);
         }
         self.has_own_instance = !instance.is_empty();
         if instance.is_empty() {
@@ -110,6 +117,11 @@ impl Source {
         Ok(())
     }
 
+    /// A hash of what the labels drop of the resource and the scope. It never changes.
+    pub fn spelling(&self) -> u64 {
+        self.scope_hash.rotate_left(1) ^ self.typed_hash
+    }
+
     pub fn shared_bytes(&self) -> usize {
         self.shared.len() + self.attributes.given_bytes() + self.labels.given_bytes()
     }
@@ -141,6 +153,21 @@ impl Source {
         self.labels.push("job", &self.job);
         self.labels.push(RESOURCE_ID, &self.resource_id);
     }
+}
+
+/// Hashes of a point's job, and of its job, its scope and the names of its other labels. They
+/// never change.
+pub(super) fn translation_hashes(labels: LabelsRef<'_>) -> (u64, u64) {
+    let (mut job, mut names) = (0, 0);
+    for (name, value) in labels {
+        names = xxh3_64_with_seed(name.as_bytes(), names);
+        if name == "job" {
+            job = xxh3_64(value.as_bytes());
+        } else if name.starts_with("otel_scope_") {
+            names = xxh3_64_with_seed(value.as_bytes(), names);
+        }
+    }
+    (job, names ^ job.rotate_left(1))
 }
 
 /// Joins a sender's labels with those that the translation makes. Where both have a name, with two

@@ -56,6 +56,18 @@ pub(super) fn attribute_hash(key: &[u8], value: &[u8], written: &str) -> u64 {
     }
 }
 
+/// Of a `KeyValue`'s key, its value's type, and whether that is empty. It never changes.
+#[inline]
+pub(super) fn spelling_hash(pair: &[u8]) -> Result<u64> {
+    let (key, value) = Fields(pair).pair()?;
+    let (kind, is_empty) = match Fields(value).next().transpose()? {
+        Some((kind, value)) => (kind, matches!(value, Value::Bytes([]))),
+        None => (0, true),
+    };
+    // An empty list or map is written out, and so is a value like any other.
+    Ok(xxh3_64_with_seed(key, u64::from(kind) << 1 | u64::from(is_empty && !matches!(kind, 5 | 6))))
+}
+
 #[inline]
 pub(super) fn text_hash(key: &[u8], value: &[u8]) -> u64 {
     xxh3_64_with_seed(value, xxh3_64(key))

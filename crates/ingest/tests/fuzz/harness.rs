@@ -130,13 +130,17 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new() -> Self {
+        Self::with_memory(1 << 30)
+    }
+
+    pub fn with_memory(memory_bytes: usize) -> Self {
         let _alone = ONE_AT_A_TIME.lock();
         // Paused, so that no time limit depends on how busy the machine is.
         let runtime = Builder::new_current_thread().enable_time().start_paused(true).build();
         let (runtime, kept) = (runtime.unwrap(), Arc::new(Kept::default()));
         let config = Config {
             max_request_bytes: MAX_REQUEST_BYTES,
-            memory_bytes: 1 << 30,
+            memory_bytes,
             headroom: Default::default(),
             tenant_records_per_sec: u64::MAX,
             overrides: Default::default(),
@@ -145,6 +149,7 @@ impl Gateway {
             otlp_promoted: vec!["a".into()],
             replica_labels: vec!["prometheus_replica".into()],
             cores: 1,
+            store: Arc::new(object_store::memory::InMemory::new()),
             now: Arc::new(|| NOW),
         };
         Self { router: Ingest::router(kept.clone(), config), runtime, kept, _alone }

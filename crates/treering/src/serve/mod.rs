@@ -112,7 +112,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     if args.roles().gateway {
         routes = routes.merge(access.require(
             &[Right::Write],
-            write_routes(args, shares, &node, overrides.clone(), ledger),
+            write_routes(args, shares, &node, &env, overrides.clone(), ledger),
         ));
     }
     if args.roles().querier {
@@ -173,6 +173,7 @@ fn write_routes(
     args: &Args,
     shares: &Shares,
     node: &Node,
+    env: &Env,
     overrides: Overrides,
     ledger: Ledger,
 ) -> Router {
@@ -188,6 +189,7 @@ fn write_routes(
         otlp_promoted: args.otlp_promote.clone(),
         replica_labels: args.replica_labels.clone(),
         cores: args.cores(),
+        store: env.store.clone(),
         now: Arc::new(move || dating.time()),
     };
     Ingest::router(Arc::new(node.clone()), config)

@@ -115,6 +115,87 @@ fn sources_that_differ_in_anything_stay_apart() {
     assert_eq!(value(r#"sum({__name__=~"m_.*"})"#), 4.0);
 }
 
+/// Pairs of a metric's name, unit and attributes that translate alike.
+fn lookalikes() -> Vec<[(String, &'static str, Value); 2]> {
+    let typed = |value| json!([{"key": "n", "value": value}]);
+    let of_attributes = [
+        [attributes(&[("a.b", "1")]), attributes(&[("a_b", "1")])],
+        [attributes(&[]), attributes(&[("tier", "")])],
+        [typed(json!({"intValue": 1})), typed(json!({"stringValue": "1"}))],
+        [attributes(&[("job", "x")]), attributes(&[("exported_job", "x")])],
+        [attributes(&[("a.b", "x;y"), ("a_b", "z")]), attributes(&[("a.b", "x"), ("a_b", "y;z")])],
+    ];
+    let mut all = Vec::from_iter(of_attributes.map(|pair| pair.map(|own| ("m_n".into(), "", own))));
+    all.push(["m.n", "m_n"].map(|name| (name.into(), "", json!([]))));
+    all.push(["{a}", "{b}"].map(|unit| ("m_n".into(), unit, json!([]))));
+    all
+}
+
+#[test]
+fn streams_that_translate_alike_stay_apart_and_count_once_in_any_requests() {
+    let cluster = Cluster::start(2, &[]);
+    let now = now_millis();
+    let histories: [&[&[usize]]; 3] =
+        [&[&[0], &[1], &[1, 0]], &[&[1], &[0, 1], &[0]], &[&[0, 1], &[1], &[0]]];
+    std::thread::scope(|scope| {
+        for (number, (pair, history)) in lookalikes()
+            .into_iter()
+            .flat_map(|pair| histories.map(|own| (pair.clone(), own)))
+            .enumerate()
+        {
+            let cluster = &cluster;
+            scope.spawn(move || {
+                let job = format!("job{number}");
+                for (turn, request) in history.iter().enumerate() {
+                    let metric = |&at: &usize| {
+                        let (name, unit, attributes) = &pair[at];
+                        let point = json!({"timeUnixNano": nanos(now), "attributes": attributes, "asInt": ([500, 7][at])});
+                        json!({"name": name, "unit": unit, "sum": {"aggregationTemporality": 1 + number % 2, "dataPoints": [point]}})
+                    };
+                    let metrics = request.iter().map(metric).collect();
+                    export(cluster.url(turn % 2), json!([resource(&[("service.name", &job)], metrics)]));
+                }
+                let value = |query: &str| {
+                    let query = query.replace('X', &format!(r#"sum_over_time(m_n{{job="{job}"}}[1m])"#));
+                    only_value(&promql(cluster.url(0), &query, now + 1))
+                };
+                assert_eq!([value("sum(X)"), value("count(X)")], [507.0, 2.0], "{pair:?} {history:?}");
+            });
+        }
+    });
+}
+
+#[test]
+fn only_a_later_spelling_is_marked_and_its_metrics_still_match() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (service, key) in [("a", "k.k"), ("b", "k_k"), ("a", "k_k")] {
+        let point = |value| [(attributes(&[(key, "1")]), value)];
+        let metrics = json!([gauge("errors", now, &point(1)), gauge("calls", now, &point(4))]);
+        export(url, json!([resource(&[("service.name", service)], metrics)]));
+    }
+    assert_eq!(only_value(&promql(url, r#"count(calls{otel_stream_id=""})"#, now)), 2.0);
+    assert_eq!(only_value(&promql(url, "sum(errors / calls)", now)), 0.75);
+}
+
+#[test]
+fn lokis_streams_that_translate_alike_stay_apart_and_count_once_in_any_requests() {
+    let cluster = Cluster::start(2, &[]);
+    let time = nanos(now_millis() / 1000 * 1000 - 1);
+    for (turn, names) in [&["a.b"][..], &["a_b"], &["a-b", "a_b", "a.b"]].iter().enumerate() {
+        let stream = |name: &&str| json!({"stream": {"service.name": "s", *name: "1"}, "values": [[time, "x"]]});
+        assert_eq!(
+            deliver(loki_push(cluster.url(turn % 2), names.iter().map(stream).collect())).0,
+            204
+        );
+    }
+    let mut ids = Vec::from_iter(
+        lines(cluster.url(0), "s").iter().map(|own| own.1["loki_stream_id"].to_string()),
+    );
+    ids.sort();
+    assert!(ids.len() == 3 && ids[0] != ids[1] && ids[2] == "null", "{ids:?}");
+}
+
 #[test]
 fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
     let cluster = Cluster::start(2, &[]);

@@ -1,0 +1,179 @@
+//! The objects of spellings, which gateways add to by compare-and-swap, and this one's copies.
+
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
+
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
+use parking_lot::Mutex;
+use quick_cache::{Weighter, sync::Cache};
+use tokio::time::{sleep, timeout};
+use treering_core::{Error, Result, Tenant};
+
+use super::entries::Entries;
+
+/// About 50 MB.
+const CACHED_ENTRIES: u64 = 2 << 20;
+/// What an object's copy takes when it is empty.
+const EMPTY_WEIGHT: u64 = 16;
+/// It doubles with each time-out, so that a slow store is waited for.
+const FIRST_ATTEMPT_WITHIN: Duration = Duration::from_secs(2);
+const SETTLE_WITHIN: Duration = Duration::from_secs(30);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+struct Shard {
+    known: Mutex<Arc<Entries>>,
+    /// What waiting requests have met. Whoever has the turn stores it all.
+    waiting: Mutex<Vec<Weak<Entries>>>,
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// With its number of entries when it was cached, since a cached weight must not change.
+type Weighed = (Arc<Shard>, usize);
+
+#[derive(Clone)]
+struct ByEntries;
+
+impl Weighter<(u64, u8), Weighed> for ByEntries {
+    fn weight(&self, _: &(u64, u8), &(_, entries): &Weighed) -> u64 {
+        EMPTY_WEIGHT + entries as u64
+    }
+}
+
+pub(crate) struct Spellings {
+    store: Arc<dyn ObjectStore>,
+    /// By the tenant's seed, and the shard.
+    shards: Cache<(u64, u8), Weighed, ByEntries>,
+}
+
+impl Spellings {
+    pub fn new(store: Arc<dyn ObjectStore>) -> Self {
+        // Few parts, so that the largest object fits in one.
+        let mut options = quick_cache::OptionsBuilder::new();
+        let options = options.shards(4).estimated_items_capacity(1024);
+        let options = options.weight_capacity(CACHED_ENTRIES).build().expect("both sizes are set");
+        let (hasher, lifecycle) = Default::default();
+        Self { store, shards: Cache::with_options(options, ByEntries, hasher, lifecycle) }
+    }
+
+    pub(super) fn known(&self, tenant: &Tenant, shard: u8) -> Arc<Entries> {
+        let cached = self.shards.get(&(tenant.seed(), shard));
+        cached.map(|(shard, _)| shard.known.lock().clone()).unwrap_or_default()
+    }
+
+    /// Returns entries that have an answer for each of `met`.
+    pub(super) async fn settle(
+        &self,
+        tenant: &Tenant,
+        number: u8,
+        met: Entries,
+    ) -> Result<Arc<Entries>> {
+        let (key, met) = ((tenant.seed(), number), Arc::new(met));
+        let (shard, _) =
+            self.shards.get_or_insert_with(&key, || Result::<_>::Ok(Weighed::default()))?;
+        let path = Path::from(format!("spellings/{:016x}/{number:02x}", key.0));
+        shard.waiting.lock().push(Arc::downgrade(&met));
+        let settle = async {
+            let (mut patience, mut failures) = (FIRST_ATTEMPT_WITHIN, 0);
+            let _turn = shard.turn.lock().await;
+            loop {
+                let known = shard.known.lock().clone();
+                if known.settles(&met) {
+                    self.shards.insert(key, (shard.clone(), known.len()));
+                    return Ok(known);
+                }
+                match timeout(patience, self.add(&path, &shard)).await {
+                    Ok(Ok(())) => {}
+                    Ok(Err(newer @ Error::Newer(_))) => return Err(newer.in_object(&path)),
+                    Ok(Err(_)) => {
+                        failures += 1;
+                        sleep(RETRY_AFTER.mul_f64(rand::random()) * failures.min(10)).await;
+                    }
+                    Err(_) => patience *= 2,
+                }
+            }
+        };
+        let late =
+            |_| Error::Unavailable(format!("the object store did not take new names in {path}"));
+        timeout(SETTLE_WITHIN, settle).await.map_err(late)?
+    }
+
+    /// Reads the object, and adds what is waited for unless another gateway changes it first.
+    async fn add(&self, path: &Path, shard: &Shard) -> Result<()> {
+        shard.waiting.lock().retain(|met| met.strong_count() > 0);
+        let (mut entries, mode) = self.read(path).await?;
+        let stored = entries.len();
+        // This puts back what a lost object had, as far as this gateway knows it.
+        entries.add(&shard.known.lock().clone());
+        if entries.len() == stored {
+            *shard.known.lock() = Arc::new(entries.clone());
+        }
+        let waiting = shard.waiting.lock().clone();
+        waiting.iter().filter_map(Weak::upgrade).for_each(|met| entries.add(&met));
+        if entries.len() > stored {
+            self.store.put_opts(path, entries.encode().into(), mode.into()).await?;
+            *shard.known.lock() = Arc::new(entries);
+        }
+        Ok(())
+    }
+
+    /// A damaged object counts as empty, so that the tenant can still write.
+    async fn read(&self, path: &Path) -> Result<(Entries, PutMode)> {
+        let reply = match self.store.get(path).await {
+            Err(object_store::Error::NotFound { .. }) => {
+                return Ok((Entries::default(), PutMode::Create));
+            }
+            reply => reply?,
+        };
+        let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
+        let entries = match Entries::decode(&reply.bytes().await?) {
+            Err(Error::Corrupt(cause)) => {
+                tracing::error!(%path, cause, "an object of spellings is damaged, and is begun anew");
+                Entries::default()
+            }
+            entries => entries?,
+        };
+        Ok((entries, PutMode::Update(UpdateVersion { e_tag, version })))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
+    use super::*;
+
+    fn met(pairs: &[(u64, u64)]) -> Entries {
+        let mut met = Entries::default();
+        pairs.iter().for_each(|&(key, first)| met.propose(key, first));
+        met
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn gateways_that_race_on_a_slow_store_agree_and_put_back_a_damaged_object() {
+        let wait_put_per_call = Duration::from_millis(200);
+        let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), slow));
+        let (tenant, gateways) =
+            (Tenant::default(), [(); 8].map(|()| Spellings::new(store.clone())));
+        let race = (0..24).map(async |own| {
+            let gateway = &gateways[own as usize % 8];
+            let known = gateway.settle(&tenant, 0, met(&[(0, own), (2 * own + 2, own)])).await;
+            known.unwrap().first(0).unwrap()
+        });
+        let firsts = futures::future::join_all(race).await;
+        assert_eq!(firsts, [firsts[0]; 24]);
+
+        let path = Path::from(format!("spellings/{:016x}/00", tenant.seed()));
+        store.put(&path, "junk".into()).await.unwrap();
+        store.config_mut(|slow| slow.wait_put_per_call = Duration::from_secs(7));
+        gateways[1].settle(&tenant, 0, met(&[(100, 5)])).await.unwrap();
+        let anew = Spellings::new(store).settle(&tenant, 0, met(&[(0, 99)])).await.unwrap();
+        assert_eq!([anew.first(0), anew.first(100)], [Some(firsts[0]), Some(5)]);
+    }
+}
