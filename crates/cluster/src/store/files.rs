@@ -10,7 +10,7 @@ use object_store::{
     PutResult, Result, path::Path,
 };
 
-use super::{Bucket, Transfer, unavailable};
+use super::{Bucket, Transfer, is_absent, unavailable};
 
 /// A query should fail, and say why, before its own deadline.
 const READ_PATIENCE: Duration = Duration::from_secs(5);
@@ -35,7 +35,7 @@ impl FileStore {
     {
         let classify = || async {
             match attempt().await {
-                missing @ Err(Error::NotFound { .. }) => Ok(missing),
+                Err(missing) if is_absent(&missing) => Ok(Err(missing)),
                 other => other.map(Ok).map_err(unavailable),
             }
         };
@@ -66,7 +66,14 @@ impl ObjectStore for FileStore {
         };
         // The body is read here, so that a connection that drops midway is retried too.
         let attempt = || async {
-            let reply = self.0.store.get_opts(path, options.clone()).await?;
+            let reply = match self.0.store.get_opts(path, options.clone()).await {
+                // The reply to a HEAD has no body to say what was not found.
+                Err(Error::NotFound { .. }) if options.head => {
+                    let whole = GetOptions { head: false, ..options.clone() };
+                    self.0.store.get_opts(path, whole).await?
+                }
+                reply => reply?,
+            };
             if options.head {
                 return Ok(reply);
             }

@@ -1,6 +1,7 @@
 //! The store's client: the one layer that retries and hedges requests, until their outcome is known.
 
 mod congestion;
+mod errors;
 mod files;
 mod hedge;
 mod retry;
@@ -9,6 +10,7 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use congestion::RetryBudget;
+use errors::{is_absent, is_past_end, unavailable};
 pub(crate) use files::FileStore;
 use futures::{StreamExt, TryStreamExt, stream};
 use hedge::Hedger;
@@ -94,7 +96,10 @@ impl Bucket {
     async fn get_once(&self, path: &Path, range: Option<Range<u64>>) -> Result<Option<Object>> {
         let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
         let reply = match self.store.get_opts(path, options).await {
-            Err(StoreError::NotFound { .. }) => return Ok(None),
+            Err(error) if is_absent(&error) => return Ok(None),
+            Err(error) if is_past_end(&error) => {
+                return Err(Error::Corrupt("it is cut short".into()));
+            }
             reply => reply.map_err(unavailable)?,
         };
         let modified = Timestamp::from_millis(reply.meta.last_modified.timestamp_millis());
@@ -149,6 +154,12 @@ impl Bucket {
         self.persist(Transfer::Write(body.content_length() as u64), attempt).await
     }
 
+    /// Tries once to write a small object that nothing waits for, and returns whether it is stored.
+    pub async fn try_put(&self, path: &Path, body: PutPayload) -> bool {
+        let put = self.store.put_opts(path, body, PutMode::Overwrite.into());
+        matches!(timeout(self.attempt_timeout, put).await, Ok(Ok(_)))
+    }
+
     /// The objects under `folder` whose paths sort after `after`, which must be inside it:
     /// SeaweedFS lists nothing after the folder's own name.
     pub async fn list_after(&self, folder: &Path, after: Option<&Path>) -> Result<Vec<ObjectMeta>> {
@@ -185,8 +196,8 @@ impl Bucket {
             while let Some(result) = results.next().await {
                 match result {
                     // S3 answers that it deleted an absent object, and GCS and Azure that they did not.
-                    Ok(_) | Err(StoreError::NotFound { .. }) => deleted += 1,
-                    Err(error) => failure = Some(error),
+                    Err(error) if !is_absent(&error) => failure = Some(error),
+                    _ => deleted += 1,
                 }
             }
         };
@@ -207,10 +218,6 @@ fn holds(mut stored: &[u8], body: &PutPayload) -> bool {
     let matches =
         |chunk: &Bytes| stored.strip_prefix(&chunk[..]).map(|rest| stored = rest).is_some();
     body.iter().all(matches) && stored.is_empty()
-}
-
-fn unavailable(error: StoreError) -> Error {
-    Error::Unavailable(format!("object store: {error}"))
 }
 
 #[cfg(test)]
