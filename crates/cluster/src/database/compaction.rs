@@ -8,7 +8,7 @@ use std::{
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use tokio::{sync::Semaphore, time::sleep};
-use treering_core::{Error, FileMeta, Job, Phase, Result, Signal};
+use treering_core::{Engine, Error, FileMeta, Job, Phase, Result, Signal};
 
 use super::{Database, Manifest, State};
 use crate::{
@@ -136,13 +136,10 @@ impl Database {
             let (planned, manifest) =
                 self.state.read(|state| (situation(state), state.manifest.clone()));
             let ((version, phase, is_held), now) = (planned, self.cx.now());
-            let mut files = manifest.table(signal).files.list().clone();
-            if !withheld.is_empty() {
-                let is_sound =
-                    |file: &&FileMeta| withheld.get(&file.name).is_none_or(|own| own.0 <= now);
-                files = files.iter().filter(is_sound).cloned().collect();
-            }
-            let jobs = self.cx.engine(signal).plan(&files, phase);
+            let is_withheld =
+                |file: &FileMeta| withheld.get(&file.name).is_some_and(|own| now < own.0);
+            let list = manifest.table(signal).files.list();
+            let jobs = plan_around(&**self.cx.engine(signal), list, phase, is_withheld);
             let is_settled = phase == Phase::Closed && jobs.is_empty() && running.is_empty();
             self.state.update(|state| {
                 let inputs = jobs.iter().flat_map(|job| &job.inputs);
@@ -222,6 +219,30 @@ impl Database {
         }
         damaged
     }
+}
+
+/// Plans the runs on either side of a withheld file apart, and leaves its own run alone. A job across it
+/// would give newer records an older sequence than its, and one within its run would split that run.
+fn plan_around(
+    engine: &dyn Engine,
+    list: &[FileMeta],
+    phase: Phase,
+    is_withheld: impl Fn(&FileMeta) -> bool,
+) -> Vec<Job> {
+    let withheld = list.iter().filter(|file| is_withheld(file));
+    let barriers: BTreeSet<_> = withheld.map(|file| file.sequence).collect();
+    if barriers.is_empty() {
+        return engine.plan(list, phase);
+    }
+    let plan = |stretch| {
+        let seen = |file: &FileMeta| {
+            let is_within = !barriers.contains(&file.sequence)
+                && barriers.range(..file.sequence).count() == stretch;
+            if is_within { Some(file.clone()) } else { engine.tombstone(file) }
+        };
+        engine.plan(&Vec::from_iter(list.iter().filter_map(seen)), phase)
+    };
+    (0..=barriers.len()).rev().flat_map(plan).collect()
 }
 
 /// Puts `outputs` where the first input was, unless an input has been dropped meanwhile.
