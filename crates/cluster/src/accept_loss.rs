@@ -2,15 +2,19 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use tokio::time::timeout;
-use treering_core::{DatabaseId, Error, Result};
+use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp};
 
 use crate::{
-    Map, Token,
+    Holding, Map, MemberId, Token,
     context::{Context, within},
-    database::manifest::{Manifest, Stored},
+    database::{
+        damage::is_sound,
+        manifest::{Manifest, Stored},
+        seal_abandoned_logs,
+    },
     layout,
     membership::Membership,
     protocol::{message::Request, timers::CALL_TIMEOUT},
@@ -19,6 +23,8 @@ use crate::{
 
 /// A database may have to be woken and opened, and a file to be read whole.
 const DEADLINE: Duration = Duration::from_secs(60);
+/// For an owner to write a lost manifest anew.
+const OWNER_WITHIN: Duration = Duration::from_secs(10);
 
 /// Returns a line for each table that has lost records.
 pub(crate) async fn accept_loss(
@@ -37,7 +43,10 @@ pub(crate) async fn accept_loss(
         let database = layout::parse_database(&object).filter(|&id| map.database(id).is_some());
         let mut losses = Vec::new();
         if let Some(id) = database {
-            losses.extend(start_over(cx, &map, id, &object).await?);
+            match object == layout::manifest(id) {
+                true => losses = give_up_manifest(cx, id).await?,
+                false => drop(Stored::load(&cx.data, id, map.least_version(id)).await?),
+            }
             while map.holding(id).is_some_and(|holding| holding.owner().is_none()) {
                 membership.ask_to_wake(id);
                 let _ =
@@ -48,12 +57,8 @@ pub(crate) async fn accept_loss(
         }
         if losses.is_empty() {
             let concerned = map.databases().filter(|own| database.is_none_or(|id| id == own.id));
-            let owners: BTreeSet<_> =
-                concerned.filter_map(|own| map.address(own.holding.owner()?)).collect();
-            let request =
-                Request::AcceptLoss { generation: map.generation, object: object.to_string() };
-            let ask = |owner| cx.call::<Vec<String>>(owner, &request, DEADLINE);
-            losses = try_join_all(owners.into_iter().map(ask)).await?.concat();
+            let owners = concerned.filter_map(|own| own.holding.owner());
+            losses = gather_losses(ask(cx, &map, owners.collect(), &object, DEADLINE).await)?;
         }
         if losses.is_empty() {
             return Err(Error::Invalid(format!("no database is waiting for object {object}")));
@@ -63,35 +68,101 @@ pub(crate) async fn accept_loss(
     within(DEADLINE, "the databases' owners", accept).await?
 }
 
-/// Empties a database whose manifest is the lost object, if even the spare cannot stand in for it.
-async fn start_over(
+async fn ask(
     cx: &Context,
     map: &Map,
-    id: DatabaseId,
+    members: BTreeSet<MemberId>,
     object: &Path,
-) -> Result<Option<String>> {
-    let least_version = match map.holding(id) {
-        Some(crate::Holding::Dormant(dormant)) => dormant.manifest_version,
-        _ => map.woken_from(id).max(1),
-    };
-    let lost = match Stored::at_least(&cx.data, id, least_version).await {
-        Ok(_) => return Ok(None),
-        Err(error) if *object != layout::manifest(id) => return Err(error),
-        Err(lost @ (Error::Corrupt(_) | Error::Stale(_))) => lost,
-        Err(error) => return Err(error),
-    };
-    let mut empty = Manifest {
-        version: Manifest::first_version(Token(map.generation + 1)),
-        ..Manifest::default()
-    };
-    empty
-        .tables
-        .iter_mut()
-        .for_each(|table| table.changes.mark(map.generation, treering_core::TimeRange::ALL));
-    empty.tables.iter_mut().for_each(|table| table.version = empty.version);
-    let found = cx.data.get(object).await?.map(|found| found.version);
-    match cx.data.swap(object, found.as_ref(), empty.encode().into()).await? {
-        Swap::Done(_) => Ok(Some(format!("every record of database {id}"))),
-        Swap::Lost(_) => Err(Error::Unavailable(format!("{lost}, but has just been written"))),
+    limit: Duration,
+) -> Vec<Result<Vec<String>>> {
+    let request = Request::AcceptLoss { generation: map.generation, object: object.to_string() };
+    let addresses = members.into_iter().filter_map(|member| map.address(member));
+    join_all(addresses.map(|address| cx.call(address, &request, limit))).await
+}
+
+/// One database's refusal must not hide what another has given up: a slot may be sound in part.
+pub(crate) fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
+    let (mut losses, mut refusal) = (Vec::new(), None);
+    for answer in answers {
+        match answer {
+            Err(error @ Error::Invalid(_)) => refusal = Some(error),
+            answer => losses.extend(answer?),
+        }
     }
+    refusal.filter(|_| losses.is_empty()).map_or(Ok(losses), Err)
+}
+
+/// Fails unless the manifest is lost and even its spare cannot stand in for it.
+async fn check_lost(cx: &Context, map: &Map, id: DatabaseId) -> Result<()> {
+    match Stored::load(&cx.data, id, map.least_version(id)).await {
+        Ok(Stored { damage: None, .. }) => Err(is_sound(&layout::manifest(id))),
+        Ok(_) => {
+            Err(Error::Invalid(format!("the spare of database {id} will do: nothing is lost")))
+        }
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
+async fn give_up_manifest(cx: &Context, id: DatabaseId) -> Result<Vec<String>> {
+    let (path, map) = (layout::manifest(id), cx.view.map());
+    check_lost(cx, &map, id).await?;
+    let owner = BTreeSet::from_iter(map.holding(id).and_then(Holding::owner));
+    match ask(cx, &map, owner, &path, OWNER_WITHIN).await.pop() {
+        Some(Ok(written_anew)) if !written_anew.is_empty() => return Ok(written_anew),
+        Some(Ok(_)) => {
+            let cure = "try again, after upgrading or restarting that node";
+            return Err(Error::Unavailable(format!(
+                "database {id} has an owner that goes on: {cure}"
+            )));
+        }
+        Some(Err(_)) | None => {}
+    }
+    let loss = replace_manifest(cx, id).await?;
+
+    // Whoever opened the database before would acknowledge into a log that nothing lists.
+    let mut map = cx.view.refreshed().await;
+    let earlier = Vec::from_iter(map.holding(id).into_iter().flat_map(Holding::leases));
+    let standing = |map: &Map| {
+        let standing = earlier.iter().filter(|lease| map.grants(id, lease.token));
+        BTreeSet::from_iter(standing.map(|lease| lease.member))
+    };
+    while !standing(&map).is_empty() {
+        ask(cx, &map, standing(&map), &path, CALL_TIMEOUT).await;
+        let _ = timeout(CALL_TIMEOUT, cx.view.until(|map| standing(map).is_empty())).await;
+        map = cx.view.map();
+    }
+    seal_abandoned_logs(cx, &mut Default::default()).await?;
+    Ok(vec![loss])
+}
+
+/// Writes a manifest and spare that keep the files of an older copy, if there is one, and no log.
+async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<String> {
+    let paths = [layout::manifest(id), layout::spare_manifest(id)];
+    // Before the last look, so that a copy that is restored after it is not overwritten.
+    let found = try_join_all(paths.iter().map(|path| cx.data.get(path))).await?;
+    let map = cx.view.refreshed().await;
+    check_lost(cx, &map, id).await?;
+    let older = match Stored::as_found(&cx.data, id).await {
+        Err(Error::Corrupt(_) | Error::Stale(_)) => Default::default(),
+        older => older?.manifest,
+    };
+    let version = Manifest::first_version(Token(map.generation + 1));
+    let mut next = Manifest { version, logs: Vec::new(), ..Manifest::clone(&older) };
+    for table in &mut next.tables {
+        table.changes.mark(map.generation, TimeRange::ALL);
+        table.version = version;
+    }
+    for (path, found) in paths.iter().zip(found) {
+        let expected = found.map(|found| found.version);
+        let swap = cx.data.swap(path, expected.as_ref(), next.encode().into()).await?;
+        // An owner that has claimed the new manifest writes the spare itself.
+        if matches!(swap, Swap::Lost(_)) && *path == paths[0] {
+            return Err(Error::Unavailable(format!("object {path} has just been written")));
+        }
+    }
+    Ok(match older.last_flush.map(Timestamp::millis) {
+        Some(at) => format!("the records of database {id} that had not been flushed by {at} ms"),
+        None => format!("every record of database {id}"),
+    })
 }

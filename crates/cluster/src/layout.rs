@@ -61,6 +61,11 @@ pub(crate) fn spare_manifest(id: DatabaseId) -> Path {
     database(id).join("manifest-spare")
 }
 
+/// Shows that a database has had a manifest, as its folder of files does after the first flush.
+pub(crate) fn opened(id: DatabaseId) -> Path {
+    database(id).join("opened").join("once")
+}
+
 pub(crate) fn segments(id: DatabaseId) -> Path {
     database(id).join("segments")
 }
@@ -73,6 +78,11 @@ pub(crate) fn format1_logs(id: DatabaseId) -> Path {
 /// Holds a folder for each log.
 pub(crate) fn writers() -> Path {
     Path::from("writer")
+}
+
+/// Holds each log's last footer, where the loss of the log's folder does not take it along.
+pub(crate) fn log_ends() -> Path {
+    Path::from("ends")
 }
 
 /// Padded, so that a listing is in slot order.

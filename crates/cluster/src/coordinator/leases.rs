@@ -56,6 +56,10 @@ fn settle_all(map: &mut Map, roster: &Roster) {
         let is_live = map.epoch_time(index).end > map.time;
         for range in 0..map.epochs[index].holdings.len() {
             let database = map.placement(index, range);
+            let reports =
+                database.holding.leases().filter_map(|own| roster.report(database.id, own));
+            let reached = &mut map.epochs[index].woken_from[range];
+            *reached = reports.map(|report| report.spare_version).fold(*reached, u64::max);
             let holding = match settle(map, roster, database.id, database.holding) {
                 Holding::Dormant(dormant)
                     if is_live

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     Lane, Lease, MAX_RANGES, Map,
-    database::keep_collecting_logs,
+    database::{add_missing_spares, keep_collecting_logs},
     layout,
     protocol::{
         message::{Hint, Request, Sample},
@@ -59,6 +59,7 @@ impl Coordinator {
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
         cx.spawn_until(&in_office, Lane::Compaction, janitor::keep_tidying(cx.clone()));
         cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
         cx.spawn_until(&in_office, Lane::Compaction, spare::keep_a_spare(cx.clone()));
         let writes = async {
             while self.write_next(&mut term).await? {}
@@ -173,7 +174,9 @@ impl Coordinator {
                 (roster.demands(&map).iter().sum::<f32>().ceil() as u32).clamp(1, MAX_RANGES);
             !commands.is_empty()
         })?;
-        if map.epochs != base.epochs {
+        let mut epochs = map.epochs.iter().zip(&base.epochs);
+        if map.epochs.len() != base.epochs.len() || !epochs.all(|(new, old)| new.is_held_like(old))
+        {
             map.changed = map.generation;
         }
         if !map.members.contains_key(&cx.id) && self.membership.is_gone() {

@@ -14,7 +14,7 @@ use treering_core::{
 
 use super::{
     Database,
-    damage::{FIRST_LOOK, LAST_LOOK},
+    mend::{FIRST_LOOK, LAST_LOOK},
 };
 use crate::{
     Lane,

@@ -7,11 +7,14 @@ use std::{
 };
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectMeta;
+use object_store::{ObjectMeta, path::Path};
 use tokio::time::sleep;
 use treering_core::{DatabaseId, Result, Timestamp};
 
-use super::{Shared, manifest::listed_logs};
+use super::{
+    Shared,
+    manifest::{Manifest, listed_logs},
+};
 use crate::{
     Holding, Map, Token,
     context::Context,
@@ -27,7 +30,10 @@ const MANIFESTS_AT_ONCE: usize = 32;
 pub(crate) async fn keep_unpinning(shared: Arc<Shared>) {
     let Shared { cx, wal, .. } = &*shared;
     let unpin = async |Target { database, token }| {
-        let logs = listed_logs(&cx.data, database).await;
+        // Until the manifest is this far, a claim that lists the log may yet land.
+        let least_version =
+            cx.view.map().least_version(database).max(Manifest::first_version(token));
+        let logs = listed_logs(&cx.data, database, least_version).await;
         let has_expired = cx.view.map().database(database).is_none();
         if has_expired || logs.is_ok_and(|logs| logs.iter().all(|log| log.token != token)) {
             wal.forget(Target { database, token });
@@ -51,15 +57,24 @@ pub(crate) async fn keep_collecting_logs(cx: Arc<Context>) {
     }
 }
 
-async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Result<()> {
-    let folders = cx.data.subfolders(&layout::writers()).await?;
-    let logs: BTreeSet<_> = folders.iter().filter_map(LogId::parse).collect();
+/// Seals the logs that no owner on the map adds to, and returns each with what may go once no manifest
+/// lists it. The seals stay, or a paused writer could wake and acknowledge into their place.
+pub(crate) async fn seal_abandoned_logs(
+    cx: &Context,
+    emptied: &mut BTreeMap<LogId, Timestamp>,
+) -> Result<Vec<(LogId, Vec<Path>)>> {
+    let (writers, ends) = (layout::writers(), layout::log_ends());
+    let (folders, ends) = futures::try_join!(cx.data.subfolders(&writers), cx.data.list(&ends))?;
+    let ended: BTreeSet<_> = ends.iter().filter_map(|end| LogId::parse(&end.location)).collect();
+    let logs = &BTreeSet::from_iter(folders.iter().filter_map(LogId::parse)) | &ended;
     let map = cx.view.refreshed().await;
     let leases = map.databases().flat_map(|database| database.holding.leases());
     let owners: BTreeSet<_> = leases.map(|lease| lease.member).collect();
     let is_last =
         |log: &LogId| logs.range(log..).nth(1).is_none_or(|next| next.member != log.member);
-    emptied.retain(|log, seals_expire| logs.contains(log) && map.floor < *seals_expire);
+    emptied.retain(|log, seals_expire| {
+        logs.contains(log) && !ended.contains(log) && map.floor < *seals_expire
+    });
 
     let mut sealed = Vec::new();
     for &log in logs.iter().filter(|log| !(owners.contains(&log.member) && is_last(log))) {
@@ -68,19 +83,26 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
         }
         let objects = cx.data.list(&log.folder()).await?;
         let seals_expire = seals_expire(&map, &objects);
-        if !objects.iter().all(is_seal) {
+        if ended.contains(&log) || !objects.iter().all(is_seal) {
             let from = objects.iter().rfind(|object| !is_seal(object));
             let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
             let nobody = Target { database: DatabaseId { epoch: 0, range: 0 }, token: Token(0) };
             let source = Source::Shared { log, from };
             Scanner::new(cx.data.clone(), source, nobody, from).seal().await?;
-            sealed.push((log, objects));
+            let slots = objects.into_iter().filter(|object| !is_seal(object));
+            let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
+            sealed.push((log, garbage.collect()));
         } else if map.floor < seals_expire {
             emptied.insert(log, seals_expire);
         } else {
             cx.delete(objects.into_iter().map(|seal| seal.location).collect()).await;
         }
     }
+    Ok(sealed)
+}
+
+async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Result<()> {
+    let sealed = seal_abandoned_logs(cx, emptied).await?;
     if sealed.is_empty() {
         return Ok(());
     }
@@ -90,14 +112,12 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let is_flushed =
         |holding| matches!(holding, Holding::Dormant(own) if own.expires != Some(Timestamp::MIN));
     let awake = map.databases().filter(|database| !is_flushed(database.holding));
-    let listed =
-        stream::iter(Vec::from_iter(awake)).map(|database| listed_logs(&cx.data, database.id));
+    let listed = stream::iter(Vec::from_iter(awake))
+        .map(|database| listed_logs(&cx.data, database.id, map.least_version(database.id)));
     let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
     let needed: BTreeSet<_> = listed.iter().filter_map(|entry| entry.source.log()).collect();
-    for (_, objects) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        // The seals stay, or a paused writer could wake and acknowledge into their place.
-        let slots = objects.into_iter().filter(|object| !is_seal(object));
-        cx.delete(slots.map(|slot| slot.location).collect()).await;
+    for (_, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
+        cx.delete(garbage).await;
     }
     Ok(())
 }

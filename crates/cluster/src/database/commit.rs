@@ -1,22 +1,28 @@
 //! Changing an open database's manifest and its spare, and telling readers what has changed.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::{
+    sync::{Mutex, MutexGuard},
+    time::timeout,
+};
 use treering_core::{Result, Signal};
 
 use super::{
-    Database,
+    Database, State,
     manifest::{Delta, Manifest, TableEntry, superseded},
 };
 use crate::{
     layout,
+    protocol::message::Target,
     safeguard::{self, Safeguard},
     store::Swap,
 };
 
 /// A reader whose list is older than these is sent all of it.
 const KEPT_DELTAS: usize = 256;
+/// Several writes of the map. A coordinator of version 0.2 never notes a spare's version.
+const NOTED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Database {
     async fn lock_unless_held<'a, T>(&self, lock: &'a Mutex<T>) -> MutexGuard<'a, T> {
@@ -87,12 +93,32 @@ impl Database {
         Ok(())
     }
 
-    /// Brings the spare up to date, which frees the slots that only it needed.
+    /// Brings the spare up to date.
     pub(super) async fn write_spare(&self) -> Result<Arc<Manifest>> {
         let (mut spare, manifest) = (self.lock_unless_held(&self.spare).await, self.manifest());
         spare.write(&self.cx.data, self.target, manifest.clone()).await?;
-        self.stream.note_flushed(manifest.first_needed(self.target.token));
+        self.state.update(|state| state.spare = manifest.clone());
         Ok(manifest)
+    }
+
+    /// A version that its manifest and its spare have both reached.
+    pub fn spare_version(&self) -> u64 {
+        self.state.read(|state| state.spare.version)
+    }
+
+    /// Lets go of the slots that only an older spare needs, once the map would refuse that spare.
+    /// The log cannot tell its next owner that they had records.
+    pub(super) async fn keep_freeing_slots(self: Arc<Self>) -> Result<()> {
+        let (Target { database, token }, mut freed_by) = (self.target, 0);
+        loop {
+            let newer =
+                |state: &State| (state.spare.version > freed_by).then(|| state.spare.clone());
+            let spare = self.state.find(newer).await;
+            let noted = self.cx.view.until(|map| map.least_version(database) >= spare.version);
+            let _ = timeout(NOTED_WITHIN, noted).await;
+            self.stream.note_flushed(spare.first_needed(token));
+            freed_by = spare.version;
+        }
     }
 
     /// What turns the list of version `known` into `table`'s, if that is still kept.

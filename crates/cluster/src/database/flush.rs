@@ -194,7 +194,10 @@ impl Database {
                     self.cx.count(|counters| counters.flush_failures += 1);
                     self.release_stem(&stem, false);
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    self.release_stem(&stem, false);
+                    return Err(error);
+                }
             }
             sleep(retry_after).await;
             retry_after = (retry_after * 2).min(LAST_RETRY);

@@ -12,7 +12,7 @@ use treering_core::{Changes, Error, Result, Signal, wire};
 
 use super::{Database, Opening, Replay, manifest::Spare, write::Tail};
 use crate::{
-    context::within,
+    context::{Context, within},
     protocol::{
         message::{Request, Target},
         timers::{CALL_TIMEOUT, HANDOFF_STEP},
@@ -90,7 +90,10 @@ impl Opening {
             let load = async {
                 let replay = self.replay.insert(Replay::start(&cx, owner.database).await?);
                 replay.read_ahead().await?;
-                Result::<_>::Ok(replay.catch_up().await)
+                // Only the owner can tell that its last slot is lost, and only now can it flush.
+                let is_whole = replay.catch_up().await
+                    && ask_for_tail(&cx, address, owner, replay, false).await.is_ok();
+                Result::<_>::Ok(is_whole)
             };
             if within(HANDOFF_STEP, "tables", load).await?? {
                 break;
@@ -107,26 +110,31 @@ impl Opening {
         }
 
         let replay = self.claim(false).await?;
-        let mut round = async |releases| {
-            let from_slot = replay.next_slot_of(owner.token).ok_or_else(|| owner.moved())?;
-            let request = Request::Follow { owner, from_slot, releases };
-            let reply =
-                within(CALL_TIMEOUT * 2, "the owner", cx.exchange::<()>(address, &request, None));
-            let (records, next_slot, handed): Sent = wire::decode(&reply.await??.1)?;
-            replay.add(records, next_slot);
-            if !releases {
-                replay.catch_up().await;
-            }
-            Result::<_>::Ok(handed)
-        };
         for _ in 0..MAX_ROUNDS {
             let began = cx.now();
-            round(false).await?;
+            ask_for_tail(&cx, address, owner, replay, false).await?;
+            replay.catch_up().await;
             if cx.now() < began + SHORT_ROUND {
                 break;
             }
         }
-        self.handed = Some(round(true).await?);
+        self.handed = Some(ask_for_tail(&cx, address, owner, replay, true).await?);
         Ok(())
     }
+}
+
+/// Adds the owner's records that the replay lacks. If it `releases`, they are the last.
+async fn ask_for_tail(
+    cx: &Context,
+    address: &str,
+    owner: Target,
+    replay: &mut Replay,
+    releases: bool,
+) -> Result<Handed> {
+    let from_slot = replay.next_slot_of(owner.token).ok_or_else(|| owner.moved())?;
+    let request = Request::Follow { owner, from_slot, releases };
+    let reply = within(CALL_TIMEOUT * 2, "the owner", cx.exchange::<()>(address, &request, None));
+    let (records, next_slot, handed): Sent = wire::decode(&reply.await??.1)?;
+    replay.add(records, next_slot);
+    Ok(handed)
 }

@@ -12,8 +12,10 @@ mod flush;
 mod handoff;
 pub(crate) mod manifest;
 mod memory;
+mod mend;
 mod open;
 mod replay;
+mod spares;
 mod state;
 mod sweep;
 mod write;
@@ -21,13 +23,14 @@ mod write;
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-pub(crate) use collect::{keep_collecting_logs, keep_unpinning};
+pub(crate) use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs};
 pub(crate) use compaction::Compactor;
 use manifest::{Manifest, Position, Spare, Stored};
 pub(crate) use memory::Budget;
 pub(crate) use open::{Opening, explain};
 use parking_lot::Mutex;
 pub(crate) use replay::Replay;
+pub(crate) use spares::add_missing_spares;
 use state::{State, TableState};
 use tokio_util::sync::CancellationToken;
 use treering_core::{Changes, Error, Query, Result, Selection, Signal, Table, View};
@@ -78,6 +81,8 @@ pub(crate) struct Database {
     stored: tokio::sync::Mutex<Stored>,
     /// Held while it is written, and while garbage is judged by it.
     spare: tokio::sync::Mutex<Spare>,
+    /// Held while a gap is looked into, or a loss accepted.
+    mending: tokio::sync::Mutex<()>,
     state: Watched<State>,
     /// What the budget has been told that each table holds.
     memory_bytes: Mutex<[u64; 3]>,

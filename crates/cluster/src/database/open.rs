@@ -3,14 +3,14 @@
 use std::{fmt::Write, sync::Arc, time::Duration};
 
 use tokio_util::sync::CancellationToken;
-use treering_core::{DatabaseId, Error, Result, Signal};
+use treering_core::{Error, Result, Signal};
 
 use super::{
     Database, Replay, Shared,
     damage::is_damage,
     fill::Replayed,
     handoff::Handed,
-    manifest::{Spare, Stored, out_of_date},
+    manifest::{Manifest, Spare, Stored},
     state::State,
     write::mark,
 };
@@ -52,10 +52,12 @@ impl Opening {
             absent => absent.insert(Replay::start(cx, database).await?),
         };
         if self.claimed.is_none() {
-            let known = vouch_for(cx, database, replay.stored.clone()).await?;
+            let (known, least_version) =
+                (replay.stored.clone(), cx.view.map().least_version(database));
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
             let seal = async { if seals { replay.seal(database).await } else { Ok(()) } };
-            let (claimed, ()) = futures::try_join!(known.claim(&cx.data, target, source), seal)?;
+            let claim = known.claim(&cx.data, (target, source), least_version);
+            let (claimed, ()) = futures::try_join!(claim, seal)?;
             if !replay.fits(&claimed.manifest, token) {
                 *replay = Replay::over(cx, database, claimed.clone(), Some(token));
             }
@@ -92,7 +94,8 @@ impl Opening {
             let (cx, manifest) = (cx.clone(), stored.manifest.clone());
             async move {
                 if !is_direct {
-                    spare.write(&cx.data, target, manifest).await?;
+                    let trace = leave_trace(&cx, target, &manifest);
+                    futures::try_join!(spare.write(&cx.data, target, manifest.clone()), trace)?;
                 }
                 cx.sleep_until(exclusive_from).await;
                 Ok(spare)
@@ -117,13 +120,16 @@ impl Opening {
 
         let loads = handed.as_ref().map(|own| [own.load_bytes_per_second, own.weighted_load]);
         let [load, weighted_load] = loads.unwrap_or_default().map(|own| Rate::of(own, cx.now()));
-        let state = State::new(stored.manifest.clone(), &tables, cx.now());
+        // A backup that is put back repeats tokens, and the files that were made after it may remain.
+        let next_stem = cx.view.map().time.millis().unsigned_abs();
+        let state = State { next_stem, ..State::new(stored.manifest.clone(), &tables, cx.now()) };
         let database = Arc::new(Database {
             tables: tables.iter().map(|replayed| replayed.table.clone()).collect(),
             changes: handed.map_or(changes, |own| own.changes).map(Into::into),
             state: Watched::new(state),
             stored: stored.into(),
             spare: Default::default(),
+            mending: Default::default(),
             applied: Default::default(),
             memory_bytes: Default::default(),
             load: load.into(),
@@ -136,8 +142,10 @@ impl Opening {
         });
         database.measure_memory();
         // Before any write, whose record a later replay could not tell from those left out.
-        for (signal, replayed) in Signal::ALL.into_iter().zip(tables) {
+        for (signal, mut replayed) in Signal::ALL.into_iter().zip(tables) {
             if !replayed.gaps.is_empty() {
+                let horizon = database.cx.view.refreshed().await.horizon;
+                replayed.gaps.iter_mut().for_each(|gap| gap.bound_by(horizon));
                 database.flush_with_gaps(signal, replayed.gaps).await?;
             }
         }
@@ -155,8 +163,11 @@ impl Database {
         self: Arc<Self>,
         confirm: impl Future<Output = Result<Spare>>,
     ) -> Result<()> {
-        *self.spare.lock().await = confirm.await?;
-        self.state.update(|state| state.is_confirmed = true);
+        let spare = confirm.await?;
+        let spared = spare.manifest.clone();
+        *self.spare.lock().await = spare;
+        self.state.update(|state| (state.is_confirmed, state.spare) = (true, spared));
+        self.spawn(Lane::Flush, self.clone().keep_freeing_slots());
         self.spawn(Lane::Flush, self.clone().keep_sweeping());
         for signal in Signal::ALL {
             if self.state.read(|state| state.tables[signal as usize].is_damaged) {
@@ -188,24 +199,19 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
     text
 }
 
-/// Refuses a manifest that was lost or rolled back with its spare, by which a sweep would delete
-/// what is left.
-async fn vouch_for(cx: &Context, id: DatabaseId, mut known: Stored) -> Result<Stored> {
-    let mut least_version = cx.view.map().woken_from(id);
-    if known.manifest.version == 0 && !cx.data.subfolders(&layout::database(id)).await?.is_empty() {
-        least_version = least_version.max(1);
+/// So that a database with no file yet is not taken for new if its manifest and spare are lost.
+async fn leave_trace(cx: &Context, target: Target, manifest: &Manifest) -> Result<()> {
+    match manifest.last_flush {
+        Some(_) => Ok(()),
+        None => cx.data.put_if_absent(&layout::opened(target.database), "opened".into()).await,
     }
-    if known.manifest.version < least_version {
-        // Another owner may have written it since it was read.
-        known = Stored::load(&cx.data, id).await?;
-    }
-    if known.manifest.version >= least_version { Ok(known) } else { Err(out_of_date(id)) }
 }
 
 /// Tells damage from being replaced, which both show at first as [`Error::Stale`].
 pub(crate) async fn explain(cx: &Context, target: Target, error: Error) -> Error {
     let Error::Stale(cause) = &error else { return error };
-    let token = match Stored::load(&cx.data, target.database).await {
+    let least_version = cx.view.map().least_version(target.database);
+    let token = match Stored::load(&cx.data, target.database, least_version).await {
         Ok(stored) => stored.manifest.token,
         Err(Error::Stale(cause)) => return Error::Corrupt(cause),
         Err(damaged) => return damaged,

@@ -51,7 +51,8 @@ pub(crate) struct Replay {
 
 impl Replay {
     pub async fn start(cx: &Arc<Context>, id: DatabaseId) -> Result<Self> {
-        Ok(Self::over(cx, id, Stored::load(&cx.data, id).await?, None))
+        let stored = Stored::load(&cx.data, id, cx.view.map().least_version(id)).await?;
+        Ok(Self::over(cx, id, stored, None))
     }
 
     /// Leaves out the log of `own`.

@@ -17,6 +17,8 @@ use super::{
 pub(super) struct State {
     /// The last committed manifest, as readers see it.
     pub manifest: Arc<Manifest>,
+    /// What it last wrote as the spare.
+    pub spare: Arc<Manifest>,
     pub tables: [TableState; 3],
     /// No other node can answer for it, and its spare lists its log.
     pub is_confirmed: bool,

@@ -11,7 +11,7 @@ use treering_core::{Bounds, Cache, DatabaseId, Error, Files, Result, Signal, Tab
 
 use super::{Checker, FsckReport};
 use crate::{
-    database::manifest::{LogEntry, Manifest},
+    database::manifest::{Gap, LogEntry, Manifest, advise},
     protocol::message::Target,
     wal::{self, Record, Scanner, Slot},
 };
@@ -38,6 +38,11 @@ pub(super) struct Logs<'a> {
 
 impl Logs<'_> {
     pub async fn check(&self, report: &mut FsckReport) -> Result<()> {
+        for signal in Signal::ALL {
+            for gap in &self.manifest.table(signal).gaps {
+                self.check_gap(signal, gap, report).await?;
+            }
+        }
         let mut tables = <[Replayed; 3]>::default();
         for &log in &self.manifest.logs {
             self.check_log(log, &mut tables, report).await?;
@@ -49,6 +54,27 @@ impl Logs<'_> {
             let part = format!("{} in the log of database {}", signal.as_str(), self.id);
             report.note(verified.map_err(|error| super::within(&part, error)))?;
         }
+        Ok(())
+    }
+
+    /// Names every slot of a gap that is lost now, which the manifest may not know yet.
+    async fn check_gap(&self, signal: Signal, gap: &Gap, report: &mut FsckReport) -> Result<()> {
+        let (bucket, wanted) = (&self.checker.bucket, Signal::ALL.map(|own| own == signal));
+        let look = |slot: Slot| async move {
+            let cause = wal::fetch(bucket, &slot, wanted).await?[signal as usize].clone().err();
+            Result::<_>::Ok(cause.map(|cause| advise(&cause, slot.path())))
+        };
+        let looks = stream::iter(gap.needed_slots(bucket, self.id).await?).map(look);
+        let looks = looks.buffered(PARALLEL_SLOTS).try_collect::<Vec<_>>().await;
+        let lost = Vec::from_iter(report.note(looks)?.into_iter().flatten().flatten());
+        if lost.is_empty() {
+            let (signal, id, cause) = (signal.as_str(), self.id, &gap.cause);
+            let state = format!("{signal} of database {id} have a gap whose slots are all there");
+            report
+                .problems
+                .push(format!("{state}, and its owner will look again. It last found: {cause}"));
+        }
+        report.problems.extend(lost.iter().map(Error::to_string));
         Ok(())
     }
 

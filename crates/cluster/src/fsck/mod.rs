@@ -12,7 +12,7 @@ use treering_core::{Cache, Error, Files, Result, Signal};
 
 use crate::{
     Engines, Holding, Map, Placement,
-    database::manifest::{Manifest, Stored, listed_logs, out_of_date},
+    database::manifest::{Manifest, Stored, listed_logs},
     layout,
     protocol::bootstrap::PATIENCE,
     store::{Bucket, FileStore},
@@ -77,7 +77,7 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
     let checker =
         Checker { bucket, engines, cache: Cache::new(CACHE_BYTES), replaying: Mutex::default() };
     let mut checks = stream::iter(map.databases().collect::<Vec<_>>())
-        .map(|database| checker.check(database))
+        .map(|database| checker.check(database, map.least_version(database.id)))
         .buffered(PARALLEL_DATABASES);
     while let Some(found) = checks.try_next().await? {
         report.merge(found);
@@ -102,8 +102,8 @@ struct Checker<'a> {
 }
 
 impl Checker<'_> {
-    async fn check(&self, database: Placement) -> Result<FsckReport> {
-        let mut stored = Stored::load(&self.bucket, database.id).await;
+    async fn check(&self, database: Placement, least_version: u64) -> Result<FsckReport> {
+        let mut stored = Stored::load(&self.bucket, database.id, least_version).await;
         let mut attempts = 0;
         loop {
             attempts += 1;
@@ -114,14 +114,15 @@ impl Checker<'_> {
             let cure = |damage| format!("{damage} (its spare will do until it is next opened)");
             match damage {
                 Some(damage) => report.problems.push(cure(damage)),
-                None => _ = report.note(listed_logs(&self.bucket, database.id).await)?,
+                None if version.is_none() => {}
+                None => _ = report.note(listed_logs(&self.bucket, database.id, 0).await)?,
             }
             self.check_manifest(database, &manifest, &mut report).await?;
             report.problems.dedup();
             if report.problems.is_empty() || attempts == ATTEMPTS {
                 return Ok(report);
             }
-            stored = Stored::load(&self.bucket, database.id).await;
+            stored = Stored::load(&self.bucket, database.id, least_version).await;
             if stored.as_ref().is_ok_and(|stored| stored.version == version) {
                 return Ok(report);
             }
@@ -134,16 +135,6 @@ impl Checker<'_> {
         manifest: &Manifest,
         report: &mut FsckReport,
     ) -> Result<()> {
-        let is_lost = match holding {
-            Holding::Dormant(dormant) => manifest.version < dormant.manifest_version,
-            _ => {
-                manifest.version == 0
-                    && !self.bucket.subfolders(&layout::database(id)).await?.is_empty()
-            }
-        };
-        report.problems.extend(is_lost.then(|| out_of_date(id).to_string()));
-        report.problems.extend(manifest.gaps().map(|gap| gap.error().to_string()));
-
         let files =
             Files::new(FileStore::new(&self.bucket), self.cache.clone(), layout::segments(id));
         // First, because a running owner keeps files for longer than slots.

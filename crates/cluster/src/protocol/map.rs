@@ -131,7 +131,8 @@ pub struct Epoch {
     pub firsts: Vec<Key>,
     /// The state of each range's database: with `woken_from`, all of an epoch that ever changes.
     pub holdings: Vec<Holding>,
-    /// For each range, its manifest's version when it was last woken.
+    /// For each range, a version that its manifest had reached when it was last woken, or that its
+    /// owners have since reported.
     pub(crate) woken_from: Vec<u64>,
 }
 
@@ -145,6 +146,13 @@ impl Epoch {
     /// The first keys of ranges of equal width.
     pub(crate) fn even_firsts(ranges: u32) -> Vec<Key> {
         (0..u128::from(ranges)).map(|n| Key(((n << 64) / u128::from(ranges)) as u64)).collect()
+    }
+
+    /// Whether they differ in no more than versions of manifests, for which no node is waiting.
+    pub(crate) fn is_held_like(&self, other: &Self) -> bool {
+        let Self { id, start, announced, firsts, holdings, woken_from: _ } = self;
+        (id, start, announced, firsts, holdings)
+            == (&other.id, &other.start, &other.announced, &other.firsts, &other.holdings)
     }
 
     pub fn keys(&self, range: usize) -> KeyRange {
@@ -352,9 +360,12 @@ impl Map {
     }
 
     /// A version that a database's manifest is known to have reached.
-    pub(crate) fn woken_from(&self, id: DatabaseId) -> u64 {
-        let epoch = self.epoch(id.epoch);
-        epoch.and_then(|epoch| epoch.woken_from.get(id.range as usize).copied()).unwrap_or(0)
+    pub(crate) fn least_version(&self, id: DatabaseId) -> u64 {
+        match (self.epoch(id.epoch), self.holding(id)) {
+            (_, Some(Holding::Dormant(dormant))) => dormant.manifest_version,
+            (Some(epoch), Some(_)) => epoch.woken_from[id.range as usize],
+            _ => 0,
+        }
     }
 
     /// Whether a lease with this token stands, as the owner's or its successor's.

@@ -156,6 +156,9 @@ pub(crate) struct LeaseReport {
     pub load_bytes_per_second: u64,
     /// Only a new epoch can free much of the memory that it holds.
     pub is_bloated: bool,
+    /// A version that its manifest and its spare have both reached.
+    #[serde(default)]
+    pub spare_version: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

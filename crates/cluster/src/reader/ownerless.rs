@@ -118,14 +118,15 @@ async fn is_served(cx: &Context, database: DatabaseId) -> bool {
 }
 
 async fn look(cx: &Context, database: DatabaseId) -> Look {
-    let Stored { manifest, damage, .. } = Stored::load(&cx.data, database).await?;
+    let load = || Stored::load(&cx.data, database, cx.view.map().least_version(database));
+    let Stored { manifest, damage, .. } = load().await?;
     let scan = async |&LogEntry { token, source }| {
         let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
         Scanner::new(cx.data.clone(), source, Target { database, token }, from).read_on().await
     };
     let slots = try_join_all(manifest.logs.iter().map(scan)).await?.concat();
     // No slot that it needs can have been trimmed while it stood.
-    let later = Stored::load(&cx.data, database).await?.manifest;
+    let later = load().await?.manifest;
     let stood =
         manifest.tables.iter().zip(&later.tables).all(|(a, b)| a.replay_from == b.replay_from);
     if !stood || damage.is_some() || manifest.version == 0 {

@@ -26,11 +26,11 @@ impl Cluster {
         }
     }
 
-    async fn assert_queries_name(&self, path: &Path) {
+    pub(super) async fn assert_queries_name(&self, path: &Path) {
         self.assert_queries_of(Signal::Logs, path).await;
     }
 
-    async fn assert_queries_of(&self, signal: Signal, path: &Path) {
+    pub(super) async fn assert_queries_of(&self, signal: Signal, path: &Path) {
         let all = selection(signal, KeySet::all(), TimeRange::ALL);
         let answer = self.clients.query_any_node(all).await;
         assert!(
@@ -39,13 +39,13 @@ impl Cluster {
         );
     }
 
-    fn assert_only_queries_failed(&self) {
+    pub(super) fn assert_only_queries_failed(&self) {
         let violations = self.world.violations();
         assert!(violations.iter().all(|what| what.contains("a query failed")), "{violations:?}");
     }
 
     /// Writes five records of each signal with one attempt, and reads them back.
-    async fn assert_new_records_work(&self) {
+    pub(super) async fn assert_new_records_work(&self) {
         for signal in Signal::ALL {
             let since =
                 selection(signal, KeySet::all(), TimeRange::new(self.world.now(), Timestamp::MAX));
@@ -55,13 +55,13 @@ impl Cluster {
         }
     }
 
-    async fn problems(&self) -> String {
+    pub(super) async fn problems(&self) -> String {
         let report = fsck(Client::new(&self.world, None, false), &toy::engines()).await;
         report.unwrap().problems.concat()
     }
 
     /// Restarts the only node over a damaged object.
-    async fn restart_with(&self, path: &Path, damaged: Option<Bytes>) {
+    pub(super) async fn restart_with(&self, path: &Path, damaged: Option<Bytes>) {
         self.world.hosts()[0].kill();
         sleep(seconds(1)).await;
         self.world.store.tamper(path, damaged);
@@ -71,7 +71,7 @@ impl Cluster {
     }
 
     /// Lives with a damaged slot through an hour and another restart, and then puts it back.
-    async fn survives(
+    pub(super) async fn survives(
         &self,
         signal: Signal,
         (path, sound): (Path, Bytes),
@@ -189,7 +189,7 @@ fn a_lost_slot_costs_a_planned_handoff_nothing() {
 }
 
 /// The records that a query of everything finds, whatever was acknowledged.
-async fn count(cluster: &Cluster, signal: Signal) -> usize {
+pub(super) async fn count(cluster: &Cluster, signal: Signal) -> usize {
     let (node, all) = (cluster.node(0), selection(signal, KeySet::all(), TimeRange::ALL));
     let mut records = 0;
     for snapshot in node.snapshots(&Query::default(), all.clone()).await.unwrap() {
@@ -251,6 +251,28 @@ fn compactions_go_on_without_a_lost_file_and_its_loss_can_be_accepted_even_when_
             );
         });
     }
+}
+
+#[test]
+fn no_compaction_merges_files_from_both_sides_of_a_lost_one() {
+    simulate(async {
+        let cluster = Cluster::start(33, 1, Config { quiet_after: DAY, ..hurried(DAY) }).await;
+        let flush = async || {
+            cluster.send_now(Signal::Logs, 1).await;
+            sleep(seconds(6)).await;
+        };
+        flush().await;
+        flush().await;
+        let [(older, _), lost] = <[_; 2]>::try_from(cluster.world.store.find("segments")).unwrap();
+        cluster.world.store.tamper(&lost.0, None);
+        for _ in 0..20 {
+            flush().await;
+        }
+        assert!(cluster.node(0).counters().compactions > 0);
+        assert!(cluster.world.store.objects.lock().contains_key(&older));
+        cluster.put_back(vec![lost]);
+        assert_eq!(cluster.audit(0).await, 110);
+    });
 }
 
 #[test]

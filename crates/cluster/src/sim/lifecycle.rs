@@ -312,7 +312,7 @@ fn fsck_names_any_object_that_is_damaged_or_missing() {
         for database in map.databases() {
             let (id, path) = (database.id, layout::manifest(database.id));
             let bucket = Bucket::data(Client::new(world, None, false));
-            let manifest = Stored::load(&bucket, id).await.unwrap().manifest;
+            let manifest = Stored::load(&bucket, id, 0).await.unwrap().manifest;
             let ([open], [file]) = (&manifest.logs[..], &manifest.tables[1].files.list()[..])
             else {
                 panic!("{manifest:?}")
@@ -356,7 +356,8 @@ fn a_damaged_log_gives_an_error_that_names_it_and_never_a_short_answer() {
             let mut objects = world.store.objects.lock();
             let (path, (bytes, _)) =
                 objects.iter_mut().find(|(p, _)| p.as_ref().contains("log")).unwrap();
-            *bytes = [&bytes[..bytes.len() - 1], b"?"].concat().into();
+            // Its section too, since a copy of its footer is elsewhere.
+            *bytes = [b"?", &bytes[1..bytes.len() - 1], b"?"].concat().into();
             path.to_string()
         };
         let host = world.boot(0);

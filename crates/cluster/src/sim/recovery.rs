@@ -204,7 +204,11 @@ fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
         cluster.world.store.faults.lock().error_rate = 0.1;
         let wait = cluster.longest_wait(sleep(seconds(150))).await;
         let after = cluster.world.store.map().unwrap();
-        assert_eq!((before.coordinator, &before.epochs), (after.coordinator, &after.epochs));
+        assert_eq!(
+            (before.coordinator, before.epochs.len()),
+            (after.coordinator, after.epochs.len())
+        );
+        assert!(before.databases().eq(after.databases()), "{before:?} {after:?}");
         assert!(cluster.total(|counters| counters.flushes) > 0);
         cluster.audit(0).await;
         wait

@@ -46,7 +46,7 @@ async fn fetch_sections(
         let Some(all) = needed.map(|span| span.bytes.clone()).reduce(|a, b| a.start..b.end) else {
             return Ok(cut(spans, &Bytes::new(), 0));
         };
-        // A store answers a range past an object's end with an error that looks transient.
+        // It is cut short, or was not listed.
         return Ok(match all.end <= slot.size {
             true => cut(spans, &download(Some(all.clone())).await?, all.start),
             false => cut(spans, &download(None).await?, 0),

@@ -36,14 +36,15 @@ const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
 const TRIM_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Log {
-    cx: Arc<Context>,
+    pub(super) cx: Arc<Context>,
     pace: Arc<Pace>,
-    id: LogId,
+    pub(super) id: LogId,
     pub queue: Watched<Queue>,
 }
 
 struct Flight {
     landings: BTreeMap<Target, Landing>,
+    footer: bytes::Bytes,
     needed_from: u64,
     stored: BoxFuture<'static, Result<()>>,
 }
@@ -75,6 +76,7 @@ impl Log {
                 }
                 () = writing.send_slots(flights) => {}
                 () = writing.keep_trimming() => {}
+                () = writing.keep_noting_end() => {}
             }
         });
         (log, stream)
@@ -92,11 +94,15 @@ impl Log {
         (Stream { source, log: self.clone(), target }, landings)
     }
 
+    /// A store that throttles is sent fewer, larger slots. Gateways need not know.
+    pub(super) fn interval(&self) -> Duration {
+        self.pace.interval(self.cx.now()) * self.cx.data.slowdown()
+    }
+
     /// Ticks follow the time of day, so that writers with good clocks tick together and a request
     /// that spans many logs waits for one tick, not the latest of many. Only speed rests on this.
     async fn tick(&self) {
-        // A store that throttles is sent fewer, larger slots. Gateways need not know.
-        let interval = nanos(self.pace.interval(self.cx.now()) * self.cx.data.slowdown()).max(1);
+        let interval = nanos(self.interval()).max(1);
         let wait = (interval - self.cx.env.clock.wall().0.rem_euclid(interval)) as u64;
         let is_hurried = |queue: &Queue| self.cx.now() < queue.hurry_until;
         let early = async {
@@ -124,23 +130,23 @@ impl Log {
             let (mut chunks, directory) = encode_sections(&landings);
             let (directories, newest) = past.add(slot, directory);
             let log = self.id;
-            chunks.push(
-                Footer { log, slot, stored_below, needed_from, newest, directories }.encode(),
-            );
+            let footer =
+                Footer { log, slot, stored_below, needed_from, newest, directories }.encode();
+            chunks.push(footer.clone());
             let body = PutPayload::from_iter(chunks);
             let stored = self.cx.run(Lane::Ingest, store(self.cx.clone(), log, slot, body)).boxed();
-            place.send(Flight { landings, needed_from, stored });
+            place.send(Flight { landings, footer, needed_from, stored });
         }
     }
 
     async fn land_slots(&self, mut flights: mpsc::Receiver<Flight>) -> Result<()> {
-        while let Some(Flight { landings, needed_from, stored }) = flights.recv().await {
+        while let Some(Flight { landings, footer, needed_from, stored }) = flights.recv().await {
             if safeguard::holds(Safeguard::StoredPrefix) {
                 stored.await?;
             } else {
                 self.cx.spawn(Lane::Ingest, stored.map(drop));
             }
-            self.queue.update(|queue| queue.land(landings, needed_from));
+            self.queue.update(|queue| queue.land(landings, footer, needed_from));
         }
         Ok(())
     }
@@ -160,7 +166,8 @@ impl Log {
                 (queue.trim_below, false)
             });
             let paths = (trimmed_below..trim_below).map(|slot| layout::slot(&folder, slot));
-            if self.cx.delete(paths.collect()).await {
+            let end = is_finished.then(|| self.id.end());
+            if self.cx.delete(end.into_iter().chain(paths).collect()).await {
                 trimmed_below = trim_below;
                 if is_finished {
                     return;

@@ -2,6 +2,7 @@
 //!
 //! Durability rests on conditional writes alone. Nothing here trusts a lease or a clock.
 
+mod end;
 mod fetch;
 mod format1;
 mod log;
@@ -40,7 +41,11 @@ impl LogId {
         layout::writers().join(self.to_string()).join("log")
     }
 
-    /// The log whose folder lies in `writer`.
+    pub fn end(self) -> Path {
+        layout::log_ends().join(self.to_string())
+    }
+
+    /// The log whose folder lies in `writer`, or whose end that is.
     pub fn parse(writer: &Path) -> Option<Self> {
         let (member, number) = writer.filename()?.split_once('-')?;
         let member = MemberId(u64::from_str_radix(member, 16).ok()?);

@@ -81,6 +81,8 @@ pub(super) struct Queue {
     /// As the last slot to leave said, and as the last to be stored did.
     pub needed_from: u64,
     pub trim_below: u64,
+    /// Of the last slot to be stored.
+    pub last_footer: Bytes,
     /// Until then, slots do not wait for a tick.
     pub hurry_until: Duration,
     /// The next tick sends a slot even if it is empty.
@@ -180,8 +182,9 @@ impl Queue {
         (slot, landings)
     }
 
-    /// The oldest slot in flight is stored, and it said `needed_from`.
-    pub fn land(&mut self, landings: BTreeMap<Target, Landing>, needed_from: u64) {
+    /// The oldest slot in flight is stored, and its `footer` said `needed_from`.
+    pub fn land(&mut self, landings: BTreeMap<Target, Landing>, footer: Bytes, needed_from: u64) {
+        self.last_footer = footer;
         self.in_flight.pop_front();
         (self.stored_below, self.trim_below) = (self.stored_below + 1, needed_from);
         for (target, landing) in landings {

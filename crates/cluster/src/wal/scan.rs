@@ -3,7 +3,10 @@
 //! A database's part of a log ends at its release, or else at the first seal that no later slot
 //! knows to have been stored. Any other seal lies where a slot was trimmed.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
@@ -11,7 +14,7 @@ use object_store::{ObjectMeta, path::Path};
 use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
 
 use super::{
-    LogId, Source, format1,
+    LogId, Source, end, format1,
     log::MAX_SLOTS_IN_FLIGHT,
     slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
 };
@@ -86,15 +89,37 @@ pub(crate) struct Scanner {
     pub is_for_replay: bool,
 }
 
-/// What the footers that were read have said between them.
+/// What one listing, and the footers that were read after it, have said between them.
 #[derive(Default)]
 struct Index {
+    /// Of the listed slots that are not seals.
+    sizes: BTreeMap<u64, u64>,
+    seals: BTreeSet<u64>,
+    /// Listed slots whose footers were gone or damaged.
+    unreadable: BTreeSet<u64>,
     directories: BTreeMap<u64, Arc<Directory>>,
     whole: BTreeMap<u64, Bytes>,
     stored_below: u64,
     needed_from: u64,
     /// Of the last footer, with its slot.
     newest: Option<(u64, Timestamp)>,
+}
+
+impl Index {
+    fn add(&mut self, footer: &Footer) {
+        self.directories.extend(footer.directories());
+        self.stored_below = self.stored_below.max(footer.stored_below);
+        self.needed_from = self.needed_from.max(footer.needed_from);
+        self.newest = self.newest.max(Some((footer.slot, footer.newest)));
+    }
+
+    /// The slots from `next` on that seem to be both needed and lost.
+    fn doubtful(&self, next: u64) -> BTreeSet<u64> {
+        let first = next.max(self.needed_from);
+        let is_unknown = |slot: &u64| !self.sizes.contains_key(slot);
+        let unlisted = (first..self.stored_below).filter(is_unknown);
+        unlisted.chain(self.unreadable.range(first..).copied()).collect()
+    }
 }
 
 impl Scanner {
@@ -140,32 +165,16 @@ impl Scanner {
         if self.has_ended {
             return Ok(Vec::new());
         }
-        let after = self.next.checked_sub(1).map(|slot| layout::slot(&self.folder, slot));
-        let listed = self.bucket.list_after(&self.folder, after.as_ref()).await?;
-        let sizes = |seals: bool| -> BTreeMap<u64, u64> {
-            let wanted = listed.iter().filter(|object| is_seal(object) == seals);
-            wanted
-                .filter_map(|slot| Some((layout::parse_slot(&slot.location)?, slot.size)))
-                .collect()
-        };
-        let (sizes, seals) = (sizes(false), sizes(true));
-        let mut index = match self.source {
-            Source::Shared { log, .. } => self.read_footers(log, &sizes).await?,
-            Source::Format1 { end } => self.read_trailer(end, &sizes).await?,
-        };
-        if let Some((last, _)) = sizes.last_key_value() {
-            let sent_after = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
-            index.stored_below = index.stored_below.max(sent_after);
-        }
-
+        let mut index = self.settled_look().await?;
         let mut slots = Vec::new();
         self.next = self.next.max(index.needed_from);
-        while !self.has_ended && (self.next < index.stored_below || sizes.contains_key(&self.next))
+        while !self.has_ended
+            && (self.next < index.stored_below || index.sizes.contains_key(&self.next))
         {
             let (number, directory) = (self.next, index.directories.get(&self.next));
             let spans = directory.map(|directory| directory.spans(self.owner));
             if spans.as_ref().is_none_or(|spans| spans.iter().any(Option::is_some)) {
-                let size = sizes.get(&number).copied().unwrap_or(0);
+                let size = index.sizes.get(&number).copied().unwrap_or(0);
                 let newest = index.newest.filter(|last| last.0 > number).unzip().1;
                 let newest = newest.unwrap_or(Timestamp::MAX);
                 slots.push(Slot {
@@ -180,14 +189,65 @@ impl Scanner {
             self.has_ended = directory.is_some_and(|own| own.released.contains(&self.owner))
                 || self.source == Source::Format1 { end: Some(self.next) };
         }
-        self.has_ended |= seals.contains_key(&self.next);
+        self.has_ended |= index.seals.contains(&self.next);
         self.is_at_tail = true;
         Ok(slots)
     }
 
-    /// Reads the indexes and the slots after the last, and then any that are still not accounted for.
-    async fn read_footers(&self, log: LogId, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
+    /// The slot below which the log's writer has said that no manifest needs any.
+    pub async fn needed_from(&self) -> Result<u64> {
+        Ok(self.settled_look().await?.needed_from)
+    }
+
+    /// Looks until whatever seems lost was already so before the listing began.
+    ///
+    /// A slot that is trimmed after a listing looks lost, and only a later slot, which that listing
+    /// lacks, says otherwise. That one is stored before the trim, so the next listing has it.
+    async fn settled_look(&self) -> Result<Index> {
+        let mut doubted = BTreeSet::new();
+        loop {
+            let index = self.look().await?;
+            let doubtful = index.doubtful(self.next);
+            if doubtful.is_subset(&doubted) {
+                return Ok(index);
+            }
+            doubted = doubtful;
+        }
+    }
+
+    async fn look(&self) -> Result<Index> {
+        let after = self.next.checked_sub(1).map(|slot| layout::slot(&self.folder, slot));
+        let end = async {
+            let Some(log) = self.source.log() else { return Ok(None) };
+            end::read(&self.bucket, log).await
+        };
+        let (listed, end) =
+            futures::try_join!(self.bucket.list_after(&self.folder, after.as_ref()), end)?;
         let mut index = Index::default();
+        for object in &listed {
+            match layout::parse_slot(&object.location) {
+                Some(slot) if is_seal(object) => _ = index.seals.insert(slot),
+                Some(slot) => _ = index.sizes.insert(slot, object.size),
+                None => {}
+            }
+        }
+        if let Some((last, _)) = index.sizes.last_key_value() {
+            index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
+        }
+        if let Some(last) = end {
+            index.add(&last);
+            index.stored_below = index.stored_below.max(last.slot + 1);
+        }
+        match self.source {
+            Source::Shared { log, .. } => self.read_footers(log, &mut index).await?,
+            Source::Format1 { end } => self.read_trailer(end, &mut index).await?,
+        }
+        Ok(index)
+    }
+
+    /// Reads the indexes and the slots after the last, and then any that are still not accounted for.
+    async fn read_footers(&self, log: LogId, index: &mut Index) -> Result<()> {
+        let sizes = index.sizes.clone();
         let last = sizes.last_key_value().map_or(0, |(&last, _)| last);
         let is_short = self.is_for_replay
             && sizes.len() <= FOOTERS_AT_ONCE
@@ -206,18 +266,19 @@ impl Scanner {
                 }
             };
             let wanted = Vec::from_iter(sizes.clone().into_iter().filter(is_wanted));
-            let footers = stream::iter(wanted)
+            let footers = stream::iter(wanted.clone())
                 .map(|(slot, size)| self.read_footer(log, slot, size, is_short));
             let footers: Vec<_> = footers.buffered(FOOTERS_AT_ONCE).try_collect().await?;
-            for (footer, tail) in footers.into_iter().flatten() {
-                index.whole.extend(is_short.then_some((footer.slot, tail)));
-                index.directories.extend(footer.directories());
-                index.stored_below = index.stored_below.max(footer.stored_below);
-                index.needed_from = index.needed_from.max(footer.needed_from);
-                index.newest = index.newest.max(Some((footer.slot, footer.newest)));
+            for ((slot, _), read) in wanted.into_iter().zip(footers) {
+                let Some((footer, tail)) = read else {
+                    index.unreadable.insert(slot);
+                    continue;
+                };
+                index.whole.extend(is_short.then_some((slot, tail)));
+                index.add(&footer);
             }
         }
-        Ok(index)
+        Ok(())
     }
 
     /// Gives the bytes that were read too.
@@ -247,14 +308,14 @@ impl Scanner {
         unless_damaged(read.await.map_err(|error: Error| error.in_object(&path)))
     }
 
-    async fn read_trailer(&self, end: Option<u64>, sizes: &BTreeMap<u64, u64>) -> Result<Index> {
-        let mut index = Index { stored_below: end.unwrap_or(0), ..Index::default() };
-        if let (None, Some((&last, _))) = (end, sizes.last_key_value()) {
+    async fn read_trailer(&self, end: Option<u64>, index: &mut Index) -> Result<()> {
+        let mut stored_below = end;
+        if let (None, Some((&last, _))) = (end, index.sizes.last_key_value()) {
             let slot = self.bucket.download(&layout::slot(&self.folder, last), None).await;
-            let decoded = unless_damaged(slot.and_then(|slot| format1::decode(&slot)))?;
-            index.stored_below = decoded.map_or(0, |(_, stored_below)| stored_below);
+            stored_below = unless_damaged(slot.and_then(|slot| format1::decode(&slot)))?.unzip().1;
         }
-        Ok(index)
+        index.stored_below = index.stored_below.max(stored_below.unwrap_or(0));
+        Ok(())
     }
 }
 

@@ -95,11 +95,15 @@ impl Footer {
         Ok(u64::from(u32::from_le_bytes(*length)) + 4)
     }
 
-    /// Reads the footer at the end of `tail`, which should be that of `slot` in `log`.
-    pub fn decode(tail: &[u8], log: LogId, slot: u64) -> Result<Self> {
+    /// Reads the footer at the end of `tail`.
+    pub fn decode_any(tail: &[u8]) -> Result<Self> {
         let start = tail.len().checked_sub(Self::length(tail)? as usize).ok_or_else(cut_short)?;
-        let footer: Self =
-            wire::decode(layout::unframe(FOOTER_MAGIC, &tail[start..tail.len() - 4])?)?;
+        wire::decode(layout::unframe(FOOTER_MAGIC, &tail[start..tail.len() - 4])?)
+    }
+
+    /// The same, if it is that of `slot` in `log`.
+    pub fn decode(tail: &[u8], log: LogId, slot: u64) -> Result<Self> {
+        let footer = Self::decode_any(tail)?;
         if (footer.log, footer.slot) != (log, slot) || footer.directories.is_empty() {
             return Err(Error::Corrupt(format!(
                 "it is slot {} of log {}",

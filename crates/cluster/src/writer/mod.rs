@@ -212,6 +212,7 @@ impl Writer {
             target: tenure.target,
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
+            spare_version: tenure.database().map_or(0, |own| own.spare_version()),
             is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
         tenures.iter().map(report).collect()

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use object_store::path::Path;
 use treering_core::{Changes, FileList, Query, Result, Selection, Signal, View, wire};
 
 use super::Writer;
 use crate::{
     Lane,
+    accept_loss::gather_losses,
     context::stopping,
     database::{Database, manifest::Delta},
     layout,
@@ -152,6 +153,6 @@ impl Writer {
             });
             async { outcome.await.ok().flatten().unwrap_or_else(|| Err(stopping())) }
         });
-        Ok(try_join_all(losses).await?.concat())
+        gather_losses(join_all(losses).await)
     }
 }

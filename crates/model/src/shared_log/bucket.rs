@@ -9,6 +9,9 @@ pub type Records = u16;
 /// A token, whose writer has a log of its own, and a slot of that log.
 pub type Position = (u8, u8);
 
+/// One bit for each slot of a log.
+pub type Slots = u8;
+
 pub fn record_at((token, slot): Position) -> Records {
     1 << (token * SLOTS as u8 + slot)
 }
@@ -89,7 +92,7 @@ impl Bucket {
         self.manifest.unwrap_or_default().max(self.spare)
     }
 
-    /// `Manifest::is_log_needed`.
+    /// `listed_logs`.
     pub fn needs(&self, token: u8) -> bool {
         self.manifest.is_none_or(|manifest| manifest.lists(token)) || self.spare.lists(token)
     }
@@ -115,6 +118,25 @@ impl Bucket {
             Slot::Seal => Found::End,
             Slot::Free => Found::Free,
         }
+    }
+
+    /// The slots of a log that are neither free nor seals.
+    pub fn list(&self, token: u8) -> Slots {
+        let is_data = |slot: &usize| matches!(self.slots[token as usize][*slot], Slot::Data { .. });
+        (0..SLOTS).filter(is_data).map(|slot| 1 << slot).sum()
+    }
+
+    /// A scan that reads only the slots of an earlier listing. Also gives those that seem lost.
+    pub fn scan_listed(mut self, (token, first): Position, listed: Slots) -> (Found, Slots) {
+        let present = self.list(token);
+        let slots = |set: Slots| (0..SLOTS as u8).filter(move |slot| set >> slot & 1 == 1);
+        slots(present & !listed).for_each(|slot| *self.slot((token, slot)) = Slot::Free);
+        let scan = |slot| match self.scan((token, slot)) {
+            Found::End | Found::Free if (listed & !present) >> slot & 1 == 1 => Found::Lost,
+            found => found,
+        };
+        let lost = (first..SLOTS as u8).filter(|&slot| matches!(scan(slot), Found::Lost));
+        (scan(first), lost.map(|slot| 1 << slot).sum())
     }
 
     /// What a new owner would find if every node stopped now. `None` if it would miss a slot.

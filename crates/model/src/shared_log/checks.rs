@@ -5,6 +5,7 @@ use crate::{prove, refute};
 
 const SURVIVES: &str = "every acknowledged record survives";
 const SEEN: &str = "an owner has all that it and earlier tokens acknowledged";
+const NO_FALSE_GAP: &str = "the last owner finds no gap";
 
 pub(super) fn properties() -> Vec<Property<SharedLog>> {
     vec![
@@ -16,6 +17,11 @@ pub(super) fn properties() -> Vec<Property<SharedLog>> {
                 let earlier = record_at((next_token, 0)) - 1;
                 !model.is_serving(owner) || state.acknowledged & earlier & !owner.visible == 0
             })
+        }),
+        Property::always(NO_FALSE_GAP, |_, state: &State| {
+            let is_last =
+                |owner: &Owner| owner.is_claimed && owner.manifest == Some(state.bucket.newest());
+            state.owners.iter().all(|owner| owner.stage != Stage::Stopped || !is_last(owner))
         }),
         Property::sometimes("an acknowledged slot is deleted", |_, state: &State| {
             state.owners[0].applied_below > 0 && state.bucket.slots[0][0] == Slot::Free
@@ -36,13 +42,28 @@ const THREE_OWNERS: &[&[Content]] = &[&[Section, Release], &[Section], &[]];
 #[test]
 fn two_owners_lose_nothing_even_if_the_manifest_is_lost() {
     for (name, scripts) in [("idle", IDLE), ("busy", BUSY), ("released", RELEASED)] {
-        prove(name, SharedLog { scripts, may_lose_manifest: true, removed: None });
+        prove(name, SharedLog { scripts, trouble: Trouble::LostManifest, removed: None });
     }
 }
 
 #[test]
+fn no_log_goes_while_the_manifest_and_its_spare_are_missing() {
+    let model =
+        |removed| SharedLog { scripts: RELEASED, trouble: Trouble::MissingManifests, removed };
+    prove("missing manifests", model(None));
+    refute(Safeguard::AbsenceKeeps, model(Some(Safeguard::AbsenceKeeps)), SURVIVES);
+}
+
+#[test]
+fn a_trim_between_a_listing_and_its_reads_makes_no_gap() {
+    let model = |removed| SharedLog { scripts: IDLE, trouble: Trouble::SlowScan, removed };
+    prove("slow scan", model(None));
+    refute(Safeguard::SecondLook, model(Some(Safeguard::SecondLook)), NO_FALSE_GAP);
+}
+
+#[test]
 fn three_overlapping_owners_lose_nothing() {
-    let model = SharedLog { scripts: THREE_OWNERS, may_lose_manifest: true, removed: None };
+    let model = SharedLog { scripts: THREE_OWNERS, trouble: Trouble::LostManifest, removed: None };
     prove("three owners", model);
 }
 
@@ -61,7 +82,7 @@ fn each_safeguard_of_a_shared_log_is_needed() {
         (Safeguard::SpareClaimed, BUSY, SURVIVES),
         (Safeguard::SpareLineage, BUSY, SURVIVES),
     ] {
-        let model = SharedLog { scripts, may_lose_manifest: true, removed: Some(safeguard) };
+        let model = SharedLog { scripts, trouble: Trouble::LostManifest, removed: Some(safeguard) };
         refute(safeguard, model, promise);
     }
 }

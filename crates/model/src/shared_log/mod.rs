@@ -31,12 +31,26 @@ enum Safeguard {
     SpareClaimed,
     /// An owner replaces only a spare that it knows, or one by a token whose log it lists.
     SpareLineage,
+    /// While a manifest and its spare are both missing, every log counts as needed.
+    AbsenceKeeps,
+    /// A slot counts as lost only if it, and every other that seems so, did before the listing.
+    SecondLook,
+}
+
+/// What else may happen. One at a time, or there would be too many states.
+#[derive(Clone, Copy, PartialEq)]
+enum Trouble {
+    LostManifest,
+    /// The manifest and its spare are taken away, and later put back.
+    MissingManifests,
+    /// Anything may happen between a scan's listing and its reads.
+    SlowScan,
 }
 
 struct SharedLog {
     /// By token, the slots that it may write.
     scripts: &'static [&'static [Content]],
-    may_lose_manifest: bool,
+    trouble: Trouble,
     removed: Option<Safeguard>,
 }
 
@@ -45,8 +59,12 @@ enum Stage {
     #[default]
     Granted,
     Scanning(Position),
+    /// With the slots that were listed.
+    Reading(Position, Slots),
     Sealing(Position),
     Scanned,
+    /// It has found a gap.
+    Stopped,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -55,6 +73,8 @@ struct Owner {
     /// As it last read or wrote them.
     manifest: Option<Manifest>,
     spare: Manifest,
+    /// The slots that seemed lost at its last look.
+    doubted: Slots,
     is_claimed: bool,
     is_confirmed: bool,
     /// Every record that it would answer a read with.
@@ -70,6 +90,7 @@ struct State {
     owners: [Owner; TOKENS],
     acknowledged: Records,
     has_lost_manifest: bool,
+    are_both_missing: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -80,6 +101,8 @@ enum Step {
     Claim,
     /// `wal::scan`.
     Scan,
+    /// `Scanner::settled_look`, after its listing.
+    Read,
     Seal,
     /// `Database::write_spare`.
     WriteSpare,
@@ -97,6 +120,7 @@ enum Step {
     /// `keep_collecting_logs`, for this token's log.
     Collect,
     LoseManifest,
+    PutBack,
 }
 
 impl Owner {
@@ -147,26 +171,51 @@ impl SharedLog {
         Some(())
     }
 
+    fn go_on(&self, owner: &mut Owner, token: u8, at: Position, found: Found) {
+        match found {
+            Found::Next(records, next) => {
+                (owner.visible, owner.stage) = (owner.visible | records, Stage::Scanning(next));
+            }
+            Found::Free if self.holds(Safeguard::Seal) => owner.stage = Stage::Sealing(at),
+            Found::End | Found::Free => owner.go_to_log(at.0 + 1, token),
+            Found::Lost => owner.stage = Stage::Stopped,
+        }
+    }
+
     fn step(&self, state: &mut State, token: u8, step: Step) -> Option<()> {
         let (bucket, owner) = (&mut state.bucket, &mut state.owners[token as usize]);
         let is_open = owner.is_claimed && owner.stage == Stage::Scanned;
+        let needs_log = match state.are_both_missing {
+            true => self.holds(Safeguard::AbsenceKeeps),
+            false => bucket.needs(token),
+        };
         match (step, owner.stage) {
+            (Step::Load | Step::Claim | Step::WriteSpare | Step::Flush, _)
+                if state.are_both_missing =>
+            {
+                return None;
+            }
             (Step::Load, _) if !owner.is_claimed => {
                 (owner.manifest, owner.spare) = (bucket.manifest, bucket.spare);
-                owner.visible = owner.newest().flushed;
+                (owner.visible, owner.doubted) = (owner.newest().flushed, 0);
                 owner.go_to_log(0, token);
             }
             (Step::Claim, stage) if stage != Stage::Granted && !owner.is_claimed => {
                 self.claim(bucket, owner, token)?;
             }
-            (Step::Scan, Stage::Scanning(at)) => match bucket.scan(at) {
-                Found::Next(records, next) => {
-                    (owner.visible, owner.stage) = (owner.visible | records, Stage::Scanning(next));
+            (Step::Scan, Stage::Scanning(at)) if self.trouble == Trouble::SlowScan => {
+                owner.stage = Stage::Reading(at, bucket.list(at.0));
+            }
+            (Step::Scan, Stage::Scanning(at)) => self.go_on(owner, token, at, bucket.scan(at)),
+            (Step::Read, Stage::Reading(at, listed)) => {
+                let (found, doubtful) = bucket.scan_listed(at, listed);
+                if doubtful & !owner.doubted != 0 && self.holds(Safeguard::SecondLook) {
+                    (owner.stage, owner.doubted) = (Stage::Scanning(at), doubtful);
+                } else {
+                    owner.doubted = 0;
+                    self.go_on(owner, token, at, found);
                 }
-                Found::Free if self.holds(Safeguard::Seal) => owner.stage = Stage::Sealing(at),
-                Found::End | Found::Free => owner.go_to_log(at.0 + 1, token),
-                Found::Lost => return None,
-            },
+            }
             (Step::Seal, Stage::Sealing(at)) => {
                 owner.stage = Stage::Scanning(at);
                 let is_sealed = bucket.put_if_absent(at, Slot::Seal) == Slot::Seal;
@@ -222,10 +271,10 @@ impl SharedLog {
                 };
                 (slot < trim_below).then(|| *bucket.slot((token, slot)) = Slot::Free)?;
             }
-            (Step::Unpin, _) if owner.has_applied(Content::Release) && !bucket.needs(token) => {
+            (Step::Unpin, _) if owner.has_applied(Content::Release) && !needs_log => {
                 owner.is_unpinned = true;
             }
-            (Step::Collect, _) if owner.is_claimed && !bucket.needs(token) => {
+            (Step::Collect, _) if owner.is_claimed && !needs_log => {
                 let is_end = |&slot: &u8| matches!(bucket.scan((token, slot)), Found::Free);
                 let end = (0..SLOTS as u8).find(is_end);
                 let is_sealed = bucket.slots[token as usize].contains(&Slot::Seal);
@@ -235,9 +284,15 @@ impl SharedLog {
                 let log = &mut bucket.slots[token as usize];
                 *log = log.map(|slot| if is_kept(&slot) { slot } else { Slot::Free });
             }
-            (Step::LoseManifest, _) if self.may_lose_manifest && !state.has_lost_manifest => {
-                (bucket.manifest, state.has_lost_manifest) = (None, true);
+            (Step::LoseManifest, _) if !state.has_lost_manifest => {
+                match self.trouble {
+                    Trouble::LostManifest => bucket.manifest = None,
+                    Trouble::MissingManifests => state.are_both_missing = true,
+                    Trouble::SlowScan => return None,
+                }
+                state.has_lost_manifest = true;
             }
+            (Step::PutBack, _) => state.are_both_missing = false,
             _ => return None,
         }
         if self.is_serving(owner) {
@@ -260,15 +315,21 @@ impl Model for SharedLog {
     fn init_states(&self) -> Vec<State> {
         let (manifest, spare, slots, owners) = Default::default();
         let bucket = Bucket { manifest: Some(manifest), spare, slots };
-        vec![State { bucket, owners, acknowledged: 0, has_lost_manifest: false }]
+        vec![State {
+            bucket,
+            owners,
+            acknowledged: 0,
+            has_lost_manifest: false,
+            are_both_missing: false,
+        }]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Self::Action>) {
         use Step::*;
-        actions.push((0, LoseManifest));
+        actions.extend([(0, LoseManifest), (0, PutBack)]);
         for (script, token) in self.scripts.iter().zip(0..) {
             let of_slots = (0..script.len() as u8).flat_map(|n| [Land(n), Apply(n), Trim(n)]);
-            let steps = [Load, Claim, Scan, Seal, WriteSpare, Send, Flush, Unpin, Collect];
+            let steps = [Load, Claim, Scan, Read, Seal, WriteSpare, Send, Flush, Unpin, Collect];
             actions.extend(steps.into_iter().chain(of_slots).map(|step| (token, step)));
         }
     }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    harness::{Cluster, HTTP, now_millis, treering},
+    harness::{Cluster, HTTP, eventually, now_millis, treering},
     senders::{count_all_signals, deliver, write_all_signals},
 };
 
@@ -96,6 +96,10 @@ fn read_whole_and_write_more(fixture: &Path) {
         assert!(treering(&["fsck", "--url", url]).contains("no problems"));
     };
     check();
+    let databases = fs::read_dir(cluster.dir.path().join(PREFIX).join("db")).unwrap();
+    for folder in databases.map(|entry| entry.unwrap().path()) {
+        eventually("a spare", || folder.join("manifest-spare.obj").exists().then_some(()));
+    }
 
     // Repeats are known as such only if keys and identities are still worked out alike.
     for (round, &millis) in rounds_millis.iter().enumerate() {

@@ -10,7 +10,10 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, FileList, FileMeta, Result};
 
-use crate::{layout, store::Bucket};
+use crate::{
+    layout,
+    store::{Bucket, Swap},
+};
 
 const BASE_MAGIC: &layout::Magic = b"TRLIST\x02\x00";
 /// About what an entry takes beside its name and summary.
@@ -92,7 +95,13 @@ impl FileSet {
         let (names, body) =
             ([0, 1].map(|copy| format!("{stem}-{copy}")), layout::encode(BASE_MAGIC, &self.list));
         let paths = names.each_ref().map(|name| folder.clone().join(name.as_str()));
-        try_join_all(paths.iter().map(|path| bucket.swap(path, None, body.clone().into()))).await?;
+        let write = async |path| match bucket.swap(path, None, body.clone().into()).await? {
+            Swap::Done(_) => Ok(()),
+            Swap::Lost(_) => {
+                Err(Error::Stale(format!("object {path} holds another list of files")))
+            }
+        };
+        try_join_all(paths.iter().map(write)).await?;
         (self.base_names, self.base) = (names.into(), self.list.clone());
         self.set(self.list.clone());
         Ok(())
@@ -130,6 +139,16 @@ mod tests {
             name: format!("4711-{number}-0"),
             summary: vec![7; 90].into(),
             ..FileMeta::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn a_base_is_not_taken_for_written_if_its_name_holds_another() {
+        let (bucket, folder) = (Bucket::data(Arc::new(InMemory::new())), Path::from("segments"));
+        for (number, is_written) in [(0, true), (0, true), (1, false)] {
+            let mut set = FileSet::default();
+            set.set([file(number)].into());
+            assert_eq!(set.write_base(&bucket, &folder, "1-1").await.is_ok(), is_written);
         }
     }
 

@@ -2,14 +2,16 @@
 
 mod file_set;
 mod format1;
+mod gap;
 mod stored;
 
 use bytes::Bytes;
 pub(crate) use file_set::{Delta, FileSet};
+pub(crate) use gap::{Gap, advise};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-pub(crate) use stored::{Spare, Stored, listed_logs, out_of_date, superseded};
-use treering_core::{Changes, Error, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh};
+pub(crate) use stored::{Spare, Stored, copy_to_spare, listed_logs, superseded};
+use treering_core::{Changes, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh};
 
 use crate::{Dormant, Token, Usage, layout, wal::Source};
 
@@ -35,21 +37,6 @@ pub(crate) struct LogEntry {
     pub source: Source,
 }
 
-/// Acknowledged records that a replay had to leave out, because a slot is lost.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Gap {
-    /// The lost slot's path, and what is wrong with it.
-    pub object: String,
-    pub cause: String,
-    /// The lost slot, then any whose records build on its own.
-    pub slots: Vec<(LogEntry, u64)>,
-    pub time: TimeRange,
-    /// As its records lie in their slots.
-    pub bytes: u64,
-    /// The files that its records build on.
-    pub files: FileSet,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TableEntry {
     pub files: FileSet,
@@ -65,13 +52,6 @@ impl TableEntry {
     /// Fails, naming the lost object, if records of these times may be missing.
     pub fn check_whole(&self, time: TimeRange) -> Result<()> {
         self.gaps.iter().find(|gap| gap.time.overlaps(time)).map_or(Ok(()), |gap| Err(gap.error()))
-    }
-}
-
-impl Gap {
-    pub fn error(&self) -> Error {
-        let Self { cause, object, .. } = self;
-        Error::Corrupt(format!("{cause}; restore it, or run `treering accept-loss {object}`"))
     }
 }
 

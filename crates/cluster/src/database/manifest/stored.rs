@@ -55,19 +55,55 @@ async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Res
     Ok(Arc::new(manifest))
 }
 
-/// The logs that a database's manifest or its spare needs. Fails if that cannot be known.
-pub(crate) async fn listed_logs(bucket: &Bucket, id: DatabaseId) -> Result<Vec<LogEntry>> {
+/// The logs that a database's manifest or its spare needs. Fails if that cannot be known, as it
+/// cannot without a manifest of at least `least_version`.
+pub(crate) async fn listed_logs(
+    bucket: &Bucket,
+    id: DatabaseId,
+    least_version: u64,
+) -> Result<Vec<LogEntry>> {
     let (own, spare) = read_both(bucket, id).await?;
-    if own.is_none() && spare.is_some() {
+    let (own, spare) =
+        (own.ok_or_else(|| out_of_date(id))?.0?, spare.map(|own| own.0).transpose()?);
+    if own.version < least_version {
         return Err(out_of_date(id));
     }
-    let copies = own.into_iter().chain(spare).map(|(copy, _)| copy).collect::<Result<Vec<_>>>()?;
-    Ok(copies.iter().flat_map(Manifest::needed_logs).collect())
+    Ok([own].iter().chain(&spare).flat_map(Manifest::needed_logs).collect())
+}
+
+/// Copies a manifest of at least this version, unless it has a spare.
+pub(crate) async fn copy_to_spare(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
+    let spare = layout::spare_manifest(id);
+    if bucket.get(&spare).await?.is_some() {
+        return Ok(());
+    }
+    let path = layout::manifest(id);
+    let bytes = bucket.get(&path).await?.ok_or_else(|| out_of_date(id))?.bytes;
+    if Manifest::decode(&bytes, &path)?.version < version {
+        return Err(out_of_date(id));
+    }
+    bucket.put_if_absent(&spare, bytes.into()).await
 }
 
 impl Stored {
-    /// A database that was never opened has an empty manifest, of version zero.
-    pub async fn load(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
+    /// Fails if the manifest and its spare are both missing or out of date. `least_version` is from a
+    /// map that was read before this call.
+    ///
+    /// Only a database of which neither the map nor the bucket has any trace is new. It has an empty
+    /// manifest, of version zero.
+    pub async fn load(bucket: &Bucket, id: DatabaseId, least_version: u64) -> Result<Self> {
+        let (mut found, mut least_version) = (Self::as_found(bucket, id).await?, least_version);
+        if found.manifest.version.max(least_version) == 0
+            && !bucket.subfolders(&layout::database(id)).await?.is_empty()
+        {
+            // Its first owner may have written all of that since.
+            (found, least_version) = (Self::as_found(bucket, id).await?, 1);
+        }
+        if found.manifest.version >= least_version { Ok(found) } else { Err(out_of_date(id)) }
+    }
+
+    /// The newer of the two copies, however old that is, or an empty manifest if there is neither.
+    pub async fn as_found(bucket: &Bucket, id: DatabaseId) -> Result<Self> {
         let (own, spare) = read_both(bucket, id).await?;
         let ((own, version), (spare, spare_version)) = (own.unzip(), spare.unzip());
         let (manifest, damage) = match (own, spare) {
@@ -94,13 +130,22 @@ impl Stored {
         {
             return resolve(own, bucket, id).await;
         }
-        let spare = Self::load(bucket, id).await?.manifest;
-        if spare.version >= version { Ok(spare) } else { Err(out_of_date(id)) }
+        Ok(Self::load(bucket, id, version).await?.manifest)
     }
 
     /// Swaps a new owner's token and log into the manifest. It may be repeated.
-    pub async fn claim(mut self, bucket: &Bucket, owner: Target, source: Source) -> Result<Self> {
+    pub async fn claim(
+        mut self,
+        bucket: &Bucket,
+        (owner, source): (Target, Source),
+        least_version: u64,
+    ) -> Result<Self> {
         let Target { database, token } = owner;
+        // One that has been seen cannot turn out never to have been written.
+        let least_version = least_version.max(self.manifest.version.min(1));
+        if self.manifest.version < least_version {
+            self = Self::load(bucket, database, least_version).await?;
+        }
         loop {
             if self.manifest.token > token && safeguard::holds(Safeguard::ManifestToken) {
                 return Err(superseded(owner));
@@ -124,7 +169,7 @@ impl Stored {
                 let Swap::Done(version) =
                     bucket.swap(&path, expected, next.encode().into()).await?
                 else {
-                    self = Self::load(bucket, database).await?;
+                    self = Self::load(bucket, database, least_version).await?;
                     continue;
                 };
                 self.spare_version = Some(version);
@@ -135,7 +180,7 @@ impl Stored {
                     return Ok(Self { manifest: Arc::new(next), version: Some(version), ..self });
                 }
                 Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {
-                    self = Self::load(bucket, database).await?
+                    self = Self::load(bucket, database, least_version).await?
                 }
                 Err(error) => return Err(error),
             }
@@ -178,7 +223,7 @@ impl Spare {
     }
 }
 
-pub(crate) fn out_of_date(id: DatabaseId) -> Error {
+fn out_of_date(id: DatabaseId) -> Error {
     let cause = "it is missing or out of date: restore its newest version";
     Error::Corrupt(cause.into()).in_object(layout::manifest(id))
 }

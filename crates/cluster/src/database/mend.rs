@@ -1,0 +1,189 @@
+//! Closing a gap once its lost slots are back, or have been given up.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange};
+
+use super::{
+    Database,
+    fill::is_sequential,
+    manifest::{Gap, Manifest},
+};
+use crate::wal::{self, Record, Slot};
+
+/// How often a lost object is looked for: at first, and at last.
+pub(super) const FIRST_LOOK: Duration = Duration::from_secs(10);
+pub(super) const LAST_LOOK: Duration = Duration::from_secs(160);
+const SLOTS_AT_ONCE: usize = 16;
+
+/// A slot's path, and what is wrong with it.
+type Lost = (String, Error);
+/// A stem that is in use, and its files.
+type Written = (String, Vec<FileMeta>);
+
+/// A gap's records, as far as they can be read.
+#[derive(Default)]
+pub(super) struct Salvage {
+    /// Absent if there is none.
+    table: Option<Arc<dyn Table>>,
+    /// Where the replay stopped.
+    pub lost: Option<Lost>,
+}
+
+impl Database {
+    /// Looks for each gap's lost slots until all are back, have expired, or have been given up.
+    pub(super) async fn keep_mending(self: Arc<Self>, signal: Signal) -> Result<()> {
+        let mut look_after = FIRST_LOOK;
+        while !self.manifest().table(signal).gaps.is_empty() {
+            tokio::time::sleep(look_after).await;
+            look_after = (look_after * 2).min(LAST_LOOK);
+            let _turn = self.mending.lock().await;
+            for gap in &self.manifest().table(signal).gaps {
+                let (object, error) = match self.look_into(signal, gap).await {
+                    Ok(Ok(written)) => {
+                        self.close_gap(signal, gap, written).await?;
+                        reopen_if_sequential(signal)?;
+                        continue;
+                    }
+                    Ok(Err(lost)) => lost,
+                    Err(error) => (gap.object.clone(), error),
+                };
+                if matches!(error, Error::Stale(_) | Error::Corrupt(_)) {
+                    self.rename_gap(signal, gap, object, &error).await?;
+                }
+                self.cx.count(|counters| counters.databases_failed += 1);
+                tracing::error!(database = %self.target.database, %error, "records stay lost");
+            }
+        }
+        Ok(())
+    }
+
+    async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
+        let found = wal::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
+        Ok(found[signal as usize].clone())
+    }
+
+    /// Replays nothing while the slot that the gap names is still lost, so that a look is cheap.
+    async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Written, Lost>> {
+        let slots = gap.needed_slots(&self.cx.data, self.target.database).await?;
+        if let Some(named) = slots.iter().find(|slot| slot.path().as_ref() == gap.object)
+            && let Err(cause) = self.fetch(signal, named).await?
+        {
+            return Ok(Err((gap.object.clone(), cause)));
+        }
+        match self.salvage(signal, gap, slots).await? {
+            Salvage { lost: Some(lost), .. } => Ok(Err(lost)),
+            whole => self.write_salvage(whole).await.map(Ok),
+        }
+    }
+
+    /// Replays a gap into a table of its own, as the one that took its place has moved on.
+    pub(super) async fn salvage(
+        &self,
+        signal: Signal,
+        gap: &Gap,
+        slots: Vec<Slot>,
+    ) -> Result<Salvage> {
+        let (files, list) = (self.cx.files(self.target.database), gap.files.list().clone());
+        let table = self.cx.engine(signal).open(files, list).await?;
+        let fetch = async |slot| self.fetch(signal, &slot).await.map(|found| (slot, found));
+        let mut sections = stream::iter(slots).map(fetch).buffered(SLOTS_AT_ONCE);
+        let mut salvage = Salvage::default();
+        while let Some((slot, records)) = sections.try_next().await? {
+            let mut apply = |record: &Record| {
+                let applied = record.packed.open().and_then(|record| table.apply(record));
+                applied.map_err(|error| error.in_object(slot.path()))?;
+                salvage.table = Some(table.clone());
+                Ok(())
+            };
+            match records.and_then(|records| records.iter().try_for_each(&mut apply)) {
+                Err(cause @ (Error::Stale(_) | Error::Corrupt(_))) => {
+                    return Ok(Salvage { lost: Some((slot.path().to_string(), cause)), ..salvage });
+                }
+                applied => applied?,
+            }
+        }
+        Ok(salvage)
+    }
+
+    /// Has queries and `fsck` name what the gap now waits for.
+    pub(super) async fn rename_gap(
+        &self,
+        signal: Signal,
+        gap: &Gap,
+        object: String,
+        cause: &Error,
+    ) -> Result<()> {
+        let mut renamed = Gap { object, cause: cause.to_string(), ..gap.clone() };
+        renamed.bound_by(self.cx.view.map().horizon);
+        if renamed == *gap {
+            return Ok(());
+        }
+        let rename = |next: &mut Manifest| {
+            let mut gaps = next.tables[signal as usize].gaps.iter_mut();
+            if let Some(old) = gaps.find(|own| own.object == gap.object) {
+                *old = renamed;
+            }
+        };
+        self.commit(rename, None).await
+    }
+
+    pub(super) async fn write_salvage(&self, salvage: Salvage) -> Result<Written> {
+        let Some(table) = salvage.table else { return Ok(Written::default()) };
+        table.freeze();
+        let sequence = self.state.update(|state| {
+            state.next_sequence += 1;
+            state.next_sequence - 1
+        });
+        self.write_frozen(table, sequence).await
+    }
+
+    /// Puts what was salvaged in the gap's place.
+    pub(super) async fn close_gap(
+        &self,
+        signal: Signal,
+        gap: &Gap,
+        written: Written,
+    ) -> Result<()> {
+        let (stem, files) = written;
+        let next_sequence = self.state.read(|state| state.next_sequence);
+        let change = |next: &mut Manifest| {
+            let table = &mut next.tables[signal as usize];
+            table.gaps.retain(|other| other.object != gap.object);
+            table.files.set(treering_core::with_flushed(table.files.list(), files, &stem));
+            next.next_sequence = next.next_sequence.max(next_sequence);
+        };
+        self.commit_repair(signal, gap.time, change).await?;
+        self.release_stem(&stem, true);
+        tracing::info!(database = %self.target.database, object = gap.object, "a gap is closed");
+        Ok(())
+    }
+
+    /// A commit that changes answers, as no other does.
+    pub(super) async fn commit_repair(
+        &self,
+        signal: Signal,
+        time: TimeRange,
+        change: impl FnOnce(&mut Manifest),
+    ) -> Result<()> {
+        let changes = &self.changes[signal as usize];
+        // Before, for the manifest's copy, and after, since any write may publish the first.
+        changes.lock().mark(self.target.token.0, time);
+        self.commit(change, None).await?;
+        let applied = self.applied.lock();
+        let mut changes = changes.lock();
+        changes.mark(self.target.token.0, time);
+        changes.publish();
+        drop(applied);
+        Ok(())
+    }
+}
+
+/// Such a table learns of a repair only by opening anew.
+pub(super) fn reopen_if_sequential(signal: Signal) -> Result<()> {
+    match is_sequential(signal) {
+        true => Err(Error::Stale(format!("its {} must load their files anew", signal.as_str()))),
+        false => Ok(()),
+    }
+}

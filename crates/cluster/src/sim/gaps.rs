@@ -1,0 +1,246 @@
+//! Gaps in a log: only a lost slot makes one, every lost slot does, and each has a way out.
+
+use object_store::path::Path;
+use tokio::time::sleep;
+use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange, Timestamp};
+
+use super::{
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, seconds},
+    damage::count,
+    simulate,
+    store::Client,
+};
+use crate::{
+    Config, Scaling,
+    database::manifest::{Gap, Manifest, Stored},
+    layout,
+    protocol::message::Target,
+    store::Bucket,
+    wal::{Scanner, Slot},
+};
+
+const QUIET: DatabaseId = DatabaseId { epoch: 1, range: 1 };
+
+impl Cluster {
+    fn bucket(&self) -> Bucket {
+        Bucket::data(Client::new(&self.world, None, false))
+    }
+
+    async fn manifest(&self, id: DatabaseId) -> Manifest {
+        Manifest::clone(&Stored::load(&self.bucket(), id, 1).await.unwrap().manifest)
+    }
+
+    /// One node with two databases.
+    async fn with_a_quiet_database(seed: u64) -> Self {
+        let cluster = Self::start(seed, 1, hurried(DAY)).await;
+        cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
+        sleep(seconds(60)).await;
+        cluster
+    }
+
+    async fn keep_the_other_busy(&self, requests: usize) {
+        for _ in 0..requests {
+            self.clients.send(Signal::Logs, self.clients.records(1, 1, self.world.now())).await;
+        }
+    }
+}
+
+#[test]
+fn slots_that_are_trimmed_between_a_listing_and_its_reads_are_not_lost() {
+    simulate(async {
+        let cluster = Cluster::with_a_quiet_database(50).await;
+        cluster.keep_the_other_busy(10).await;
+        let log = cluster.manifest(QUIET).await.logs[0];
+        let owner = Target { database: QUIET, token: log.token };
+        let mut scanner = Scanner::new(cluster.bucket(), log.source, owner, 0);
+        let listed = cluster.world.store.find("/log/");
+        cluster.world.store.faults.lock().slot_transfer = seconds(3600);
+        let trim = async {
+            cluster.keep_the_other_busy(100).await;
+            assert!(listed.iter().all(|(path, _)| cluster.objects_with(path.as_ref()) == 0));
+            cluster.world.store.faults.lock().slot_transfer = seconds(0);
+        };
+        let (slots, ()) = futures::join!(scanner.read_on(), trim);
+        assert_eq!(Vec::from_iter(slots.unwrap().iter().map(Slot::path)), Vec::<Path>::new());
+    });
+}
+
+#[test]
+fn a_gap_that_was_recorded_for_a_trimmed_slot_closes_by_itself() {
+    simulate(async {
+        let cluster = Cluster::with_a_quiet_database(51).await;
+        cluster.keep_the_other_busy(100).await;
+        cluster.kill(0).await;
+        let mut manifest = cluster.manifest(QUIET).await;
+        let log = manifest.logs[0];
+        let path = Slot::at(log.source, Target { database: QUIET, token: log.token }, 3).path();
+        assert_eq!(cluster.objects_with(path.as_ref()), 0);
+        let gap = Gap {
+            object: path.to_string(),
+            cause: format!("object {path} is missing"),
+            slots: vec![(log, 3), (log, 4)],
+            time: TimeRange::ALL,
+            bytes: 100,
+            files: Default::default(),
+        };
+        manifest.tables.iter_mut().for_each(|table| table.gaps.push(gap.clone()));
+        cluster.world.store.tamper(&layout::manifest(QUIET), Some(manifest.encode()));
+        cluster.world.boot(0);
+        sleep(seconds(60)).await;
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (100, String::new()));
+    });
+}
+
+#[test]
+fn the_loss_of_an_idle_logs_last_slots_is_noticed() {
+    for lost in [1, 2, 9, 12] {
+        simulate(async {
+            let cluster = Cluster::start(52, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 12).await;
+            sleep(seconds(2)).await;
+            cluster.kill(0).await;
+            let slots = cluster.world.store.find("/log/").split_off(12 - lost);
+            slots.iter().for_each(|(path, _)| cluster.world.store.tamper(path, None));
+            assert!(cluster.problems().await.contains(slots[0].0.as_ref()));
+            cluster.world.boot(0);
+            sleep(seconds(600)).await;
+            cluster.assert_queries_name(&slots[0].0).await;
+            cluster.assert_new_records_work().await;
+            cluster.put_back(slots);
+            sleep(seconds(180)).await;
+            assert_eq!(cluster.clients.audit(&cluster.world.hosts()[0]).await, 75);
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+/// The bucket is then as if the writer had died just before it stored that slot.
+#[test]
+#[should_panic = "lacks the acknowledged"]
+fn known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed() {
+    simulate(async {
+        let cluster = Cluster::start(52, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 12).await;
+        cluster.kill(0).await;
+        cluster.world.store.tamper(&cluster.world.store.find("/log/").remove(11).0, None);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        let _ = cluster.clients.query_any_node(all).await;
+        cluster.assert_only_queries_failed();
+    });
+}
+
+#[test]
+fn the_loss_of_a_whole_busy_log_is_noticed() {
+    simulate(async {
+        let cluster = Cluster::start(53, 1, Config::new("")).await;
+        cluster.under_load(seconds(1) / 10, 5, sleep(seconds(5))).await;
+        cluster.kill(0).await;
+        let slots = cluster.take_away("writer/");
+        assert!(cluster.problems().await.contains(slots[0].0.as_ref()));
+    });
+}
+
+#[test]
+fn a_slot_that_no_footer_describes_hides_no_later_times() {
+    simulate(async {
+        let cluster = Cluster::start(54, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        cluster.kill(0).await;
+        cluster.take_away("ends/");
+        let (path, sound) = cluster.world.store.find("/log/").pop().unwrap();
+        cluster.restart_with(&path, Some(sound.slice(..sound.len() - 5))).await;
+        let horizon = cluster.world.store.map().unwrap().horizon;
+        for signal in Signal::ALL {
+            cluster.clients.send(signal, cluster.clients.records(5, 64, horizon)).await;
+            let later = selection(signal, KeySet::all(), TimeRange::new(horizon, Timestamp::MAX));
+            assert_eq!(cluster.clients.query_any_node(later).await, Ok(5));
+        }
+        cluster.assert_queries_name(&path).await;
+    });
+}
+
+#[test]
+fn a_lost_last_slot_costs_a_planned_handoff_nothing() {
+    for knows_its_end in [true, false] {
+        simulate(async {
+            let cluster = Cluster::start(55, 2, Config::new("")).await;
+            let (world, node) = (&cluster.world, cluster.node(1));
+            cluster.send_now(Signal::Metrics, 12).await;
+            sleep(seconds(3)).await;
+            (!knows_its_end).then(|| cluster.take_away("ends/"));
+            let (last, _) = world.store.find(&format!("writer/{}", node.id())).pop().unwrap();
+            world.store.tamper(&last, None);
+            world.hosts()[1].run(async move { node.shutdown().await }).await;
+            assert_eq!(cluster.audit(0).await, 60);
+        });
+    }
+}
+
+#[test]
+fn the_loss_of_a_slot_that_is_back_is_not_accepted() {
+    for signal in Signal::ALL {
+        simulate(async {
+            let cluster = Cluster::start(56, 1, Config::new("")).await;
+            cluster.send_now(signal, 4).await;
+            let (path, sound) = cluster.world.store.find("/log/").remove(1);
+            cluster.restart_with(&path, None).await;
+            sleep(seconds(400)).await;
+            cluster.world.store.tamper(&path, Some(sound));
+            assert!(!cluster.problems().await.contains("accept-loss"));
+            let refusal = cluster.node(0).accept_loss(path.as_ref()).await;
+            assert!(matches!(refusal, Err(Error::Invalid(_))), "{refusal:?}");
+            assert_eq!((cluster.audit(0).await, cluster.problems().await), (20, String::new()));
+        });
+    }
+}
+
+#[test]
+fn a_second_lost_slot_is_named_and_given_up_without_the_first() {
+    simulate(async {
+        let cluster = Cluster::start(57, 1, Config::new("")).await;
+        cluster.send_now(Signal::Metrics, 8).await;
+        let slots = cluster.world.store.find("/log/");
+        let (first, second) = (slots[2].clone(), &slots[5].0);
+        cluster.world.store.tamper(second, None);
+        cluster.restart_with(&first.0, None).await;
+        assert!(cluster.problems().await.contains(second.as_ref()));
+        cluster.put_back(vec![first.clone()]);
+        assert!(!cluster.problems().await.contains(first.0.as_ref()));
+        sleep(seconds(60)).await;
+        cluster.assert_queries_of(Signal::Metrics, second).await;
+        let refusal = cluster.node(0).accept_loss(first.0.as_ref()).await.unwrap_err();
+        assert!(refusal.to_string().contains(second.as_ref()), "{refusal}");
+        cluster.node(0).accept_loss(second.as_ref()).await.unwrap();
+        assert_eq!(
+            (count(&cluster, Signal::Metrics).await, cluster.problems().await),
+            (25, String::new())
+        );
+    });
+}
+
+#[test]
+fn failed_takeovers_leave_nothing_behind() {
+    simulate(async {
+        let cluster = Cluster::start(24, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        let slot = cluster.world.store.find("/log/").remove(0);
+        cluster.survives(Signal::Logs, slot, Some(vec![7; 99].into()), 10).await;
+        let id = DatabaseId { epoch: 0, range: 0 };
+        assert_eq!(cluster.manifest(id).await.needed_logs().count(), 1);
+
+        cluster.kill(0).await;
+        let copies = cluster.take_away("0-0/manifest");
+        cluster.world.boot(0);
+        sleep(seconds(600)).await;
+        assert!(cluster.node(0).counters().databases_failed > 20);
+        cluster.put_back(copies);
+        sleep(seconds(600)).await;
+        assert_eq!(cluster.manifest(id).await.needed_logs().count(), 1);
+        let logs = cluster.bucket().subfolders(&layout::writers()).await.unwrap();
+        assert!(logs.len() <= 5 && cluster.objects_with("ends/") <= 1, "{logs:?}");
+    });
+}

@@ -1,0 +1,200 @@
+//! A manifest and its spare that are both deleted or rolled back. Nothing may be answered or deleted
+//! on the strength of that.
+
+use bytes::Bytes;
+use object_store::path::Path;
+use tokio::time::sleep;
+use treering_core::{DatabaseId, Error, Signal};
+
+use super::{
+    chaos::hurried,
+    cluster::{Cluster, DAY, seconds},
+    damage::count,
+    simulate,
+};
+use crate::{Config, layout};
+
+fn manifest() -> Path {
+    layout::manifest(DatabaseId { epoch: 0, range: 0 })
+}
+
+impl Cluster {
+    pub(super) fn take_away(&self, text: &str) -> Vec<(Path, Bytes)> {
+        let objects = self.world.store.find(text);
+        objects.iter().for_each(|(path, _)| self.world.store.tamper(path, None));
+        objects
+    }
+
+    pub(super) fn put_back(&self, objects: Vec<(Path, Bytes)>) {
+        objects.into_iter().for_each(|(path, bytes)| self.world.store.tamper(&path, Some(bytes)));
+    }
+
+    pub(super) async fn kill(&self, machine: usize) {
+        self.world.hosts()[machine].kill();
+        sleep(seconds(1)).await;
+    }
+}
+
+#[test]
+fn no_log_is_deleted_while_both_are_missing() {
+    for is_killed in [true, false] {
+        simulate(async {
+            let cluster = Cluster::start(40, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            sleep(seconds(450)).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            let copies = cluster.take_away("0-0/manifest");
+            is_killed.then(|| cluster.world.boot(0));
+            sleep(seconds(900)).await;
+            cluster.assert_queries_name(&manifest()).await;
+            cluster.put_back(copies);
+            sleep(seconds(30)).await;
+            assert_eq!(cluster.clients.audit(&cluster.world.hosts()[0]).await, 40);
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
+fn a_database_without_files_is_not_taken_for_new() {
+    // The first has been opened so lately that the map does not know it.
+    for (lost, wait) in [("0-0/manifest", 0), ("db/0-0/", 5)] {
+        simulate(async {
+            let cluster = Cluster::start(41, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 1).await;
+            sleep(seconds(wait)).await;
+            cluster.kill(0).await;
+            if wait == 0 {
+                let mut map = crate::Map::clone(&cluster.world.store.map().unwrap());
+                map.epochs[0].woken_from.fill(0);
+                cluster.world.store.tamper(&layout::map(), Some(map.encode()));
+            }
+            cluster.take_away(lost);
+            assert!(cluster.problems().await.contains(manifest().as_ref()));
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+            cluster.assert_queries_name(&manifest()).await;
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+/// Whenever the node dies, an older copy either gives every record or is refused.
+#[test]
+fn an_older_copy_of_a_live_manifest_hides_nothing() {
+    let mut refusals = 0;
+    for requests in 1..40 {
+        simulate(async {
+            let cluster = Cluster::start(42, 1, hurried(DAY)).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            let older = cluster.world.store.find("0-0/manifest");
+            for _ in 0..requests {
+                cluster.send_now(Signal::Logs, 1).await;
+                sleep(cluster.world.millis(200..400)).await;
+            }
+            cluster.kill(0).await;
+            cluster.put_back(older);
+            let is_refused = cluster.problems().await.contains(manifest().as_ref());
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+            match is_refused {
+                true => cluster.assert_queries_name(&manifest()).await,
+                false => assert_eq!(cluster.audit(0).await, 20 + requests * 5),
+            }
+            cluster.assert_only_queries_failed();
+            refusals += u32::from(is_refused);
+        });
+    }
+    assert!(refusals > 0);
+}
+
+#[test]
+fn a_backup_that_is_copied_over_its_prefix_reuses_no_name() {
+    simulate(async {
+        let cluster = Cluster::start(46, 1, Config { flush_bytes: 50, ..Config::new("") }).await;
+        cluster.kill(0).await;
+        let (backup, mut runs) = (cluster.world.store.find(""), Vec::new());
+        for _ in 0..2 {
+            cluster.put_back(backup.clone());
+            cluster.take_away("spare/");
+            cluster.world.boot(0);
+            sleep(seconds(15)).await;
+            cluster.send_now(Signal::Logs, 2).await;
+            sleep(seconds(2)).await;
+            cluster.kill(0).await;
+            runs.push(cluster.world.store.find("segments"));
+        }
+        assert!(!runs[0].is_empty() && runs[0].iter().all(|file| runs[1].contains(file)));
+    });
+}
+
+#[test]
+fn accepting_the_loss_keeps_the_files_of_an_older_copy() {
+    simulate(async {
+        let cluster = Cluster::start(43, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(450)).await;
+        let older = cluster.world.store.find("0-0/manifest");
+        cluster.send_now(Signal::Traces, 4).await;
+        sleep(seconds(450)).await;
+        cluster.kill(0).await;
+        cluster.put_back(older);
+        cluster.world.boot(0);
+        sleep(seconds(15)).await;
+        let losses = cluster.node(0).accept_loss(manifest().as_ref()).await.unwrap();
+        assert!(losses[0].contains("had not been flushed by"), "{losses:?}");
+        assert_eq!(
+            [count(&cluster, Signal::Logs).await, count(&cluster, Signal::Traces).await],
+            [20, 0]
+        );
+        assert_eq!(cluster.problems().await, "");
+        let again = cluster.node(0).accept_loss(manifest().as_ref()).await;
+        assert!(matches!(again, Err(Error::Invalid(_))), "{again:?}");
+    });
+}
+
+#[test]
+fn accepting_the_loss_under_a_running_owner_loses_nothing() {
+    simulate(async {
+        let cluster = Cluster::start(44, 1, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 4).await;
+        cluster.take_away("0-0/manifest");
+        cluster.node(0).accept_loss(manifest().as_ref()).await.unwrap();
+        cluster.send_now(Signal::Logs, 4).await;
+        sleep(seconds(400)).await;
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (40, String::new()));
+    });
+}
+
+#[test]
+fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
+    simulate(async {
+        let cluster = Cluster::start(45, 3, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let (sleeper, map) = (cluster.other_than_coordinator(), world.store.map().unwrap());
+        let member = sleeper.node().unwrap().id();
+        let database = map.databases().find(|own| own.holding.owner() == Some(member)).unwrap();
+        let mut records = clients.records(1, 1, world.now());
+        records[0].key = map.epochs[0].firsts[database.id.range as usize];
+        clients.send(Signal::Logs, records.clone()).await;
+
+        // It has taken a write, and its slot is on its way.
+        world.store.faults.lock().slow.insert(sleeper.machine, (500..501, false));
+        let (node, batch) =
+            (sleeper.node().unwrap(), super::toy::ToyBatch::new(Signal::Logs, records));
+        let write = sleeper.run(async move { treering_core::Sink::write(&node, batch).await });
+        sleep(world.millis(350..351)).await;
+        sleeper.freeze();
+        world.store.faults.lock().slow.clear();
+        cluster.take_away(layout::manifest(database.id).as_ref());
+        let other = world.coordinator().unwrap().node().unwrap();
+        other.accept_loss(layout::manifest(database.id).as_ref()).await.unwrap();
+        let log = world.store.find(&format!("writer/{member}"));
+        assert!(log.iter().any(|(_, slot)| slot.starts_with(b"TRSEAL")));
+        sleeper.resume();
+        let is_acknowledged = write.await.unwrap().is_ok();
+        sleep(seconds(20)).await;
+        assert!(count(&cluster, Signal::Logs).await >= usize::from(is_acknowledged));
+        assert_eq!(cluster.problems().await, "");
+    });
+}

@@ -1,0 +1,33 @@
+# The loss of a log's last slots went unnoticed (narrowed, and still open)
+
+**Found by** a reading of the design, and shown by the outside test of the core.
+
+**How it showed.** A writer was killed, and its last slot was deleted. Queries succeeded without its records. So they did after the
+loss of a whole log, however long it had been idle.
+
+**Cause.** Only later slots said that a slot was stored.
+
+**Fix.** A writer copies its last stored footer to `ends/LOG`: after its first slot, once two ticks have passed without a slot, and
+every 10 s. A scan reads that beside its listing, and takes it for one more footer. Gaps, mending and `fsck` needed no change, and
+nodes of 0.2 ignore it.
+
+**Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `the_loss_of_a_whole_busy_log_is_noticed` fail without
+it. `known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed` shows what is left, and is expected to fail.
+
+**Cost.** A busy log makes 0.1 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
+busy log. Each look at a log takes one more GET, in parallel.
+
+**What is left** is a writer that dies before it has noted its end, which is the very case of the script that found this. Two histories
+then leave the same bucket: the slot was stored, acknowledged and deleted; or the writer died before its PUT landed. The second is every
+crash under load, and must open without an error. To tell them apart, something else must be stored before each acknowledgment.
+
+| Option | Verdict |
+| --- | --- |
+| A note after each slot, before its acknowledgment | Closes the window. Doubles the log's PUTs, and puts a second one in every acknowledgment: a tick and two PUTs are up to 675 ms, against the promised 500 |
+| A note beside each slot | It may land without its slot, so ordinary crashes would make false gaps |
+| A full copy beside each slot | Closes it for one lost object. Doubles the PUTs and every byte uploaded, on links that an incident already fills |
+| An empty slot once the log is idle | Says nothing if two slots or the folder go |
+| Heartbeats carry the end into the map | No request, but a new layout of the map, which would stop a rolling upgrade, and the same window |
+
+The first attempt noted the end even while the store was refusing writes. It took slots' turns, and the throttling test's uploads rose from
+under 2 to 2.00 times the usual bytes. It now waits for the store to recover, and they are 1.81.
