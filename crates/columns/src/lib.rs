@@ -26,7 +26,7 @@ pub use template::FieldNames;
 pub use text::Text;
 
 /// No column holds more rows or more bytes than this, which bounds what damage can allocate.
-pub const MAX_ROWS: usize = 1 << 26;
+pub const MAX_ROWS: usize = 1 << 29;
 pub const MAX_BYTES: usize = 1 << 30;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

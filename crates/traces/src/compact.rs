@@ -30,10 +30,14 @@ use crate::{
 
 /// What is fetched at a time, from all inputs.
 const FETCH_BYTES: usize = 24 << 20;
-/// Spans are sorted and written once this many more have been read.
+/// Spans are sorted and written once this many more have been read, or this many bytes.
 const BATCH_SPANS: usize = 16 << 10;
+const BATCH_BYTES: usize = 8 << 20;
 /// Past this, a service is written in pieces, and repeats between them are left to readers.
 const MAX_HELD_BYTES: usize = 16 << 20;
+/// Past either, all that waits is written, and the services begin again in a new dictionary.
+const MAX_POOL_BYTES: usize = 96 << 20;
+const MAX_CATALOG_BYTES: usize = 24 << 20;
 /// A piece is one trace's spans of one service.
 const PREFETCHED_PIECES: usize = 32;
 const ROUNDS_PER_YIELD: usize = 16;
@@ -128,8 +132,8 @@ async fn merge_sections(
         services: Services::default(),
         waiting: Vec::new(),
     };
-    let (mut blocks, mut ahead, mut fresh) =
-        (Blocks::new(inputs, &trace_ids, &steps, true), &steps[..], 0);
+    let (mut blocks, mut ahead) = (Blocks::new(inputs, &trace_ids, &steps, true), &steps[..]);
+    let (mut fresh, mut held_bytes) = (0, 0);
     while let Some((step, decoded, named)) = blocks.next().await? {
         let rows: Vec<_> = (0..decoded.frame().len() as u32).collect();
         let added = decoded.expand(&rows, &mut pool.all).and_then(|()| {
@@ -143,9 +147,17 @@ async fn merge_sections(
         (ahead, fresh) = (&ahead[1..], fresh + rows.len());
         // No unread block has a service below the frontier.
         let frontier = ahead.first().map(position).filter(|next| next.0 == step.late);
-        if frontier.is_none() || fresh >= BATCH_SPANS {
+        if frontier.is_none()
+            || fresh >= BATCH_SPANS
+            || pool.memory_bytes() >= held_bytes + BATCH_BYTES
+        {
             pool.write(step.late, frontier.map(|(_, service, _)| service)).await;
-            fresh = 0;
+            if pool.memory_bytes() > MAX_POOL_BYTES
+                || pool.all.catalog.memory_bytes() > MAX_CATALOG_BYTES
+            {
+                pool.empty(step.late).await;
+            }
+            (fresh, held_bytes) = (0, pool.memory_bytes());
         }
     }
     Ok(pool.out.finish().await)
@@ -224,6 +236,17 @@ struct Pool<'a> {
 }
 
 impl Pool<'_> {
+    fn memory_bytes(&self) -> usize {
+        let buffers = self.all.buffers.iter().map(Bytes::len);
+        self.all.catalog.memory_bytes() + size_of_val(&self.waiting[..]) + buffers.sum::<usize>()
+    }
+
+    async fn empty(&mut self, late: bool) {
+        self.write(late, None).await;
+        self.out.end_dictionary();
+        (self.all, self.services) = Default::default();
+    }
+
     fn take_new_rows(&mut self) -> Result<()> {
         self.services.catch_up(&self.all.catalog);
         let mut last = None;

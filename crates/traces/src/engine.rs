@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use itertools::Itertools;
 use treering_core::{
     Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal, Table,
     TimeRange,
@@ -13,7 +14,7 @@ use treering_core::{
 use crate::{
     compact::merge_files,
     head::Head,
-    index,
+    index::{self, is_spare, is_spare_of},
     names::Names,
     read::count_distinct,
     segment::directory::Directory,
@@ -74,10 +75,14 @@ impl Engine for SpanEngine {
             for group in SEGMENT_TIERS.plan(&weighed, phase) {
                 let chosen =
                     stretch.iter().rev().filter(|f| group.iter().any(|g| g.name == f.name));
-                groups.push(chosen.copied().cloned().collect());
+                let spares = chosen.clone().filter(|file| file.kind == FLUSHED);
+                let spares = spares.filter_map(|own| list.iter().find(|f| is_spare_of(own, f)));
+                groups.push(chosen.copied().chain(spares).cloned().collect());
             }
         }
-        groups.extend(INDEX_TIERS.plan(list.iter().filter(|file| file.kind == INDEX), phase));
+        let indexes =
+            list.iter().filter(|file| file.kind == INDEX && file.size > 0 && !is_spare(file));
+        groups.extend(INDEX_TIERS.plan(indexes, phase));
         groups.into_iter().map(|inputs| Job { inputs, detail: Bytes::new() }).collect()
     }
 
@@ -97,7 +102,9 @@ impl Engine for SpanEngine {
             )
             .await;
         }
-        let (segment, names) = merge_files(files, &job.inputs, next, out).await?;
+        // Spares only leave with their flushes.
+        let inputs = Vec::from_iter(job.inputs.iter().filter(|file| file.kind != INDEX).cloned());
+        let (segment, names) = merge_files(files, &inputs, next, out).await?;
         // The other inputs' keys went into index files when they were first compacted.
         let flushed: Vec<_> = job.inputs.iter().filter(|file| file.kind == FLUSHED).collect();
         let sequence = flushed.iter().map(|file| file.sequence).min().unwrap_or_default();
@@ -109,12 +116,16 @@ impl Engine for SpanEngine {
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
         let mut tenants = BTreeSet::new();
-        for file in list {
+        // The indexes come first, so that no segment is blamed for their faults.
+        for file in list.iter().sorted_by_key(|file| file.kind != INDEX) {
             let summary = Summary::of(files, file)?;
             if let Some(pages) = &summary.pages {
                 pages.read(files, file, 0..pages.count()).await?;
             }
             Names::read(files, file).await?;
+            if is_spare(file) {
+                Directory::read(files, file).await?;
+            }
             if file.kind != INDEX {
                 verify_file(files, list, file, bounds).await?;
                 let directory = Directory::read(files, file).await?;
@@ -122,6 +133,12 @@ impl Engine for SpanEngine {
             }
         }
         count_distinct(files, list, tenants).await
+    }
+
+    /// Tells readers to ask the segments of a lost index's time themselves.
+    fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
+        let is_needed = lost.kind == INDEX && !is_spare(lost);
+        is_needed.then(|| Summary::default().attach_to(FileMeta { size: 0, ..lost.clone() }))
     }
 }
 

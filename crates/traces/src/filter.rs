@@ -14,7 +14,8 @@ pub enum Filter {
     And(Vec<Filter>),
     /// With no branches, nothing passes.
     Or(Vec<Filter>),
-    /// The span has the field, and one of its values (in any event or link) passes.
+    /// The span has the field, and one of its values (in any event or link) passes. A service
+    /// that has no name is equal to the empty one.
     Field(Field, Test),
     /// End minus start, or 0 if that is negative, lies within these bounds, both included.
     Duration {
@@ -88,9 +89,15 @@ impl Test {
         }
     }
 
-    /// Whether a span that lacks the field passes: an empty status message is not stored.
+    /// Whether a span that lacks the field passes: an empty status message is not stored. For a
+    /// service, see [`Filter::Field`].
     pub(crate) fn passes_without(&self, field: &Field) -> bool {
-        field.place == Place::StatusMessage && self.passes(Value::Str(""))
+        match self {
+            Self::Text(text) if field.is_service() => {
+                text.op() == MatchOp::Equal && text.value().is_empty()
+            }
+            _ => field.place == Place::StatusMessage && self.passes(Value::Str("")),
+        }
     }
 
     pub(crate) fn passes_any(&self, values: &Values) -> bool {

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use foldhash::HashSet;
 use treering_columns::{Effort, Encoder};
 use treering_core::{
     FileBuilder, FileMeta, FileWriter, Key, KeyRange, Result, Tenant, Timestamp, budget,
@@ -9,10 +10,10 @@ use treering_core::{
 
 use crate::{
     Field,
-    index::{Entry, Pages},
+    index::{self, Entry, Pages},
     names::{Names, TenantNames},
     record::slots,
-    rows::{Row, Rows},
+    rows::{Catalog, Row, Rows, Shared},
     segment::{
         directory::{Directory, Outline, Section},
         row_block,
@@ -34,6 +35,8 @@ const ROWS_PER_YIELD: usize = 16 << 10;
 const LEAST_BLOCK_SPANS: usize = 512;
 const MAX_BLOCK_SPANS: usize = 1024;
 const MAX_BLOCK_BYTES: usize = 1 << 20;
+/// Each block repeats its origins, so it goes on until its rows outweigh the largest, or to here.
+const MAX_STRETCHED_BYTES: usize = 32 << 20;
 /// Smaller zones would index common values more often. A match is looked for in a whole zone.
 const ZONE_SPANS: usize = 4 << 10;
 /// The file is not kept for long, so its index may be large.
@@ -55,24 +58,26 @@ pub(crate) async fn flush(
         encoder: Encoder::new(Effort::Fast),
         entries: Vec::new(),
         block_count: 0,
+        merge_bytes: 0,
     };
     writer.file.reserve(spans * USUAL_SPAN_BYTES);
-    let (mut directory, mut names, mut dictionary_bytes) =
-        (Directory::default(), Names::default(), 0);
+    let (mut directory, mut names) = (Directory::default(), Names::default());
     for (tenant, all) in tenants {
         let (section, own) = writer.section(Tenant::from_stored(tenant), &all).await;
         names.add(&section.tenant, Some(&own));
         directory.sections.push(section);
-        dictionary_bytes += all.catalog.memory_bytes() as u64;
     }
-    let FlushWriter { mut file, mut entries, .. } = writer;
+    let FlushWriter { mut file, mut entries, merge_bytes: dictionary_bytes, .. } = writer;
     entries.sort_unstable();
     entries.dedup();
     let pages = Some(Pages::write(&entries, Effort::Fast, &mut file));
     let (meta, summary) = directory.write(&names, Effort::Fast, &mut file);
     let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, ..summary };
     let meta = FileMeta { kind: FLUSHED, sequence, keys: KeyRange::new(first, last), ..meta };
-    Ok(vec![out.put(file, summary.attach_to(meta)).await?])
+    let (spare, spare_meta) = index::spare(&meta, &entries);
+    let both =
+        futures::try_join!(out.put(file, summary.attach_to(meta)), out.put(spare, spare_meta))?;
+    Ok(vec![both.0, both.1])
 }
 
 struct FlushWriter {
@@ -81,6 +86,33 @@ struct FlushWriter {
     /// Each trace beside each of its blocks, which are counted through all sections.
     entries: Vec<Entry>,
     block_count: u64,
+    merge_bytes: u64,
+}
+
+/// What a block takes before it is compressed.
+#[derive(Default)]
+struct BlockSize {
+    all: usize,
+    rows: usize,
+    largest_origin: usize,
+    layouts: HashSet<u32>,
+    origins: HashSet<u32>,
+}
+
+impl BlockSize {
+    #[inline]
+    fn add(&mut self, catalog: &Catalog, row: &Row) {
+        let Shared { resource, scope, layout } = row.shared;
+        self.rows += row.length as usize;
+        self.all += row.length as usize;
+        if self.layouts.insert(layout) {
+            self.all += catalog.layout(layout).len();
+        }
+        for origin in [resource, scope].into_iter().filter(|&id| self.origins.insert(id)) {
+            self.all += catalog.origin_bytes(origin);
+            self.largest_origin = self.largest_origin.max(catalog.origin_bytes(origin));
+        }
+    }
 }
 
 impl FlushWriter {
@@ -106,14 +138,17 @@ impl FlushWriter {
         let (mut indexer, mut zone_start, mut zone_spans) = (Indexer::new(all), 0, 0);
         let (mut rest, mut rows, mut named) = (&order[..], Vec::new(), BTreeSet::new());
         while let Some(&first) = rest.first() {
-            let mut bytes = 0;
+            let mut size = BlockSize::default();
             rows.clear();
-            for (at, &next) in rest.iter().enumerate().take(MAX_BLOCK_SPANS) {
+            for (at, &next) in rest.iter().enumerate() {
                 let has_ended = at >= LEAST_BLOCK_SPANS && next >> 31 != rest[at - 1] >> 31;
-                if has_ended || bytes >= MAX_BLOCK_BYTES || next >> 63 != first >> 63 {
+                let is_full = has_ended || at >= MAX_BLOCK_SPANS || size.all >= MAX_BLOCK_BYTES;
+                let is_worth_it =
+                    size.rows >= size.largest_origin || size.all >= MAX_STRETCHED_BYTES;
+                if is_full && is_worth_it || next >> 63 != first >> 63 {
                     break;
                 }
-                bytes += rows.push_mut(all.rows[next as usize & i32::MAX as usize]).length as usize;
+                size.add(&all.catalog, rows.push_mut(all.rows[next as usize & i32::MAX as usize]));
             }
             rest = &rest[rows.len()..];
             all.prefetch(&rows);
@@ -140,11 +175,14 @@ impl FlushWriter {
             }
             budget::give_way().await;
         }
+        self.merge_bytes += (all.catalog.memory_bytes() + indexer.index.memory_bytes()) as u64;
         section.values = indexer.index.finish(SPARSITY, &mut self.file).await;
 
         let layouts = (0..all.catalog.layouts.values.len() as u32).map(|id| all.catalog.layout(id));
-        let fields: BTreeSet<_> =
-            layouts.flat_map(slots).map(|slot| (slot.place, slot.key)).collect();
+        let mut fields = HashSet::default();
+        layouts.flat_map(slots).for_each(|slot| _ = fields.insert((slot.place, slot.key)));
+        let mut fields = Vec::from_iter(fields);
+        fields.sort_unstable();
         let fields =
             fields.into_iter().map(|(place, key)| Field::new(place, String::from_utf8_lossy(key)));
         section.fields = fields.collect();

@@ -4,48 +4,72 @@
 //! between two tries. So spans with equal ids and times are compared with each set of attributes,
 //! and each map, in sorted order. Such ties are rare, and no other span pays for this.
 
-use std::cmp::Ordering;
-
 use itertools::Itertools;
+use sha2::{Digest, Sha256};
 use treering_columns::cursor::put_bytes;
 
 use crate::{
     MAX_NESTING, Place,
     record::Record,
-    rows::{Catalog, Shared, Span},
+    rows::{Catalog, Span},
     value::{Type, raw_elements},
 };
 
+/// Stand for a record in comparisons, so that each is sorted once however many spans tie.
+#[derive(Clone, Copy)]
+pub(crate) struct Digests {
+    content: [u8; 32],
+    as_sent: [u8; 32],
+}
+
+impl Digests {
+    fn of(record: Record) -> Self {
+        let (mut content, mut bytes) = (Sha256::new(), Vec::new());
+        for (place, key, kind, value) in sorted(record) {
+            bytes.clear();
+            bytes.extend([place as u8, kind as u8]);
+            put_bytes(&mut bytes, key);
+            put_bytes(&mut bytes, &value);
+            content.update(&bytes);
+        }
+        let as_sent = Sha256::new().chain_update(record.layout).chain_update(record.values);
+        Self { content: content.finalize().into(), as_sent: as_sent.finalize().into() }
+    }
+}
+
 /// Sorts items by their spans' trace, start and content, and keeps one of each span's copies.
 /// Neither the order nor the choice depends on catalog ids.
-pub(crate) fn sort_and_drop_repeats<'a, T>(
+pub(crate) fn sort_and_drop_repeats<'a, T: Copy>(
     catalog: &Catalog,
     items: &mut Vec<T>,
     span: impl Fn(&T) -> Span<'a>,
 ) {
-    items.sort_unstable_by(|a, b| {
-        let (a, b) = (span(a), span(b));
-        let as_sent = || records(catalog, &a).cmp(&records(catalog, &b));
-        a.header.cmp(&b.header).then_with(|| compare_content(catalog, &a, &b).then_with(as_sent))
-    });
-    items.dedup_by(|a, b| {
-        let (a, b) = (span(a), span(b));
-        a.header == b.header && compare_content(catalog, &a, &b).is_eq()
-    });
-}
-
-fn records<'a>(catalog: &'a Catalog, span: &Span<'a>) -> [Record<'a>; 3] {
-    let Shared { resource, scope, layout } = span.shared;
-    let own = Record { layout: catalog.layout(layout), values: span.values };
-    [own, catalog.origin(resource), catalog.origin(scope)]
+    items.sort_unstable_by_key(|item| span(item).header);
+    let is_tied = |a: &T, b: &T| span(a).header == span(b).header;
+    if items.windows(2).any(|pair| is_tied(&pair[0], &pair[1])) {
+        let mut kept = Vec::with_capacity(items.len());
+        for tied in items.chunk_by(is_tied) {
+            match tied.iter().map(&span).all_equal() {
+                true => kept.push(tied[0]),
+                false => kept.extend(distinct(catalog, tied, &span)),
+            }
+        }
+        *items = kept;
+    }
 }
 
 #[cold]
-fn compare_content(catalog: &Catalog, a: &Span, b: &Span) -> Ordering {
-    if a == b {
-        return Ordering::Equal;
-    }
-    records(catalog, a).into_iter().map(sorted).cmp(records(catalog, b).into_iter().map(sorted))
+fn distinct<'a, T: Copy>(catalog: &Catalog, tied: &[T], span: impl Fn(&T) -> Span<'a>) -> Vec<T> {
+    let mut known = catalog.digests.lock();
+    let each = tied.iter().map(|item| {
+        let Span { shared, values, .. } = span(item);
+        let own = Digests::of(Record { layout: catalog.layout(shared.layout), values });
+        let mut origin = |id| *known.entry(id).or_insert_with(|| Digests::of(catalog.origin(id)));
+        let all = [own, origin(shared.resource), origin(shared.scope)];
+        (all.map(|own| own.content), all.map(|own| own.as_sent), *item)
+    });
+    let sorted = each.sorted_unstable_by(|a, b| (&a.0, &a.1).cmp(&(&b.0, &b.1)));
+    sorted.dedup_by(|a, b| a.0 == b.0).map(|(.., item)| item).collect()
 }
 
 /// A record's cells. Events and links are lists, and keep their order.

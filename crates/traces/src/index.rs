@@ -16,6 +16,7 @@ use treering_core::{
 
 use crate::{
     names::Names,
+    segment::directory::Directory,
     source::gallop,
     summary::{INDEX, Summary},
     values::{put_integers, take_integers},
@@ -29,6 +30,8 @@ const PAGE_ENTRIES: usize = 8 << 10;
 const MAX_PAGES: usize = 64;
 
 const PAGES_PER_FETCH: usize = 8;
+/// Set in a spare's sequence, so that no run of indexes shares it.
+const SPARE: u64 = 1 << 63;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Entry {
@@ -97,12 +100,19 @@ impl Pages {
         if gaps.len() != sequences.len() {
             return Err(damaged("an index page"));
         }
-        let mut prefix = self.first_prefix.wrapping_add(self.width.wrapping_mul(page as u64));
+        let first = self.first_prefix.wrapping_add(self.width.wrapping_mul(page as u64));
+        let mut prefix = first;
         let entries = gaps.into_iter().zip(sequences).map(|(gap, sequence)| {
             prefix = prefix.wrapping_add(gap as u64);
             Entry { prefix, sequence: sequence as u64 }
         });
-        Ok(Page(entries.collect()))
+        let entries: Vec<_> = entries.collect();
+        let is_within = |entry: &Entry| entry.prefix.wrapping_sub(first) < self.width;
+        if entries.is_sorted() && entries.iter().all(is_within) {
+            Ok(Page(entries))
+        } else {
+            Err(damaged("the order of its trace index"))
+        }
     }
 
     pub async fn read(
@@ -128,37 +138,59 @@ impl Weigh for Page {
     }
 }
 
-/// The flushes that may hold each of `keys`, which rise, by the indexes in `list`.
+/// The flushes that may hold each of `keys`, which rise, by the index in `file` if it has one.
 pub(crate) async fn look_up(
     files: &Files,
-    list: &[&FileMeta],
+    file: &FileMeta,
     keys: &[Key],
 ) -> Result<Vec<(u64, Key)>> {
-    let each = list.iter().map(|file| async move {
-        let mut found = Vec::new();
-        let keys = keys_within(keys, file.keys);
-        if keys.is_empty() {
-            return Ok(found);
+    let mut found = Vec::new();
+    let keys = keys_within(keys, file.keys);
+    if keys.is_empty() {
+        return Ok(found);
+    }
+    let Some(pages) = Summary::of(files, file)?.pages else { return Ok(found) };
+    let by_page = keys.chunk_by(|&a, &b| pages.page_of(a) == pages.page_of(b));
+    let by_page: Vec<_> =
+        by_page.filter_map(|keys| Some((pages.page_of(keys[0])?, keys))).collect();
+    let extents: Vec<_> = by_page.iter().map(|&(page, _)| pages.extent(page)).collect();
+    let decode = |at: usize, bytes: bytes::Bytes| pages.decode(by_page[at].0, &bytes);
+    for (page, (_, keys)) in files.decoded_many(file, &extents, decode).await?.iter().zip(&by_page)
+    {
+        let mut rest = &page.0[..];
+        for &key in *keys {
+            rest = &rest[gallop(rest, |entry| entry.prefix < prefix(key))..];
+            let entries = rest.iter().take_while(|entry| entry.prefix == prefix(key));
+            found.extend(entries.map(|entry| (entry.sequence, key)));
         }
-        let Some(pages) = Summary::of(files, file)?.pages else { return Ok(found) };
-        let by_page = keys.chunk_by(|&a, &b| pages.page_of(a) == pages.page_of(b));
-        let by_page: Vec<_> =
-            by_page.filter_map(|keys| Some((pages.page_of(keys[0])?, keys))).collect();
-        let extents: Vec<_> = by_page.iter().map(|&(page, _)| pages.extent(page)).collect();
-        let decode = |at: usize, bytes: bytes::Bytes| pages.decode(by_page[at].0, &bytes);
-        for (page, (_, keys)) in
-            files.decoded_many(file, &extents, decode).await?.iter().zip(&by_page)
-        {
-            let mut rest = &page.0[..];
-            for &key in *keys {
-                rest = &rest[gallop(rest, |entry| entry.prefix < prefix(key))..];
-                let entries = rest.iter().take_while(|entry| entry.prefix == prefix(key));
-                found.extend(entries.map(|entry| (entry.sequence, key)));
-            }
-        }
-        Result::<_>::Ok(found)
-    });
-    Ok(try_join_all(each).await?.concat())
+    }
+    Ok(found)
+}
+
+/// Whether this index file is a flush's spare, which no look-up reads while the flush is sound.
+pub(crate) fn is_spare(file: &FileMeta) -> bool {
+    file.kind == INDEX && file.level == 0 && file.sequence & SPARE != 0
+}
+
+pub(crate) fn is_spare_of(flushed: &FileMeta, file: &FileMeta) -> bool {
+    is_spare(file) && file.sequence == flushed.sequence | SPARE
+}
+
+/// A second copy of a flush's keys. Without it, any trace might have spans in a flush that is lost.
+pub(crate) fn spare(flushed: &FileMeta, entries: &[Entry]) -> (FileBuilder, FileMeta) {
+    let (mut file, sequence) = (FileBuilder::default(), flushed.sequence);
+    let entries = entries.iter().map(|&entry| Entry { sequence, ..entry }).dedup().collect_vec();
+    let pages = Some(Pages::write(&entries, Effort::Fast, &mut file));
+    // A compactor that knows no spares opens each input of a job as a file of spans.
+    let (_, summary) = Directory::default().write(&Names::default(), Effort::Fast, &mut file);
+    let meta = FileMeta { kind: INDEX, sequence: sequence | SPARE, records: 0, ..flushed.clone() };
+    (file, Summary { pages, ..summary }.attach_to(meta))
+}
+
+/// Segments with a lower sequence hold flushes that no index file of `list` has.
+pub(crate) fn first_indexed<'a>(list: impl IntoIterator<Item = &'a FileMeta>) -> u64 {
+    let indexes = list.into_iter().filter(|file| file.kind == INDEX && !is_spare(file));
+    indexes.map(|file| file.sequence).min().unwrap_or(u64::MAX)
 }
 
 /// Those of `keys`, which rise, that lie in `range`.
@@ -181,7 +213,10 @@ pub(crate) async fn merge(
     let mut inputs = inputs.to_vec();
     inputs.sort_by_key(|file| (file.sequence, file.keys.first));
     let mut runs = Vec::new();
-    for run in inputs.chunk_by(|a, b| a.sequence == b.sequence) {
+    // A file that a merge went on without shares its sequence with that merge's files.
+    for run in inputs
+        .chunk_by(|a, b| a.sequence == b.sequence && prefix(a.keys.last) < prefix(b.keys.first))
+    {
         runs.push(Run { files: run, next_page: 0, entries: Vec::new() });
     }
     let (mut merged, mut outputs) = (Vec::new(), Vec::new());
@@ -240,9 +275,6 @@ impl Run<'_> {
             let pages = pages.ok_or_else(|| files.blame(file, damaged("its trace index")))?;
             let end = pages.count().min(self.next_page + PAGES_PER_FETCH);
             self.entries = pages.read(files, file, self.next_page..end).await?;
-            if !self.entries.is_sorted() {
-                return Err(files.blame(file, damaged("the order of its trace index")));
-            }
             (self.files, self.next_page) =
                 if end < pages.count() { (self.files, end) } else { (rest, 0) };
         }

@@ -20,7 +20,11 @@ use crate::{
 /// Past these, names probably contain ids. They are then not listed, and readers scan instead.
 const MAX_OPERATIONS_PER_SERVICE: usize = 5000;
 const MAX_ENTRIES_PER_TENANT: usize = 1 << 20;
+/// The same for the text of a service's operations, and of all that a file lists.
+const MAX_SERVICE_BYTES: usize = 1 << 20;
+const MAX_TEXT_BYTES: usize = 32 << 20;
 const ENTRY_BYTES: usize = 96;
+const PARALLEL_READS: usize = 4;
 
 /// Span names and kinds, or `None` if there are too many.
 pub(crate) type Operations = Option<BTreeSet<(String, i64)>>;
@@ -32,9 +36,14 @@ pub(crate) struct TenantNames {
     pub services: BTreeMap<Vec<u8>, Operations>,
 }
 
-/// A tenant with too many names has `None`.
 #[derive(Default, Serialize, Deserialize)]
-pub(crate) struct Names(BTreeMap<Tenant, Option<TenantNames>>);
+pub(crate) struct Names {
+    /// A tenant with too many names has `None`.
+    tenants: BTreeMap<Tenant, Option<TenantNames>>,
+    /// Of what has been added.
+    #[serde(skip)]
+    text_bytes: usize,
+}
 
 impl Names {
     pub async fn read(files: &Files, file: &FileMeta) -> Result<Arc<Self>> {
@@ -44,8 +53,10 @@ impl Names {
 
     pub async fn union(files: &Files, inputs: &[&FileMeta]) -> Result<Self> {
         let mut all = Self::default();
-        for names in try_join_all(inputs.iter().map(|file| Self::read(files, file))).await? {
-            names.0.iter().for_each(|(tenant, names)| all.add(tenant, names.as_ref()));
+        for inputs in inputs.chunks(PARALLEL_READS) {
+            for names in try_join_all(inputs.iter().map(|file| Self::read(files, file))).await? {
+                names.tenants.iter().for_each(|(tenant, names)| all.add(tenant, names.as_ref()));
+            }
         }
         Ok(all)
     }
@@ -60,23 +71,34 @@ impl Names {
     pub fn of(&self, tenant: &Tenant) -> Option<&TenantNames> {
         static NO_SPANS: TenantNames =
             TenantNames { fields: BTreeSet::new(), services: BTreeMap::new() };
-        self.0.get(tenant).map_or(Some(&NO_SPANS), Option::as_ref)
+        self.tenants.get(tenant).map_or(Some(&NO_SPANS), Option::as_ref)
     }
 
     pub fn add(&mut self, tenant: &Tenant, more: Option<&TenantNames>) {
-        let listed = self.0.entry(tenant.clone()).or_insert_with(|| Some(TenantNames::default()));
+        let listed =
+            self.tenants.entry(tenant.clone()).or_insert_with(|| Some(TenantNames::default()));
+        self.text_bytes -= listed.as_ref().map_or(0, TenantNames::text_bytes);
         *listed = listed.take().zip(more).and_then(|(mut names, more)| {
             extend(&mut names.fields, &more.fields);
             for (service, more) in &more.services {
                 let own = names.services.entry(service.clone()).or_insert(Some(BTreeSet::new()));
                 *own = own.take().zip(more.as_ref()).and_then(|(mut own, more)| {
                     extend(&mut own, more);
-                    (own.len() <= MAX_OPERATIONS_PER_SERVICE).then_some(own)
+                    (own.len() <= MAX_OPERATIONS_PER_SERVICE
+                        && text_bytes(&own) <= MAX_SERVICE_BYTES)
+                        .then_some(own)
                 });
             }
-            (names.entry_count() <= MAX_ENTRIES_PER_TENANT).then_some(names)
+            let text_bytes = self.text_bytes + names.text_bytes();
+            let fits =
+                names.entry_count() <= MAX_ENTRIES_PER_TENANT && text_bytes <= MAX_TEXT_BYTES;
+            fits.then(|| (self.text_bytes = text_bytes, names).1)
         });
     }
+}
+
+fn text_bytes(operations: &BTreeSet<(String, i64)>) -> usize {
+    operations.iter().map(|(name, _)| name.len()).sum()
 }
 
 fn extend<T: Clone + Ord>(set: &mut BTreeSet<T>, more: &BTreeSet<T>) {
@@ -85,7 +107,8 @@ fn extend<T: Clone + Ord>(set: &mut BTreeSet<T>, more: &BTreeSet<T>) {
 
 impl Weigh for Names {
     fn weight_bytes(&self) -> usize {
-        self.0.values().flatten().map(|names| ENTRY_BYTES * (1 + names.entry_count())).sum()
+        let each = self.tenants.values().flatten();
+        each.map(|names| ENTRY_BYTES * (1 + names.entry_count()) + names.text_bytes()).sum()
     }
 }
 
@@ -129,7 +152,8 @@ impl Outline<'_> {
             Filter::And(all) => decide(all, false),
             Filter::Or(any) => decide(any, true),
             Filter::Field(field, test) => {
-                let mut passes = false;
+                let mut passes =
+                    self.service.is_empty() && field.is_service() && test.passes_without(field);
                 self.visit(field, |kind, bytes| passes |= test.passes(Value::read(kind, bytes)))?;
                 Some(passes)
             }
@@ -139,6 +163,12 @@ impl Outline<'_> {
 }
 
 impl TenantNames {
+    fn text_bytes(&self) -> usize {
+        let services =
+            self.services.iter().map(|(name, own)| name.len() + own.as_ref().map_or(0, text_bytes));
+        services.chain(self.fields.iter().map(|field| field.key.len())).sum()
+    }
+
     fn entry_count(&self) -> usize {
         let operations = self.services.values().flatten().map(BTreeSet::len);
         self.fields.len() + self.services.len() + operations.sum::<usize>()

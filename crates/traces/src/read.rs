@@ -13,7 +13,7 @@ mod unit;
 
 use bytes::Bytes;
 pub(crate) use count::count_distinct;
-pub(crate) use extract::{Detail, Wish, extract, name_traces};
+pub(crate) use extract::{Detail, Extract, Wish, extract_as, name_traces};
 pub(crate) use gather::{locate_blocks, locate_files};
 pub(crate) use hits::{Hits, Newest};
 use prost::encoding::message;
@@ -32,13 +32,14 @@ use crate::{
     Field, Filter, TraceId,
     head::{Answer, Wanted, ask},
     otlp::assemble::{assemble, sort_by_origin},
-    rows::{Row, Rows},
+    rows::{Row, Rows, Shared},
     summary::KINDS,
 };
 
-/// As OTLP's structures a span is many times its size, so only this many are held at once. A
-/// resource with more is repeated.
+/// As OTLP's structures a span is many times its size, so only this many are held at once, or
+/// about this many bytes. A resource with more is repeated.
 const ASSEMBLED_SPANS: usize = 2048;
+const ASSEMBLED_BYTES: usize = 2 << 20;
 
 /// Reads the spans of one shard.
 #[derive(Clone)]
@@ -66,7 +67,21 @@ impl Reader {
             let (mut rows, mut out) =
                 (rows[..rows.partition_point(|row| trace_of(row) == *id)].to_vec(), Vec::new());
             sort_by_origin(&all.catalog, &mut rows);
-            for rows in rows.chunks(ASSEMBLED_SPANS) {
+            let (mut spans, mut bytes, mut last) = (0, 0, None);
+            let is_enough = |row: &Row| {
+                let Shared { resource, scope, layout } = row.shared;
+                spans += 1;
+                bytes += row.length as usize + all.catalog.layout(layout).len();
+                if last.replace((resource, scope)).is_some_and(|last| last != (resource, scope)) {
+                    bytes += all.catalog.origin_bytes(resource) + all.catalog.origin_bytes(scope);
+                }
+                let is_enough = spans >= ASSEMBLED_SPANS || bytes >= ASSEMBLED_BYTES;
+                if is_enough {
+                    (spans, bytes) = (0, 0);
+                }
+                is_enough
+            };
+            for rows in rows.split_inclusive(is_enough) {
                 let before = out.len();
                 assemble(&all, rows).iter().for_each(|own| message::encode(1, own, &mut out));
                 // The reply lives until the task ends.

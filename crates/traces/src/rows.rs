@@ -1,11 +1,13 @@
 //! Spans in row form, which is how they travel, wait for a flush, and meet in a merge.
 
 use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
 use treering_core::{Key, Timestamp};
 
 use crate::{
     TraceId,
-    identity::sort_and_drop_repeats,
+    identity::{Digests, sort_and_drop_repeats},
     record::Record,
     source::Frame,
     value::{Type, read_number, take_sized},
@@ -24,6 +26,8 @@ pub(crate) struct Catalog {
     pub layouts: Interner,
     /// Resources and scopes, each as its layout's id in four bytes and then its values.
     pub origins: Interner,
+    /// Of the origins that spans with equal ids have been compared by.
+    pub digests: Mutex<HashMap<u32, Digests>>,
     scratch: Vec<u8>,
 }
 
@@ -58,6 +62,11 @@ impl Catalog {
     pub fn origin(&self, id: u32) -> Record<'_> {
         let (layout, values) = self.origin_values(id);
         Record { layout: self.layout(layout), values }
+    }
+
+    pub fn origin_bytes(&self, id: u32) -> usize {
+        let Record { layout, values } = self.origin(id);
+        layout.len() + values.len()
     }
 
     pub fn memory_bytes(&self) -> usize {

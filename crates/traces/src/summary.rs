@@ -18,7 +18,7 @@ pub(crate) struct Summary {
     pub last_sequence: u64,
     /// The earliest start outside the late blocks.
     pub main_start: Timestamp,
-    /// The memory that a segment's dictionaries take, which bounds how many are merged at once.
+    /// The memory that a merge takes for the file's dictionaries and its index of values.
     pub dictionary_bytes: u64,
     pub directory: Extent,
     /// The trace index, in an index file or a flush's file.
@@ -42,6 +42,11 @@ impl Summary {
     pub fn attach_to(&self, meta: FileMeta) -> FileMeta {
         FileMeta { summary: wire::encode(self), ..meta }
     }
+}
+
+/// Whether a file could not be read because it is missing or damaged.
+pub(crate) fn is_loss(error: &Error) -> bool {
+    matches!(error, Error::Stale(_) | Error::Corrupt(_))
 }
 
 pub(crate) fn key_hull(a: KeyRange, b: KeyRange) -> KeyRange {

@@ -6,7 +6,7 @@ use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table::Entry};
 use serde::{Deserialize, Serialize};
 use treering_columns::{
-    Encoder,
+    Encoder, MAX_ROWS,
     cursor::{damaged, put_varint, take_count},
     decode_integers, decode_strings,
 };
@@ -16,9 +16,6 @@ use crate::{
     Value,
     value::{Type, put_number_bytes, read_number},
 };
-
-/// No stored column is longer, so a damaged count cannot ask for much memory.
-const MAX_COLUMN_LENGTH: usize = 1 << 26;
 
 /// A list of values. Two are the same value only if they have the same type and bits.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -135,7 +132,7 @@ pub(crate) fn put_integers(encoder: &mut Encoder, values: &[i64], out: &mut Vec<
 }
 
 pub(crate) fn take_integers(input: &mut &[u8]) -> Result<Vec<i64>> {
-    match take_count(input, MAX_COLUMN_LENGTH)? {
+    match take_count(input, MAX_ROWS)? {
         0 => Ok(Vec::new()),
         count => decode_integers(input, count),
     }
@@ -219,5 +216,21 @@ impl Interner {
 impl treering_core::Weigh for Values {
     fn weight_bytes(&self) -> usize {
         self.memory_bytes()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use treering_columns::Effort;
+
+    use super::*;
+
+    /// Format 2 has dictionaries with such columns.
+    #[test]
+    fn a_column_of_seventy_million_entries_is_read() {
+        let mut stored = Vec::new();
+        put_varint(&mut stored, 70_000_000);
+        Encoder::new(Effort::Tight).integers(&[0], &mut stored);
+        assert_eq!(take_integers(&mut &stored[..]).unwrap().len(), 70_000_000);
     }
 }

@@ -6,12 +6,13 @@ use treering_core::{
 };
 
 use crate::{
-    read::{Detail, Wish, extract, locate_blocks, locate_files, name_traces},
+    index::{is_spare_of, look_up},
+    read::{Detail, Extract, Wish, extract_as, locate_blocks, locate_files, name_traces},
     segment::{directory::Section, stored::Stored},
-    summary::INDEX,
+    summary::{FLUSHED, INDEX},
 };
 
-/// Blocks are expanded until they have this many spans, and then checked.
+/// The ids and times of about this many spans are checked at a time.
 const BATCH_SPANS: u32 = 256 << 10;
 
 pub(crate) async fn verify_file(
@@ -27,6 +28,7 @@ pub(crate) async fn verify_file(
     let indexed_from = next_expiry.map_or(Timestamp::MIN, |end| end.plus_nanos(-1));
     let indexes: Vec<_> =
         list.iter().filter(|other| other.name == file.name || other.kind == INDEX).collect();
+    let spare = list.iter().find(|other| file.kind == FLUSHED && is_spare_of(file, other));
     let mut records = 0;
     for stored in Stored::open(files, file).await? {
         let Section { values, traces, .. } = stored.section();
@@ -41,8 +43,9 @@ pub(crate) async fn verify_file(
             spans >= BATCH_SPANS && std::mem::take(&mut spans) > 0
         });
         for batch in batches.collect::<Vec<_>>() {
+            let wish = Wish::every_span(Detail::Whole);
             let mut extracts =
-                extract(&query, &stored, batch, &Wish::every_span(Detail::Whole)).await?;
+                extract_as(&query, &stored, batch, &wish, Extract::without_values).await?;
             name_traces(&stored, &mut extracts).await?;
             let (mut due, mut due_blocks) = (Vec::new(), Vec::new());
             for (&block, extract) in batch.iter().zip(&extracts) {
@@ -65,7 +68,7 @@ pub(crate) async fn verify_file(
             }
             due.sort_unstable();
             due.dedup();
-            let located = locate_files(files, &indexes, &due)
+            let located = locate_files(files, &indexes, &due, TimeRange::ALL)
                 .await?
                 .pop()
                 .map(|(_, own)| own)
@@ -75,6 +78,13 @@ pub(crate) async fn verify_file(
                 || due_blocks.iter().any(|block| found.binary_search(block).is_err())
             {
                 return fault("one of its traces is missing from the trace index");
+            }
+            if let Some(spare) = spare
+                && look_up(files, spare, &due).await?.len() < due.len()
+            {
+                return Err(
+                    files.blame(spare, Error::Corrupt("it lacks a trace of its flush".into()))
+                );
             }
         }
     }

@@ -6,6 +6,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_columns::{Effort, Encoder};
 use treering_core::{KeyRange, Result, Weigh, budget};
@@ -24,11 +25,31 @@ use crate::{
 const MAX_KEPT_COLUMNS: usize = 32;
 /// A look-up by id decompresses this many spans.
 const BLOCK_SPANS: usize = 512;
+/// Spans stay as they came if a block would be larger.
+const MAX_BLOCK_BYTES: usize = 32 << 20;
 const FIELD_BYTES: usize = 80;
 
 /// What rows take beside their buffers.
 fn row_bytes(rows: &Rows) -> usize {
     rows.catalog.memory_bytes() + size_of_val(&rows.rows[..])
+}
+
+/// Each block repeats its origins, so large ones can make the blocks larger than the rows.
+async fn pack(all: &Rows) -> Option<Vec<Box<[u8]>>> {
+    let (mut encoder, mut blocks) = (Encoder::new(Effort::Fast), Vec::new());
+    let mut room_bytes = all.memory_bytes();
+    for rows in all.rows.chunks(BLOCK_SPANS) {
+        budget::give_way().await;
+        let row_bytes: usize = rows.iter().map(|row| row.length as usize).sum();
+        if row_bytes + all.catalog.memory_bytes() > MAX_BLOCK_BYTES {
+            return None;
+        }
+        all.prefetch(rows);
+        let block = encode_values(all, rows, &mut encoder);
+        room_bytes = room_bytes.checked_sub(block.len())?;
+        blocks.push(block.into());
+    }
+    Some(blocks)
 }
 
 struct Indexed {
@@ -80,7 +101,8 @@ impl Parsed {
         }
     }
 
-    /// Keeps nothing of the rows' buffers. The columns of `fields` are read while that is cheap.
+    /// Keeps nothing of the rows' buffers, unless packing would take more memory than they do. The
+    /// columns of `fields` are read while that is cheap.
     pub async fn packed(
         mut rows: Rows,
         fields: &[Field],
@@ -92,14 +114,13 @@ impl Parsed {
             budget::give_way().await;
             parsed.indexed(field)?;
         }
+        let Body::Rows(source) = &parsed.body else { unreachable!("it is new") };
+        let Some(blocks) = pack(&source.all).await else {
+            parsed.chunk_bytes.fetch_add(source.all.buffers.iter().map(Bytes::len).sum(), Relaxed);
+            return Ok(parsed);
+        };
         let Body::Rows(source) = parsed.body else { unreachable!("it is new") };
         let RowSource { all, mut frame, .. } = *source;
-        let (mut encoder, mut blocks) = (Encoder::new(Effort::Fast), Vec::<Box<[u8]>>::new());
-        for rows in all.rows.chunks(BLOCK_SPANS) {
-            budget::give_way().await;
-            all.prefetch(rows);
-            blocks.push(encode_values(&all, rows, &mut encoder).into());
-        }
         frame.traces.shrink_to_fit();
         parsed.chunk_bytes.fetch_add(blocks.iter().map(|block| block.len()).sum(), Relaxed);
         parsed.chunk_bytes.fetch_sub(row_bytes(&all), Relaxed);

@@ -1,7 +1,6 @@
 //! Turns rows back into OTLP's messages.
 
-use std::cmp::Ordering;
-
+use foldhash::{HashMap, HashSet};
 use opentelemetry_proto::tonic::{
     common::v1::{EntityRef, InstrumentationScope},
     resource::v1::Resource,
@@ -22,11 +21,13 @@ use crate::{
 
 /// Orders rows by resource and scope, in a way that depends on their content alone.
 pub(crate) fn sort_by_origin(catalog: &Catalog, rows: &mut [Row]) {
-    let compare =
-        |a, b| if a == b { Ordering::Equal } else { catalog.origin(a).cmp(&catalog.origin(b)) };
-    rows.sort_by(|Row { shared: a, .. }, Row { shared: b, .. }| {
-        compare(a.resource, b.resource).then_with(|| compare(a.scope, b.scope))
-    });
+    // Origins may be large, so only the distinct ones are compared.
+    let used =
+        HashSet::from_iter(rows.iter().flat_map(|row| [row.shared.resource, row.shared.scope]));
+    let mut used = Vec::from_iter(used);
+    used.sort_unstable_by_key(|&id| catalog.origin(id));
+    let ranks: HashMap<u32, usize> = used.into_iter().zip(0..).collect();
+    rows.sort_by_cached_key(|row| (ranks[&row.shared.resource], ranks[&row.shared.scope]));
 }
 
 /// Groups neighbours that share a resource and scope.

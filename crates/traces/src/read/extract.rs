@@ -210,6 +210,10 @@ impl Extract {
         }
     }
 
+    pub fn without_values(self) -> Self {
+        Self { whole: None, ..self }
+    }
+
     pub fn into_hits(self) -> Hits {
         let rows = (0..self.frame.len() as u32).collect();
         let source: Arc<dyn Source> = match self {
@@ -241,6 +245,17 @@ pub(crate) async fn extract(
     blocks: &[u32],
     wish: &Wish<'_>,
 ) -> Result<Vec<Extract>> {
+    extract_as(query, stored, blocks, wish, |whole| whole).await
+}
+
+/// Holds only what `keep` leaves of each block.
+pub(crate) async fn extract_as(
+    query: &Query,
+    stored: &Stored,
+    blocks: &[u32],
+    wish: &Wish<'_>,
+    keep: fn(Extract) -> Extract,
+) -> Result<Vec<Extract>> {
     let mut bytes = 0;
     let batches = blocks.split_inclusive(|&block| {
         let entry = stored.section().blocks.get(block as usize);
@@ -260,7 +275,7 @@ pub(crate) async fn extract(
                 Some(decoded) => Extract::of_block(query, stored, block, decoded, wish),
                 None => Ok(None),
             });
-            found.extend(own.map_err(|error| stored.blame(error))?);
+            found.extend(own.map_err(|error| stored.blame(error))?.map(keep));
             budget::give_way().await;
         }
     }

@@ -15,12 +15,12 @@ use super::{
 use crate::{
     Field, Filter,
     head::{Answer, Wanted},
-    index::{keys_within, look_up},
+    index::{first_indexed, is_spare, is_spare_of, keys_within, look_up},
     part::Part,
     rows::Rows,
     segment::{stored::Stored, trace_table::Census},
     source::RowSource,
-    summary::{FLUSHED, FORMAT_1_SEGMENT, INDEX, Summary},
+    summary::{FLUSHED, FORMAT_1_SEGMENT, INDEX, Summary, is_loss},
 };
 
 impl Reader {
@@ -91,22 +91,42 @@ fn unflushed_spans(query: &Query, head: Answer) -> Result<Option<Hits>> {
 /// A file that has some keys, each after its block if the file is a flush's.
 pub(crate) type Located<'a> = (&'a FileMeta, Vec<(u64, Key)>);
 
-/// The files of `list` that the trace indexes name for `keys`, which rise.
+/// The files of `list` that may have spans of `keys`, which rise, in `time`.
 pub(crate) async fn locate_files<'a>(
     files: &Files,
     list: &[&'a FileMeta],
     keys: &[Key],
+    time: TimeRange,
 ) -> Result<Vec<Located<'a>>> {
-    let (flushed, others): (Vec<&FileMeta>, Vec<_>) =
-        list.iter().partition(|file| file.kind == FLUSHED);
-    let of_flushed =
-        flushed.iter().map(|&file| async move { Ok((file, look_up(files, &[file], keys).await?)) });
-    let (mut located, mut found): (Vec<_>, _) =
-        futures::try_join!(try_join_all(of_flushed), look_up(files, &others, keys))?;
+    let within = list.iter().filter(|file| file.time.overlaps(time) && !is_spare(file));
+    let (flushed, others): (Vec<&FileMeta>, Vec<_>) = within.partition(|file| file.kind == FLUSHED);
+    let of_flushed = flushed
+        .iter()
+        .map(|&file| async move { Ok((file, look_up_flushed(files, list, file, keys).await?)) });
+    let of_others = others.iter().map(|file| async move {
+        match look_up(files, file, keys).await {
+            _ if file.size == 0 => Ok(None),
+            Err(error) if file.kind == INDEX && is_loss(&error) => Ok(None),
+            found => found.map(Some),
+        }
+    });
+    let (mut located, answers): (Vec<_>, _) =
+        futures::try_join!(try_join_all(of_flushed), try_join_all(of_others))?;
+    let lost = others.iter().zip(&answers).filter(|(_, found)| found.is_none());
+    let unindexed = Vec::from_iter(lost.map(|(index, _)| index.time));
+    let mut found = Vec::from_iter(answers.into_iter().flatten().flatten());
     found.sort_unstable();
+    let first_indexed = first_indexed(list.iter().copied());
     for file in others.into_iter().filter(|file| file.kind != INDEX) {
         let from = &found[found.partition_point(|&(sequence, _)| sequence < file.sequence)..];
-        if !from.is_empty() {
+        // A segment can tell for itself which traces it has. An index only spares asking it.
+        if file.level > 0
+            && (file.sequence < first_indexed
+                || unindexed.iter().any(|&time| file.time.overlaps(time)))
+        {
+            let own = keys_within(keys, file.keys).iter().map(|&key| (file.sequence, key));
+            located.push((file, own.collect()));
+        } else if !from.is_empty() {
             let last_sequence = Summary::of(files, file)?.last_sequence;
             located.push((
                 file,
@@ -116,6 +136,23 @@ pub(crate) async fn locate_files<'a>(
     }
     located.retain(|(_, keys)| !keys.is_empty());
     Ok(located)
+}
+
+/// A lost flush fails the look-up unless its spare index says that it has none of the keys.
+async fn look_up_flushed(
+    files: &Files,
+    list: &[&FileMeta],
+    file: &FileMeta,
+    keys: &[Key],
+) -> Result<Vec<(u64, Key)>> {
+    let found = look_up(files, file, keys).await;
+    if found.as_ref().is_err_and(is_loss)
+        && let Some(spare) = list.iter().find(|other| is_spare_of(file, other))
+        && look_up(files, spare, keys).await?.is_empty()
+    {
+        return Ok(Vec::new());
+    }
+    found
 }
 
 /// What stands for the located keys in a section's blocks, and the blocks that may have them.
@@ -158,11 +195,11 @@ async fn stored_spans(
 ) -> Result<Vec<Hits>> {
     let time = wish.time;
     let pruner = &(*wish.filter != Filter::All).then(|| Pruner::new(wish.filter));
-    let list: Vec<_> = snapshot.list.iter().filter(|file| file.time.overlaps(time)).collect();
-    let located = locate_files(&snapshot.files, &list, keys).await?;
+    let list = Vec::from_iter(snapshot.list.iter());
+    let located = locate_files(&snapshot.files, &list, keys, time).await?;
+    let count = list.iter().filter(|file| file.kind != INDEX && file.time.overlaps(time)).count();
     query.record(|stats| {
-        stats.files_pruned +=
-            (list.iter().filter(|file| file.kind != INDEX).count() - located.len()) as u64;
+        stats.files_pruned += (count - located.len()) as u64;
         stats.files_read += located.len() as u64;
     });
     let each = located.iter().map(|(file, located)| async move {

@@ -13,8 +13,9 @@ use super::{Detail, Hits, Newest, Reader, Search, Spans, search::units, snapshot
 use crate::{
     Field, Filter, Place, Test, Values,
     head::{Subject, Wanted},
+    index::{first_indexed, is_spare},
     names::Names,
-    summary::INDEX,
+    summary::{INDEX, is_loss},
     value::Type,
     values::Interner,
 };
@@ -187,7 +188,7 @@ impl Listing<'_> {
         let (visible, mut listed) = (self.time.intersect(snapshot.bounds.time), Listed::default());
         let of_kind = |is_index| {
             let all = snapshot.list.iter().filter(move |file| (file.kind == INDEX) == is_index);
-            all.filter(|file| file.time.overlaps(visible))
+            all.filter(|file| file.time.overlaps(visible) && !is_spare(file))
         };
         // Between them, the index files list the names of every compacted segment.
         let (inside, mut unlisted): (Vec<_>, Vec<_>) =
@@ -198,9 +199,11 @@ impl Listing<'_> {
                 None => unlisted.push(file),
             }
         }
+        let first_indexed = first_indexed(snapshot.list.iter());
         let segments = of_kind(false).filter(|file| {
-            let is_open =
-                file.level == 0 || unlisted.iter().any(|index| index.time.overlaps(file.time));
+            let is_open = file.level == 0
+                || file.sequence < first_indexed
+                || unlisted.iter().any(|index| index.time.overlaps(file.time));
             is_open && self.reader.shard.keys.overlaps(file.keys)
         });
         let segments: Vec<_> = segments.collect();
@@ -227,7 +230,12 @@ impl Listing<'_> {
     }
 
     async fn ask_file(&self, snapshot: &Snapshot, file: &FileMeta) -> Result<Option<Values>> {
-        let all = Names::read(&snapshot.files, file).await?;
+        // Where a list is lost, the spans are read instead, and fail if they are lost too.
+        let all = match Names::read(&snapshot.files, file).await {
+            _ if file.size == 0 => return Ok(None),
+            Err(error) if is_loss(&error) => return Ok(None),
+            all => all?,
+        };
         Ok(all.of(self.reader.query().tenant()).and_then(|names| match &self.subject {
             Subject::Values(field) => names.values(field, &self.filter),
             Subject::Attributes => {

@@ -17,7 +17,7 @@ use crate::{
     field::SERVICE_KEY,
     names::TenantNames,
     record::slots,
-    rows::{Catalog, Span},
+    rows::{Catalog, Shared, Span},
     value::{Type, take_sized},
     values::{Interner, Values, put_integers},
 };
@@ -33,6 +33,11 @@ const HITS_PER_LISTING: u32 = 2;
 /// contain ids.
 const TRUSTED_SHAPES: usize = 20_000;
 const SPANS_PER_SHAPE: usize = 8;
+/// What a slot and a column take at the most, which is while the dictionary is encoded.
+const SLOT_BYTES: usize = 56;
+const COLUMN_BYTES: usize = 700;
+/// How many times keys and values are held then.
+const COPIES: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Column {
@@ -74,7 +79,9 @@ pub(super) struct Model {
     pub open_columns: Vec<u32>,
     pub shapes: Vec<Shape>,
     /// Of all shapes and origins.
-    pub slot_count: usize,
+    slot_count: usize,
+    /// Of the values that contexts list.
+    listed_bytes: usize,
     /// What the layouts and origins take as rows, which is how a compaction holds them.
     catalog_bytes: usize,
     /// Each slot's column and type.
@@ -158,6 +165,7 @@ impl Model {
             let code = match self.contexts.find(context, ordinal, is) {
                 Found::Usual => continue,
                 Found::Unset => {
+                    self.listed_bytes += value.len();
                     self.contexts
                         .list(context, Entry { id: column.listed.intern(kind, value), tag });
                     continue;
@@ -177,6 +185,7 @@ impl Model {
                         && column.listings < allowed
                     {
                         column.listings += 1;
+                        self.listed_bytes += value.len();
                         self.contexts
                             .list(context, Entry { id: column.listed.intern(kind, value), tag });
                         FIRST_RANK + listed as i64
@@ -294,12 +303,33 @@ impl Model {
         TenantNames { fields: self.fields.iter().cloned().collect(), services: services.collect() }
     }
 
+    /// The size of a span's layout and origins, as far as the dictionary lacks them.
+    #[inline]
+    pub fn unknown_bytes(&self, catalog: &Catalog, shared: Shared) -> usize {
+        let origin = |id: u32| match self.known_origins.get(id as usize) {
+            Some(Some(_)) => 0,
+            _ => catalog.origin_bytes(id),
+        };
+        let layout = match self.known_layouts.get(shared.layout as usize) {
+            None | Some(&NONE) => catalog.layout(shared.layout).len(),
+            Some(_) => 0,
+        };
+        layout + origin(shared.resource) + origin(shared.scope)
+    }
+
+    /// About the most that it takes to finish the dictionary.
+    pub fn writing_bytes(&self) -> usize {
+        SLOT_BYTES * self.slot_count
+            + COLUMN_BYTES * self.columns.len()
+            + COPIES * (self.catalog_bytes + self.listed_bytes)
+    }
+
     /// About what the dictionary takes in memory while it is merged.
     pub fn memory_bytes(&self) -> usize {
         let values = self.columns.iter().map(|column| column.listed.values.memory_bytes());
 
         let contexts = size_of_val(&self.contexts.all[..]);
-        values.sum::<usize>() + self.catalog_bytes + contexts
+        values.sum::<usize>() + self.catalog_bytes + contexts + size_of::<u32>() * self.slot_count
     }
 
     pub fn encode(&self, encoder: &mut Encoder, out: &mut Vec<u8>) {

@@ -18,6 +18,8 @@ const OWN_ENTRIES: usize = 1024;
 const MAX_MEASUREMENTS: u32 = 128;
 /// Remembering this many entries drops most repeats before they are sorted.
 const RECENT_ENTRIES: usize = 1 << 14;
+/// What a field takes here, in the directory and among the names.
+const FIELD_BYTES: usize = 400;
 
 fn is_indexed(place: Place) -> bool {
     use Place::*;
@@ -137,6 +139,11 @@ impl ValueIndexWriter {
     /// Says which blocks have the values that were added since the last call.
     pub fn end_zone(&mut self, blocks: Range<u32>) {
         self.zones.push(blocks);
+    }
+
+    /// About what a merge will hold for these fields and values.
+    pub fn memory_bytes(&self) -> usize {
+        self.fields.iter().map(|field| FIELD_BYTES + size_of_val(&field.entries[..])).sum()
     }
 
     pub async fn finish(self, sparsity: usize, file: &mut FileBuilder) -> ValueIndex {

@@ -29,11 +29,12 @@ const BLOCKS_PER_SECTION: usize = 128;
 const LEAST_BLOCK_SPANS: usize = 4 << 10;
 const USUAL_BLOCK_SPANS: usize = 32 << 10;
 const BLOCK_ROW_BYTES: usize = 8 << 20;
-/// A trace that reaches this, or [`MAX_BLOCK_SPANS`], goes on in the next block.
-const MAX_BLOCK_ROW_BYTES: usize = 32 << 20;
-/// A large service's blocks share a dictionary, up to either size.
+/// Sizes are looked at again after this much of a trace, with the layouts and origins that it adds.
+const PIECE_BYTES: usize = 256 << 10;
+/// A large service's blocks share a dictionary, up to either size. The second is counted from its
+/// first piece, since the next dictionary may need all of that again.
 const MAX_DICTIONARY_BLOCKS: usize = 16;
-const MAX_DICTIONARY_SLOTS: usize = 8 << 20;
+const MAX_DICTIONARY_BYTES: usize = 64 << 20;
 /// A search for an absent value reads a block in every other segment.
 const SPARSITY: usize = 2;
 
@@ -45,7 +46,7 @@ pub(crate) struct SegmentWriter {
     pub dictionary_bytes: u64,
 }
 
-/// Every call must bring spans of the same catalog.
+/// All spans of one dictionary must be of the same catalog.
 pub(crate) struct SectionWriter<'a> {
     segment: &'a mut SegmentWriter,
     ids: &'a SpanIds,
@@ -62,6 +63,7 @@ pub(crate) struct SectionWriter<'a> {
     /// The first block of the open dictionary, and the spans of its blocks that have ended.
     first_block: usize,
     first_span: usize,
+    first_piece_bytes: Option<usize>,
 
     tree: TreeWriter,
     outline: Outline,
@@ -83,6 +85,7 @@ impl<'a> SectionWriter<'a> {
             model: Model::default(),
             first_block: 0,
             first_span: 0,
+            first_piece_bytes: None,
             tree: TreeWriter::default(),
             outline: Outline::default(),
             open_bytes: 0,
@@ -109,19 +112,24 @@ impl<'a> SectionWriter<'a> {
                 self.end_block();
             }
             let is_full = self.section.blocks.len() - self.first_block >= MAX_DICTIONARY_BLOCKS;
-            if is_full || self.model.slot_count > MAX_DICTIONARY_SLOTS {
+            let grown_bytes = self.model.writing_bytes() - self.first_piece_bytes.unwrap_or(0);
+            if is_full || grown_bytes > MAX_DICTIONARY_BYTES {
                 self.end_dictionary();
             }
+            let mut piece_bytes = 0;
             let fitting =
                 spans.iter().take(MAX_BLOCK_SPANS - self.outline.spans).take_while(|span| {
-                    let has_room = self.open_bytes < MAX_BLOCK_ROW_BYTES;
-                    self.open_bytes += span.values.len();
+                    let has_room = piece_bytes < PIECE_BYTES;
+                    piece_bytes +=
+                        span.values.len() + self.model.unknown_bytes(catalog, span.shared);
                     has_room
                 });
             let piece;
             (piece, spans) = spans.split_at(fitting.count());
             let ordinal = (self.first_span + self.outline.spans) as u32;
             self.tree.push(&mut self.model, catalog, (trace, self.ids.of(trace)), piece, ordinal);
+            self.open_bytes += piece.iter().map(|span| span.values.len()).sum::<usize>();
+            self.first_piece_bytes.get_or_insert(self.model.writing_bytes());
             piece.iter().for_each(|span| self.outline.add(service, &span.header, span.is_error()));
             self.places.push((trace, self.section.blocks.len() as u32));
         }
@@ -161,7 +169,7 @@ impl<'a> SectionWriter<'a> {
         self.open_bytes = 0;
     }
 
-    fn end_dictionary(&mut self) {
+    pub fn end_dictionary(&mut self) {
         self.end_block();
         let (model, end) = (std::mem::take(&mut self.model), self.section.blocks.len());
         let first = std::mem::replace(&mut self.first_block, end);
@@ -180,11 +188,12 @@ impl<'a> SectionWriter<'a> {
         segment.names.add(&self.section.tenant, Some(&model.names()));
         segment.dictionary_bytes += model.memory_bytes() as u64;
         self.fields.extend(model.fields);
-        self.first_span = 0;
+        (self.first_span, self.first_piece_bytes) = (0, None);
     }
 
     pub async fn finish(mut self) -> Section {
         self.end_dictionary();
+        self.segment.dictionary_bytes += self.index.memory_bytes() as u64;
         let (SegmentWriter { file, encoder, .. }, seed) =
             (self.segment, self.section.tenant.seed());
         let traces = self.ids.write(self.places, seed, encoder, file).await;

@@ -2,6 +2,7 @@
 
 mod damage;
 mod indexes;
+mod losses;
 mod model;
 mod random;
 mod requests;

@@ -86,7 +86,10 @@ fn passes(single: &Single, filter: &Filter) -> bool {
             (*min_nanos..=*max_nanos).contains(&row(single, &[]).4)
         }
         Filter::Field(field, test) => {
-            values(single, field).iter().any(|(_, value)| test_passes(test, value, false))
+            let values = values(single, field);
+            let is_nameless = values.is_empty() && *field == Field::service();
+            is_nameless && *test == Test::Text(Matcher::equal("", ""))
+                || values.iter().any(|(_, value)| test_passes(test, value, false))
         }
     }
 }

@@ -1,0 +1,205 @@
+//! Files that go missing, come back, are given up or expire, in a list that the test controls.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
+use treering_core::{
+    Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileMeta, Files, KeySet, Phase, Query,
+    Result, Selection, Shard, Snapshot, Tenant, TimeRange,
+};
+use treering_traces::{Field, Filter, Reader, SpanBatch, SpanEngine};
+
+use crate::support::*;
+
+const INDEX: u8 = 2;
+const FLUSHED: u8 = 3;
+
+#[derive(Clone, Default)]
+struct Database {
+    engine: SpanEngine,
+    store: Arc<InMemory>,
+    list: Vec<FileMeta>,
+    sequence: u64,
+}
+
+#[async_trait::async_trait]
+impl Databases for Database {
+    async fn snapshots(&self, _: &Query, _: Selection) -> Result<Vec<Snapshot>> {
+        Ok(vec![Snapshot {
+            database: DatabaseId { epoch: 0, range: 0 },
+            bounds: Bounds::ALL,
+            files: self.files(),
+            list: self.list.clone().into(),
+            unflushed: Bytes::new(),
+            view: None,
+        }])
+    }
+}
+
+impl Database {
+    /// With an empty cache.
+    fn files(&self) -> Files {
+        Files::new(self.store.clone(), Cache::new(64 << 20), Path::default())
+    }
+
+    /// Each trace is one span, which starts as many milliseconds after the start as its number says.
+    async fn flush(&mut self, traces: std::ops::Range<u64>) {
+        let service = format!("from-{}", traces.start);
+        let spans = traces.map(|n| Single::new(&service, span(n, 1, START + n * SECOND / 1000)));
+        let body = request(&Vec::from_iter(spans));
+        let (batch, _) = SpanBatch::decode(Tenant::default(), body.into()).unwrap();
+        let table = self.engine.open(self.files(), Arc::default()).await.unwrap();
+        table.apply(batch.encode(&Vec::from_iter(0..batch.places().len() as u32), &[])).unwrap();
+        table.freeze();
+        self.sequence += 1;
+        let out = self.files().writer(self.sequence.to_string());
+        self.list.extend(table.flush(self.sequence, &out).await.unwrap());
+    }
+
+    async fn compact(&mut self, without: Option<&FileMeta>) {
+        loop {
+            let list = Vec::from_iter(self.list.iter().filter(|f| Some(*f) != without).cloned());
+            let Some(job) = self.engine.plan(&list, Phase::Closed).pop() else { return };
+            self.sequence += 1;
+            let out = self.files().writer(self.sequence.to_string());
+            let outputs = self.engine.compact(&job, &self.files(), &out).await.unwrap();
+            self.list.retain(|file| !job.inputs.contains(file));
+            self.list.extend(outputs);
+        }
+    }
+
+    fn of_kind(&self, kind: u8) -> Vec<FileMeta> {
+        self.list.iter().filter(|file| file.kind == kind).cloned().collect()
+    }
+
+    async fn lose(&self, file: &FileMeta) {
+        self.store.delete(&self.files().path(file)).await.unwrap();
+    }
+
+    fn reader(&self) -> Reader {
+        let (query, databases) = (Query::default(), Arc::new(self.clone()));
+        Reader::new(Shard { query, keys: KeySet::all(), databases })
+    }
+
+    async fn found(&self, traces: std::ops::Range<u64>) -> Result<usize> {
+        let found = self.reader().traces(&Vec::from_iter(traces.map(trace_id))).await?;
+        Ok(found.iter().filter(|trace| !trace.is_empty()).count())
+    }
+
+    async fn services(&self) -> usize {
+        let (reader, field) = (self.reader(), Field::service());
+        reader.tag_values(TimeRange::ALL, &field, &Filter::All, 99).await.unwrap().len()
+    }
+
+    async fn verify(&self) -> Result<u64> {
+        self.engine.verify(&self.files(), &self.list, Bounds::ALL).await
+    }
+}
+
+#[tokio::test]
+async fn an_index_file_that_compactions_went_on_without_is_merged_in_order_once_it_is_back() {
+    for left_out in 0..2 {
+        let engine = SpanEngine { index_file_entries: 1000, ..SpanEngine::default() };
+        let mut database = Database { engine, ..Database::default() };
+        database.flush(0..100_000).await;
+        database.compact(None).await;
+        let run = database.of_kind(INDEX);
+        assert_eq!(run.len(), 2);
+        database.engine = SpanEngine::default();
+        database.flush(100_000..120_000).await;
+        database.compact(Some(&run[left_out])).await;
+        database.flush(120_000..140_000).await;
+        database.compact(None).await;
+        assert!(!database.list.contains(&run[left_out]));
+        assert_eq!(database.found(0..140_000).await.unwrap(), 140_000);
+        assert_eq!((database.verify().await.unwrap(), database.services().await), (140_000, 3));
+    }
+}
+
+#[tokio::test]
+async fn any_one_lost_file_fails_only_the_look_ups_of_its_own_traces() {
+    let mut sound = Database::default();
+    for first in [0, 100, 200] {
+        sound.compact(None).await;
+        sound.flush(first..first + 100).await;
+    }
+    sound.flush(300..400).await;
+    for lost in &sound.list {
+        let database = Database { store: Arc::new(sound.store.fork()), ..sound.clone() };
+        database.lose(lost).await;
+        let mut failed = 0;
+        for trace in 0..500 {
+            match database.found(trace..trace + 1).await {
+                Ok(found) => assert_eq!(found, usize::from(trace < 400), "{lost:?}"),
+                Err(error) => {
+                    assert!(error.to_string().contains(&lost.name), "{error}");
+                    failed += 1;
+                }
+            }
+        }
+        assert_eq!(failed, lost.records, "{lost:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_flush_that_is_lost_with_every_index_fails_look_ups_and_hides_nothing() {
+    let mut database = Database::default();
+    database.flush(0..100).await;
+    for file in database.of_kind(INDEX) {
+        database.lose(&file).await;
+    }
+    let mut compacted = database.clone();
+    compacted.compact(None).await;
+    assert_eq!((compacted.verify().await.unwrap(), compacted.list.len()), (100, 2));
+
+    database.lose(&database.of_kind(FLUSHED)[0]).await;
+    for _ in 0..2 {
+        assert!(database.found(0..1).await.is_err());
+        let given_up = |file: &FileMeta| match file.kind {
+            INDEX => database.engine.tombstone(file),
+            _ => Some(file.clone()),
+        };
+        database.list = database.list.iter().filter_map(given_up).collect();
+    }
+}
+
+#[tokio::test]
+async fn giving_up_an_index_file_loses_no_trace_and_no_name() {
+    for lost in 0..2 {
+        let engine = SpanEngine { settled_bytes: 0, index_file_entries: 1000 };
+        let mut database = Database { engine, ..Database::default() };
+        database.flush(0..100_000).await;
+        database.compact(None).await;
+        let lost = database.of_kind(INDEX).remove(lost);
+        database.lose(&lost).await;
+        assert_eq!(database.services().await, 1);
+        database.list.retain(|file| *file != lost);
+        database.list.extend(engine.tombstone(&lost));
+        for (count, services) in [(100_000, 1), (120_000, 2)] {
+            assert_eq!(database.found(0..count + 9).await.unwrap() as u64, count);
+            assert_eq!(database.verify().await.unwrap(), count);
+            assert_eq!(database.services().await, services);
+            database.flush(count..count + 20_000).await;
+            database.compact(None).await;
+        }
+    }
+}
+
+/// So d01889f left it after an accepted loss, and so does a retention that was raised.
+#[tokio::test]
+async fn a_segment_that_has_outlived_its_oldest_index_is_still_found() {
+    let mut database = Database::default();
+    database.flush(0..100).await;
+    database.compact(None).await;
+    database.list.retain(|file| file.kind != INDEX);
+    for (count, services) in [(100, 1), (200, 2)] {
+        assert_eq!(database.found(0..300).await.unwrap() as u64, count);
+        assert_eq!(
+            (database.verify().await.unwrap(), database.services().await),
+            (count, services)
+        );
+        database.flush(count..count + 100).await;
+        database.compact(None).await;
+    }
+}

@@ -1,0 +1,17 @@
+# After an index file was given up, sound spans were not found
+
+**Found by** the outside test of the operator's tools. After `accept-loss` of an index file, its spans were counted but not found by id, and
+`fsck` called their segment damaged for good.
+
+**Cause.** The file just left the list, and a segment that no index names is taken not to have the trace.
+
+**Fix.** A segment has its own locator of traces, so an index only spares asking it. The lost file leaves an entry of size 0, and look-ups and
+listings ask the segments of that time themselves. So they do for a segment whose sequence is below every index file's. That mends a bucket in
+which the release before gave up the oldest index. If it gave up a later one, nothing in the list shows it, and `fsck` goes on failing.
+
+Building the index again would need a job that reads segments without replacing them, beside their own compactions.
+
+**Tests** (`traces/tests/traces/losses.rs`). `giving_up_an_index_file_loses_no_trace_and_no_name` found 38,610 of 100,000 traces before, and
+`a_segment_that_has_outlived_its_oldest_index_is_still_found` none of 100.
+
+**Cost.** About three more requests for each such segment in a look-up, until it expires.
