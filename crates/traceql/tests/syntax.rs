@@ -70,6 +70,12 @@ fn operators_bind_and_names_end_as_in_tempo() {
 
 #[test]
 fn half_typed_queries_keep_their_complete_conditions() {
+    let complete = |query: &str| syntax::parse_incomplete(query, &QueryLimits::default()).unwrap();
+    let pipeline = |query: &str| {
+        let mut stages = parse(query).unwrap().pipeline;
+        stages.retain(|stage| *stage != syntax::Stage::Filter(syntax::Expr::TRUE));
+        stages
+    };
     for (query, expected) in [
         ("{ .a = 1 && .b = }", ".a = 1"),
         (
@@ -79,10 +85,29 @@ fn half_typed_queries_keep_their_complete_conditions() {
         ("{ .a = 1 || .b }", "true"),
         ("{ status = error && .b = \"unfinis", "status = error"),
         ("{ name = 1 && kind = server } | rate(", "kind = server"),
-        ("", "true"),
     ] {
-        let condition = syntax::parse_incomplete(query, &QueryLimits::default()).unwrap();
-        assert_eq!(condition.to_string(), expected, "{query}");
+        assert_eq!(complete(query), pipeline(&format!("{{ {expected} }}")), "{query}");
+    }
+    for (query, expected) in [
+        ("{ .a = 1 } || { .a = 2 }", "{ .a = 1 } || { .a = 2 }"),
+        (
+            "({ .a = 1 && span. } || { .a = 2 && .b = \"x }) >> { .c = 3 && .d",
+            "({ .a = 1 } || { .a = 2 }) >> { .c = 3 }",
+        ),
+        ("({ .a = 1 } || ", "{ .a = 1 } || {}"),
+        ("{ .a = 1 } | by(span.) | { .b = 2 } | count() >", "{ .a = 1 } | { .b = 2 }"),
+        ("{ .a = 1 } | count() > 1 with (most_recent=true)", "{ .a = 1 } | count() > 1"),
+        ("{ .a = 1 } | compare({ .b = 2 })", "{ .a = 1 }"),
+        ("{ .a = 1 } & { .a = 2 }", "{}"),
+        ("", "{}"),
+    ] {
+        assert_eq!(complete(query), pipeline(expected), "{query}");
+    }
+    let costly = format!("{{ true {} }}", "&& .a =~ `x{2}` ".repeat(65));
+    for (query, refusal) in [("{ parent.a = 1 }", Refusal::Unsupported), (&costly, Refusal::Limit)]
+    {
+        let error = syntax::parse_incomplete(query, &QueryLimits::default()).unwrap_err();
+        assert_eq!(error.refusal, refusal);
     }
 }
 
@@ -134,7 +159,9 @@ fn random_text_is_parsed_or_refused_without_a_panic() {
             Ok(_) => accepted += 1,
             Err(error) => assert!(error.column <= text.chars().count() + 1, "{text}"),
         }
-        syntax::parse_incomplete(&text, &limits).unwrap();
+        if let Err(error) = syntax::parse_incomplete(&text, &limits) {
+            assert_eq!(error.refusal, Refusal::Unsupported, "{text}");
+        }
     }
     assert!(accepted > 200, "only {accepted} mutations reached the end of the parser");
 }

@@ -9,13 +9,15 @@ use opentelemetry_proto::tonic::{
 };
 use prost::Message;
 use serde_json::{Value as Json, json};
-use treering_core::{Error, Query, Result, proto::Fields};
+use treering_core::{Charge, Error, Query, Result, proto::Fields};
 use treering_eval::json::push_list;
 
 use super::push_array;
 use crate::value::Datum;
 
 const BYTES_PER_YIELD: usize = 128 << 10;
+/// What a value takes in a tree of JSON, where each object has a node of its own.
+const TREE_VALUE_BYTES: usize = 1 << 10;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Dialect {
@@ -31,7 +33,7 @@ pub async fn push_batches(
     out: &mut String,
     query: &Query,
     traces: &[Bytes],
-    mut push: impl FnMut(&mut String, &ResourceSpans),
+    mut push: impl FnMut(&mut String, &ResourceSpans) -> Result<()>,
 ) -> Result<()> {
     let (mut counted, mut separator) = (out.len(), "");
     out.push('[');
@@ -39,7 +41,9 @@ pub async fn push_batches(
         let batch = ResourceSpans::decode(batch?)
             .map_err(|error| Error::Corrupt(format!("cannot decode a trace: {error}")))?;
         out.push_str(std::mem::replace(&mut separator, ","));
-        push(out, &batch);
+        let mut held = Charge::new(query);
+        held.add(TREE_VALUE_BYTES * most_values(&batch))?;
+        push(out, &batch)?;
         if out.len() - counted >= BYTES_PER_YIELD {
             query.charge(out.len() - std::mem::replace(&mut counted, out.len()))?;
             tokio::task::yield_now().await;
@@ -47,6 +51,31 @@ pub async fn push_batches(
     }
     out.push(']');
     query.charge(out.len() - counted)
+}
+
+/// The most values of the batch that are held as a tree at once: a span's, with its origins'.
+fn most_values(batch: &ResourceSpans) -> usize {
+    fn of_value(value: &AnyValue) -> usize {
+        1 + match &value.value {
+            Some(Otlp::ArrayValue(array)) => array.values.iter().map(of_value).sum(),
+            Some(Otlp::KvlistValue(map)) => of_pairs(&map.values),
+            _ => 0,
+        }
+    }
+    fn of_pairs(pairs: &[KeyValue]) -> usize {
+        pairs.iter().map(|pair| pair.value.as_ref().map_or(1, of_value)).sum()
+    }
+    let of_span = |span: &Span| {
+        let events = span.events.iter().map(|event| &event.attributes);
+        let lists = events.chain(span.links.iter().map(|link| &link.attributes));
+        lists.chain([&span.attributes]).map(|pairs| 1 + of_pairs(pairs)).sum::<usize>()
+    };
+    let of_scope = |own: &ScopeSpans| {
+        let scope = own.scope.as_ref().map_or(0, |scope| of_pairs(&scope.attributes));
+        scope + own.spans.iter().map(of_span).max().unwrap_or(0)
+    };
+    let resource = batch.resource.as_ref().map_or(0, |resource| of_pairs(&resource.attributes));
+    resource + batch.scope_spans.iter().map(of_scope).max().unwrap_or(0)
 }
 
 /// An object of the members that are not at their defaults.
@@ -169,6 +198,7 @@ impl Dialect {
             let head = message([("resource", resource.into()), ("schemaUrl", schema)]);
             open_with(out, &head, "scopeSpans");
             push_list(out, ["[", "]}"], &batch.scope_spans, |out, s| self.push_scope(out, s));
+            Ok(())
         })
         .await
     }

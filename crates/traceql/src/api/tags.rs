@@ -10,7 +10,7 @@ use treering_eval::http::{Params, json_reply};
 
 use super::{Reply, optional_time_range, search::tag_field, usage};
 use crate::{
-    syntax::{self, AttributeScope, Expr, Field, Intrinsic},
+    syntax::{self, AttributeScope, Field, Intrinsic, Stage},
     task::Querier,
     value::{Datum, KINDS, STATUSES},
 };
@@ -21,7 +21,7 @@ fn limit(params: &Params) -> Result<usize> {
     Ok(params.number("limit")?.filter(|&limit| limit > 0).unwrap_or(usize::MAX))
 }
 
-fn condition(querier: &Querier, params: &Params) -> Result<Expr> {
+fn pipeline(querier: &Querier, params: &Params) -> Result<Vec<Stage>> {
     Ok(syntax::parse_incomplete(params.get("q").unwrap_or_default(), querier.query.limits())?)
 }
 
@@ -38,8 +38,8 @@ async fn names(querier: &Querier, params: &Params) -> Result<Vec<(&'static str, 
     };
     let (limit, mut names) = (limit(params)?, Vec::new());
     if !scopes.is_empty() {
-        let (condition, time) = (condition(querier, params)?, optional_time_range(params)?);
-        let fields = querier.tag_names(condition, time).await?;
+        let (pipeline, time) = (pipeline(querier, params)?, optional_time_range(params)?);
+        let fields = querier.tag_names(pipeline, time).await?;
         names.extend(scopes.into_iter().map(|scope| {
             let own =
                 fields.iter().filter(|f| matches!(f, Field::Attribute(s, _) if *s == Some(scope)));
@@ -78,21 +78,29 @@ fn tag_of(path: &str) -> Result<&str> {
     path.strip_suffix("/values").ok_or_else(unknown)
 }
 
-async fn values(querier: &Querier, field: Field, params: &Params) -> Result<Vec<Datum>> {
-    let (condition, time) = (condition(querier, params)?, optional_time_range(params)?);
+async fn values(
+    querier: &Querier,
+    field: Field,
+    params: &Params,
+    limit: usize,
+) -> Result<Vec<Datum>> {
+    let (pipeline, time) = (pipeline(querier, params)?, optional_time_range(params)?);
     let keywords = |names: &[&str]| names.iter().map(|&name| Datum::Keyword(name.into())).collect();
     match field {
         Field::Intrinsic(Intrinsic::Status) => Ok(keywords(&STATUSES)),
         Field::Intrinsic(Intrinsic::Kind) => Ok(keywords(&KINDS)),
         // Nearly every span has its own, so there is nothing to suggest.
         Field::Intrinsic(Intrinsic::Duration | Intrinsic::TraceDuration) => Ok(Vec::new()),
-        _ => querier.tag_values(field, condition, time, limit(params)?).await,
+        _ => querier.tag_values(field, pipeline, time, limit).await,
     }
 }
 
 pub async fn values_v1(querier: Querier, Path(path): Path<String>, params: Params) -> Reply {
-    let values = values(&querier, tag_field(tag_of(&path)?), &params).await?;
+    let (field, limit) = (tag_field(tag_of(&path)?), limit(&params)?);
+    // Without types, a text and one other value may read alike.
+    let values = values(&querier, field, &params, limit.saturating_mul(2)).await?;
     let values: BTreeSet<_> = values.iter().map(Datum::to_string).collect();
+    let values = values.into_iter().take(limit).collect_vec();
     Ok(Json(json!({ "tagValues": values, "metrics": usage(&querier) })).into_response())
 }
 
@@ -111,6 +119,7 @@ pub async fn values_v2(querier: Querier, Path(path): Path<String>, params: Param
     };
     // One at a time, since a value takes a kilobyte as a tree.
     let mut body = String::from("{\"tagValues\":");
-    super::push_array(&mut body, values(&querier, field, &params).await?.iter().map(typed));
+    let values = values(&querier, field, &params, limit(&params)?).await?;
+    super::push_array(&mut body, values.iter().map(typed));
     Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
 }

@@ -6,7 +6,8 @@ use std::{
     sync::Weak,
 };
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
+use treering_core::{Charge, Error, Query, Result};
 use treering_traces::{self as traces, Place, Spans, Value as Stored};
 
 use super::{Row, tree::Forest};
@@ -193,6 +194,10 @@ pub struct TraceFacts {
 /// One batch, with whatever has been derived from it so far.
 pub struct Frame<'a> {
     pub spans: &'a Spans,
+    pub query: &'a Query,
+    /// What the result has copied of the batch.
+    held: RefCell<Charge>,
+    failure: OnceCell<Error>,
     projection: &'a Projection,
     /// Dead once nobody waits for the result.
     wanted: Weak<()>,
@@ -207,9 +212,17 @@ impl<'a> Frame<'a> {
     /// About the most that evaluation adds to a batch.
     pub const BYTES_PER_SPAN: usize = Forest::BYTES_PER_SPAN + size_of::<[Row; 8]>();
 
-    pub fn new(spans: &'a Spans, projection: &'a Projection, wanted: Weak<()>) -> Self {
+    pub fn new(
+        spans: &'a Spans,
+        query: &'a Query,
+        projection: &'a Projection,
+        wanted: Weak<()>,
+    ) -> Self {
         let frame = Self {
             spans,
+            query,
+            held: Charge::new(query).into(),
+            failure: OnceCell::new(),
             projection,
             wanted,
             trace_of_row: OnceCell::new(),
@@ -227,7 +240,23 @@ impl<'a> Frame<'a> {
     /// this, and return anything once it is true.
     #[inline]
     pub fn is_abandoned(&self) -> bool {
-        self.wanted.strong_count() == 0
+        self.wanted.strong_count() == 0 || self.failure.get().is_some()
+    }
+
+    /// Abandons the batch from a loop that returns no errors, and fails the query.
+    pub fn fail(&self, error: Error) {
+        _ = self.failure.set(error);
+    }
+
+    /// Counts memory of the result. A batch has each value once, and a result may copy it for
+    /// every span.
+    pub fn hold(&self, bytes: usize) -> Result<()> {
+        self.held.borrow_mut().add(bytes)
+    }
+
+    /// What the result holds, unless evaluation has failed.
+    pub fn finish(self) -> Result<Charge> {
+        self.failure.into_inner().map_or(Ok(self.held.into_inner()), Err)
     }
 
     pub fn rows(&self, trace: usize) -> Range<Row> {
@@ -384,6 +413,24 @@ impl<'a> Frame<'a> {
                 Value::SpanId(id) => id,
                 _ => self.trace_of(at.row) as u64,
             },
+        }
+    }
+
+    /// What [`Self::values`] gives for all the rows, with few repeats.
+    pub fn distinct_values(&self, source: Source, rows: &[Row]) -> Vec<Value<'a>> {
+        let mut seen = HashSet::default();
+        match source {
+            Source::Stored(slot) if slot.repeated().is_some() => {
+                let column = &self.spans.columns[slot.column];
+                let codes = rows.iter().flat_map(|&row| column.codes(row as usize));
+                let codes = codes.filter(|&&code| seen.insert(u64::from(code)));
+                codes.map(|&code| self.decode(slot, Some(code))).collect()
+            }
+            _ => {
+                let each = rows.iter().map(|&row| self.at(row));
+                let each = each.filter(|&at| seen.insert(self.identity(source, at)));
+                each.map(|at| self.value(source, at)).collect()
+            }
         }
     }
 

@@ -1,11 +1,11 @@
 //! Runs a pipeline. One that judges each span alone becomes a single condition, and needs no
 //! trace to be gathered. Any other runs trace by trace, on filters worked out for the whole batch.
 
-use std::sync::Arc;
+use std::{cell::RefCell, sync::Arc};
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use treering_core::{Result, TimeRange};
+use treering_core::{Charge, Result, TimeRange};
 use treering_traces::{Filter, Search};
 
 use super::{Condition, Frame, Projection, Row, condition::Node, pushdown};
@@ -20,6 +20,12 @@ pub struct SpanSet {
     /// Rising, and never empty.
     pub rows: Vec<Row>,
     pub attributes: Vec<(Arc<str>, Datum)>,
+}
+
+impl SpanSet {
+    pub fn attribute_bytes(&self) -> usize {
+        self.attributes.iter().map(|(name, value)| name.len() + value.held_bytes()).sum()
+    }
 }
 
 enum Step {
@@ -156,7 +162,10 @@ impl Program {
     pub fn sets(&self, frame: &Frame) -> impl Iterator<Item = (usize, Vec<SpanSet>)> {
         let masks: Vec<_> = self.filters.iter().map(|filter| filter.mask(frame)).collect();
         (0..frame.spans.traces.len()).filter_map(move |trace| {
-            let (run, steps) = (Run { frame, masks: &masks, trace }, self.steps.as_ref()?);
+            let (run, steps) = (
+                Run { frame, masks: &masks, trace, held: RefCell::default() },
+                self.steps.as_ref()?,
+            );
             if !run.may_pass(steps) {
                 return None;
             }
@@ -202,6 +211,8 @@ struct Run<'a> {
     frame: &'a Frame<'a>,
     masks: &'a [Vec<bool>],
     trace: usize,
+    /// The values that grouping has copied.
+    held: RefCell<Option<Charge>>,
 }
 
 impl Run<'_> {
@@ -290,15 +301,22 @@ impl Run<'_> {
 
     fn group(&self, name: &Arc<str>, node: &Node, set: &SpanSet) -> Vec<SpanSet> {
         let (mut groups, mut positions) = (Vec::new(), HashMap::<Datum, usize>::default());
-        for &row in &set.rows {
+        for &row in set.rows.iter().take_while(|_| !self.frame.is_abandoned()) {
+            let mut copied_bytes = 0;
             let key = node.value(self.frame, self.frame.at(row)).into();
             let position = *positions.entry(key).or_insert_with_key(|key| {
                 let mut attributes = set.attributes.clone();
                 attributes.push((name.clone(), key.clone()));
-                groups.push(SpanSet { rows: Vec::new(), attributes });
+                let group = groups.push_mut(SpanSet { rows: Vec::new(), attributes });
+                copied_bytes += group.attribute_bytes() + key.held_bytes();
                 groups.len() - 1
             });
             groups[position].rows.push(row);
+            if copied_bytes > 0 {
+                let mut held = self.held.borrow_mut();
+                let held = held.get_or_insert_with(|| Charge::new(self.frame.query));
+                held.add(copied_bytes).unwrap_or_else(|error| self.frame.fail(error));
+            }
         }
         groups
     }

@@ -36,6 +36,11 @@ pub fn is_root_test(expr: &Expr) -> bool {
     )
 }
 
+/// Storage takes an absent name of a service for an empty one, so this is the one test of both.
+fn is_nameless_test(expr: &Expr) -> bool {
+    matches!(expr, Expr::Any(list) if list.len() == 2) && *expr == Expr::lacks_service()
+}
+
 /// Every span that leaves a pipeline has left each of its stages.
 pub fn prefilter(pipeline: &[Stage]) -> Filter {
     all(pipeline.iter().map(of_stage))
@@ -81,6 +86,9 @@ fn any(filters: impl Iterator<Item = Filter>) -> Filter {
 fn of_expr(expr: &Expr) -> Filter {
     match expr {
         _ if is_root_test(expr) => Filter::Root,
+        _ if is_nameless_test(expr) => {
+            of_field(&Field::service_name(), text_test(MatchOp::Equal, ""))
+        }
         _ if let Some((field, comparison, literal)) = field_comparison(expr) => {
             of_comparison(field, comparison, literal)
         }
@@ -157,22 +165,28 @@ fn of_field(field: &Field, test: Test) -> Filter {
 pub fn exact_filter(expr: &Expr) -> Option<Filter> {
     fn is_exact(expr: &Expr) -> bool {
         use crate::syntax::AttributeScope::{Resource, Span};
-        match expr {
-            Expr::Literal(Literal::Bool(_)) => true,
-            Expr::All(list) | Expr::Any(list) => list.iter().all(is_exact),
-            _ => matches!(
-                field_comparison(expr),
-                Some((
+        match (expr, field_comparison(expr)) {
+            _ if is_nameless_test(expr) => true,
+            (Expr::Literal(Literal::Bool(_)), _) => true,
+            (Expr::All(list) | Expr::Any(list), _) => list.iter().all(is_exact),
+            (_, Some((field, Comparison::Equal, literal))) => match (field, literal) {
+                (_, Literal::Text(text)) if *field == Field::service_name() => !text.is_empty(),
+                // A larger one equals its neighbours as a float.
+                (Field::Attribute(Some(Span | Resource), _), Literal::Int(int)) => {
+                    int.unsigned_abs() < 1 << f64::MANTISSA_DIGITS
+                }
+                (
                     Field::Attribute(Some(Span | Resource), _)
-                        | Field::Intrinsic(Intrinsic::Name | Intrinsic::Kind | Intrinsic::Status),
-                    Comparison::Equal,
-                    Literal::Text(_) | Literal::Bool(_)
-                )) | Some((
+                    | Field::Intrinsic(Intrinsic::Name | Intrinsic::Kind | Intrinsic::Status),
+                    Literal::Text(_) | Literal::Bool(_),
+                )
+                | (
                     Field::Intrinsic(Intrinsic::Kind | Intrinsic::Status),
-                    Comparison::Equal,
-                    Literal::Kind(_) | Literal::Status(_)
-                ))
-            ),
+                    Literal::Kind(_) | Literal::Status(_),
+                ) => true,
+                _ => false,
+            },
+            _ => false,
         }
     }
     is_exact(expr).then(|| of_expr(expr))

@@ -40,7 +40,7 @@ pub trait Fold<T> {
 
 /// Tasks that evaluate one program. Dropping this aborts them, and those that are busy give up.
 pub struct Evaluations<T> {
-    tasks: FuturesUnordered<budget::Task<Result<(usize, T)>>>,
+    tasks: FuturesUnordered<budget::Task<Result<(usize, T, Charge)>>>,
     program: Arc<Program>,
     query: Query,
     wanted: Arc<()>,
@@ -58,19 +58,21 @@ impl<T: Send + 'static> Evaluations<T> {
         read: impl Future<Output = Result<(Spans, Extra)>> + Send + 'static,
         digest: impl FnOnce(&Program, &Frame, Extra) -> Result<T> + Send + 'static,
     ) {
-        let (program, mut held) = (self.program.clone(), Charge::new(&self.query));
+        let (program, query) = (self.program.clone(), self.query.clone());
         let wanted = Arc::downgrade(&self.wanted);
         self.tasks.push(budget::spawn(async move {
             let (spans, extra) = read.await?;
-            let rows = spans.span_ids.len();
+            let (rows, mut held) = (spans.span_ids.len(), Charge::new(&query));
             held.add(rows * program.bytes_per_span())?;
-            Ok((rows, digest(&program, &Frame::new(&spans, &program.projection, wanted), extra)?))
+            let frame = Frame::new(&spans, &query, &program.projection, wanted);
+            let result = digest(&program, &frame, extra)?;
+            Ok((rows, result, frame.finish()?))
         }));
     }
 
-    /// The next result to be ready, after the size of its batch.
+    /// The next result to be ready, after the size of its batch. The caller counts what it keeps.
     pub async fn next(&mut self) -> Result<Option<(usize, T)>> {
-        self.tasks.next().await.transpose()
+        Ok(self.tasks.next().await.transpose()?.map(|(rows, result, _)| (rows, result)))
     }
 }
 

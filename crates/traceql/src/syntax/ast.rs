@@ -143,6 +143,14 @@ pub enum Expr {
 }
 
 impl Expr {
+    /// Holds for a span whose service has no name, or an empty one.
+    pub fn lacks_service() -> Self {
+        let empty =
+            Self::compare(Field::service_name(), Comparison::Equal, Literal::Text(String::new()));
+        let operand = Box::new(Self::Field(Field::service_name()));
+        Self::Any(vec![empty, Self::Exists { operand, wanted: false }])
+    }
+
     pub const TRUE: Self = Self::Literal(Literal::Bool(true));
 
     pub fn compare(field: impl Into<Field>, comparison: Comparison, value: Literal) -> Self {

@@ -18,6 +18,8 @@ pub enum Token<'a> {
     Field(Field),
     /// `parent`, or an attribute reached through it.
     Parent,
+    /// Half-typed text, which only [`Lexer::next_or_broken`] gives.
+    Broken,
     End,
 }
 
@@ -56,6 +58,21 @@ impl<'a> Lexer<'a> {
             Ok(token) => Ok(Spanned { token, start, end: self.at }),
             Err(cause) => Err(ParseError::new(Refusal::Syntax, self.text, start, cause)),
         }
+    }
+
+    /// Goes on after a token that cannot be read. An open string ends with its span set.
+    pub fn next_or_broken(&mut self) -> Spanned<'a> {
+        self.skip_blanks();
+        let start = self.at;
+        let token = self.token().unwrap_or_else(|_| {
+            let first = self.text[start..].chars().next().unwrap_or_default();
+            self.at = start + first.len_utf8();
+            self.take_while(
+                |c| if "\"`".contains(first) { c != '}' } else { is_attribute_char(c) },
+            );
+            Token::Broken
+        });
+        Spanned { token, start, end: self.at }
     }
 
     fn rest(&self) -> &'a str {

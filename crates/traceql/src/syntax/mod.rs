@@ -72,8 +72,8 @@ pub fn parse_field(text: &str, limits: &QueryLimits) -> Result<Field, ParseError
     parser::Parser::new(text, limits)?.lone_field()
 }
 
-/// The complete conditions of a half-typed query, joined as its first filter joins them.
-/// Editors send such text to narrow their suggestions.
-pub fn parse_incomplete(text: &str, limits: &QueryLimits) -> Result<Expr, ParseError> {
-    Ok(parser::Parser::lenient(text, limits)?.complete_conditions())
+/// The pipeline of a half-typed query, without its unfinished conditions and stages. Editors send
+/// such text to narrow their suggestions.
+pub fn parse_incomplete(text: &str, limits: &QueryLimits) -> Result<Vec<Stage>, ParseError> {
+    parser::Parser::lenient(text, limits)?.complete_stages()
 }

@@ -10,7 +10,7 @@ use std::{
 
 use foldhash::HashMap;
 use itertools::Itertools;
-use treering_core::{Result, Shard};
+use treering_core::{Charge, Result, Shard};
 
 use super::{
     grouper::Grouper,
@@ -68,7 +68,7 @@ impl Counter {
         Ok(Self { fields, selection, window: window.unwrap_or((i64::MIN, i64::MAX)), steps })
     }
 
-    pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Tally {
+    pub fn tally(&self, frame: &Frame, rows: Vec<Row>) -> Result<Tally> {
         let (mask, (after, until)) = (self.selection.mask(frame), self.window);
         let (selected, baseline): (Vec<Row>, Vec<Row>) = rows.into_iter().partition(|&row| {
             let start = frame.spans.starts[row as usize].0;
@@ -76,39 +76,41 @@ impl Counter {
         });
         let mut tally = Tally::default();
         for (side, rows) in [("baseline", baseline), ("selection", selected)] {
-            for (field, source, is_crowded) in &self.fields {
+            for (field, source, is_crowded) in
+                self.fields.iter().take_while(|_| !frame.is_abandoned())
+            {
                 let prefix = vec![field.clone(), Datum::Text(side.into())];
                 let count = |by, rows: &[Row]| {
                     let grouper = Grouper { by, operand: None, buckets: false, steps: self.steps };
-                    let mut values = Tally::default();
-                    for (key, step, cell) in grouper.tally(frame, rows) {
+                    let (mut values, mut held) = (Tally::default(), Charge::new(frame.query));
+                    for (key, step, cell) in grouper.tally(frame, rows, |bytes| held.add(bytes))? {
                         values.add(key, [(step, cell)]);
                         if values.groups.len() > MAX_COUNTED_VALUES {
                             break;
                         }
                     }
-                    values.groups
+                    Result::<_>::Ok(values.groups)
                 };
                 let has_value = |&row: &Row| !frame.value(*source, frame.at(row)).is_nil();
                 let rows: Vec<_> = rows.iter().copied().filter(has_value).collect();
-                for cells in count(Vec::new(), &rows).into_values() {
-                    tally.groups.insert(prefix.clone(), cells);
+                for cells in count(Vec::new(), &rows)?.into_values() {
+                    frame.hold(tally.add(prefix.clone(), cells))?;
                 }
                 if is_crowded.load(Relaxed) {
                     continue;
                 }
-                let values = count(vec![*source], &rows);
+                let values = count(vec![*source], &rows)?;
                 if values.len() > MAX_COUNTED_VALUES {
                     is_crowded.store(true, Relaxed);
                     tally.crowded.insert(field.clone());
                     continue;
                 }
                 for (value, cells) in values {
-                    tally.groups.insert([prefix.clone(), value].concat(), cells);
+                    frame.hold(tally.add([prefix.clone(), value].concat(), cells))?;
                 }
             }
         }
-        tally
+        Ok(tally)
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use foldhash::HashMap;
-use treering_core::{KeySet, Result, Shard, TimeRange};
+use treering_core::{Charge, KeySet, Result, Shard, TimeRange};
 
 use super::{Querier, Task};
 use crate::{
@@ -14,9 +14,23 @@ use crate::{
 /// By the calling and the called service.
 type Calls = BTreeMap<(String, String), u64>;
 
-impl Fold<Calls> for Calls {
+fn pair_bytes((caller, called): &(String, String)) -> usize {
+    2 * size_of::<((String, String), u64)>() + caller.len() + called.len()
+}
+
+struct Total {
+    calls: Calls,
+    held: Charge,
+}
+
+impl Fold<Calls> for Total {
     fn add(&mut self, part: Calls) -> Result<()> {
-        part.into_iter().for_each(|(pair, count)| *self.entry(pair).or_default() += count);
+        for (pair, count) in part {
+            if !self.calls.contains_key(&pair) {
+                self.held.add(pair_bytes(&pair))?;
+            }
+            *self.calls.entry(pair).or_default() += count;
+        }
         Ok(())
     }
 }
@@ -25,9 +39,9 @@ impl Querier {
     /// Counts each span that starts within `time` and whose parent is in another service.
     pub async fn dependencies(&self, time: TimeRange) -> Result<Calls> {
         let replies = self.scatter(KeySet::all(), time, Task::Dependencies(time)).await?;
-        let mut calls = Calls::new();
-        replies.into_iter().try_for_each(|part: Calls| calls.add(part))?;
-        Ok(calls)
+        let mut total = Total { calls: Calls::new(), held: Charge::new(&self.query) };
+        replies.into_iter().try_for_each(|part: Calls| total.add(part))?;
+        Ok(total.calls)
     }
 }
 
@@ -48,12 +62,14 @@ pub async fn run(shard: &Shard, time: TimeRange) -> Result<Calls> {
         for (rows, count) in counts.into_values() {
             let [caller, called] = rows.map(|row| name(row).to_string());
             if caller != called && !rows.iter().any(|&row| name(row).is_nil()) {
-                *calls.entry((caller, called)).or_default() += count;
+                let pair = (caller, called);
+                frame.hold(pair_bytes(&pair))?;
+                *calls.entry(pair).or_default() += count;
             }
         }
         Ok(calls)
     };
-    let mut calls = Calls::new();
-    scan(shard, program, time, digest, &mut calls).await?;
-    Ok(calls)
+    let mut total = Total { calls: Calls::new(), held: Charge::new(&shard.query) };
+    scan(shard, program, time, digest, &mut total).await?;
+    Ok(total.calls)
 }

@@ -2,7 +2,7 @@
 //! values, so a group's labels are decoded once and most queries hash nothing per span.
 
 use foldhash::HashMap;
-use itertools::Itertools;
+use treering_core::Result;
 
 use super::{
     metrics::Steps,
@@ -70,7 +70,13 @@ impl Numbers {
 }
 
 impl Grouper {
-    pub fn tally(&self, frame: &Frame, rows: &[Row]) -> Vec<Entry> {
+    /// `hold` is told the size of each label as it is copied.
+    pub fn tally(
+        &self,
+        frame: &Frame,
+        rows: &[Row],
+        mut hold: impl FnMut(usize) -> Result<()>,
+    ) -> Result<Vec<Entry>> {
         let (spans, mut measured, mut values, mut buckets) = (frame.spans, vec![], vec![], vec![]);
         if let Some(source) = self.operand {
             for &row in rows {
@@ -117,9 +123,13 @@ impl Grouper {
             }
         }
         let entry = |(first, cell): (usize, Cell)| {
-            let labels = self.by.iter().map(|&by| frame.value(by, frame.at(rows[first])).into());
-            let bucket = buckets.get(first).copied().map(Datum::FloatBits);
-            (labels.chain(bucket).collect_vec(), step(rows[first]), cell)
+            let mut key = Vec::with_capacity(self.by.len() + usize::from(self.buckets));
+            for &by in &self.by {
+                let label = Datum::from(frame.value(by, frame.at(rows[first])));
+                hold(key.push_mut(label).held_bytes())?;
+            }
+            key.extend(buckets.get(first).copied().map(Datum::FloatBits));
+            Ok((key, step(rows[first]), cell))
         };
         firsts.into_iter().zip(cells).map(entry).collect()
     }

@@ -107,7 +107,7 @@ impl Measure {
         if let Function::Compare { selection, window, .. } = &metrics.function {
             let counter = compare::Counter::new(shard, &mut program, selection, *window, steps);
             let (counter, mut total) = (counter.await?, compare::Bounded::new(total));
-            let digest = move |frame: &Frame, rows| Ok(counter.tally(frame, rows));
+            let digest = move |frame: &Frame, rows| counter.tally(frame, rows);
             scan(shard, program, steps.time, digest, &mut total).await?;
             return Ok(total.into_tally());
         }
@@ -117,7 +117,9 @@ impl Measure {
             buckets: matches!(metrics.function, Function::Quantiles(..) | Function::Histogram(_)),
             steps,
         };
-        let digest = move |frame: &Frame, rows: Vec<Row>| Ok(grouper.tally(frame, &rows));
+        let digest = move |frame: &Frame, rows: Vec<Row>| {
+            grouper.tally(frame, &rows, |bytes| frame.hold(bytes))
+        };
         scan(shard, program, steps.time, digest, &mut total).await?;
         Ok(total.tally)
     }
@@ -184,7 +186,9 @@ impl SeriesWriter<'_> {
     const POINT_BYTES: usize = 64;
 
     fn push(&mut self, labels: Vec<(String, Datum)>, gap: f64) -> Result<&mut Series> {
-        self.querier.query.charge(self.grid.len * Self::POINT_BYTES)?;
+        let label_bytes: usize =
+            labels.iter().map(|(name, value)| name.len() + value.held_bytes()).sum();
+        self.querier.query.charge(self.grid.len * Self::POINT_BYTES + 2 * label_bytes)?;
         let values = vec![gap; self.grid.len];
         Ok(self.series.push_mut(Series { labels, values, exemplars: Vec::new() }))
     }

@@ -24,6 +24,8 @@ use treering_core::{
 };
 use treering_traces::TraceId;
 
+use crate::syntax::Stage;
+
 #[derive(Serialize, Deserialize)]
 enum Task {
     Fetch(Vec<TraceId>),
@@ -33,6 +35,9 @@ enum Task {
     TagNames(tags::Names),
     TagValues(tags::Values),
     Dependencies(TimeRange),
+    /// These look only at the spans that come out of a pipeline.
+    TagNamesAfter(Vec<Stage>, tags::Names),
+    TagValuesAfter(Vec<Stage>, tags::Values),
 }
 
 fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
@@ -42,9 +47,13 @@ fn compute(shard: Shard, task: Bytes) -> BoxFuture<'static, Result<Bytes>> {
             Task::Find(find) => wire::encode(&find.run(&shard).await?),
             Task::Describe(describe) => wire::encode(&describe.run(&shard).await?),
             Task::Measure(measure) => wire::encode(&measure.run(&shard).await?),
-            Task::TagNames(names) => wire::encode(&names.run(&shard).await?),
-            Task::TagValues(values) => wire::encode(&values.run(&shard).await?),
+            Task::TagNames(names) => wire::encode(&names.run(&shard, Vec::new()).await?),
+            Task::TagValues(values) => wire::encode(&values.run(&shard, Vec::new()).await?),
             Task::Dependencies(time) => wire::encode(&dependencies::run(&shard, time).await?),
+            Task::TagNamesAfter(stages, names) => wire::encode(&names.run(&shard, stages).await?),
+            Task::TagValuesAfter(stages, values) => {
+                wire::encode(&values.run(&shard, stages).await?)
+            }
         })
     })
 }

@@ -10,7 +10,7 @@ use std::{
 use foldhash::HashMap;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, KeySet, Result, Shard, TimeRange, Timestamp};
+use treering_core::{KeySet, Result, Shard, TimeRange, Timestamp};
 use treering_traces::{Reader, TraceId};
 
 use super::{Querier, Task};
@@ -140,6 +140,21 @@ impl Newest {
     fn threshold(&self) -> Option<&Ranked> {
         self.ranked.first().filter(|_| self.ranked.len() >= self.limit)
     }
+
+    fn offer(&mut self, (time, id): Ranked) {
+        if self.threshold().is_some_and(|&worst| (time, id) <= worst) {
+            return;
+        }
+        let rank = self.ranks.entry(id).or_insert(time);
+        self.ranked.remove(&(*rank, id));
+        *rank = time.max(*rank);
+        self.ranked.insert((*rank, id));
+        if self.ranked.len() > self.limit
+            && let Some((_, worst)) = self.ranked.pop_first()
+        {
+            self.ranks.remove(&worst);
+        }
+    }
 }
 
 impl Fold<Vec<Ranked>> for Newest {
@@ -148,20 +163,7 @@ impl Fold<Vec<Ranked>> for Newest {
     }
 
     fn add(&mut self, part: Vec<Ranked>) -> Result<()> {
-        for (time, id) in part {
-            if self.threshold().is_some_and(|&worst| (time, id) <= worst) {
-                continue;
-            }
-            let rank = self.ranks.entry(id).or_insert(time);
-            self.ranked.remove(&(*rank, id));
-            *rank = time.max(*rank);
-            self.ranked.insert((*rank, id));
-            if self.ranked.len() > self.limit
-                && let Some((_, worst)) = self.ranked.pop_first()
-            {
-                self.ranks.remove(&worst);
-            }
-        }
+        part.into_iter().for_each(|ranked| self.offer(ranked));
         Ok(())
     }
 
@@ -181,11 +183,14 @@ impl Find {
     pub async fn run(self, shard: &Shard) -> Result<Found> {
         let limit = if self.is_shared { self.share(&shard.keys) } else { self.limit };
         let digest = move |frame: &Frame, rows: Vec<Row>| {
-            let traces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
-            let ranked = traces.filter_map(<[Row]>::last).map(|&row| {
-                (frame.spans.starts[row as usize], frame.spans.traces[frame.trace_of(row)].0)
-            });
-            Ok(ranked.k_largest_relaxed(limit).collect())
+            let pieces = rows.chunk_by(|&a, &b| frame.trace_of(a) == frame.trace_of(b));
+            // A trace may stand in a batch many times, and must take only one of the places.
+            let mut newest = Newest::new(limit);
+            for &row in pieces.filter_map(<[Row]>::last) {
+                let id = frame.spans.traces[frame.trace_of(row)].0;
+                newest.offer((frame.spans.starts[row as usize], id));
+            }
+            Ok(newest.ranked.into_iter().collect())
         };
         let mut newest = Newest::new(limit);
         scan(shard, Program::matching(&self.pipeline)?, self.time, digest, &mut newest).await?;
@@ -214,10 +219,9 @@ impl Describe {
         };
         let (reader, fields) = (Reader::new(shard.clone()), projection.fields().to_vec());
         let read = async move { Ok((reader.trace_columns(&self.ids, &fields).await?, ())) };
-        let (mut running, mut held) =
-            (Evaluations::new(&shard.query, program), Charge::new(&shard.query));
+        let mut running = Evaluations::new(&shard.query, program);
         running.spawn(read, move |program, frame, ()| {
-            let hit = |(trace, sets)| describer.hit(frame, trace, sets, &mut held);
+            let hit = |(trace, sets)| describer.hit(frame, trace, sets);
             program.sets(frame).map(hit).collect()
         });
         Ok(running.next().await?.map(|(_, hits)| hits).unwrap_or_default())
@@ -246,13 +250,7 @@ struct Describer {
 }
 
 impl Describer {
-    fn hit(
-        &self,
-        frame: &Frame,
-        trace: usize,
-        sets: Vec<SpanSet>,
-        held: &mut Charge,
-    ) -> Result<Hit> {
+    fn hit(&self, frame: &Frame, trace: usize, sets: Vec<SpanSet>) -> Result<Hit> {
         let mut services = BTreeMap::<&str, (u64, u64)>::new();
         for row in frame.rows(trace) {
             let failed =
@@ -262,15 +260,18 @@ impl Describer {
         }
         let shown = |set: SpanSet| {
             let rows = set.rows.iter().take(self.spans_per_set);
-            let spans = rows.map(|&row| self.span(frame, row, held)).collect::<Result<_>>()?;
+            let spans = rows.map(|&row| self.span(frame, row)).collect::<Result<_>>()?;
+            frame.hold(size_of::<ShownSet>() + set.attribute_bytes())?;
             Ok(ShownSet { spans, matched: set.rows.len(), attributes: set.attributes })
         };
         let facts = frame.facts(trace);
-        let of_root =
-            |row| (text(frame, self.service, row).into(), text(frame, self.root_name, row).into());
+        let of_root = |row| [self.service, self.root_name].map(|source| text(frame, source, row));
+        let root = facts.root.map(of_root);
+        let names = services.keys().chain(root.iter().flatten());
+        frame.hold(names.map(|name| size_of::<(String, [u64; 2])>() + name.len()).sum())?;
         Ok(Hit {
             id: frame.spans.traces[trace].0,
-            root: facts.root.map(of_root),
+            root: root.map(|[service, name]| (service.into(), name.into())),
             start: frame.spans.starts[frame.rows(trace).start as usize],
             duration_nanos: facts.duration_nanos,
             sets: sets.into_iter().map(shown).collect::<Result<_>>()?,
@@ -278,15 +279,17 @@ impl Describer {
         })
     }
 
-    fn span(&self, frame: &Frame, row: Row, held: &mut Charge) -> Result<ShownSpan> {
-        let values = self
-            .attributes
-            .iter()
-            .map(|(key, source)| (key.clone(), Datum::from(frame.value(*source, frame.at(row)))));
-        let attributes: Vec<_> = values.filter(|(_, value)| *value != Datum::Nil).collect();
+    fn span(&self, frame: &Frame, row: Row) -> Result<ShownSpan> {
+        let mut attributes = Vec::new();
+        for (key, source) in &self.attributes {
+            let value = Datum::from(frame.value(*source, frame.at(row)));
+            if value != Datum::Nil {
+                frame.hold(key.len() + value.held_bytes())?;
+                attributes.push((key.clone(), value));
+            }
+        }
         let name = self.name.map_or("", |name| text(frame, name, row));
-        let sizes = attributes.iter().map(|(key, value)| key.len() + value.held_bytes());
-        held.add(size_of::<ShownSpan>() + name.len() + sizes.sum::<usize>())?;
+        frame.hold(size_of::<ShownSpan>() + name.len())?;
         Ok(ShownSpan {
             id: frame.spans.span_ids[row as usize],
             name: name.into(),

@@ -3,7 +3,6 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 use treering_core::{Charge, KeySet, Result, Shard, TimeRange};
 use treering_traces::{Place, Reader};
@@ -29,23 +28,44 @@ pub struct Values {
     limit: usize,
 }
 
+/// A pipeline's last condition, and the stages before it.
+fn split(mut pipeline: Vec<Stage>) -> (Vec<Stage>, Expr) {
+    match pipeline.pop() {
+        Some(Stage::Filter(condition)) => (pipeline, condition),
+        last => (pipeline.into_iter().chain(last).collect(), Expr::TRUE),
+    }
+}
+
 impl Querier {
-    /// The attributes of the spans that meet a condition.
-    pub async fn tag_names(&self, condition: Expr, time: TimeRange) -> Result<BTreeSet<Field>> {
-        let task = Task::TagNames(Names { condition, time });
+    /// The attributes of the spans that a pipeline returns.
+    pub async fn tag_names(
+        &self,
+        pipeline: Vec<Stage>,
+        time: TimeRange,
+    ) -> Result<BTreeSet<Field>> {
+        let task = match split(pipeline) {
+            (stages, condition) if stages.is_empty() => Task::TagNames(Names { condition, time }),
+            (stages, condition) => Task::TagNamesAfter(stages, Names { condition, time }),
+        };
         let replies: Vec<BTreeSet<Field>> = self.scatter(KeySet::all(), time, task).await?;
         Ok(replies.into_iter().flatten().collect())
     }
 
-    /// Up to `limit` of a field's values among the spans that meet a condition, in order.
+    /// Up to `limit` of a field's values among the spans that a pipeline returns, in order. Fewer
+    /// are all that there are.
     pub async fn tag_values(
         &self,
         field: Field,
-        condition: Expr,
+        pipeline: Vec<Stage>,
         time: TimeRange,
         limit: usize,
     ) -> Result<Vec<Datum>> {
-        let task = Task::TagValues(Values { field, condition, time, limit });
+        let (stages, condition) = split(pipeline);
+        let values = Values { field, condition, time, limit };
+        let task = match stages.is_empty() {
+            true => Task::TagValues(values),
+            false => Task::TagValuesAfter(stages, values),
+        };
         let replies: Vec<BTreeSet<Datum>> = self.scatter(KeySet::all(), time, task).await?;
         let values: BTreeSet<_> = replies.into_iter().flatten().collect();
         Ok(values.into_iter().take(limit).collect())
@@ -67,12 +87,13 @@ impl Fold<Vec<Field>> for BTreeSet<Field> {
 }
 
 impl Names {
-    pub async fn run(self, shard: &Shard) -> Result<BTreeSet<Field>> {
+    pub async fn run(self, shard: &Shard, mut stages: Vec<Stage>) -> Result<BTreeSet<Field>> {
         let candidates = attributes(shard, self.time).await?;
-        if self.condition == Expr::TRUE {
+        if stages.is_empty() && self.condition == Expr::TRUE {
             return Ok(candidates);
         }
-        let mut program = Program::matching(&[Stage::Filter(self.condition)])?;
+        stages.push(Stage::Filter(self.condition));
+        let mut program = Program::matching(&stages)?;
         let bind = |field| (program.projection.bind(&field), field);
         let candidates: Vec<_> = candidates.into_iter().map(bind).collect();
         let digest = move |frame: &Frame, rows: Vec<Row>| {
@@ -113,34 +134,46 @@ impl Fold<Vec<Datum>> for Distinct {
 }
 
 impl Values {
-    pub async fn run(self, shard: &Shard) -> Result<BTreeSet<Datum>> {
+    pub async fn run(self, shard: &Shard, mut stages: Vec<Stage>) -> Result<BTreeSet<Datum>> {
         let Self { field, condition, time, limit } = self;
         let mut distinct =
             Distinct { values: BTreeSet::new(), limit, held: Charge::new(&shard.query) };
         let stored = stored_fields(&field);
         let is_plain = |place: Place| place.is_attribute() || place == Place::Name;
-        if let Some(filter) = exact_filter(&condition)
+        if stages.is_empty()
+            && let Some(filter) = exact_filter(&condition)
             && stored.first().is_some_and(|stored| is_plain(stored.place))
         {
             for field in &stored {
-                let values =
-                    Reader::new(shard.clone()).tag_values(time, field, &filter, limit).await?;
-                distinct.add(values.iter().map(|value| Value::from(value).into()).collect())?;
+                // Storage counts an array as one value, though it may add none.
+                let mut asked = limit;
+                while distinct.values.len() < limit {
+                    let reader = Reader::new(shard.clone());
+                    let values = reader.tag_values(time, field, &filter, asked).await?;
+                    values
+                        .iter()
+                        .try_for_each(|own| distinct.add(vec![Value::from(own).into()]))?;
+                    if values.len() < asked {
+                        break;
+                    }
+                    asked = asked.saturating_mul(8);
+                }
             }
             return Ok(distinct.values);
         }
-        let mut program = Program::matching(&[Stage::Filter(condition)])?;
-        let source = program.projection.bind(&field);
-        let digest = move |frame: &Frame, mut rows: Vec<Row>| {
-            if source.repeated().is_none() {
-                let mut seen = HashSet::default();
-                rows.retain(|&row| seen.insert(frame.identity(source, frame.at(row))));
-            }
-            Ok(rows
-                .into_iter()
-                .flat_map(|row| frame.values(source, row))
-                .map(Datum::from)
-                .collect())
+        stages.push(Stage::Filter(condition));
+        let mut program = Program::matching(&stages)?;
+        // A span's value does not hide its resource's, as it would in a condition.
+        let fields = match field {
+            Field::Attribute(None, key) => [AttributeScope::Span, AttributeScope::Resource]
+                .map(|scope| Field::attribute(scope, &key))
+                .into(),
+            field => vec![field],
+        };
+        let sources = Vec::from_iter(fields.iter().map(|field| program.projection.bind(field)));
+        let digest = move |frame: &Frame, rows: Vec<Row>| {
+            let values = sources.iter().flat_map(|&source| frame.distinct_values(source, &rows));
+            values.map(Datum::from).map(|own| frame.hold(own.held_bytes()).map(|()| own)).collect()
         };
         scan(shard, program, time, digest, &mut distinct).await?;
         Ok(distinct.values)

@@ -78,8 +78,7 @@ async fn answers_are_right_on_one_epoch_and_the_same_on_many() {
             _ => format!("{query} | {}", generate::metrics_function(rng)),
         };
         same("/api/metrics/query_range", &params(&measuring, ("step", "7s"))).await;
-        same("/api/v2/search/tag/span.n/values", &params(query.trim_start_matches('('), ("", "")))
-            .await;
+        same("/api/v2/search/tag/span.n/values", &params(&query, ("", ""))).await;
     }
     assert!(matched > 150, "only {matched} queries matched anything");
     for trace in &traces[..20] {

@@ -10,7 +10,7 @@ use treering_eval::text::parse_rfc3339;
 
 use crate::{
     language::shop,
-    server::{Server, items},
+    server::{Server, Span, items, span},
 };
 
 /// Each span with its resource and scope, whatever their grouping and order.
@@ -205,4 +205,40 @@ async fn errors_have_jaegers_shapes() {
         some["errors"],
         json!([{ "msg": "trace not found", "traceID": "000000000000000c" }])
     );
+}
+
+#[tokio::test]
+async fn spans_without_a_service_are_listed_and_found_under_the_name_that_they_are_shown_with() {
+    const NAMELESS: &str = "OTLPResourceNoServiceName";
+    let server = Server::new().await;
+    let data = async |path: &str, params: &[_]| {
+        server.json(&format!("/jaeger/api/{path}"), params).await["data"].take()
+    };
+    server.write(&[span(1, 1, 0, "cart", "add")]).await;
+    assert_eq!(data("services", &[]).await, json!(["cart"]));
+    let named = |name, id: u64| Span {
+        resource: json!({ "service.name": name }),
+        ..span(id.into(), id, 0, "", "odd")
+    };
+    server.write(&[span(2, 2, 0, "", "bare"), named(json!(""), 3), named(json!(888), 4)]).await;
+    for stage in 0..3 {
+        assert_eq!(data("services", &[]).await, json!(["888", NAMELESS, "cart"]));
+        let path = format!("services/{NAMELESS}/operations");
+        assert_eq!(data(&path, &[]).await, json!(["bare", "odd"]));
+        assert_eq!(items(&data("operations", &[("service", NAMELESS)]).await).len(), 2);
+        for (service, count) in [(NAMELESS, 2), ("888", 1), ("cart", 1)] {
+            let found = data("traces", &[("service", service), ("start", "1")]).await;
+            assert_eq!(items(&found).len(), count, "{service}");
+            assert_eq!(found[0]["processes"]["p1"]["serviceName"], service);
+        }
+        let empty = [("q", "{ resource.service.name = `` }")];
+        assert_eq!(
+            server.json("/api/search/tag/name/values", &empty).await["tagValues"],
+            json!(["odd"])
+        );
+        match stage {
+            0 => server.local.flush().await.unwrap(),
+            _ => server.local.compact(Phase::Closed).await.unwrap(),
+        }
+    }
 }

@@ -9,3 +9,4 @@ mod language;
 mod large;
 mod peer;
 mod server;
+mod shortcuts;

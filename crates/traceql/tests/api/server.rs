@@ -109,6 +109,7 @@ pub struct Span {
     pub trace: u128,
     pub id: u64,
     pub parent: u64,
+    /// Left out if it is empty.
     pub service: &'static str,
     pub name: &'static str,
     pub kind: i32,
@@ -183,7 +184,9 @@ fn to_otlp(span: &Span) -> ResourceSpans {
         ..Default::default()
     }];
     let mut resource = span.resource.clone();
-    resource["service.name"] = span.service.into();
+    if !span.service.is_empty() {
+        resource["service.name"] = span.service.into();
+    }
     let scope =
         InstrumentationScope { name: "sdk".into(), version: "1.0".into(), ..Default::default() };
     ResourceSpans {

@@ -4,6 +4,8 @@ mod model;
 mod v1;
 mod v3;
 
+use std::collections::BTreeSet;
+
 use axum::{Router, routing::get};
 use futures::future::try_join_all;
 use treering_core::{Error, Result, TimeRange};
@@ -43,13 +45,37 @@ fn is_text(field: impl Into<Field>, text: &str) -> Expr {
     is(field, Literal::Text(text.into()))
 }
 
-async fn texts(querier: &Querier, field: Field, condition: Expr) -> Result<Vec<String>> {
-    let values = querier.tag_values(field, condition, TimeRange::ALL, usize::MAX).await?;
+/// The spans of a service, by the name under which it is listed.
+fn is_service(name: &str) -> Expr {
+    let others = match name {
+        model::NO_SERVICE => Some(Expr::lacks_service()),
+        _ => typed_readings(name).map(|literal| is(Field::service_name(), literal)),
+    };
+    Expr::Any([is_text(Field::service_name(), name)].into_iter().chain(others).collect())
+}
+
+async fn texts(
+    querier: &Querier,
+    field: Field,
+    condition: Expr,
+    limit: usize,
+) -> Result<Vec<String>> {
+    let pipeline = vec![Stage::Filter(condition)];
+    let values = querier.tag_values(field, pipeline, TimeRange::ALL, limit).await?;
     Ok(values.iter().map(Datum::to_string).collect())
 }
 
-async fn services(querier: &Querier) -> Result<Vec<String>> {
-    texts(querier, Field::service_name(), Expr::TRUE).await
+async fn span_names(querier: &Querier, condition: Expr) -> Result<Vec<String>> {
+    texts(querier, Intrinsic::Name.into(), condition, usize::MAX).await
+}
+
+async fn services(querier: &Querier) -> Result<BTreeSet<String>> {
+    let (named, nameless) = futures::try_join!(
+        texts(querier, Field::service_name(), Expr::TRUE, usize::MAX),
+        texts(querier, Intrinsic::Name.into(), Expr::lacks_service(), 1),
+    )?;
+    let nameless = nameless.iter().map(|_| model::NO_SERVICE.into());
+    Ok(named.into_iter().filter(|name| !name.is_empty()).chain(nameless).collect())
 }
 
 /// Jaeger has no name for a span of unspecified kind.
@@ -66,9 +92,8 @@ async fn operations(
     let service = service.ok_or_else(service_required)?;
     let codes = (0..KINDS.len() as i64).filter(|&code| kind.is_none_or(|k| k == kind_name(code)));
     let of_kind = |code| async move {
-        let tests =
-            vec![is_text(Field::service_name(), service), is(Intrinsic::Kind, Literal::Kind(code))];
-        let names = texts(querier, Intrinsic::Name.into(), Expr::All(tests)).await?;
+        let tests = vec![is_service(service), is(Intrinsic::Kind, Literal::Kind(code))];
+        let names = span_names(querier, Expr::All(tests)).await?;
         Ok::<_, Error>(names.into_iter().map(move |name| (name, kind_name(code))))
     };
     let mut operations: Vec<_> =
@@ -96,7 +121,7 @@ impl Criteria<'_> {
         check_tags_length(&self.tags, querier.query.limits())?;
         let limit = check_trace_limit(self.limit.filter(|&n| n > 0).unwrap_or(DEFAULT_TRACES))?;
         let conditions = itertools::chain!(
-            self.service.map(|service| is_text(Field::service_name(), service)),
+            self.service.map(is_service),
             self.operation.map(|operation| is_text(Intrinsic::Name, operation)),
             self.durations,
             self.tags.iter().map(|(key, value)| has_tag(key, value)),

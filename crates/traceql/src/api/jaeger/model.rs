@@ -1,6 +1,6 @@
 //! Writes an OTLP trace in the model of Jaeger's UI, by OpenTelemetry's mapping to Jaeger.
 
-use std::fmt::Write;
+use std::{collections::hash_map::Entry, fmt::Write};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -12,20 +12,26 @@ use opentelemetry_proto::tonic::{
         status::StatusCode,
     },
 };
-use serde_json::{Map, Value as Json, json};
-use treering_core::{Query, Result};
+use prost::Message;
+use serde_json::{Value as Json, json};
+use treering_core::{Charge, Query, Result};
 use treering_eval::json::push_list;
 
 use super::kind_name;
-use crate::api::{otlp_json::push_batches, plain_json};
+use crate::{
+    api::{otlp_json::push_batches, plain_json},
+    value::Value,
+};
 
 const SERVICE: &str = "service.name";
 /// The name that OpenTelemetry's own translator gives a resource without one.
-const NO_SERVICE: &str = "OTLPResourceNoServiceName";
+pub const NO_SERVICE: &str = "OTLPResourceNoServiceName";
 /// Holds an event's name where an attribute has taken `event`.
 pub const EVENT_NAME: &str = "otel.event.name";
 const DROPPED_ATTRIBUTES: &str = "otel.dropped_attributes_count";
 const REFERENCE_TYPE: &str = "opentracing.ref_type";
+/// What a tag takes in a reply, besides its key and value.
+const TAG_BYTES: usize = 40;
 const MAX_EXACT_IN_JAVASCRIPT: u64 = (1 << 53) - 1;
 
 /// A 64-bit trace id has 16 digits.
@@ -34,23 +40,37 @@ pub fn trace_id(id: &[u8]) -> String {
 }
 
 pub async fn push_trace(out: &mut String, query: &Query, id: &[u8], trace: Bytes) -> Result<()> {
-    let (mut processes, mut known) = (Map::new(), HashMap::default());
+    let (mut processes, mut known) = (Vec::new(), HashMap::default());
     _ = write!(out, "{{\"traceID\":\"{}\",\"spans\":", trace_id(id));
     let push = |out: &mut String, batch: &ResourceSpans| {
         let process = process(batch.resource.as_ref().map_or(&[], |resource| &resource.attributes));
-        let process_id = known.entry(process.to_string()).or_insert_with(|| {
-            let process_id = format!("p{}", processes.len() + 1);
-            processes.insert(process_id.clone(), process);
-            process_id
+        let process_id = match known.entry(process.to_string()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                query.charge(3 * entry.key().len())?;
+                let process_id = format!("p{}", processes.len() + 1);
+                processes.push(format!("\"{process_id}\":{}", entry.key()));
+                entry.insert(process_id)
+            }
+        };
+        // Each span repeats its scope.
+        let repeated = batch.scope_spans.iter().flat_map(|own| {
+            let scope = own.scope.as_ref()?;
+            Some(own.spans.len() * (scope.encoded_len() + TAG_BYTES * scope.attributes.len()))
         });
+        let mut held = Charge::new(query);
+        held.add(repeated.sum())?;
         let scoped =
             batch.scope_spans.iter().flat_map(|s| s.spans.iter().map(|span| (span, &s.scope)));
         push_list(out, ["", ""], scoped, |out, (one, scope)| {
             _ = write!(out, "{}", span(one, scope.as_ref(), process_id))
         });
+        Ok(())
     };
     push_batches(out, query, &[trace], push).await?;
-    _ = write!(out, ",\"processes\":{},\"warnings\":null}}", Json::Object(processes));
+    push_list(out, [",\"processes\":{", "},\"warnings\":null}"], &processes, |out, own| {
+        out.push_str(own)
+    });
     Ok(())
 }
 
@@ -62,12 +82,20 @@ fn text_of<'a>(attributes: &'a [KeyValue], key: &str) -> Option<&'a str> {
 }
 
 fn process(attributes: &[KeyValue]) -> Json {
-    let service = text_of(attributes, SERVICE);
-    // A name that is not text, or a second one, stays among the tags.
-    let shown = service.and_then(|_| attributes.iter().position(|pair| pair.key == SERVICE));
+    let first = attributes.iter().position(|pair| pair.key == SERVICE);
+    let service = first.and_then(|at| match attributes[at].value.as_ref()?.value.as_ref()? {
+        Otlp::StringValue(text) => Some(Value::Text(text)),
+        Otlp::IntValue(int) => Some(Value::Int(*int)),
+        Otlp::DoubleValue(float) => Some(Value::Float(*float)),
+        Otlp::BoolValue(truth) => Some(Value::Bool(*truth)),
+        _ => None,
+    });
+    // Any other name, or a second one, stays among the tags.
+    let shown = service.and(first);
+    let service = service.map(|name| name.to_string());
     let others = attributes.iter().enumerate().filter(|&(position, _)| Some(position) != shown);
     let tags: Json = others.map(|(_, pair)| tag(pair)).collect();
-    json!({ "serviceName": service.unwrap_or(NO_SERVICE), "tags": tags })
+    json!({ "serviceName": service.as_deref().filter(|name| !name.is_empty()).unwrap_or(NO_SERVICE), "tags": tags })
 }
 
 fn tag(pair: &KeyValue) -> Json {

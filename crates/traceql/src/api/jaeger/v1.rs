@@ -12,10 +12,10 @@ use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::http::{Params, json_reply, now, status};
 use treering_traces::TraceId;
 
-use super::{Criteria, is_text, json_tags, model, service_required, texts};
+use super::{Criteria, is_service, json_tags, model, service_required, span_names};
 use crate::{
     api::{push_array, search::duration_bounds, trace_id},
-    syntax::{Field, Intrinsic},
+    syntax::Intrinsic,
     task::Querier,
 };
 
@@ -51,9 +51,7 @@ pub async fn services(querier: Querier) -> Reply {
 }
 
 pub async fn operation_names(querier: Querier, Path(service): Path<String>) -> Reply {
-    listing(
-        texts(&querier, Intrinsic::Name.into(), is_text(Field::service_name(), &service)).await?,
-    )
+    listing(span_names(&querier, is_service(&service)).await?)
 }
 
 pub async fn operations(querier: Querier, params: Params) -> Reply {

@@ -30,6 +30,9 @@ impl Parser<'_> {
         if self.eat("}") {
             return Ok(Expr::TRUE);
         }
+        if self.is_lenient {
+            return self.complete_conditions();
+        }
         let offset = self.offset();
         let expr = self.expr()?;
         self.expect("}")?;
@@ -41,51 +44,7 @@ impl Parser<'_> {
         self.binary(LOGIC)
     }
 
-    /// See [`crate::syntax::parse_incomplete`].
-    pub fn complete_conditions(mut self) -> Expr {
-        if self.eat("{") { self.lenient_group().unwrap_or(Expr::TRUE) } else { Expr::TRUE }
-    }
-
-    fn lenient_group(&mut self) -> Option<Expr> {
-        let mut joined = self.lenient_condition();
-        while let symbol @ ("&&" | "||") = self.symbol() {
-            self.next += 1;
-            joined = match (joined, self.lenient_condition()) {
-                (Some(left), Some(right)) => Some(self.join(symbol, left, right, 0).ok()?),
-                (only, None) | (None, only) if symbol == "&&" => only,
-                // An unfinished alternative could come to match anything.
-                _ => None,
-            };
-        }
-        joined
-    }
-
-    /// Stops before the next `&&` or `||` of this level, whether or not the condition is whole.
-    fn lenient_condition(&mut self) -> Option<Expr> {
-        let first = self.next;
-        let parsed = self.binary(COMPARISON).ok();
-        let whole = self.failed_check.take().is_none()
-            && (matches!(self.symbol(), "&&" | "||" | "}") || *self.peek() == Token::End);
-        match parsed {
-            Some(Expr::Field(_)) if whole => return None,
-            Some(expr) if whole => return validate::filter(&expr).ok().map(|()| expr),
-            _ => self.next = first,
-        }
-        let mut open = 0usize;
-        while *self.peek() != Token::End {
-            match self.symbol() {
-                "(" => open += 1,
-                ")" => open = open.saturating_sub(1),
-                "&&" | "||" if open == 0 => break,
-                "}" => break,
-                _ => {}
-            }
-            self.next += 1;
-        }
-        None
-    }
-
-    fn binary(&mut self, loosest: u8) -> Result<Expr> {
+    pub(super) fn binary(&mut self, loosest: u8) -> Result<Expr> {
         self.nested(|parser| {
             let mut left = parser.unary()?;
             while let Some((_, right_loosest)) =
@@ -105,7 +64,13 @@ impl Parser<'_> {
         })
     }
 
-    fn join(&mut self, symbol: &str, mut left: Expr, right: Expr, offset: usize) -> Result<Expr> {
+    pub(super) fn join(
+        &mut self,
+        symbol: &str,
+        mut left: Expr,
+        right: Expr,
+        offset: usize,
+    ) -> Result<Expr> {
         if let ("&&", Expr::All(list)) | ("||", Expr::Any(list)) = (symbol, &mut left) {
             self.check_height(right.height() + 1)?;
             self.check(offset, || validate::logical_operand(&right));

@@ -1,6 +1,7 @@
 //! A precedence-climbing parser. It checks types as it builds, so every refusal has a position.
 
 mod expr;
+mod incomplete;
 mod metrics;
 mod pipeline;
 
@@ -25,6 +26,8 @@ pub struct Parser<'a> {
     depth: usize,
     max_depth: usize,
     costly_patterns: usize,
+    /// Whether what is unfinished is left out.
+    is_lenient: bool,
     /// The first failed check. It is reported only if the whole text parses.
     failed_check: Option<ParseError>,
 }
@@ -34,25 +37,30 @@ impl<'a> Parser<'a> {
         Self::tokenize(text, limits, false)
     }
 
-    /// Reads up to the first broken token.
     pub fn lenient(text: &'a str, limits: &QueryLimits) -> Result<Self> {
         Self::tokenize(text, limits, true)
     }
 
-    fn tokenize(text: &'a str, limits: &QueryLimits, lenient: bool) -> Result<Self> {
+    fn tokenize(text: &'a str, limits: &QueryLimits, is_lenient: bool) -> Result<Self> {
         if text.len() > limits.length_bytes {
             let cause = format!("the query is longer than {} bytes", limits.length_bytes);
             return Err(ParseError::new(Refusal::Limit, text, 0, cause));
         }
         let (mut lexer, mut tokens) = (Lexer::new(text), Vec::<Spanned>::new());
         while tokens.last().is_none_or(|last| last.token != Token::End) {
-            tokens.push(match lexer.next() {
-                Err(_) if lenient => Spanned { token: Token::End, start: 0, end: 0 },
-                other => other?,
-            });
+            tokens.push(if is_lenient { lexer.next_or_broken() } else { lexer.next()? });
         }
         let (max_depth, failed_check) = (limits.nesting, None);
-        Ok(Self { text, tokens, next: 0, depth: 0, max_depth, costly_patterns: 0, failed_check })
+        Ok(Self {
+            text,
+            tokens,
+            next: 0,
+            depth: 0,
+            max_depth,
+            costly_patterns: 0,
+            is_lenient,
+            failed_check,
+        })
     }
 
     pub fn root(mut self) -> Result<Root> {
@@ -129,7 +137,9 @@ impl<'a> Parser<'a> {
     fn parenthesised<T>(&mut self, inner: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.expect("(")?;
         let parsed = inner(self)?;
-        self.expect(")")?;
+        if !self.has_stopped_typing() {
+            self.expect(")")?;
+        }
         Ok(parsed)
     }
 

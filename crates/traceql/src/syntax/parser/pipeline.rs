@@ -7,7 +7,7 @@ use super::{
 };
 use crate::{
     syntax::{
-        Aggregate, Arithmetic, Comparison, Reducer, Refusal, Relation, SetOp, Stage, Yield,
+        Aggregate, Arithmetic, Comparison, Expr, Reducer, Refusal, Relation, SetOp, Stage, Yield,
         lexer::Token, validate,
     },
     value::Literal,
@@ -62,13 +62,22 @@ impl Parser<'_> {
         while self.symbol() == "|" && !self.metrics_function_follows() {
             stages.push(self.stage(last)?);
             self.next += 1;
-            last = if self.eat_word("coalesce") {
-                self.parenthesised(|_| Ok(Term::Lone(Stage::Coalesce)))?
-            } else {
-                self.term(LOGIC)?
-            };
+            last = self.later_term()?;
         }
         Ok((stages, last))
+    }
+
+    /// What may follow a pipe.
+    fn later_term(&mut self) -> Result<Term> {
+        if self.eat_word("coalesce") {
+            return self.parenthesised(|_| Ok(Term::Lone(Stage::Coalesce)));
+        }
+        self.term(LOGIC)
+    }
+
+    pub(super) fn one_stage(&mut self) -> Result<Stage> {
+        let term = self.later_term()?;
+        self.stage(term)
     }
 
     fn stage(&self, term: Term) -> Result<Stage> {
@@ -152,6 +161,7 @@ impl Parser<'_> {
                 self.check(offset, || validate::aggregated(&expr));
                 Ok(Term::Aggregate(Aggregate::Of(reducer, expr)))
             }
+            _ if self.has_stopped_typing() => Ok(Term::Sets(Stage::Filter(Expr::TRUE))),
             _ => Err(self.unexpected("{, (, an aggregate, by or select")),
         }
     }
