@@ -20,7 +20,7 @@ impl<'a> Fields<'a> {
     pub fn repeated(
         &self,
         number: u32,
-    ) -> impl Iterator<Item = Result<&'a [u8], Malformed>> + use<'a> {
+    ) -> impl Iterator<Item = Result<&'a [u8], Malformed>> + Clone + use<'a> {
         self.clone().filter_map(move |field| match field {
             Ok((found, Value::Bytes(bytes))) if found == number => Some(Ok(bytes)),
             Ok(_) => None,

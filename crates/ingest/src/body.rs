@@ -74,7 +74,8 @@ impl Encoding {
             if plain.len() == plain.capacity() {
                 let step = plain.len().max(body.len() * 8).max(FIRST_STEP_BYTES);
                 let step = step.min(max_bytes + 1 - plain.len());
-                permit.grow(step)?;
+                // A frame of zstd may name a window that keeps a copy of all its output.
+                permit.grow(if self == Self::Zstd { 2 * step } else { step })?;
                 plain.reserve_exact(step);
             }
             let room = plain.capacity() - plain.len();
@@ -135,19 +136,22 @@ pub(crate) fn check_size(bytes: usize, max_bytes: usize) -> Result<()> {
 pub(crate) async fn read(body: Body, max_bytes: usize, permit: &mut Permit) -> Result<Bytes> {
     let read = async {
         let (mut stream, mut length) = (body.into_data_stream(), 0);
-        let mut kept: Result<Vec<Bytes>> = Ok(Vec::new());
+        // Chunks after the first are copied, since a small one would keep a large buffer alive.
+        let mut kept: Result<(Bytes, Vec<u8>)> = Ok(Default::default());
         let broken = |error| Error::Unavailable(format!("cannot read the body: {error}"));
         while let Some(chunk) = stream.try_next().await.map_err(broken)? {
             length += chunk.len();
-            kept = check_size(length, max_bytes).and(kept).and_then(|mut chunks| {
+            kept = check_size(length, max_bytes).and(kept).and_then(|(first, mut all)| {
                 permit.grow(chunk.len())?;
-                chunks.push(chunk);
-                Ok(chunks)
+                if length == chunk.len() {
+                    return Ok((chunk, all));
+                }
+                all.extend_from_slice(&first);
+                all.extend_from_slice(&chunk);
+                Ok((Bytes::new(), all))
             });
         }
-        kept.map(
-            |mut chunks| if chunks.len() == 1 { chunks.remove(0) } else { chunks.concat().into() },
-        )
+        kept.map(|(first, all)| if all.is_empty() { first } else { all.into() })
     };
     let slow = |_| Error::Unavailable("the body took too long to arrive".into());
     let read = tokio::time::timeout(READ_TIMEOUT, read).await.map_err(slow)?;

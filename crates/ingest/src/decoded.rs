@@ -1,11 +1,12 @@
 //! What decoding a request needs, and what it gives.
 
-use std::{cell::Cell, sync::Arc};
+use std::sync::Arc;
 
 use treering_core::{Batch, Refusals, Tenant, Timestamp};
 
 use crate::{
     counts::Origins,
+    memory::Memory,
     otlp::{Claim, Moves},
     spellings::{Difference, Spelled},
 };
@@ -28,9 +29,7 @@ pub(crate) struct Context<'a> {
     pub replica_labels: &'a [&'a str],
     /// The most that a request may grow to, where its records repeat shared labels.
     pub max_expanded_bytes: usize,
-    pub take_memory: &'a dyn Fn(usize) -> treering_core::Result<()>,
-    /// How far the request may expand on the memory taken so far.
-    pub covered_bytes: Cell<usize>,
+    pub memory: Memory<'a>,
 }
 
 pub(crate) struct Decoded {
@@ -57,17 +56,11 @@ impl Decoded {
 impl Context<'_> {
     pub fn check_expansion(&self, expanded_bytes: usize) -> treering_core::Result<()> {
         if expanded_bytes <= self.max_expanded_bytes {
-            if expanded_bytes > self.covered_bytes.get() {
-                // A buffer that doubles holds its old bytes and their copy.
-                let added = expanded_bytes * 5 / 4 - self.covered_bytes.get();
-                (self.take_memory)(added * 2)?;
-                self.covered_bytes.update(|covered| covered + added);
-            }
-            return Ok(());
+            return self.memory.cover_text(expanded_bytes);
         }
         Err(treering_core::Error::Limit(format!(
-            "the request's records come to more than {} bytes with their shared labels written \
-             out (4 times --max-request-size): send smaller batches",
+            "the request's records come to more than {} bytes with their shared labels and \
+             buckets written out (4 times --max-request-size): send smaller batches",
             self.max_expanded_bytes
         )))
     }

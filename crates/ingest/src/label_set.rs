@@ -2,7 +2,12 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use treering_core::{Labels, LabelsRef};
+use treering_core::{Error, Labels, LabelsRef, Result};
+
+/// As they are given, before empty and repeated ones are left out. Both are far past what any record
+/// may have, and bound the memory that reading one takes.
+const MAX_GIVEN: usize = 1 << 16;
+pub(crate) const MAX_GIVEN_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Default)]
 pub(crate) struct LabelSet {
@@ -55,6 +60,17 @@ impl LabelSet {
     /// Never zero for a label, and with the empty and repeated ones that packing leaves out.
     pub fn given_bytes(&self) -> usize {
         self.text.len() + self.pairs.len()
+    }
+
+    /// Whoever adds as many labels as a sender gives asks this after each.
+    #[inline]
+    pub fn check_size(&self) -> Result<()> {
+        if self.pairs.len() <= MAX_GIVEN && self.text.len() <= MAX_GIVEN_BYTES {
+            return Ok(());
+        }
+        Err(Error::Invalid(format!(
+            "a record has more than {MAX_GIVEN} labels and attributes, or {MAX_GIVEN_BYTES} bytes of them"
+        )))
     }
 
     /// Drops the labels added since there were `len`.

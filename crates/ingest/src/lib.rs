@@ -16,6 +16,7 @@ mod level;
 mod lines;
 mod loki;
 mod lz4;
+mod memory;
 mod native;
 mod otlp;
 mod remote_write;

@@ -13,6 +13,8 @@ use crate::{
 
 /// A line and its structured metadata together.
 const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// A line's row and place, and its share of the tables that sort lines and find identical ones.
+pub(crate) const LINE_ROW_BYTES: usize = 128;
 
 /// Where a stream without `service_name` gets it from, best first.
 const SERVICE_LABELS: [&str; 13] = [
@@ -51,7 +53,7 @@ impl<'a> Lines<'a> {
     }
 
     /// Starts the stream that the next lines belong to.
-    pub fn stream(&mut self, labels: &mut LabelSet) {
+    pub fn stream(&mut self, labels: &mut LabelSet) -> Result<()> {
         if labels.get(SERVICE_NAME).is_none() {
             let service = labels.first_of(&SERVICE_LABELS);
             let service = service.unwrap_or("unknown_service").to_owned();
@@ -68,6 +70,8 @@ impl<'a> Lines<'a> {
         if self.stream.is_ok() {
             self.batch.stream(packed);
         }
+        self.context.memory.keep(LINE_ROW_BYTES)?;
+        self.context.check_expansion(self.expanded_bytes)
     }
 
     /// Refuses the next lines, up to the next stream.
@@ -106,9 +110,13 @@ impl<'a> Lines<'a> {
             self.refusals.add(Reason::NoTimestamp, 1, example);
         } else if bytes > MAX_ENTRY_BYTES {
             self.refusals.add(Reason::TooLarge, 1, || {
-                format!("a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has {bytes}", excerpt(line))
+                format!(
+                    "a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has more",
+                    excerpt(line)
+                )
             });
         } else {
+            self.context.memory.keep(LINE_ROW_BYTES)?;
             self.batch.push(time, line, packed);
         }
         self.expanded_bytes += bytes.max(metadata.given_bytes());
@@ -141,4 +149,15 @@ fn add_level(metadata: &mut LabelSet, stream_level: Option<&str>, line: &str) {
 #[inline]
 pub(crate) fn text(bytes: &[u8]) -> std::borrow::Cow<'_, str> {
     simdutf8::basic::from_utf8(bytes).map_or_else(|_| String::from_utf8_lossy(bytes), Into::into)
+}
+
+/// As much of one field as is too much for any record, which is then refused for its size.
+#[inline]
+pub(crate) fn cut(bytes: &[u8]) -> &[u8] {
+    &bytes[..bytes.len().min(MAX_ENTRY_BYTES + 1)]
+}
+
+#[inline]
+pub(crate) fn field_text(bytes: &[u8]) -> std::borrow::Cow<'_, str> {
+    text(cut(bytes))
 }

@@ -65,6 +65,14 @@ pub(crate) fn merge_buckets(
     (spans, counts)
 }
 
+/// What it takes in a batch, where every number is a float.
+pub(crate) fn stored_bytes(histogram: &Histogram) -> usize {
+    let spans = histogram.positive_spans.len() + histogram.negative_spans.len();
+    let buckets = histogram.positive_buckets.len() + histogram.negative_buckets.len();
+    size_of::<Histogram>()
+        + size_of::<f64>() * (2 * spans + buckets + histogram.custom_values.len())
+}
+
 /// Returns the end of a sentence that starts "a native histogram".
 pub(crate) fn validate(histogram: &Histogram) -> Result<(), String> {
     let Histogram { schema, custom_values: bounds, .. } = histogram;

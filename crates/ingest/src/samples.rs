@@ -14,6 +14,7 @@ use treering_metrics::{Histogram, SampleBatch, list_replica_labels};
 use crate::{
     counts::Origins,
     decoded::{Context, Decoded, excerpt},
+    lines::LINE_ROW_BYTES,
     native,
 };
 
@@ -23,6 +24,11 @@ const MAX_LABELS_BYTES: usize = 32 << 10;
 
 /// What a description takes beside its text: its row, and its hash in two places.
 const METADATA_ENTRY_BYTES: usize = 100;
+
+/// A sample's row and place, or a series' entry, in vectors that double.
+const ROW_BYTES: usize = 64;
+/// A byte of a histogram can be a bucket, which is read as a number, then as a count, and may get a span.
+const HISTOGRAM_READING_FACTOR: usize = 32;
 
 pub(crate) type Refused = (Reason, String);
 
@@ -111,7 +117,14 @@ impl<'a> Samples<'a> {
             }
             Err(refused) => self.refused = Some(refused),
         }
+        self.context.memory.keep(ROW_BYTES)?;
         self.expand(labels.packed().len())
+    }
+
+    /// Takes the memory for reading a histogram, or any OTLP point, of so many bytes.
+    #[inline]
+    pub fn make_room_to_read(&self, bytes: usize) -> Result<()> {
+        self.context.memory.scratch(bytes * HISTOGRAM_READING_FACTOR)
     }
 
     /// Counts bytes that were copied, kept or not. A few bytes of a request can name a long text
@@ -153,12 +166,13 @@ impl<'a> Samples<'a> {
     }
 
     #[inline]
-    pub fn float(&mut self, millis: i64, value: f64) {
+    pub fn float(&mut self, millis: i64, value: f64) -> Result<()> {
         if self.accepts(millis) {
             self.batch.float(millis, value);
-        } else {
-            self.has_refused_sample = true;
+            return self.context.memory.keep(ROW_BYTES);
         }
+        self.has_refused_sample = true;
+        Ok(())
     }
 
     pub fn histogram(&mut self, millis: i64, histogram: &Histogram) -> Result<()> {
@@ -166,6 +180,7 @@ impl<'a> Samples<'a> {
             self.has_refused_sample = true;
             return Ok(());
         }
+        self.expand(native::stored_bytes(histogram))?;
         match native::validate(histogram) {
             Ok(()) => {
                 self.origins.histograms.push(self.batch.len() as u32);
@@ -175,7 +190,7 @@ impl<'a> Samples<'a> {
                 self.refuse_sample((Reason::Malformed, format!("a native histogram {cause}")))
             }
         }
-        self.expand(size_of::<Histogram>())
+        Ok(())
     }
 
     pub fn exemplar(
@@ -199,6 +214,7 @@ impl<'a> Samples<'a> {
             lines.stream(stream.iter());
             lines.push(Timestamp::from_millis(millis), line.packed(), LabelsRef::default());
             self.origins.exemplars += 1;
+            self.context.memory.keep(LINE_ROW_BYTES)?;
             self.expanded_bytes += stream.packed().len() + line.packed().len();
         }
         self.context.check_expansion(self.expanded_bytes)

@@ -22,15 +22,15 @@ use crate::{
     decoded::{Context, Decoded, SeenMetadata},
     grpc, http,
     ledger::{Ledger, Sender},
-    loki, otlp, remote_write,
+    loki,
+    memory::Memory,
+    otlp, remote_write,
     spellings::{Judge, Spellings},
 };
 
 /// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
 const LARGE_BODY_BYTES: usize = 512 << 10;
 const MAX_EXPANSION: usize = 4;
-/// A decoder may copy this much before it asks the budget. There is one on each thread.
-const UNBUDGETED_BYTES: usize = 2 << 20;
 /// Parsed JSON takes about this many times its text.
 const JSON_MEMORY_FACTOR: usize = 6;
 /// What a row takes in its batch and its part, apart from labels and text.
@@ -258,10 +258,10 @@ impl Ingest {
         let replica_labels = self.config.replica_labels.iter().map(String::as_str);
         let replica_labels: Vec<_> =
             replica_labels.filter(|&name| name != treering_metrics::REPLICA_LABEL).collect();
+        let take_memory = |bytes| permit.borrow_mut().grow(bytes);
         let context = Context {
             tenant: &tenant,
-            take_memory: &|bytes| permit.borrow_mut().grow(bytes),
-            covered_bytes: UNBUDGETED_BYTES.into(),
+            memory: Memory::new(&take_memory),
             now: (self.config.now)(),
             seen_metadata: &self.seen_metadata,
             otlp_suffixes: self.config.otlp_suffixes,

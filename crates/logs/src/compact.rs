@@ -22,6 +22,8 @@ use crate::{
 const PARALLEL_INDEXES: usize = 16;
 /// How many stored bytes are fetched at once.
 const WINDOW_BYTES: usize = 8 << 20;
+/// The same for rows whose times are decoded, which may be stored in next to nothing.
+const WINDOW_ROWS: usize = 2 << 20;
 /// Past this much decoded text, services are written before all their entries are in.
 const MAX_PENDING_BYTES: usize = 48 << 20;
 
@@ -68,9 +70,12 @@ pub(crate) async fn merge(
     let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, expected_bytes), 0);
     let (mut pending, mut rest) = (Pending::default(), pieces.as_slice());
     while !rest.is_empty() {
-        let mut bytes = 0;
+        let (mut bytes, mut rows) = (0, 0);
         let count = rest.iter().take_while(|piece| {
-            let fits = bytes < WINDOW_BYTES;
+            let fits = bytes < WINDOW_BYTES && rows < WINDOW_ROWS;
+            if piece.is_contested() || !piece.source.index.blocks[piece.block].settled {
+                rows += piece.runs().map(|run| run.count as usize).sum::<usize>();
+            }
             bytes += stored_bytes(piece);
             fits
         });
@@ -134,7 +139,7 @@ async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<
     let wanted: Vec<_> =
         moving.iter().map(|(_, piece)| (&**source, piece.block, [true; COLUMNS])).collect();
     let (opened, stored) =
-        futures::try_join!(open(&opening, Columns::TEXT), Source::stored(&wanted))?;
+        futures::try_join!(open(&opening, Columns::DEFERRED_TEXT), Source::stored(&wanted))?;
     let positions = opening.iter().map(|(position, _)| *position);
     let mut fetched: Vec<_> = positions.zip(opened.into_iter().map(Fetched::Opened)).collect();
     for ((position, piece), content) in moving.into_iter().zip(stored) {

@@ -22,6 +22,8 @@ use crate::{
 
 /// How many rival blocks are open at once.
 const RIVALS_AT_ONCE: usize = 32;
+/// How many pairs of blocks have their text open at once.
+const TIES_AT_ONCE: usize = 16;
 /// A stream with more overlapping pairs than this for each run is left to [`Crowd`].
 const MAX_PAIRS_PER_RUN: usize = 3;
 
@@ -195,21 +197,24 @@ pub(crate) async fn open(pieces: &[&Piece], columns: Columns) -> Result<Vec<Open
                     tied.extend((!ties[0].is_empty()).then_some((at, rival.block, ties)));
                 }
             }
-            let (own, theirs): (Vec<_>, Vec<_>) =
-                tied.iter().map(|&(at, block, _)| (pieces[at].block, block)).unzip();
-            let [own, theirs] = [own, theirs].map(|all| all.into_iter().unique().collect_vec());
-            let texts = futures::try_join!(
-                first.source.open(&own, Columns::TEXT),
-                source.open(&theirs, Columns::TEXT)
-            )?;
-            let own: HashMap<_, _> = own.into_iter().zip(texts.0).collect();
-            let theirs: HashMap<_, _> = theirs.into_iter().zip(texts.1).collect();
-            for (at, block, ties) in tied {
-                let sides =
-                    [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
-                let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
-                *known = known.iter().copied().merge(more).dedup().collect();
-                give_way().await;
+            while !tied.is_empty() {
+                let tied = tied.drain(..tied.len().min(TIES_AT_ONCE)).collect_vec();
+                let (own, theirs): (Vec<_>, Vec<_>) =
+                    tied.iter().map(|&(at, block, _)| (pieces[at].block, block)).unzip();
+                let [own, theirs] = [own, theirs].map(|all| all.into_iter().unique().collect_vec());
+                let texts = futures::try_join!(
+                    first.source.open(&own, Columns::TEXT),
+                    source.open(&theirs, Columns::TEXT)
+                )?;
+                let own: HashMap<_, _> = own.into_iter().zip(texts.0).collect();
+                let theirs: HashMap<_, _> = theirs.into_iter().zip(texts.1).collect();
+                for (at, block, ties) in tied {
+                    let sides =
+                        [(&*first.source, &own[&pieces[at].block]), (&**source, &theirs[&block])];
+                    let (known, more) = (&mut opened[at].repeats, shared_rows(sides, ties)?);
+                    *known = known.iter().copied().merge(more).dedup().collect();
+                    give_way().await;
+                }
             }
             give_way().await;
         }

@@ -24,11 +24,14 @@ pub(crate) struct Columns {
     pub rounded: bool,
     pub levels: bool,
     pub text: bool,
+    /// Whether text stays as it is stored until it is read. Decoded, it may be a thousand times that.
+    pub deferred: bool,
 }
 
 impl Columns {
-    pub const TIMES: Self = Self { rounded: false, levels: false, text: false };
+    pub const TIMES: Self = Self { rounded: false, levels: false, text: false, deferred: false };
     pub const TEXT: Self = Self { text: true, ..Self::TIMES };
+    pub const DEFERRED_TEXT: Self = Self { deferred: true, ..Self::TEXT };
 }
 
 /// A second ends with its whole number, as a window of LogQL does.

@@ -146,16 +146,22 @@ impl Source {
             return Ok(rows.collect());
         }
 
-        let (times, texts) = (extents(TIMES, !columns.rounded), extents(TEXT, columns.text));
+        let times = extents(TIMES, !columns.rounded);
+        let [texts, deferred] = [false, true]
+            .map(|deferred| extents(TEXT, columns.text && columns.deferred == deferred));
         let levels = extents(LEVELS, columns.rounded || columns.levels);
         let count = |at: usize| runs(at).last().map_or(0, |run| run.rows().end);
-        let (times, levels, texts) = futures::try_join!(
+        let (times, levels, deferred, texts) = futures::try_join!(
             files.decoded_many(file, &times, |at, stored| Times::decode(&stored, runs(at))),
             files.blocks(file, &levels),
+            files.blocks(file, &deferred),
             files.decoded_many(file, &texts, |at, stored| Text::open(&stored, count(at))),
         )?;
         let rows = (0..blocks.len()).map(|at| {
-            let text = texts.get(at).cloned().map_or(LazyText::Unfetched, LazyText::Open);
+            let text = match deferred.get(at) {
+                Some(stored) => LazyText::Stored(stored.clone(), OnceLock::new()),
+                None => texts.get(at).cloned().map_or(LazyText::Unfetched, LazyText::Open),
+            };
             let levels = levels.get(at).map_or(&[][..], |stored| stored);
             assemble(times.get(at).cloned(), levels, text, runs(at), columns)
         });

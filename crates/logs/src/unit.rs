@@ -124,7 +124,7 @@ impl Unit {
         };
         let rounded = self.may_round
             && self.pieces.iter().all(|piece| is_cut_well(piece) && !piece.is_contested());
-        Columns { rounded, levels: !slots.is_empty() || !leaves.is_empty(), text: false }
+        Columns { rounded, levels: !slots.is_empty() || !leaves.is_empty(), ..Columns::TIMES }
     }
 
     pub async fn read(self) -> Result<Blocks> {

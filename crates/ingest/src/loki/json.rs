@@ -64,7 +64,7 @@ fn cause(error: serde_json::Error, json: &RawValue) -> String {
 
 fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Stream<'_>) -> Result<()> {
     match read_labels(stream.stream, labels) {
-        Ok(()) => start_stream(lines, labels),
+        Ok(()) => start_stream(lines, labels)?,
         Err(error) => lines.malformed_stream(cause(error, stream.stream.unwrap_or(RawValue::NULL))),
     }
     for json in stream.values.into_iter().flatten().flatten() {
@@ -108,7 +108,7 @@ fn read_labels(json: Option<&RawValue>, labels: &mut LabelSet) -> serde_json::Re
                 let value = scalar(value).map_err(|_| {
                     de::Error::custom(format!("the value of {:?} is no string", excerpt(&name)))
                 })?;
-                push_metadata(self.0, &name, &value);
+                push_metadata(self.0, &name, &value).map_err(de::Error::custom)?;
             }
             Ok(())
         }

@@ -13,7 +13,7 @@ pub(crate) use self::json::decode_json;
 use crate::{
     decoded::{Context, Decoded, excerpt},
     label_set::LabelSet,
-    lines::{Lines, text},
+    lines::{Lines, field_text, text},
     otlp::isolated,
 };
 
@@ -27,9 +27,9 @@ pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Deco
 }
 
 fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>) -> Result<()> {
-    let written = text(stream.bytes(1)?);
+    let written = field_text(stream.bytes(1)?);
     match parse_labels(&written, labels) {
-        Some(()) => start_stream(lines, labels),
+        Some(()) => start_stream(lines, labels)?,
         None => lines.malformed_stream(format!(
             "the labels {:?} are not in the form {{name=\"value\", ...}}",
             excerpt(&written)
@@ -51,12 +51,12 @@ fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>)
             (2, Value::Bytes(bytes)) => line = bytes,
             (3, Value::Bytes(pair @ [_, ..])) => {
                 let (name, value) = Fields(pair).pair()?;
-                push_metadata(metadata, &text(name), &text(value));
+                push_metadata(metadata, &field_text(name), &field_text(value))?;
             }
             _ => {}
         }
     }
-    lines.push(time, &text(line), metadata)
+    lines.push(time, &field_text(line), metadata)
 }
 
 fn timestamp(message: &[u8]) -> Result<Timestamp> {
@@ -71,18 +71,20 @@ fn timestamp(message: &[u8]) -> Result<Timestamp> {
     Ok(Timestamp::from_secs(secs).plus_nanos(nanos))
 }
 
-fn start_stream(lines: &mut Lines<'_>, labels: &mut LabelSet) {
+fn start_stream(lines: &mut Lines<'_>, labels: &mut LabelSet) -> Result<()> {
     if labels.len() == 0 {
         lines.malformed_stream("a stream needs at least one label".into());
     } else if let Some(name) = labels.repeated_name() {
         lines.malformed_stream(format!("a stream has the label {:?} twice", excerpt(name)));
     } else {
-        lines.stream(labels);
+        return lines.stream(labels);
     }
+    Ok(())
 }
 
-fn push_metadata(metadata: &mut LabelSet, name: &str, value: &str) {
+fn push_metadata(metadata: &mut LabelSet, name: &str, value: &str) -> Result<()> {
     metadata.push_key(name, |text| text.push_str(value));
+    metadata.check_size()
 }
 
 /// Reads `{a="b", "c.d"="e"}`.
@@ -99,7 +101,7 @@ fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<()> {
         };
         rest = rest.trim_start().strip_prefix('=')?.trim_start();
         let value = unquote(&mut rest).filter(|_| !name.is_empty())?;
-        push_metadata(labels, &name, &value);
+        push_metadata(labels, &name, &value).ok()?;
         rest = rest.trim_start();
         if !rest.is_empty() {
             rest = rest.strip_prefix(',')?.trim_start();

@@ -7,12 +7,13 @@ use treering_core::{
 
 use super::{
     isolated,
-    value::{push_attribute, push_flattened, push_id, timestamp, write_text},
+    value::{push_attribute, push_flattened, push_id, reading_bytes, timestamp, write_text},
 };
 use crate::{
     decoded::{Context, Decoded},
-    label_set::{LabelSet, Origin},
-    lines::{Lines, text},
+    label_set::{LabelSet, MAX_GIVEN_BYTES, Origin},
+    lines::{Lines, field_text},
+    memory::Memory,
 };
 
 /// The resource attributes that become stream labels. All else is structured metadata.
@@ -38,6 +39,7 @@ pub(crate) const STREAM_ATTRIBUTES: [&str; 18] = [
 ];
 
 struct Reader<'a> {
+    memory: &'a Memory<'a>,
     lines: Lines<'a>,
     labels: LabelSet,
     metadata: LabelSet,
@@ -46,7 +48,13 @@ struct Reader<'a> {
 
 pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let (labels, metadata, line) = Default::default();
-    let mut reader = Reader { lines: Lines::new(context, body.len()), labels, metadata, line };
+    let mut reader = Reader {
+        memory: &context.memory,
+        lines: Lines::new(context, body.len()),
+        labels,
+        metadata,
+        line,
+    };
     for resource_logs in Fields(body).repeated(1) {
         let read = reader.push_resource(Fields(resource_logs?));
         reader.refuse_malformed(read)?;
@@ -85,6 +93,7 @@ impl Reader<'_> {
     }
 
     fn start_stream(&mut self, resource: &[u8]) -> Result<()> {
+        self.memory.scratch(reading_bytes(resource))?;
         self.labels.clear();
         self.metadata.clear();
         self.metadata.origin = Origin::Resource;
@@ -97,11 +106,11 @@ impl Reader<'_> {
                 push_flattened(&mut self.metadata, "", attribute, 0)?;
             }
         }
-        self.lines.stream(&mut self.labels);
-        Ok(())
+        self.lines.stream(&mut self.labels)
     }
 
     fn push_record(&mut self, record: &[u8]) -> Result<()> {
+        self.memory.scratch(reading_bytes(record))?;
         self.line.clear();
         let nanos = read_record(record, &mut self.line, &mut self.metadata)?;
         self.lines.push(timestamp(nanos), &self.line, &mut self.metadata)
@@ -111,11 +120,12 @@ impl Reader<'_> {
 fn push_scope(metadata: &mut LabelSet, scope_logs: &Fields<'_>) -> Result<()> {
     for field in Fields(scope_logs.bytes(1)?) {
         match field? {
-            (1, Value::Bytes(name)) => metadata.push("scope_name", &text(name)),
-            (2, Value::Bytes(version)) => metadata.push("scope_version", &text(version)),
+            (1, Value::Bytes(name)) => metadata.push("scope_name", &field_text(name)),
+            (2, Value::Bytes(version)) => metadata.push("scope_version", &field_text(version)),
             (3, Value::Bytes(attribute)) => push_flattened(metadata, "", attribute, 0)?,
             _ => {}
         }
+        metadata.check_size()?;
     }
     Ok(())
 }
@@ -132,17 +142,18 @@ fn read_record(record: &[u8], line: &mut String, metadata: &mut LabelSet) -> Res
         match field? {
             (1, Value::Fixed64(nanos)) => time = nanos,
             (2, Value::Varint(number)) => push_number(metadata, "severity_number", number),
-            (3, Value::Bytes(severity)) => metadata.push("severity_text", &text(severity)),
-            (5, Value::Bytes(body)) => write_text(line, body)?,
+            (3, Value::Bytes(severity)) => metadata.push("severity_text", &field_text(severity)),
+            (5, Value::Bytes(body)) if line.len() <= MAX_GIVEN_BYTES => write_text(line, body)?,
             (6, Value::Bytes(attribute)) => push_flattened(metadata, "", attribute, 0)?,
             (7, Value::Varint(count)) => push_number(metadata, "dropped_attributes_count", count),
             (8, Value::Fixed32(flags)) => push_number(metadata, "flags", flags.into()),
             (9, Value::Bytes(id)) => push_id(metadata, "trace_id", id),
             (10, Value::Bytes(id)) => push_id(metadata, "span_id", id),
             (11, Value::Fixed64(nanos)) => observed = nanos,
-            (12, Value::Bytes(name)) => metadata.push("event_name", &text(name)),
+            (12, Value::Bytes(name)) => metadata.push("event_name", &field_text(name)),
             _ => {}
         }
+        metadata.check_size()?;
     }
     if time == 0 {
         return Ok(observed);

@@ -7,7 +7,7 @@ use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use treering_core::{
-    Result,
+    Error, Result,
     annex::Metadata,
     proto::{Fields, Value},
 };
@@ -15,7 +15,7 @@ use treering_core::{
 use super::{
     isolated, names,
     point::{Instrument, Points, Shape},
-    value::text_hash,
+    value::{reading_bytes, text_hash},
 };
 use crate::{
     decoded::{Context, Decoded},
@@ -27,6 +27,9 @@ const DELTA: u64 = 1;
 const TYPICAL_BODY_BYTES_PER_SERIES: usize = 80;
 const TYPICAL_LABEL_BYTES: usize = 256;
 const MAX_RESERVED_SERIES: usize = 16 << 10;
+/// Twice the limit on labels. Translating takes many times as much.
+const MAX_NAME_BYTES: usize = 64 << 10;
+const INSTRUMENT_BYTES: usize = 400;
 
 /// By name, unit, help, type and shape. Most resources of a request repeat the others'.
 type Instruments<'a> = HashMap<([&'a [u8]; 3], &'static str, Shape, bool), Instrument>;
@@ -50,6 +53,7 @@ fn push_resource<'a>(
     resource_metrics: Fields<'a>,
 ) -> Result<()> {
     let (resource, promote) = (resource_metrics.bytes(1)?, context.otlp_promoted);
+    context.memory.scratch(reading_bytes(resource))?;
     let of_resource = isolated(points.source.read_resource(resource, promote))?;
     points.times.clear();
     for scope_metrics in resource_metrics.repeated(2) {
@@ -99,6 +103,11 @@ fn push_metric<'a>(
     let instrument = match instruments.entry(([name, unit, help], kind, shape, is_delta)) {
         Entry::Occupied(known) => known.into_mut(),
         Entry::Vacant(new) => {
+            if name.len() + unit.len() > MAX_NAME_BYTES {
+                let cause = format!("a metric's name and unit have over {MAX_NAME_BYTES} bytes");
+                return Err(Error::Invalid(cause));
+            }
+            points.samples.expand(INSTRUMENT_BYTES + name.len())?;
             let sent_as = format!("{kind} {} {is_delta} {}", shape as u8, text(unit));
             let sent_hash = text_hash(name, sent_as.as_bytes());
             let (unit, kind) = (text(unit), if is_delta { "unknown" } else { kind });

@@ -12,7 +12,7 @@ mod value;
 
 use bytes::Bytes;
 use prost::Message;
-use treering_core::{Error, Reason, Result, Signal};
+use treering_core::{Error, Reason, Result, Signal, proto::Fields};
 use treering_traces::SpanBatch;
 
 pub(crate) use self::{
@@ -24,6 +24,9 @@ use crate::{
     service::Stored,
 };
 
+/// What a resource or scope of spans takes in the tables that share them, beside its text.
+const SPAN_ORIGIN_BYTES: usize = 256;
+
 /// Decodes an `Export…ServiceRequest` in protobuf.
 pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Result<Decoded> {
     match signal {
@@ -31,7 +34,9 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
         Signal::Logs => logs::decode(context, &body),
         Signal::Traces => {
             let bytes = body.len();
-            (context.take_memory)(bytes)?;
+            let resources = Fields(&body).repeated(1).flatten();
+            let origins: usize = resources.map(|own| 1 + Fields(own).repeated(2).count()).sum();
+            context.memory.keep(bytes + origins * SPAN_ORIGIN_BYTES)?;
             let (spans, refusals) = SpanBatch::decode(context.tenant.clone(), body)?;
             Ok(Decoded::new(spans, refusals, bytes))
         }

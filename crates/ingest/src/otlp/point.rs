@@ -141,6 +141,7 @@ impl<'a> Points<'a> {
 
     /// An error for malformed bytes comes before any sample is added.
     pub fn push(&mut self, instrument: &Instrument, point: Fields<'_>) -> Result<()> {
+        self.samples.make_room_to_read(point.0.len())?;
         let first_row = self.samples.start_point();
         match &self.source_fault {
             Some(cause) => self.samples.refuse_sample((Reason::Malformed, cause.clone())),
@@ -176,7 +177,7 @@ impl<'a> Points<'a> {
         if !self.times.is_empty() && self.source.target_info(&mut self.series) {
             let labels = LabelsRef::from_packed(&self.series);
             self.samples.series(&labels, labels.clone().count())?;
-            self.times.iter().for_each(|&millis| self.samples.float(millis, 1.0));
+            self.times.iter().try_for_each(|&millis| self.samples.float(millis, 1.0))?;
         }
         Ok(())
     }
@@ -204,10 +205,10 @@ impl<'a> Points<'a> {
                     let quantile = Fields(quantile?);
                     Ok([quantile.number(1)?, quantile.number(2)?].map(f64::from_bits))
                 });
-                let quantiles = quantiles.collect::<Result<Vec<_>, Malformed>>()?;
+                quantiles.clone().try_for_each(|read: Result<_, Malformed>| read.map(drop))?;
                 // A summary always has a sum, so protobuf leaves out one of zero.
                 self.push_totals(name, &point, Some(0.0))?;
-                quantiles.into_iter().try_for_each(|[rank, value]| {
+                quantiles.flatten().try_for_each(|[rank, value]| {
                     self.float(name, "", Some(("quantile", rank)), value, f64::NAN)
                 })
             }
@@ -352,8 +353,7 @@ impl<'a> Points<'a> {
         exemplars_up_to: f64,
     ) -> Result<()> {
         self.start_series(name, suffix, extra, exemplars_up_to)?;
-        self.samples.float(self.millis, if self.stale { STALE_NAN } else { value });
-        Ok(())
+        self.samples.float(self.millis, if self.stale { STALE_NAN } else { value })
     }
 
     /// Starts one of the point's series, and gives it the exemplars up to a bound. NaN gives none.

@@ -11,7 +11,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::value::{attribute_hash, push_identifying, spelling_hash, text_hash, write_text};
 use crate::{
     label_set::{Clash, LabelSet},
-    lines::text,
+    lines::field_text,
 };
 
 const RESOURCE_ID: &str = "otel_resource_id";
@@ -103,7 +103,7 @@ impl Source {
             ("otel_scope_version", scope.bytes(2)?),
             ("otel_scope_schema_url", scope_metrics.bytes(3)?),
         ] {
-            self.labels.push(name, &text(value));
+            self.labels.push(name, &field_text(value));
             self.scope_hash = self.scope_hash.wrapping_add(text_hash(name.as_bytes(), value));
         }
         for attribute in scope.repeated(3) {

@@ -10,31 +10,40 @@ use treering_core::{
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{label_set::LabelSet, lines::text};
+use crate::{
+    label_set::{LabelSet, MAX_GIVEN_BYTES},
+    lines::{cut, field_text, text},
+};
 
 const MAX_NESTING: usize = 64;
-/// Each repeats the keys of the maps around it, so a few bytes can give a long name.
-const MAX_FLATTENED: usize = 1 << 16;
+/// In all the maps of one value. More would come to over a megabyte.
+const MAX_ENTRIES: usize = 1 << 18;
+
+/// About the most memory that the attributes and values in a message take while they are read.
+#[inline]
+pub(super) fn reading_bytes(message: &[u8]) -> usize {
+    (32 * message.len()).min(6 * MAX_GIVEN_BYTES)
+}
 
 /// Adds a `KeyValue` as one label.
 #[inline]
 pub(super) fn push_attribute(labels: &mut LabelSet, attribute: &[u8]) -> Result<()> {
     let (key, value) = Fields(attribute).pair()?;
-    push_value(labels, &text(key), value)
+    push_value(labels, &field_text(key), value)
 }
 
 #[inline]
 pub(super) fn push_value(labels: &mut LabelSet, key: &str, value: &[u8]) -> Result<()> {
     let mut written = Ok(());
     labels.push_key(key, |out| written = write_text(out, value));
-    written
+    written.and_then(|()| labels.check_size())
 }
 
 /// Adds a `KeyValue` as one label, and returns its [`attribute_hash`].
 #[inline]
 pub(super) fn push_identifying(labels: &mut LabelSet, prefix: &str, pair: &[u8]) -> Result<u64> {
     let (key, value) = Fields(pair).pair()?;
-    let (mut name, mut hash) = (text(key), Ok(0));
+    let (mut name, mut hash) = (field_text(key), Ok(0));
     if !prefix.is_empty() {
         name = format!("{prefix}{name}").into();
     }
@@ -42,7 +51,7 @@ pub(super) fn push_identifying(labels: &mut LabelSet, prefix: &str, pair: &[u8])
         let start = out.len();
         hash = write_text(out, value).map(|()| attribute_hash(key, value, &out[start..]));
     });
-    hash
+    labels.check_size().and(hash)
 }
 
 /// Covers all that a label loses: the key's punctuation, the value's type, and bytes that are not
@@ -81,12 +90,8 @@ pub(super) fn push_flattened(
     depth: usize,
 ) -> Result<()> {
     let (key, value) = Fields(attribute).pair()?;
-    let mut key = text(key);
+    let mut key = field_text(key);
     if !prefix.is_empty() {
-        if labels.len() >= MAX_FLATTENED {
-            let cause = format!("a log record has more than {MAX_FLATTENED} nested attributes");
-            return Err(Error::Invalid(cause));
-        }
         key = format!("{}_{key}", crate::decoded::excerpt(prefix)).into();
     }
     match Fields(value).next().transpose()? {
@@ -104,21 +109,25 @@ pub(super) fn push_flattened(
 #[inline]
 pub(super) fn write_text(out: &mut String, value: &[u8]) -> Result<()> {
     match Fields(value).next().transpose()? {
-        Some((1, Value::Bytes(string))) => out.push_str(&text(string)),
+        Some((1, Value::Bytes(string))) => out.push_str(&field_text(string)),
         Some((3, Value::Varint(number))) => out.push_str(itoa::Buffer::new().format(number as i64)),
         Some((4, Value::Fixed64(bits))) => _ = write!(out, "{}", f64::from_bits(bits)),
-        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode_string(bytes, out),
-        Some((2 | 5 | 6, _)) => write_json(out, value, 0)?,
+        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode_string(cut(bytes), out),
+        Some((2 | 5 | 6, _)) => write_json(out, value, 0, &mut 0)?,
         _ => {}
     }
     Ok(())
 }
 
 /// Written as it is read, because a tree of values can take a hundred times their bytes.
-fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
+fn write_json(out: &mut String, value: &[u8], depth: usize, all_entries: &mut usize) -> Result<()> {
     check_depth(depth)?;
+    let too_large = || Error::Invalid("a list or map is too large for any record".into());
+    if out.len() > MAX_GIVEN_BYTES {
+        return Err(too_large());
+    }
     let scalar: serde_json::Value = match Fields(value).next().transpose()? {
-        Some((1, Value::Bytes(string))) => text(string).into(),
+        Some((1, Value::Bytes(string))) => field_text(string).into(),
         Some((2, Value::Varint(flag))) => (flag != 0).into(),
         Some((3, Value::Varint(number))) => (number as i64).into(),
         Some((4, Value::Fixed64(bits))) => match f64::from_bits(bits) {
@@ -130,7 +139,7 @@ fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
             out.push('[');
             for (index, item) in Fields(list).repeated(1).enumerate() {
                 out.extend((index > 0).then_some(','));
-                write_json(out, item?, depth + 1)?;
+                write_json(out, item?, depth + 1, all_entries)?;
             }
             out.push(']');
             return Ok(());
@@ -140,18 +149,22 @@ fn write_json(out: &mut String, value: &[u8], depth: usize) -> Result<()> {
             for entry in Fields(map).repeated(1) {
                 let (key, value) = Fields(entry?).pair()?;
                 entries.push((key, value));
+                *all_entries += 1;
+                if *all_entries > MAX_ENTRIES {
+                    return Err(too_large());
+                }
             }
             entries.sort_by_key(|&(key, _)| key);
             out.push('{');
             for (index, (key, value)) in entries.into_iter().enumerate() {
                 out.extend((index > 0).then_some(','));
-                _ = write!(out, "{}:", serde_json::Value::from(text(key)));
-                write_json(out, value, depth + 1)?;
+                _ = write!(out, "{}:", serde_json::Value::from(field_text(key)));
+                write_json(out, value, depth + 1, all_entries)?;
             }
             out.push('}');
             return Ok(());
         }
-        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode(bytes).into(),
+        Some((7, Value::Bytes(bytes))) => BASE64_STANDARD.encode(cut(bytes)).into(),
         _ => serde_json::Value::Null,
     };
     _ = write!(out, "{scalar}");
@@ -169,7 +182,7 @@ fn check_depth(depth: usize) -> Result<()> {
 pub(super) fn push_id(labels: &mut LabelSet, name: &str, id: &[u8]) {
     let mut digits = [0; 32];
     let Some(digits) = digits.get_mut(..id.len() * 2) else {
-        return labels.push(name, &hex::encode(id));
+        return labels.push(name, &hex::encode(cut(id)));
     };
     if id.iter().any(|&byte| byte != 0) && hex::encode_to_slice(id, digits).is_ok() {
         labels.push(name, &text(digits));

@@ -10,6 +10,7 @@ use treering_metrics::{CounterResetHint, Histogram, Span};
 use crate::{native, samples::Samples};
 
 pub(super) fn push(samples: &mut Samples<'_>, message: &[u8]) -> Result<()> {
+    samples.make_room_to_read(message.len())?;
     match read(Fields(message)) {
         Ok((millis, histogram)) => samples.histogram(millis, &histogram),
         Err(Malformed) => {

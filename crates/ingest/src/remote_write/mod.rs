@@ -46,7 +46,7 @@ pub(crate) fn decode_v1(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
                 let labels = packer.start_series(&mut samples)?;
                 for field in points {
                     match field {
-                        Ok((2, Value::Bytes(sample))) => push_float(&mut samples, sample),
+                        Ok((2, Value::Bytes(sample))) => push_float(&mut samples, sample)?,
                         Ok((3, Value::Bytes(exemplar))) => {
                             exemplar_packer.read_v1(exemplar);
                             push_exemplar(&mut samples, &labels, &mut exemplar_packer, exemplar)?;
@@ -79,7 +79,10 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let (mut fields, mut count) = (Fields(body), 0);
     while let (before, Some(field)) = (fields.clone(), fields.next()) {
         match field? {
-            (4, Value::Bytes(symbol)) => symbols.push(symbol),
+            (4, Value::Bytes(symbol)) => {
+                context.memory.keep(2 * size_of::<&[u8]>())?;
+                symbols.push(symbol);
+            }
             (4, _) => return Err(Malformed.into()),
             (5, _) => (all, count) = (all.or(Some(before)), count + 1),
             (number, _) => has_first_field |= number == 1,
@@ -106,7 +109,7 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
         let labels = packer.start_series(&mut samples)?;
         for field in Fields(series) {
             match field {
-                Ok((2, Value::Bytes(sample))) => push_float(&mut samples, sample),
+                Ok((2, Value::Bytes(sample))) => push_float(&mut samples, sample)?,
                 Ok((3, Value::Bytes(message))) => histogram::push(&mut samples, message)?,
                 Ok((4, Value::Bytes(exemplar))) => {
                     let packer = exemplar_packer.get_or_insert_with(|| Packer::new(body, &symbols));
@@ -164,10 +167,13 @@ fn kind(number: u64) -> &'static str {
 }
 
 #[inline(always)]
-fn push_float(samples: &mut Samples<'_>, sample: &[u8]) {
+fn push_float(samples: &mut Samples<'_>, sample: &[u8]) -> Result<()> {
     match read_float(sample) {
         Ok((millis, bits)) => samples.float(millis as i64, f64::from_bits(bits)),
-        Err(Malformed) => samples.refuse_sample(unreadable("a sample")),
+        Err(Malformed) => {
+            samples.refuse_sample(unreadable("a sample"));
+            Ok(())
+        }
     }
 }
 

@@ -322,6 +322,7 @@ impl<'a> Packer<'a> {
                 return malformed(format!("the label of value {:?} has no name", excerpt(value)));
             }
             self.slow.push(name, value);
+            self.slow.check_size().map_err(|cause| (Reason::TooLarge, cause.to_string()))?;
         }
         if let Some(name) = self.slow.repeated_name() {
             return malformed(format!("a series has the label {:?} twice", excerpt(name)));

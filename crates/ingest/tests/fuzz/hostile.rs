@@ -44,11 +44,17 @@ fn remote_write() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
     let symbols = [bytes(4, "__name__"), bytes(4, "a"), bytes(4, fill(HALF, "é"))].concat();
     let long = |series: &[Vec<u8>]| [symbols.clone(), fill(HALF, message(5, series))].concat();
     let help = |kind| message(5, &[varint(1, kind), varint(3, 2)]);
+    let wide = |buckets| {
+        let span = message(11, &[varint(2, buckets as u64)]);
+        message(4, &[varint(15, 1), span, bytes(12, vec![0; buckets])])
+    };
     vec![
         ("samples", RemoteWrite1, series(fill(WHOLE, &sample))),
         ("histograms", RemoteWrite1, series(fill(WHOLE, bytes(4, varint(15, 1))))),
         ("exemplars", RemoteWrite1, series(fill(WHOLE, bytes(3, varint(3, 1))))),
         ("buckets", RemoteWrite1, series(inside(&[4, 12], &[vec![0; WHOLE]]))),
+        ("valid buckets", RemoteWrite1, series(fill(WHOLE, wide(100_000)))),
+        ("spans", RemoteWrite1, series(bytes(4, fill(WHOLE, bytes(11, ""))))),
         ("labels", RemoteWrite1, series(fill(WHOLE, bytes(1, bytes(1, "a"))))),
         ("metadata", RemoteWrite1, distinct(WHOLE, 9, |name| bytes(3, bytes(2, name)))),
         ("symbols", RemoteWrite2, fill(WHOLE, bytes(4, ""))),
@@ -97,6 +103,10 @@ fn otlp() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
     let histogram = |fields: &[Vec<u8>]| {
         inside(&[1, 2], &[metric(9, message(1, &[fixed64(3, 1 << 40), fields.concat()]))])
     };
+    let exponential = |counts| {
+        let point = message(1, &[fixed64(3, 1 << 40), inside(&[8, 2], &[counts])]);
+        inside(&[1, 2], &[metric(10, point)])
+    };
     let buckets = [6, 7].map(|field| bytes(field, vec![0; HALF / 16 * 8])).concat();
     let exemplars = fill(HALF, bytes(8, fixed64(3, 1f64.to_bits())));
     let span = message(2, &[bytes(1, [1; 16]), bytes(2, [1; 8]), fixed64(7, 1)]);
@@ -122,6 +132,52 @@ fn otlp() -> Vec<(&'static str, Endpoint, Vec<u8>)> {
         ),
         ("a long job", Otlp(Metrics), resource(long_service, metric(5, fill(HALF, bytes(1, ""))))),
         ("buckets and exemplars", Otlp(Metrics), histogram(&[buckets, exemplars])),
+        ("exponential buckets", Otlp(Metrics), exponential(fill(WHOLE, [1, 0]))),
+        (
+            "quantiles",
+            Otlp(Metrics),
+            inside(&[1, 2], &[metric(11, bytes(1, fill(WHOLE, bytes(6, ""))))]),
+        ),
+        (
+            "instruments",
+            Otlp(Metrics),
+            inside(
+                &[1, 2],
+                &[distinct(WHOLE, 11, |unit| message(2, &[bytes(3, unit), bytes(5, "")]))],
+            ),
+        ),
+        (
+            "a name of many words",
+            Otlp(Metrics),
+            inside(&[1, 2, 2], &[bytes(1, fill(WHOLE, "a.")), bytes(5, "")]),
+        ),
+        ("attributes", Otlp(Metrics), histogram(&[fill(WHOLE, bytes(9, ""))])),
+        ("resource attributes", Otlp(Metrics), resource(fill(WHOLE, bytes(1, "")), Vec::new())),
+        ("attributes", Otlp(Logs), inside(&[1, 2, 2], &[fill(WHOLE, bytes(6, ""))])),
+        ("a map", Otlp(Logs), body(bytes(6, fill(WHOLE, bytes(1, ""))))),
+        ("control characters", Otlp(Logs), body(inside(&[5, 1, 1], &[vec![1; WHOLE]]))),
+        (
+            "huge numbers",
+            Otlp(Logs),
+            inside(&[1, 2, 2], &[fill(WHOLE, pair(6, "", fixed64(4, 1)))]),
+        ),
+        (
+            "resources",
+            Otlp(Traces),
+            distinct(WHOLE, 13, |key| inside(&[1, 1, 1, 1], &[key.into()])),
+        ),
+        (
+            "layouts",
+            Otlp(Traces),
+            inside(
+                &[1, 2],
+                &[distinct(WHOLE, 52, |key| {
+                    message(2, &[span[2..].to_vec(), bytes(9, bytes(1, key))])
+                })],
+            ),
+        ),
+        ("attributes", Otlp(Traces), big_span(fill(WHOLE, bytes(9, "")))),
+        ("spans", Otlp(Traces), resource(Vec::new(), fill(WHOLE, &span))),
         ("exemplars", Otlp(Metrics), histogram(&[fill(WHOLE, bytes(8, ""))])),
         (
             "points",
@@ -168,6 +224,33 @@ fn no_body_takes_memory_or_time_out_of_proportion() {
         println!("{endpoint:?}, {name}: {times}x, {cpu:.0?}, {status} {:.80?}", reply.text);
         if reply.peak_bytes > MAX_PEAK_BYTES || cpu > MAX_CPU || status.is_server_error() {
             excessive.push((endpoint, name));
+        }
+    }
+    assert_eq!(excessive, []);
+}
+
+#[test]
+fn no_body_takes_much_more_memory_than_it_was_granted() {
+    const BUDGET_BYTES: usize = 2 * MAX_REQUEST_BYTES;
+    /// Three budgets for a request that is alone, and what each thread may use without asking.
+    const MAX_BYTES: usize = 3 * BUDGET_BYTES + (6 << 20);
+    let gateway = Gateway::with_memory(BUDGET_BYTES);
+    let mut excessive = Vec::new();
+    for (name, endpoint, body) in [remote_write, loki, otlp].into_iter().flat_map(|cases| cases()) {
+        let reply = gateway.post(
+            endpoint,
+            "gzip",
+            compress(
+                "gzip",
+                &match endpoint {
+                    Loki => compress("snappy", &body),
+                    _ => body,
+                },
+            ),
+        );
+        println!("{endpoint:?}, {name}: {} MiB, {}", reply.peak_bytes >> 20, reply.status);
+        if reply.peak_bytes > MAX_BYTES || reply.status.is_server_error() {
+            excessive.push((endpoint, name, reply.peak_bytes >> 20, reply.status));
         }
     }
     assert_eq!(excessive, []);
