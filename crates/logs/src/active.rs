@@ -1,16 +1,21 @@
 //! Each tenant's active streams on one writer, so that an id in a label cannot make them without end.
 
-use std::time::Duration;
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use hashbrown::{HashMap, HashSet};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use treering_core::Overrides;
 
-use crate::stream::StreamId;
+use crate::{arrivals::Arrivals, stream::StreamId};
 
 /// A stream stays active for one to two of these after its last line arrived.
 const PERIOD: Duration = Duration::from_secs(600);
+/// Tables whose first lines come this close together came by one takeover or cutover.
+const WAVE: Duration = Duration::from_secs(60);
 
 #[derive(Debug)]
 pub(crate) struct ActiveStreams {
@@ -24,12 +29,35 @@ struct State {
     period_start: Option<Instant>,
     /// By tenant: the streams last seen in this period, and in the one before.
     tenants: HashMap<u64, [Period; 2]>,
+    last_wave: Weak<Wave>,
+}
+
+/// Tables that came to this writer together.
+#[derive(Debug)]
+struct Wave {
+    start: Instant,
+    by_tenant: Mutex<HashMap<u64, Arrivals>>,
+}
+
+/// How long a table has been taking lines on this writer.
+#[derive(Debug, Default)]
+pub(crate) struct Tenure(Mutex<Stage>);
+
+#[derive(Debug, Default)]
+enum Stage {
+    #[default]
+    Unused,
+    New(Arc<Wave>),
+    /// Every active stream has come by now, and those that left no longer count.
+    Settled,
 }
 
 #[derive(Debug, Default)]
 struct Period {
     streams: HashSet<u64>,
     by_service: HashMap<u32, usize>,
+    /// Those that only [`Arrivals`] admitted. They take no room from the others.
+    carried: HashSet<u64>,
 }
 
 impl ActiveStreams {
@@ -45,13 +73,17 @@ impl ActiveStreams {
     ///
     /// A service gets a new stream only while it has fewer than the tenant has left. So one that
     /// runs away takes half of the room, and the tenant's other services go on.
-    pub fn admit(&self, tenant_seed: u64, streams: &[StreamId]) -> Vec<usize> {
-        let mut state = self.state.lock();
-        state.advance(Instant::now());
+    pub fn admit(&self, tenant_seed: u64, streams: &[StreamId], tenure: &Tenure) -> Vec<usize> {
+        let (mut state, now, limit) = (self.state.lock(), Instant::now(), self.limit(tenant_seed));
+        state.advance(now);
+        let wave = state.wave_of(tenure, now);
+        let mut by_tenant = wave.as_ref().map(|wave| wave.by_tenant.lock());
+        let mut arrivals = by_tenant.as_mut().map(|all| all.entry(tenant_seed).or_default());
         let [recent, earlier] = state.tenants.entry(tenant_seed).or_default();
         let mut refused = Vec::new();
         for (position, id) in streams.iter().enumerate() {
             let (hash, service) = (id.label_hash() as u64, id.service());
+            let has_arrived = arrivals.as_mut().is_some_and(|own| own.admit(hash, service, limit));
             if recent.streams.contains(&hash) {
                 continue;
             } else if earlier.streams.remove(&hash) {
@@ -60,8 +92,15 @@ impl ActiveStreams {
                 let held = |period: &Period| {
                     period.streams.len() + period.by_service.get(&service).unwrap_or(&0)
                 };
-                if held(recent) + held(earlier) >= self.limit(tenant_seed) {
-                    refused.push(position);
+                let was_carried = recent.carried.remove(&hash) || earlier.carried.remove(&hash);
+                if held(recent) + held(earlier) >= limit {
+                    if was_carried
+                        || has_arrived && recent.carried.len() + earlier.carried.len() < limit
+                    {
+                        recent.carried.insert(hash);
+                    } else {
+                        refused.push(position);
+                    }
                     continue;
                 }
             }
@@ -73,13 +112,31 @@ impl ActiveStreams {
 }
 
 impl State {
+    fn wave_of(&mut self, tenure: &Tenure, now: Instant) -> Option<Arc<Wave>> {
+        let mut stage = tenure.0.lock();
+        let wave = match &*stage {
+            Stage::Settled => return None,
+            Stage::New(wave) => wave.clone(),
+            Stage::Unused => {
+                let last = self.last_wave.upgrade().filter(|wave| now - wave.start < WAVE);
+                let wave = last
+                    .unwrap_or_else(|| Arc::new(Wave { start: now, by_tenant: Mutex::default() }));
+                self.last_wave = Arc::downgrade(&wave);
+                wave
+            }
+        };
+        let wave = Some(wave).filter(|wave| now - wave.start < 3 * PERIOD);
+        *stage = wave.clone().map_or(Stage::Settled, Stage::New);
+        wave
+    }
+
     fn advance(&mut self, now: Instant) {
         let age = now - *self.period_start.get_or_insert(now);
         if age >= PERIOD {
             self.period_start = Some(now);
             self.tenants.retain(|_, [recent, earlier]| {
                 *earlier = std::mem::take(recent);
-                age < 2 * PERIOD && !earlier.streams.is_empty()
+                age < 2 * PERIOD && earlier.streams.len() + earlier.carried.len() > 0
             });
         }
     }

@@ -5,7 +5,7 @@ use treering_columns::cursor::damaged;
 use treering_core::{Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp};
 
 use crate::{
-    active::ActiveStreams,
+    active::{ActiveStreams, Tenure},
     part::{Body, Part, PartWriter},
     stream::StreamId,
 };
@@ -20,13 +20,18 @@ pub(crate) struct Admitted {
     pub refusals: Refusals,
 }
 
-pub(crate) fn admit(record: Bytes, bounds: Bounds, active: &ActiveStreams) -> Result<Admitted> {
+pub(crate) fn admit(
+    record: Bytes,
+    bounds: Bounds,
+    active: &ActiveStreams,
+    tenure: &Tenure,
+) -> Result<Admitted> {
     let part = Part::parse(&record)?;
     let tenant = Tenant::from_stored(part.tenant);
     let (streams, time) = check(part.clone(), tenant.seed(), bounds)?;
     // Exemplars have a stream for each series, and series have a limit of their own.
     let refused =
-        if tenant.is_annex() { Vec::new() } else { active.admit(tenant.seed(), &streams) };
+        if tenant.is_annex() { Vec::new() } else { active.admit(tenant.seed(), &streams, tenure) };
     let mut refusals = Refusals::default();
     if refused.is_empty() {
         return Ok(Admitted { record, time, refusals });

@@ -10,6 +10,7 @@
 
 mod active;
 mod admit;
+mod arrivals;
 mod batch;
 mod block;
 mod catalog;

@@ -12,7 +12,7 @@ use treering_core::{
 };
 
 use crate::{
-    active::ActiveStreams,
+    active::{ActiveStreams, Tenure},
     admit::{Admitted, admit},
     compact::{count_repeats, merge},
     head::{Generation, Head},
@@ -23,11 +23,12 @@ use crate::{
 pub(crate) struct LogTable {
     head: Mutex<Head>,
     active: Arc<ActiveStreams>,
+    tenure: Tenure,
 }
 
 impl LogTable {
     pub fn new(active: Arc<ActiveStreams>) -> Self {
-        Self { head: Mutex::default(), active }
+        Self { head: Mutex::default(), active, tenure: Tenure::default() }
     }
 
     fn snapshot(&self) -> Head {
@@ -56,7 +57,7 @@ impl LogTable {
 #[async_trait]
 impl Table for LogTable {
     async fn write(&self, part: Bytes, bounds: Bounds, log: &dyn Log) -> Result<Outcome> {
-        let Admitted { record, time, refusals } = admit(part, bounds, &self.active)?;
+        let Admitted { record, time, refusals } = admit(part, bounds, &self.active, &self.tenure)?;
         if !time.is_empty() {
             log.append(record, time).await?;
         }

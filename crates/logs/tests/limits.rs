@@ -43,3 +43,38 @@ async fn only_the_new_streams_of_the_service_that_runs_away_are_refused() {
     }
     assert_eq!(send(&local, "anonymous", &[("wild", 2000..2050)]).await, 2 * 10);
 }
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_one_owner_took_are_taken_by_the_next_in_any_order_and_stay() {
+    let mut services = [("api", 0..490), ("web", 0..200), ("db", 0..100)];
+    for _ in 0..2 {
+        let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
+        for _ in 0..5 {
+            assert_eq!(send(&local, "anonymous", &services).await, 0, "{services:?}");
+            tokio::time::advance(Duration::from_secs(590)).await;
+        }
+        services.reverse();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn streams_that_left_a_writer_leave_room_for_those_that_come_in_their_place() {
+    let engine = Arc::new(LogEngine::new(100));
+    let mut refused = Vec::new();
+    for [large, small] in [["a", "b"], ["c", "d"], ["e", "f"], ["g", "h"]] {
+        let local = Local::new(engine.clone()).await.unwrap();
+        refused.push(send(&local, "anonymous", &[(large, 0..40), (small, 0..25)]).await / 2);
+        tokio::time::advance(Duration::from_secs(120)).await;
+    }
+    assert_eq!(refused[..2], [0, 0]);
+    assert!(4 * 65 - refused.iter().sum::<u64>() <= 200, "more than twice the limit: {refused:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_service_that_runs_away_on_a_new_owner_leaves_room_for_the_others() {
+    let local = Local::new(Arc::new(LogEngine::new(100))).await.unwrap();
+    let calm = ["a", "b", "c", "d", "e", "f"].map(|name| (name, 0..10));
+    assert_eq!(send(&local, "anonymous", &calm).await, 0);
+    assert!(send(&local, "anonymous", &[("wild", 0..1000)]).await >= 2 * 960);
+    assert_eq!(send(&local, "anonymous", &[("g", 0..10)]).await, 0);
+}

@@ -1,0 +1,52 @@
+//! The streams that come to a writer together with their databases, after a takeover or a cutover.
+//!
+//! The limit on streams depends on the order in which they came, and counts those that have just
+//! left. A new owner knows neither, so it also takes any streams that some order would have admitted.
+
+use std::collections::BTreeMap;
+
+use hashbrown::{HashMap, HashSet};
+
+/// One tenant's.
+#[derive(Debug, Default)]
+pub(crate) struct Arrivals {
+    streams: HashSet<u64>,
+    by_service: HashMap<u32, usize>,
+    /// How many services have each number of streams.
+    sizes: BTreeMap<usize, usize>,
+}
+
+impl Arrivals {
+    /// Notes a stream, unless they would then be too many in any order. Returns whether it is noted.
+    pub fn admit(&mut self, stream: u64, service: u32, limit: usize) -> bool {
+        if self.streams.contains(&stream) {
+            return true;
+        }
+        let size = self.by_service.get(&service).copied().unwrap_or(0);
+        self.resize(size, size + 1);
+        if self.streams.len() >= limit / 2 && !self.fits(limit) {
+            self.resize(size + 1, size);
+            return false;
+        }
+        self.by_service.insert(service, size + 1);
+        self.streams.insert(stream)
+    }
+
+    /// The largest service first is the order that admits the most.
+    fn fits(&self, limit: usize) -> bool {
+        let mut total = 0;
+        self.sizes.iter().rev().all(|(&size, &services)| {
+            total += size * services;
+            total + size - 1 <= limit
+        })
+    }
+
+    fn resize(&mut self, from: usize, to: usize) {
+        if let Some(services @ 2..) = self.sizes.remove(&from) {
+            self.sizes.insert(from, services - 1);
+        }
+        if to > 0 {
+            *self.sizes.entry(to).or_default() += 1;
+        }
+    }
+}
