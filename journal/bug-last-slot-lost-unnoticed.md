@@ -7,15 +7,20 @@ loss of a whole log, however long it had been idle.
 
 **Cause.** Only later slots said that a slot was stored.
 
-**Fix.** A writer copies its last stored footer to `ends/LOG`: after its first slot, once two ticks have passed without a slot, and
+**Fix.** A writer copies its last stored footer to `ends/LOG`: once two ticks have passed without a slot, and
 every 10 s. A scan reads that beside its listing, and takes it for one more footer. Gaps, mending and `fsck` needed no change, and
 nodes of 0.2 ignore it.
 
-**Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `the_loss_of_a_whole_busy_log_is_noticed` fail without
+**Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored` fail without
 it. `known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed` shows what is left, and is expected to fail.
 
 **Cost.** A busy log makes 0.1 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
 busy log. Each look at a log takes one more GET, in parallel.
+
+The first version knew only of the slots up to the note. After the loss of a whole busy log, queries of its last seconds were silently short,
+and stayed so once all of it was back. So the note says whether the log was idle. If it was not, and nothing from that slot on remains, the
+gap takes in the rest of the log up to the horizon, and mending scans for it. A run of slots that no footer describes is one gap, or giving up
+a log would take a thousand commands.
 
 **What is left** is a writer that dies before it has noted its end, which is the very case of the script that found this. Two histories
 then leave the same bucket: the slot was stored, acknowledged and deleted; or the writer died before its PUT landed. The second is every

@@ -5,7 +5,7 @@ use treering_core::{Error, FileMeta, Result, Signal, TimeRange};
 
 use super::{
     Database,
-    manifest::{FileSet, Manifest, Stored},
+    manifest::{FileSet, Gap, Manifest, Stored},
     mend::reopen_if_sequential,
 };
 use crate::{Holding, layout};
@@ -65,12 +65,14 @@ impl Database {
         outcome.inspect_err(|error| self.fail(error.clone()))
     }
 
-    /// The gap's slots before the lost one are kept.
+    /// Whatever can be read of its gap is kept.
     async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
         let (manifest, database) = (self.manifest(), self.target.database);
         let mut gaps = manifest.table(signal).gaps.iter();
-        let Some(gap) = gaps.find(|gap| gap.slots(database).any(|slot| slot.path() == *object))
-        else {
+        let has_it = |gap: &&Gap| {
+            gap.object == object.as_ref() || gap.slots(database).any(|slot| slot.path() == *object)
+        };
+        let Some(gap) = gaps.find(has_it) else {
             return Ok(None);
         };
         let slots = gap.needed_slots(&self.cx.data, database).await?;

@@ -6,11 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender};
 use treering_core::{DatabaseId, Error, FileList, Replay, Result, Signal, Table, TimeRange};
 
-use super::{
-    closed::Closed,
-    manifest::{FileSet, Gap, LogEntry},
-    write::weight,
-};
+use super::{closed::Closed, manifest::Gap, write::weight};
 use crate::{
     Lane,
     context::Context,
@@ -63,20 +59,14 @@ impl Replayed {
         Ok(())
     }
 
-    /// Adds a slot to a new gap if there is a `cause`, and else to the last.
+    /// Adds a slot to a new gap if there is a `cause` that the last does not share, and else to the last.
     fn leave_out(&mut self, slot: &Slot, signal: Signal, cause: Option<Error>) {
-        self.gaps.extend(cause.map(|cause| Gap {
-            object: slot.path().to_string(),
-            cause: cause.to_string(),
-            slots: Vec::new(),
-            time: TimeRange::EMPTY,
-            bytes: 0,
-            files: FileSet::default(),
-        }));
-        if let (Some(gap), Some((time, bytes))) = (self.gaps.last_mut(), slot.extent(signal)) {
-            gap.slots
-                .push((LogEntry { token: slot.owner.token, source: slot.source }, slot.number));
-            (gap.time, gap.bytes) = (gap.time.hull(time), gap.bytes + bytes);
+        let Some((time, bytes)) = slot.extent(signal) else { return };
+        let cause =
+            cause.filter(|_| !self.gaps.last().is_some_and(|gap| gap.runs_into(slot, time)));
+        self.gaps.extend(cause.map(|cause| Gap::new(slot, &cause)));
+        if let Some(gap) = self.gaps.last_mut() {
+            gap.add(slot, time, bytes);
         }
     }
 }

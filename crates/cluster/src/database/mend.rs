@@ -27,7 +27,7 @@ type Written = (String, Vec<FileMeta>);
 pub(super) struct Salvage {
     /// Absent if there is none.
     table: Option<Arc<dyn Table>>,
-    /// Where the replay stopped.
+    /// The first that cannot.
     pub lost: Option<Lost>,
 }
 
@@ -99,7 +99,10 @@ impl Database {
             };
             match records.and_then(|records| records.iter().try_for_each(&mut apply)) {
                 Err(cause @ (Error::Stale(_) | Error::Corrupt(_))) => {
-                    return Ok(Salvage { lost: Some((slot.path().to_string(), cause)), ..salvage });
+                    salvage.lost.get_or_insert((slot.path().to_string(), cause));
+                    if is_sequential(signal) {
+                        break;
+                    }
                 }
                 applied => applied?,
             }

@@ -170,10 +170,18 @@ async fn fetch(cx: &Context, manifest: &Manifest, planned: Planned) -> Result<[F
         Planned::Slot(slot) => slot,
         Planned::Ready(feeds) => return Ok(feeds),
     };
-    let wanted = manifest.first_needed(slot.owner.token).map(|first| slot.number >= first);
-    let (found, slot) = (wal::fetch(&cx.data, &slot, wanted).await?, Arc::new(slot));
-    Ok(found.map(|records| match records {
-        Ok(records) => Feed::Records(Some(slot.clone()), records),
-        Err(cause) => Feed::Lost(slot.clone(), cause),
+    let first_needed = manifest.first_needed(slot.owner.token);
+    let found = wal::fetch(&cx.data, &slot, first_needed.map(|first| slot.reaches(first))).await?;
+    let (slot, mut first_needed) = (Arc::new(slot), first_needed.into_iter());
+    Ok(found.map(|records| {
+        let first = first_needed.next().unwrap_or_default();
+        match records {
+            Ok(records) => Feed::Records(Some(slot.clone()), records),
+            Err(cause) => {
+                let mut lost = Slot::clone(&slot);
+                lost.number = lost.number.max(first);
+                Feed::Lost(lost.into(), cause)
+            }
+        }
     }))
 }

@@ -88,7 +88,7 @@ impl Logs<'_> {
         let (owner, from) = (Target { database: self.id, token }, first_needed.into_iter().min());
         let slots = Scanner::new(bucket.clone(), source, owner, from.unwrap_or(0)).read_on().await;
         let read = |slot: Slot| async move {
-            let wanted = first_needed.map(|first| slot.number >= first);
+            let wanted = first_needed.map(|first| slot.reaches(first));
             wal::fetch(bucket, &slot, wanted).await.map(|found| (slot, found))
         };
         let mut reads = stream::iter(report.note(slots)?.unwrap_or_default())

@@ -134,7 +134,7 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
     }
     let unflushed = Signal::ALL.map(|signal| {
         let first = |token| manifest.first_needed(token)[signal as usize];
-        let needed = slots.iter().filter(|slot| slot.number >= first(slot.owner.token));
+        let needed = slots.iter().filter(|slot| slot.reaches(first(slot.owner.token)));
         needed.filter_map(|slot| Some(slot.extent(signal)?.0)).collect()
     });
     Ok((manifest, Arc::new(unflushed)))

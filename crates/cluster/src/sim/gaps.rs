@@ -1,5 +1,6 @@
 //! Gaps in a log: only a lost slot makes one, every lost slot does, and each has a way out.
 
+use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
 use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange, Timestamp};
@@ -133,14 +134,53 @@ fn known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed() {
     });
 }
 
+/// Its last slots were stored after its end was noted, and perhaps after a flush.
+async fn lose_a_busy_log(seed: u64, config: Config) -> (Cluster, Vec<(Path, Bytes)>) {
+    let cluster = Cluster::start(seed, 1, config).await;
+    cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
+    cluster.kill(0).await;
+    let slots = cluster.take_away("writer/");
+    assert!(cluster.problems().await.contains("is missing"));
+    cluster.world.boot(0);
+    sleep(seconds(200)).await;
+    (cluster, slots)
+}
+
 #[test]
-fn the_loss_of_a_whole_busy_log_is_noticed() {
+fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
+    for (seed, config) in (0..8).zip([Config::new(""), hurried(DAY)].into_iter().cycle()) {
+        simulate(async {
+            let (cluster, slots) = lose_a_busy_log(seed, config).await;
+            for (signal, ago) in
+                Signal::ALL.into_iter().flat_map(|own| (195..215).map(move |ago| (own, ago)))
+            {
+                let since = cluster.world.now().plus_nanos(-ago * 1_000_000_000);
+                let recent =
+                    selection(signal, KeySet::all(), TimeRange::new(since, Timestamp::MAX));
+                let _ = cluster.clients.query_any_node(recent).await;
+            }
+            cluster.put_back(slots);
+            sleep(seconds(200)).await;
+            cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            cluster.assert_only_queries_failed();
+            assert_eq!(cluster.problems().await, "");
+        });
+    }
+}
+
+#[test]
+fn a_whole_log_is_given_up_in_a_few_commands() {
     simulate(async {
-        let cluster = Cluster::start(53, 1, Config::new("")).await;
-        cluster.under_load(seconds(1) / 10, 5, sleep(seconds(5))).await;
-        cluster.kill(0).await;
-        let slots = cluster.take_away("writer/");
-        assert!(cluster.problems().await.contains(slots[0].0.as_ref()));
+        let (cluster, _) = lose_a_busy_log(30, Config::new("")).await;
+        let (id, mut commands) = (DatabaseId { epoch: 0, range: 0 }, 0);
+        assert!(cluster.manifest(id).await.gaps().all(|gap| gap.bytes <= 1 << 26));
+        while let Some(gap) = cluster.manifest(id).await.gaps().next() {
+            cluster.node(0).accept_loss(&gap.object).await.unwrap();
+            sleep(seconds(10)).await;
+            commands += 1;
+        }
+        assert!((1..=3).contains(&commands), "{commands}");
+        assert_eq!(cluster.problems().await, "");
     });
 }
 

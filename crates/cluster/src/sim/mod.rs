@@ -24,6 +24,7 @@ mod scale;
 mod settings;
 mod store;
 mod toy;
+mod vandal;
 mod world;
 
 use std::{

@@ -6,51 +6,65 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::{sleep, timeout};
 use treering_core::Result;
 
-use super::{Log, LogId, queue::Queue, slot::Footer};
-use crate::store::Bucket;
+use super::{Log, LogId, slot::Footer};
+use crate::{layout, store::Bucket};
 
+const MAGIC: &layout::Magic = b"TRLEND\x01\x00";
 /// A log that has stored nothing for this many ticks is idle. Noting its end then never takes more
 /// PUTs than a busy log makes.
 const IDLE_TICKS: u32 = 2;
-/// Even if the log is never idle, so that the loss of all of it shows.
+/// A log that is not idle says so this soon, and then this often.
+const BUSY_AFTER: Duration = Duration::from_secs(1);
 const BUSY_EVERY: Duration = Duration::from_secs(10);
 /// GCS and R2 take one write a second to an object.
 const LEAST_GAP: Duration = Duration::from_secs(1);
 
+pub(super) struct End {
+    /// Of a slot that was stored, with all before it.
+    pub footer: Footer,
+    /// If not, more slots have probably followed.
+    pub is_idle: bool,
+}
+
 impl Log {
     pub(super) async fn keep_noting_end(&self) {
-        let mut noted_below = 0;
-        let after = |below| move |queue: &Queue| queue.stored_below > below;
+        let (mut noted_below, mut was_idle) = (0, true);
+        let slot_from = |first| self.queue.until(move |queue| queue.stored_below > first);
         loop {
-            self.queue.until(after(noted_below)).await;
+            if was_idle {
+                slot_from(noted_below).await;
+            }
             let idle = async {
-                let next_slot = || self.queue.until(after(self.queue.read(|own| own.stored_below)));
+                let next_slot = || slot_from(self.queue.read(|queue| queue.stored_below));
                 while timeout(self.interval() * IDLE_TICKS, next_slot()).await.is_ok() {}
             };
-            // The first at once, since until then the whole log could go unnoticed.
-            if noted_below > 0 {
-                let _ = timeout(BUSY_EVERY, idle).await;
-            }
+            let is_idle =
+                timeout(if was_idle { BUSY_AFTER } else { BUSY_EVERY }, idle).await.is_ok();
             // It would take a slot's turn.
-            while self.cx.data.is_failing() {
-                sleep(LEAST_GAP).await;
+            if self.cx.data.is_failing() {
+                continue;
             }
             let (stored_below, footer) =
                 self.queue.read(|queue| (queue.stored_below, queue.last_footer.clone()));
-            if self.cx.data.try_put(&self.id.end(), footer.into()).await {
-                noted_below = stored_below;
+            let is_idle = is_idle && self.queue.read(|queue| queue.in_flight.is_empty());
+            let body = layout::encode(MAGIC, &(is_idle, footer));
+            if self.cx.data.try_put(&self.id.end(), body.into()).await {
+                (noted_below, was_idle) = (stored_below, is_idle);
             }
             sleep(LEAST_GAP).await;
         }
     }
 }
 
-/// The footer of a slot that was stored, with all before it.
-pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<Footer>> {
-    let found = bucket.get(&log.end()).await?;
-    let footer = found.and_then(|found| Footer::decode_any(&found.bytes).ok());
-    Ok(footer.filter(|footer| footer.log == log))
+pub(super) async fn read(bucket: &Bucket, log: LogId) -> Result<Option<End>> {
+    let decode = |bytes: &[u8]| {
+        let (is_idle, footer): (_, Bytes) = layout::decode(MAGIC, bytes, &log.end()).ok()?;
+        let footer = Footer::decode_any(&footer).ok().filter(|footer| footer.log == log)?;
+        Some(End { footer, is_idle })
+    };
+    Ok(bucket.get(&log.end()).await?.and_then(|found| decode(&found.bytes)))
 }

@@ -38,6 +38,9 @@ async fn fetch_sections(
         let (bucket, path) = (bucket.clone(), slot.path());
         budget::download(bytes, async move { bucket.download(&path, range).await }).await
     };
+    if slot.cut_at.is_some() {
+        return Err(Error::Stale(format!("object {} is missing, with any after it", slot.path())));
+    }
     if let Some(spans) = &slot.spans {
         if let Some(whole) = &slot.whole {
             return Ok(cut(spans, whole, 0));

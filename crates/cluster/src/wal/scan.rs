@@ -14,7 +14,9 @@ use object_store::{ObjectMeta, path::Path};
 use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
 
 use super::{
-    LogId, Source, end, format1,
+    LogId, Source,
+    end::{self, End},
+    format1,
     log::MAX_SLOTS_IN_FLIGHT,
     slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
 };
@@ -47,16 +49,25 @@ pub(crate) struct Slot {
     pub(super) whole: Option<Bytes>,
     /// Above the time of every record in it.
     newest: Timestamp,
+    /// If present, it stands for all slots from `number` on, however many there were. The log was busy
+    /// when it stored this one, which is lost with all after it.
+    pub cut_at: Option<u64>,
 }
 
 impl Slot {
     /// A slot of which nothing else is known.
     pub fn at(source: Source, owner: Target, number: u64) -> Self {
-        Self { source, owner, number, size: 0, spans: None, whole: None, newest: Timestamp::MAX }
+        let (size, spans, whole, cut_at) = Default::default();
+        Self { source, owner, number, size, spans, whole, newest: Timestamp::MAX, cut_at }
     }
 
     pub fn path(&self) -> Path {
-        layout::slot(&self.source.folder(self.owner), self.number)
+        layout::slot(&self.source.folder(self.owner), self.cut_at.unwrap_or(self.number))
+    }
+
+    /// Whether a signal needs it, given the `first` slot that it does.
+    pub fn reaches(&self, first: u64) -> bool {
+        self.number >= first || self.cut_at.is_some() && first < u64::MAX
     }
 
     /// The times that a signal's records here may cover, and about the bytes that they take.
@@ -97,6 +108,8 @@ struct Index {
     seals: BTreeSet<u64>,
     /// Listed slots whose footers were gone or damaged.
     unreadable: BTreeSet<u64>,
+    /// See [`Slot::cut_at`].
+    cut_at: Option<u64>,
     directories: BTreeMap<u64, Arc<Directory>>,
     whole: BTreeMap<u64, Bytes>,
     stored_below: u64,
@@ -118,7 +131,7 @@ impl Index {
         let first = next.max(self.needed_from);
         let is_unknown = |slot: &u64| !self.sizes.contains_key(slot);
         let unlisted = (first..self.stored_below).filter(is_unknown);
-        unlisted.chain(self.unreadable.range(first..).copied()).collect()
+        unlisted.chain(self.unreadable.range(first..).copied()).chain(self.cut_at).collect()
     }
 }
 
@@ -189,6 +202,9 @@ impl Scanner {
             self.has_ended = directory.is_some_and(|own| own.released.contains(&self.owner))
                 || self.source == Source::Format1 { end: Some(self.next) };
         }
+        if let (cut_at @ Some(_), false) = (index.cut_at, self.has_ended) {
+            slots.push(Slot { cut_at, ..Slot::at(self.source, self.owner, self.next) });
+        }
         self.has_ended |= index.seals.contains(&self.next);
         self.is_at_tail = true;
         Ok(slots)
@@ -215,14 +231,17 @@ impl Scanner {
         }
     }
 
+    async fn list_from(&self, first: u64) -> Result<Vec<ObjectMeta>> {
+        let after = first.checked_sub(1).map(|slot| layout::slot(&self.folder, slot));
+        self.bucket.list_after(&self.folder, after.as_ref()).await
+    }
+
     async fn look(&self) -> Result<Index> {
-        let after = self.next.checked_sub(1).map(|slot| layout::slot(&self.folder, slot));
         let end = async {
             let Some(log) = self.source.log() else { return Ok(None) };
             end::read(&self.bucket, log).await
         };
-        let (listed, end) =
-            futures::try_join!(self.bucket.list_after(&self.folder, after.as_ref()), end)?;
+        let (listed, end) = futures::try_join!(self.list_from(self.next), end)?;
         let mut index = Index::default();
         for object in &listed {
             match layout::parse_slot(&object.location) {
@@ -234,9 +253,15 @@ impl Scanner {
         if let Some((last, _)) = index.sizes.last_key_value() {
             index.stored_below = last.saturating_sub(MAX_SLOTS_IN_FLIGHT as u64 - 1);
         }
-        if let Some(last) = end {
+        if let Some(End { footer: last, is_idle }) = end {
             index.add(&last);
             index.stored_below = index.stored_below.max(last.slot + 1);
+            // A writer never trims its last slot. An earlier call has looked for it already.
+            let is_cut = !is_idle
+                && !self.is_at_tail
+                && index.sizes.range(last.slot..).next().is_none()
+                && (last.slot >= self.next || self.list_from(last.slot).await?.iter().all(is_seal));
+            index.cut_at = is_cut.then_some(last.slot);
         }
         match self.source {
             Source::Shared { log, .. } => self.read_footers(log, &mut index).await?,

@@ -12,12 +12,18 @@ use crate::{
     wal::{Scanner, Slot},
 };
 
+/// In the number of a gap's slot: that slot and all later ones of its log.
+const AND_THE_REST: u64 = 1 << 63;
+/// A table skips an id for each byte, and has only so many. No log defines this many series, but the
+/// sizes that are assumed for a run of lost slots come to far more.
+const MOST_BYTES: u64 = 1 << 26;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Gap {
     /// The path of the first slot that was lost when it was last looked for, and what was wrong.
     pub object: String,
     pub cause: String,
-    /// The lost slot, then any whose records build on its own.
+    /// The lost slot, then any whose records build on its own, or that were lost with it.
     pub slots: Vec<(LogEntry, u64)>,
     pub time: TimeRange,
     /// As its records lie in their slots.
@@ -31,6 +37,29 @@ pub(crate) fn advise(cause: impl Display, slot: impl Display) -> Error {
 }
 
 impl Gap {
+    pub fn new(lost: &Slot, cause: &Error) -> Self {
+        let (object, cause) = (lost.path().to_string(), cause.to_string());
+        let (slots, bytes, files) = Default::default();
+        Self { object, cause, slots, time: TimeRange::EMPTY, bytes, files }
+    }
+
+    pub fn add(&mut self, slot: &Slot, time: TimeRange, bytes: u64) {
+        let number = slot.number | slot.cut_at.map_or(0, |_| AND_THE_REST);
+        self.slots.push((LogEntry { token: slot.owner.token, source: slot.source }, number));
+        (self.time, self.bytes) = (self.time.hull(time), MOST_BYTES.min(self.bytes + bytes));
+    }
+
+    /// Whether a lost slot of these times is part of the same loss. Nothing tells the slots of a long run
+    /// apart, and an operator should not have to give up each.
+    pub fn runs_into(&self, slot: &Slot, time: TimeRange) -> bool {
+        let is_before = |&(log, last): &(LogEntry, u64)| {
+            (log.token, last + 1) == (slot.owner.token, slot.number)
+        };
+        self.object == slot.path().as_ref()
+            || self.time.start.max(time.start) == Timestamp::MIN
+                && self.slots.last().is_some_and(is_before)
+    }
+
     pub fn error(&self) -> Error {
         advise(&self.cause, &self.object)
     }
@@ -47,7 +76,7 @@ impl Gap {
         })
     }
 
-    /// Leaves out those that their writer has said that nothing needs. A slot that no footer
+    /// Finds the rest of a log, and leaves out the slots that their writer has said that nothing needs. A slot that no footer
     /// described is in a gap only in case it had records, and if it had its writer would keep it.
     pub async fn needed_slots(&self, bucket: &Bucket, database: DatabaseId) -> Result<Vec<Slot>> {
         let slots = Vec::from_iter(self.slots(database));
@@ -57,8 +86,14 @@ impl Gap {
         let mut needed = Vec::new();
         for of_log in slots.chunk_by(|a, b| a.owner == b.owner) {
             let Slot { source, owner, number, .. } = of_log[0];
-            let first = Scanner::new(bucket.clone(), source, owner, number).needed_from().await?;
-            needed.extend(of_log.iter().filter(|slot| slot.number >= first).cloned());
+            let from = |number| Scanner::new(bucket.clone(), source, owner, number & !AND_THE_REST);
+            let first = from(number).needed_from().await?;
+            for slot in of_log.iter().filter(|slot| slot.number >= first) {
+                match slot.number & AND_THE_REST {
+                    0 => needed.push(slot.clone()),
+                    _ => needed.extend(from(slot.number).read_on().await?),
+                }
+            }
         }
         Ok(needed)
     }
