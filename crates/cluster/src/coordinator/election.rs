@@ -176,7 +176,8 @@ impl Coordinator {
             let is_abandoned = rank < OUTSIDER
                 && !is_opposed
                 && seen.unchanged_since + DROPPED_WITHIN / 2 < lost_at
-                && seen.confirmed_at >= lost_at + DROPPED_WITHIN + HEARTBEAT_EVERY;
+                && (seen.confirmed_at >= lost_at + DROPPED_WITHIN + HEARTBEAT_EVERY
+                    || cause == Cause::Vacant && seen.confirmed_at >= lost_at);
             for &id in others.keys() {
                 if is_abandoned || Some(id) == incumbent && !silence.is_zero() {
                     roster.note_absent(id, silent_since);
