@@ -15,7 +15,7 @@ map](bug-older-manifest-accepted-silently.md), which covers the loss of the fold
 
 **Test.** `sim::lost_manifests::a_database_without_files_is_not_taken_for_new` fails without it.
 
-**Cost.** One PUT at each takeover before the first flush, in parallel with the spare's. The loss of a whole folder is still unnoticed
+**Cost.** One PUT at a database's first opening, in parallel with the spare's. The loss of a whole folder is still unnoticed
 if the whole cluster died within 3 s of the database's first opening.
 
 Acknowledging nothing until the map has the version would close that window, but would add a write of the map to every first opening, and

@@ -3,14 +3,14 @@
 use std::{fmt::Write, sync::Arc, time::Duration};
 
 use tokio_util::sync::CancellationToken;
-use treering_core::{Error, Result, Signal};
+use treering_core::{DatabaseId, Error, Result, Signal};
 
 use super::{
     Database, Replay, Shared,
     damage::is_damage,
     fill::Replayed,
     handoff::Handed,
-    manifest::{Manifest, Spare, Stored},
+    manifest::{Spare, Stored},
     state::State,
     write::mark,
 };
@@ -94,8 +94,8 @@ impl Opening {
             let (cx, manifest) = (cx.clone(), stored.manifest.clone());
             async move {
                 if !is_direct {
-                    let trace = leave_trace(&cx, target, &manifest);
-                    futures::try_join!(spare.write(&cx.data, target, manifest.clone()), trace)?;
+                    let trace = leave_trace(&cx, target.database);
+                    futures::try_join!(spare.write(&cx.data, target, manifest), trace)?;
                 }
                 cx.sleep_until(exclusive_from).await;
                 Ok(spare)
@@ -199,11 +199,11 @@ fn describe(tables: &[Replayed], started_at: Duration) -> String {
     text
 }
 
-/// So that a database with no file yet is not taken for new if its manifest and spare are lost.
-async fn leave_trace(cx: &Context, target: Target, manifest: &Manifest) -> Result<()> {
-    match manifest.last_flush {
-        Some(_) => Ok(()),
-        None => cx.data.put_if_absent(&layout::opened(target.database), "opened".into()).await,
+/// So that a database is not taken for new if its manifest and spare are lost before the map knows of them.
+async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
+    match cx.view.map().least_version(id) {
+        0 => cx.data.put_if_absent(&layout::opened(id), "opened".into()).await,
+        _ => Ok(()),
     }
 }
 
