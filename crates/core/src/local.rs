@@ -60,6 +60,10 @@ impl Log for Database {
         self.changes.lock().publish();
         Box::pin(future::ready(applied))
     }
+
+    fn epoch(&self) -> u32 {
+        self.id.epoch
+    }
 }
 
 impl Database {
@@ -118,15 +122,21 @@ impl Local {
     /// Adds an epoch of equal ranges. Nothing at or after `start` may have been written yet.
     /// A start of [`Timestamp::MIN`] supersedes the first epoch.
     pub async fn scale(&self, start: Timestamp, ranges: u32) -> Result<()> {
+        let first = |range| Key(((u128::from(range) << 64) / u128::from(ranges)) as u64);
+        self.cut(start, &Vec::from_iter((0..ranges).map(first))).await
+    }
+
+    /// Like [`Self::scale`], with ranges that start at these rising keys, of which the first is 0.
+    pub async fn cut(&self, start: Timestamp, firsts: &[Key]) -> Result<()> {
         let epoch = self.epochs.read().len() as u32;
-        let edge = |range: u32| (u128::from(range) << 64) / u128::from(ranges);
+        let lasts = firsts[1..].iter().map(|next| Key(next.0 - 1)).chain([Key(u64::MAX)]);
         let mut databases = Vec::new();
-        for range in 0..ranges {
+        for (range, (&first, last)) in (0..).zip(firsts.iter().zip(lasts)) {
             let id = DatabaseId { epoch, range };
             let table = self.engine.open(self.files(id), FileList::default()).await?;
             databases.push(Arc::new(Database {
                 id,
-                keys: KeyRange::new(Key(edge(range) as u64), Key((edge(range + 1) - 1) as u64)),
+                keys: KeyRange::new(first, last),
                 table: RwLock::new(table),
                 list: RwLock::default(),
                 log: Mutex::default(),

@@ -67,6 +67,13 @@ pub trait Engine: Send + Sync + 'static {
     /// Opens a table over its committed files. The log is replayed into it next.
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>>;
 
+    /// Opens a table for the records of a gap that is back, over the files as they were when it was
+    /// left out. It is only replayed into, frozen and flushed. Its files join those of a table
+    /// that has moved on, and must not contradict them.
+    async fn open_gap(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        self.open(files, list).await
+    }
+
     /// One part with the rows of several, in their order, if they can be joined.
     fn join(&self, _parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
         None
@@ -201,6 +208,11 @@ pub trait Log: Send + Sync {
     /// and all before it are durable and applied. If it fails, the table is never written again.
     /// `time` covers every sample, line or span in the record, and is empty if it has none.
     fn append(&self, record: Bytes, time: TimeRange) -> BoxFuture<'static, Result<()>>;
+
+    /// The number of the database's epoch.
+    fn epoch(&self) -> u32 {
+        0
+    }
 }
 
 /// What became of a part.

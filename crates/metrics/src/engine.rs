@@ -15,7 +15,8 @@ use crate::{
     histogram::Flat,
     life::{Mark, holds_ended, holds_living, is_cut_off},
     retire,
-    table::{SampleTable, SeriesLimit},
+    stored::FetchBudget,
+    table::{GapTable, SampleTable, SeriesLimit},
     verify::verify,
 };
 
@@ -40,11 +41,12 @@ const CLOSED_INLINE_INDEX_BYTES: usize = 8 << 10;
 #[derive(Clone, Debug)]
 pub struct MetricsEngine {
     limit: Arc<SeriesLimit>,
+    fetch_budget: FetchBudget,
 }
 
 impl MetricsEngine {
     pub fn new(limit: SeriesLimit) -> Self {
-        Self { limit: Arc::new(limit) }
+        Self { limit: Arc::new(limit), fetch_budget: FetchBudget::default() }
     }
 
     /// Each tenant's, in all of this engine's tables.
@@ -68,7 +70,14 @@ impl Engine for MetricsEngine {
 
     async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
         files.check_kinds(&list, KINDS)?;
-        Ok(Arc::new(SampleTable::open(files, list, self.limit.clone()).await?))
+        Ok(Arc::new(
+            SampleTable::open(files, list, self.limit.clone(), self.fetch_budget.clone()).await?,
+        ))
+    }
+
+    async fn open_gap(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        files.check_kinds(&list, KINDS)?;
+        Ok(Arc::new(GapTable::new(files, list)))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
@@ -132,12 +141,18 @@ fn plan_samples<V: Value>(list: &[FileMeta], phase: Phase) -> Vec<Vec<FileMeta>>
     if phase == Phase::Closed {
         return SAMPLE_TIERS.plan(all, phase);
     }
-    let (mut flushes, merged): (Vec<_>, Vec<_>) = all.clone().partition(|file| file.level == 0);
-    flushes.sort_by_key(|file| file.sequence);
+    let mut runs = Vec::from_iter(all.clone());
+    runs.sort_by_key(|file| file.sequence);
     let fresh_since = all.map(|file| file.time.end).max().map(|end| end.plus_nanos(-FRESH_NANOS));
-    let newest = flushes.iter().rev().take(MAX_FRESH_FILES);
+    let newest = runs.iter().rev().filter(|file| file.level == 0).take(MAX_FRESH_FILES);
     let fresh = newest.take_while(|file| Some(file.time.end) > fresh_since).last();
     let first_fresh = fresh.map_or(u64::MAX, |file| file.sequence);
-    flushes.retain(|file| file.sequence < first_fresh);
-    [FLUSH_TIERS.plan(flushes, phase), SAMPLE_TIERS.plan(merged, phase)].concat()
+    runs.retain(|file| file.sequence < first_fresh);
+    // No merge spans a run that it leaves out, or a newer value could come to win over that run's.
+    let stretches = runs.chunk_by(|a, b| (a.level == 0) == (b.level == 0)).rev();
+    let plan = |own: &[&FileMeta]| {
+        let tiers = if own[0].level == 0 { FLUSH_TIERS } else { SAMPLE_TIERS };
+        tiers.plan(own.iter().copied(), phase)
+    };
+    stretches.flat_map(plan).collect()
 }

@@ -49,6 +49,22 @@ impl Histogram {
         crate::is_stale(self.sum)
     }
 
+    /// Whether both are one observation. Prometheus reads a sample back with a hint of resets that it
+    /// did not send, and with the empty buckets of its neighbours.
+    pub(crate) fn is_repeat_of(&self, other: &Self) -> bool {
+        fn numbers(own: &Histogram) -> impl Iterator<Item = u64> {
+            let is_gauge = f64::from(own.counter_reset_hint == CounterResetHint::Gauge);
+            let scalars = [is_gauge, own.schema.into(), own.zero_threshold, own.zero_count];
+            let all = scalars.into_iter().chain([own.count, own.sum]);
+            all.chain(own.custom_values.iter().copied()).map(f64::to_bits)
+        }
+        numbers(self).eq(numbers(other))
+            && filled(&self.positive_spans, &self.positive_buckets)
+                .eq(filled(&other.positive_spans, &other.positive_buckets))
+            && filled(&self.negative_spans, &self.negative_buckets)
+                .eq(filled(&other.negative_spans, &other.negative_buckets))
+    }
+
     /// Appends the flat form: the scalars, then each list behind its length.
     pub(crate) fn flatten(&self, out: &mut Vec<f64>) {
         let hint = f64::from(self.counter_reset_hint as u8);
@@ -90,4 +106,25 @@ impl Histogram {
             positive_buckets: list()?.to_vec(),
         })
     }
+}
+
+/// A flat form that says only whether it is a gauge, and nothing of the sample before it.
+pub(crate) fn without_reset_hint(flat: &Flat) -> Flat {
+    match flat.split_first() {
+        Some((&hint, rest)) if hint != f64::from(CounterResetHint::Gauge as u8) => {
+            [0.0].iter().chain(rest).copied().collect()
+        }
+        _ => flat.clone(),
+    }
+}
+
+/// The index and bits of each bucket that is not empty.
+fn filled(spans: &[Span], buckets: &[f64]) -> impl Iterator<Item = (Option<i64>, u64)> {
+    let indexes = spans.iter().scan(0, |end, span| {
+        let start = *end + i64::from(span.offset);
+        *end = start + i64::from(span.length);
+        Some(start..*end)
+    });
+    let indexes = indexes.flatten().map(Some).chain(std::iter::repeat(None));
+    indexes.zip(buckets).filter(|own| *own.1 != 0.0).map(|(index, count)| (index, count.to_bits()))
 }

@@ -40,6 +40,12 @@ impl Id {
         Self { family: (prefix >> 32) as u32, group: prefix as u32, ordinal }
     }
 
+    /// What its samples are stored under if they were flushed from a log that named it by its
+    /// ordinal, while every file that had the rest of the id was lost.
+    pub(crate) fn orphaned(self) -> Self {
+        Self { ordinal: self.ordinal, ..Self::MIN }
+    }
+
     /// The prefixes from this id's to that of `last`.
     pub(crate) fn up_to(self, last: Self) -> KeyRange {
         KeyRange::new(Key(self.prefix()), Key(last.prefix()))

@@ -21,6 +21,10 @@ pub fn holds_pending_marks(file: &FileMeta) -> bool {
 
 /// Every file of living labels and of marks, if the job is due.
 pub fn plan(list: &[FileMeta], phase: Phase) -> Option<Vec<FileMeta>> {
+    // A mark that is missing for now may say that a series began earlier than its labels do.
+    if list.iter().any(|file| Mark::holds(file) && file.size == 0 && !is_cut_off(file)) {
+        return None;
+    }
     let sound = list.iter().filter(|file| file.size > 0 && !is_cut_off(file));
     let living = sound.clone().filter(|file| holds_living(file));
     let marks = sound.filter(|file| Mark::holds(file));

@@ -34,13 +34,24 @@ pub enum Sample {
 }
 
 impl Sample {
-    /// Equality bit for bit.
+    /// Whether one is a repeat of the other.
     pub fn same(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Float(a), Self::Float(b)) => a.same(b),
-            (Self::Histogram(a), Self::Histogram(b)) => a.same(b),
-            _ => false,
+            (Self::Histogram(a), Self::Histogram(b)) if a.same(b) => true,
+            // Prometheus stores a histogram's stale marker in another form than it sends.
+            _ if self.is_stale() && other.is_stale() => true,
+            _ => self.histogram().zip(other.histogram()).is_some_and(|(a, b)| a.is_repeat_of(&b)),
         }
+    }
+
+    fn histogram(&self) -> Option<Histogram> {
+        if let Self::Histogram(flat) = self { Histogram::from_flat(flat) } else { None }
+    }
+
+    fn is_stale(&self) -> bool {
+        matches!(self, Self::Float(value) if crate::is_stale(*value))
+            || self.histogram().is_some_and(|own| own.is_stale())
     }
 }
 

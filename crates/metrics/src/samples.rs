@@ -87,11 +87,6 @@ impl<V: Clone> Samples<V> {
         (0..self.ids.len()).map(|index| self.run(index))
     }
 
-    pub fn find(&self, id: Id, time_ms: i64) -> Option<&V> {
-        let run = self.run(self.ids.binary_search(&id).ok()?);
-        Some(&run.values[run.times.binary_search(&time_ms).ok()?])
-    }
-
     /// Adds a series whose times rise, unless it is empty.
     #[inline]
     pub fn push(&mut self, id: Id, times: &[i64], values: &[V]) {
@@ -147,13 +142,14 @@ impl<V> Pieces<V> {
 
     /// Has `append` add a piece whose times may be in any order.
     #[inline]
-    pub fn add_any(&mut self, append: impl FnOnce(&mut Vec<i64>, &mut Vec<V>)) {
+    pub fn add_any<T>(&mut self, append: impl FnOnce(&mut Vec<i64>, &mut Vec<V>) -> T) -> T {
         let start = self.times.len().saturating_sub(1);
-        append(&mut self.times, &mut self.values);
+        let outcome = append(&mut self.times, &mut self.values);
         // Times lie within 2^44 of zero, and this has no branch.
         let steps =
             self.times[start..].array_windows().map(|[a, b]| b.wrapping_sub(*a).wrapping_sub(1));
         self.overlap |= steps.fold(0, |all, step| all | step) < 0;
+        outcome
     }
 
     /// Drops the samples outside a window. They must be in order.

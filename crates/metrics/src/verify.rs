@@ -19,13 +19,14 @@ const BLOCKS_AT_ONCE: usize = 256;
 /// Returns the number of samples.
 pub async fn verify(files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
     let marks = Marks::read(files, list).await?;
-    // A series' labels can be in two flushes.
+    // A series' labels can be in two flushes, and in a restored gap's.
     let mut lives = HashMap::<Id, (u128, Millis)>::new();
     verify_kind(files, list, |&Run::<Labels> { id, times, values }| {
         let (tenant, labels) = unpack_stored(values[0].packed());
         let identity = Hasher::new(tenant).identify(labels);
         let last = times.get(1).or(marks.ended_ms.get(&id)).map_or(i64::MAX, |&ms| ms);
-        let life = Millis { first: marks.first_ms(id, times[0]), last };
+        let known = lives.get(&id).map_or(Millis::EMPTY, |own| own.1);
+        let life = known.include(marks.first_ms(id, times[0])).include(last);
         bounds.keys.contains(identity.key)
             && family_of(identity.key.0) == id.family
             && [0, group_of(labels)].contains(&id.group)

@@ -86,7 +86,7 @@ impl Database {
         slots: Vec<Slot>,
     ) -> Result<Salvage> {
         let (files, list) = (self.cx.files(self.target.database), gap.files.list().clone());
-        let table = self.cx.engine(signal).open(files, list).await?;
+        let table = self.cx.engine(signal).open_gap(files, list).await?;
         let fetch = async |slot| self.fetch(signal, &slot).await.map(|found| (slot, found));
         let mut sections = stream::iter(slots).map(fetch).buffered(SLOTS_AT_ONCE);
         let mut salvage = Salvage::default();

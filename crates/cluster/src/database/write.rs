@@ -48,6 +48,10 @@ impl Log for Appender<'_> {
         };
         self.database.stream.append(self.signal, (record, packed), time)
     }
+
+    fn epoch(&self) -> u32 {
+        self.database.target.database.epoch
+    }
 }
 
 /// A record's size as flushes count it. Never zero, so that a count of bytes shows any record.

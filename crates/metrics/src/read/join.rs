@@ -6,7 +6,7 @@
 
 use std::{mem, ops::RangeInclusive};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use hashbrown::{HashTable, hash_table::Entry};
 use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result};
 
@@ -93,6 +93,8 @@ struct Joiner<'a> {
     replica_bytes: usize,
     /// For a series in stored form, the labels that are shown of it, and its replica's name.
     scratch: [String; 3],
+    /// The sources and ids of the hits that may have orphans.
+    orphaned: HashSet<(u32, Id)>,
 }
 
 impl Joined {
@@ -110,9 +112,14 @@ impl Joined {
                 let (pages, mut held) = (plan.pages(wave).await?, Charge::new(&plan.query));
                 held.add(pages.iter().map(Page::weight_bytes).sum())?;
                 for (place, page) in wave.iter().zip(pages) {
+                    let known = joiner.joined.hits.len();
                     match page {
                         Page::Stored(block) => joiner.add_block(place.source, &block, prefixes),
                         Page::New(page) => joiner.add_new(place.source, page, prefixes)?,
+                    }
+                    if place.has_orphans {
+                        let hits = joiner.joined.hits[known..].iter();
+                        joiner.orphaned.extend(hits.map(|hit| (hit.source, hit.id)));
                     }
                     rows += place.series;
                     let (bytes, found) = (joiner.held_bytes(), joiner.hashes.len());
@@ -169,12 +176,15 @@ impl<'a> Joiner<'a> {
         let (hits, labels, label_ends, has_replicas) = Default::default();
         let charge = Charge::new(&plan.query);
         let joined = Joined { hits, labels, label_ends, pass, has_replicas, charge };
-        let (hashes, texts, numbers, replicas, replica_bytes, scratch) = Default::default();
-        Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch }
+        let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
+            Default::default();
+        Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned }
     }
 
     fn held_bytes(&self) -> usize {
-        self.joined.hits.len() * BYTES_PER_HIT + self.joined.labels.len() + self.replica_bytes
+        (self.joined.hits.len() + self.orphaned.len()) * BYTES_PER_HIT
+            + self.joined.labels.len()
+            + self.replica_bytes
     }
 
     fn add_block(&mut self, source: u32, block: &Dictionary, prefixes: &KeySet) {
@@ -308,6 +318,13 @@ impl<'a> Joiner<'a> {
         if joined.hits.len() > self.hashes.len() {
             // A flush can put a series in both a file and the unflushed data.
             joined.hits.dedup_by_key(|hit| (hit.source, hit.id));
+        }
+        if !self.orphaned.is_empty() {
+            let with_orphans = |hit: Hit| {
+                let has_orphans = self.orphaned.contains(&(hit.source, hit.id));
+                [hit].into_iter().chain(has_orphans.then(|| Hit { id: hit.id.orphaned(), ..hit }))
+            };
+            joined.hits = joined.hits.into_iter().flat_map(with_orphans).collect();
         }
         joined
     }

@@ -59,7 +59,9 @@ impl Wave {
     ) -> Result<Self> {
         let (mut blocks, mut hits, mut charge) = (Vec::new(), Vec::new(), Charge::new(&plan.query));
         let prefixes = plan.prefixes();
-        for (&Place { source, .. }, page) in places.iter().zip(plan.pages(places).await?) {
+        for (&Place { source, has_orphans, .. }, page) in
+            places.iter().zip(plan.pages(places).await?)
+        {
             let block = match page {
                 Page::Stored(block) => block,
                 Page::New(page) => Arc::new(new_series(plan, source, page)?),
@@ -77,6 +79,8 @@ impl Wave {
                     block: blocks.len() as u32,
                     row,
                 };
+                let orphans = rows.iter().filter(|_| has_orphans).map(|&row| hit(row));
+                hits.extend(orphans.map(|own| Hit { id: own.id.orphaned(), ..own }));
                 hits.extend(rows.into_iter().map(hit));
                 blocks.push(block);
             }

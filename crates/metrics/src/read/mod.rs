@@ -6,6 +6,7 @@
 
 mod join;
 mod labels;
+mod lag;
 mod load;
 mod part;
 mod plan;

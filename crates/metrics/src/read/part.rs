@@ -10,9 +10,9 @@ use super::{
     replicas::{self, Point},
 };
 use crate::{
-    Histogram,
+    CounterResetHint, Histogram,
     codec::{Value, damaged, summary::Skipped},
-    histogram::Flat,
+    histogram::{Flat, without_reset_hint},
     is_stale,
     samples::Pieces,
     segment::{Fetched, Reader},
@@ -62,9 +62,29 @@ pub struct SeriesReader<'a> {
     histograms: Vec<Histogram>,
     turn_weight: usize,
     scanned: usize,
-    /// The weight of the longest series so far, and of the open blocks, as far as they are charged.
-    longest: usize,
+    /// For the open blocks.
     charge: Charge,
+    longest: Longest,
+}
+
+/// Charges for the longest series so far, while it is decoded.
+struct Longest {
+    /// Of the series that is being read, with all its replicas.
+    weight: usize,
+    charged_weight: usize,
+    charge: Charge,
+}
+
+impl Longest {
+    #[inline]
+    fn grow(&mut self, weight: usize) -> Result<()> {
+        self.weight += weight;
+        if self.weight > self.charged_weight {
+            self.charged_weight = self.weight + self.weight / 4;
+            self.charge.raise_to(self.charged_weight * BYTES_PER_WEIGHT)?;
+        }
+        Ok(())
+    }
 }
 
 struct Readers<'a> {
@@ -104,7 +124,11 @@ impl Part {
             histograms: Vec::new(),
             turn_weight: 0,
             scanned: 0,
-            longest: 0,
+            longest: Longest {
+                weight: 0,
+                charged_weight: 0,
+                charge: Charge::new(&selected.plan.query),
+            },
             charge: Charge::new(&selected.plan.query),
         }
     }
@@ -185,6 +209,7 @@ impl<'a> SeriesReader<'a> {
     #[inline]
     fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
         let plan = &self.selected.plan;
+        self.longest.weight = 0;
         if hits[0].replica == hits[hits.len() - 1].replica {
             self.read_replica(hits)?;
         } else {
@@ -217,32 +242,36 @@ impl<'a> SeriesReader<'a> {
             all: &[Fetched],
             hit: &Hit,
             out: &mut Pieces<V>,
+            longest: &mut Longest,
         ) -> Result<()> {
-            readers
-                .iter_mut()
-                .zip(all)
-                .try_for_each(|(own, blocks)| own.append(blocks, hit.id, out))
+            readers.iter_mut().zip(all).try_for_each(|(own, blocks)| {
+                own.append(blocks, hit.id, out, |added| longest.grow(added))
+            })
         }
         self.series.floats.clear();
         self.series.histograms.clear();
         for hit in hits {
             let (number, Buffers { floats, histograms }) = (hit.source as usize, &mut self.series);
             let (readers, blocks) = (&mut self.readers[number], &self.load.sources[number]);
-            stored(&mut readers.floats, &blocks.floats, hit, floats)?;
-            stored(&mut readers.histograms, &blocks.histograms, hit, histograms)?;
+            stored(&mut readers.floats, &blocks.floats, hit, floats, &mut self.longest)?;
+            stored(
+                &mut readers.histograms,
+                &blocks.histograms,
+                hit,
+                histograms,
+                &mut self.longest,
+            )?;
             if let Some(unflushed) = &mut readers.unflushed {
                 let source = &self.selected.plan.sources[number];
+                let known = floats.times.len();
                 floats.add_any(|times, out| unflushed.floats(hit.id, source.window, times, out));
+                self.longest.grow(floats.times.len() - known)?;
                 if readers.has_unflushed_histograms {
+                    let grew = |added| self.longest.grow(added);
                     histograms.add_any(|times, out| {
-                        unflushed.histograms(hit.id, source.window, times, out)
-                    });
+                        unflushed.histograms(hit.id, source.window, (times, out), grew)
+                    })?;
                 }
-            }
-            let weight = floats.times.len() + Flat::weight(&histograms.values);
-            if weight > self.longest {
-                self.longest = weight + weight / 4;
-                self.charge_memory()?;
             }
         }
         let samples = self.series.floats.times.len() + self.series.histograms.times.len();
@@ -253,7 +282,7 @@ impl<'a> SeriesReader<'a> {
 
     fn charge_memory(&mut self) -> Result<()> {
         let opened: usize = self.readers.iter().map(Readers::opened_bytes).sum();
-        self.charge.raise_to(opened + self.longest * BYTES_PER_WEIGHT)
+        self.charge.raise_to(opened)
     }
 
     /// Makes one series of several replicas.
@@ -273,6 +302,7 @@ impl<'a> SeriesReader<'a> {
                     value,
                     is_stale: is_stale(value),
                     is_histogram: false,
+                    is_gauge: !value.is_finite(),
                     index,
                 });
             }
@@ -281,22 +311,41 @@ impl<'a> SeriesReader<'a> {
             {
                 let histogram = unflatten(flat)?;
                 let (value, is_stale) = (histogram.count, histogram.is_stale());
-                points.push(Point { time_ms, value, is_stale, is_histogram: true, index });
+                let is_gauge =
+                    histogram.counter_reset_hint == CounterResetHint::Gauge || !value.is_finite();
+                points.push(Point {
+                    time_ms,
+                    value,
+                    is_stale,
+                    is_histogram: true,
+                    is_gauge,
+                    index,
+                });
             }
             points.sort_by_key(|point| point.time_ms);
             replicas.extend((!points.is_empty()).then_some(points));
             all.floats.values.append(&mut floats.values);
             all.histograms.values.append(&mut histograms.values);
+            // So that no replica's first sample follows another's last.
+            all.histograms.values.push(Flat::default());
         }
         let Buffers { floats, histograms } = &mut self.series;
         floats.clear();
         histograms.clear();
         let merged =
             if replicas.len() > 1 { replicas::merge(&replicas) } else { replicas.concat() };
+        let mut last: Option<usize> = None;
         for Point { time_ms, is_histogram, index, .. } in merged {
             if is_histogram {
+                // A hint speaks of the sample before it in its own replica.
+                let follows = last.replace(index).is_none_or(|last| last + 1 == index);
+                let flat = &all.histograms.values[index];
                 histograms.times.push(time_ms);
-                histograms.values.push(all.histograms.values[index].clone());
+                histograms.values.push(if follows {
+                    flat.clone()
+                } else {
+                    without_reset_hint(flat)
+                });
             } else {
                 floats.times.push(time_ms);
                 floats.values.push(all.floats.values[index]);

@@ -14,6 +14,7 @@ use crate::{
     codec::dictionary::Dictionary,
     id::Id,
     identity::{Hasher, ids_of, unpack_stored, whole_families},
+    life::is_cut_off,
     replica::{REPLICA_LABEL, REPLICA_LIST_LABEL, ReplicaLabels},
     samples::Millis,
     table::Detail,
@@ -45,6 +46,8 @@ pub struct Place {
     pub series: usize,
     /// About what its labels take, spelt out.
     pub decoded_bytes: usize,
+    /// Its series may have orphans: its file was lost when the database was opened.
+    pub has_orphans: bool,
     at: At,
 }
 
@@ -151,13 +154,14 @@ impl Plan {
     /// The labels that may have these prefixes, oldest first.
     pub fn places(&self, prefixes: &KeySet) -> Vec<Place> {
         let mut places = Vec::new();
-        for (source, Source { labels, new_series, .. }) in (0..).zip(&self.sources) {
-            for (segment, (_, blocks)) in labels.iter().enumerate() {
+        for (source, Source { labels, new_series, has_orphans, .. }) in (0..).zip(&self.sources) {
+            for (segment, (file, blocks)) in labels.iter().enumerate() {
                 places.extend(blocks.iter().map(|block| Place {
                     source,
                     prefixes: block.prefixes(),
                     series: block.series as usize,
                     decoded_bytes: 8 * block.weight as usize,
+                    has_orphans: *has_orphans && is_cut_off(file.meta()),
                     at: At::File(segment, block.extent),
                 }));
             }
@@ -166,6 +170,7 @@ impl Plan {
                 prefixes: own.prefixes,
                 series: own.count,
                 decoded_bytes: own.count * TYPICAL_LABELS_BYTES,
+                has_orphans: false,
                 at: At::New(number),
             }));
         }

@@ -62,19 +62,16 @@ async fn unflushed(Source { unflushed, window, .. }: &Source, ids: &[Id]) -> Vec
     const TURN_SERIES: usize = 4 << 10;
     const WARM_AT_ONCE: usize = 64;
     let (mut present, mut reader) = (vec![false; ids.len()], unflushed.reader());
-    let (mut times, mut floats, mut histograms) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut times, mut floats) = (Vec::new(), Vec::new());
     for (rank, (&id, present)) in (1..).zip(ids.iter().zip(&mut present)) {
         if rank % WARM_AT_ONCE == 1 {
             reader.warm(ids[rank - 1..].iter().copied().take(WARM_AT_ONCE));
         }
         reader.floats(id, *window, &mut times, &mut floats);
-        if times.is_empty() && unflushed.has_histograms() {
-            reader.histograms(id, *window, &mut times, &mut histograms);
-        }
-        *present = !times.is_empty();
+        *present =
+            !times.is_empty() || unflushed.has_histograms() && reader.has_histogram(id, *window);
         times.clear();
         floats.clear();
-        histograms.clear();
         if rank % TURN_SERIES == 0 {
             tokio::task::yield_now().await;
         }

@@ -12,11 +12,11 @@ use crate::{
     codec::Value,
     engine::KINDS,
     histogram::Flat,
-    identity::ids_of,
+    identity::{ids_of, whole_families},
     life::Mark,
     samples::Millis,
     segment::{self, Segment, index::Block, terms},
-    stored::holds_samples,
+    stored::{holds_orphans, holds_samples},
     table::{Detail, NewSeries, Unflushed},
 };
 
@@ -27,10 +27,12 @@ pub struct Source {
     pub unflushed: Unflushed,
     /// The matching series whose labels may be in no file yet.
     pub new_series: Vec<NewSeries>,
-    /// The families that other shards read a part of.
+    /// The shard's families of which this database has series that other shards read.
     pub shared_families: KeySet,
     /// See [`segment::index::Notes::has_ungrouped`].
     pub has_ungrouped: bool,
+    /// Some samples in the window may lie under `crate::Id::orphaned` ids.
+    pub has_orphans: bool,
     files: Files,
     list: FileList,
     /// The positions in `list` of the files of samples to read, newest first.
@@ -71,13 +73,16 @@ impl Source {
         (time, detail): (TimeRange, Detail),
         wanted: &terms::Wanted,
     ) -> Result<Option<Self>> {
+        let shared_families = shared_families(keys, snapshot.bounds.keys);
         let keys = keys.clip(snapshot.bounds.keys);
         let mut unflushed = Unflushed::open(&snapshot, query.tenant(), matchers, &keys)?;
         let Snapshot { bounds, files, list, .. } = snapshot;
         files.check_kinds(&list, KINDS)?;
         let (time, prefixes) = (time.intersect(bounds.time), ids_of(&keys));
         let is_needed = |file: &FileMeta| {
-            time.overlaps(file.time) && keys.overlaps(file.keys) && !Mark::holds(file)
+            time.overlaps(file.time)
+                && (keys.overlaps(file.keys) || holds_orphans(file))
+                && !Mark::holds(file)
         };
         let needed = (0..list.len()).filter(|&position| is_needed(&list[position]));
         let (mut sample_files, label_files): (Vec<_>, Vec<_>) =
@@ -100,18 +105,14 @@ impl Source {
         let has_ungrouped = new_series.iter().any(|series| series.has_ungrouped)
             || label_files.iter().any(|file| segment::notes(file).has_ungrouped);
         let labels = Segment::open_labels(&files, label_files, (&prefixes, window), wanted).await?;
-        let held = prefixes.clip(bounds.keys);
-        let edges = keys.ranges().iter().flat_map(|range| {
-            let beside = [range.first.0.checked_sub(1), range.last.0.checked_add(1)];
-            beside.into_iter().flatten().map(Key).filter(|&key| held.contains(key))
-        });
         Ok(Some(Self {
-            shared_families: ids_of(&edges.map(|key| KeyRange::new(key, key)).collect()),
+            shared_families,
             window,
             labels,
             unflushed,
             new_series,
             has_ungrouped,
+            has_orphans: sample_files.iter().any(|&position| holds_orphans(&list[position])),
             files,
             list,
             sample_files,
@@ -123,9 +124,12 @@ impl Source {
     /// newest.
     pub async fn open_samples(
         &self,
-        prefixes: KeySet,
+        mut prefixes: KeySet,
         ranks: impl RangeBounds<usize>,
     ) -> Result<Segments> {
+        if self.has_orphans {
+            prefixes = prefixes.union(&Key(0).into());
+        }
         let ranked = self.sample_files.iter().enumerate().filter(|(rank, _)| ranks.contains(rank));
         let list: Vec<_> = ranked.map(|(_, &position)| &self.list[position]).collect();
         let (floats, histograms) = futures::try_join!(
@@ -134,4 +138,13 @@ impl Source {
         )?;
         Ok(Segments { floats, histograms })
     }
+}
+
+/// Series are chosen by all of a shard's families, even those of which it has no key in `database`.
+fn shared_families(keys: &KeySet, database: KeyRange) -> KeySet {
+    let edges = keys.ranges().iter().flat_map(|range| [range.first.0, range.last.0]);
+    let is_shared = |family: &KeyRange| {
+        family.intersect(database).is_some_and(|held| keys.clip(held).ranges() != [held])
+    };
+    edges.map(|key| whole_families(key, key)).filter(is_shared).collect()
 }

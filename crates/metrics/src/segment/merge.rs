@@ -1,11 +1,18 @@
-//! Reads files of one kind from front to back, as whole series in rising order of id.
+//! Reads files of one kind from front to back, in rising order of id. A series comes whole unless it is long.
+
+use std::collections::VecDeque;
 
 use futures::future::try_join_all;
 use treering_core::{FileMeta, Files, KeySet, Result};
 
-use super::{Fetched, Reader, Segment, index::Block};
+use super::{
+    Fetched, Reader, Segment,
+    index::Block,
+    long::{LongSeries, fetch_some},
+    write::PIECE_WEIGHT,
+};
 use crate::{
-    codec::Value,
+    codec::{Opened, Value},
     id::Id,
     samples::{Millis, Pieces, Run},
 };
@@ -16,12 +23,17 @@ const MIN_REQUEST_BYTES: usize = 256 << 10;
 /// About a millisecond of decoding.
 const TURN_WEIGHT: usize = 64 << 10;
 
+/// A slab that weighs more has a long series in it, and is never open all at once.
+const MAX_OPEN_WEIGHT: usize = 3 * PIECE_WEIGHT;
+
 struct Input<V: Value> {
     segment: Segment,
     /// The blocks that are yet to be fetched, last first.
     unfetched: Vec<Block>,
     fetched: Fetched,
     reader: Reader<V>,
+    /// In place of fetched blocks: those of a heavy slab, each with its ids.
+    heavy: Vec<(Block, Vec<Id>)>,
     /// Its lowest id that has not been read, or `None` if the fetched blocks have no more.
     next_id: Option<Id>,
 }
@@ -35,17 +47,70 @@ impl<V: Value> Input<V> {
     /// Fetches about `most_bytes`, and never parts the blocks of one series.
     async fn refill(&mut self, most_bytes: usize, window: Millis) -> Result<()> {
         let (mut blocks, mut bytes) = (Vec::<Block>::new(), 0);
-        while let Some(block) = self.unfetched.pop_if(|next| {
-            bytes < most_bytes || blocks.last().is_some_and(|last| last.last_id == next.last_id)
-        }) {
-            bytes += block.extent.length as usize;
-            blocks.push(block);
+        while bytes < most_bytes
+            && let Some(slab) = self.unfetched.chunk_by(|a, b| a.last_id == b.last_id).next_back()
+        {
+            let is_heavy =
+                slab.iter().map(|own| own.weight as usize).sum::<usize>() > MAX_OPEN_WEIGHT;
+            if is_heavy && !blocks.is_empty() {
+                break;
+            }
+            bytes += slab.iter().map(|block| block.extent.length as usize).sum::<usize>();
+            blocks.extend(self.unfetched.drain(self.unfetched.len() - slab.len()..).rev());
+            if is_heavy {
+                self.list_heavy(blocks.into(), most_bytes, window).await?;
+                return self.advance(Some(Id::MIN), window);
+            }
         }
         (self.fetched, self.reader) =
             (Fetched::plan(&self.segment, blocks, window), Reader::default());
         self.fetched.fetch().await?;
-        self.next_id = self.reader.next_id(&self.fetched, Id::MIN)?;
+        self.advance(Some(Id::MIN), window)
+    }
+
+    async fn list_heavy(
+        &mut self,
+        mut slab: VecDeque<Block>,
+        most_bytes: usize,
+        window: Millis,
+    ) -> Result<()> {
+        if slab[0].first_id == slab[0].last_id {
+            self.heavy.extend(slab.drain(..).map(|block| (block, vec![block.last_id])));
+        }
+        while !slab.is_empty() {
+            let fetched = fetch_some(&self.segment, &mut slab, most_bytes, window).await?;
+            for (position, &block) in fetched.blocks.iter().enumerate() {
+                let mut opened = fetched.open::<V>(position)?;
+                let ids: Result<_> = (0..opened.rows()).map(|row| opened.id(row)).collect();
+                self.heavy.push((block, ids.map_err(|error| fetched.blame(error))?));
+                tokio::task::yield_now().await;
+            }
+        }
         Ok(())
+    }
+
+    /// Moves on to its lowest id from `from` on.
+    fn advance(&mut self, from: Option<Id>, window: Millis) -> Result<()> {
+        let lowest = |from, ids: &[Id]| ids.get(ids.partition_point(|&id| id < from)).copied();
+        self.next_id = match from {
+            Some(from) if self.heavy.is_empty() => self.reader.next_id(&self.fetched, from)?,
+            Some(from) => self.heavy.iter().filter_map(|own| lowest(from, &own.1)).min(),
+            None => None,
+        };
+        if self.next_id.is_none() {
+            (self.fetched, self.reader) =
+                (Fetched::plan(&self.segment, Vec::new(), window), Reader::default());
+            self.heavy.clear();
+        }
+        Ok(())
+    }
+
+    /// The blocks that may hold its next series, in rising time.
+    fn blocks_of(&self, id: Id) -> VecDeque<Block> {
+        let light =
+            self.fetched.blocks.iter().filter(|own| (own.first_id..=own.last_id).contains(&id));
+        let heavy = self.heavy.iter().filter(|own| own.1.binary_search(&id).is_ok());
+        light.chain(heavy.map(|own| &own.0)).copied().collect()
     }
 }
 
@@ -55,6 +120,8 @@ pub struct Merge<V: Value> {
     request_bytes: usize,
     window: Millis,
     pieces: Pieces<V>,
+    /// The series that is under way, if it comes in pieces.
+    long: Option<LongSeries<V>>,
     turn_weight: usize,
 }
 
@@ -73,53 +140,87 @@ impl<V: Value> Merge<V> {
             let mut unfetched: Vec<_> = blocks.copied().collect();
             unfetched.reverse();
             let fetched = Fetched::plan(&segment, Vec::new(), window);
-            Input { segment, unfetched, fetched, reader: Reader::default(), next_id: None }
+            let (reader, heavy) = Default::default();
+            Input { segment, unfetched, fetched, reader, heavy, next_id: None }
         };
         Self {
             inputs: segments.into_iter().map(input).collect(),
             request_bytes: (READ_AHEAD_BYTES / runs.max(4)).max(MIN_REQUEST_BYTES),
             window,
             pieces: Pieces::default(),
+            long: None,
             turn_weight: 0,
         }
     }
 
     pub async fn next(&mut self) -> Result<Option<Run<'_, V>>> {
+        Ok(self.next_piece().await?.map(|(run, _)| run))
+    }
+
+    /// Also says whether the run is one of a long series' pieces, which rise in time.
+    pub async fn next_piece(&mut self) -> Result<Option<(Run<'_, V>, bool)>> {
         if self.turn_weight >= TURN_WEIGHT {
             self.turn_weight = 0;
             tokio::task::yield_now().await;
         }
         loop {
-            let Some(id) = self.inputs.iter().filter_map(Input::peek).min() else {
-                return Ok(None);
-            };
-            let is_due = |input: &Input<V>| input.next_id.is_none() && input.peek() == Some(id);
-            if self.inputs.iter().any(is_due) {
-                let due = self.inputs.iter_mut().filter(|input| is_due(input));
-                let refills: Vec<_> =
-                    due.map(|own| own.refill(self.request_bytes, self.window)).collect();
-                try_join_all(refills).await?;
-                continue;
-            }
             self.pieces.clear();
-            for input in self.inputs.iter_mut().filter(|input| input.next_id == Some(id)) {
-                let Input { fetched, reader, next_id, .. } = input;
-                reader.append(fetched, id, &mut self.pieces)?;
-                *next_id = after(id).map_or(Ok(None), |from| reader.next_id(fetched, from))?;
-                if next_id.is_none() {
-                    *fetched = Fetched::plan(&input.segment, Vec::new(), self.window);
-                }
-            }
+            let (id, is_piece) = if let Some(mut long) = self.long.take() {
+                let (id, goes_on) = (long.id, long.next(&mut self.pieces).await?);
+                self.long = goes_on.then_some(long);
+                (id, true)
+            } else {
+                let Some(id) = self.refill().await? else { return Ok(None) };
+                self.read(id)?;
+                (id, false)
+            };
             self.pieces.sort();
             self.turn_weight += 16 + V::weight(&self.pieces.values);
             if !self.pieces.times.is_empty() {
-                return Ok(Some(Run {
-                    id,
-                    times: &self.pieces.times,
-                    values: &self.pieces.values,
-                }));
+                let Pieces { times, values, .. } = &self.pieces;
+                return Ok(Some((Run { id, times, values }, is_piece)));
             }
         }
+    }
+
+    /// Fetches until the lowest id is known.
+    async fn refill(&mut self) -> Result<Option<Id>> {
+        loop {
+            let lowest = self.inputs.iter().filter_map(Input::peek).min();
+            let is_due = |input: &Input<V>| input.next_id.is_none() && input.peek() == lowest;
+            if lowest.is_none() || !self.inputs.iter().any(is_due) {
+                return Ok(lowest);
+            }
+            let due = self.inputs.iter_mut().filter(|input| is_due(input));
+            let refills = due.map(|own| own.refill(self.request_bytes, self.window));
+            try_join_all(refills.collect::<Vec<_>>()).await?;
+        }
+    }
+
+    /// Reads a series whole, or finds that it is long and leaves it to be read in pieces.
+    fn read(&mut self, id: Id) -> Result<()> {
+        let has_it = |input: &&mut Input<V>| input.next_id == Some(id);
+        let (mut weight, mut is_long) = (0, false);
+        for Input { fetched, reader, heavy, .. } in self.inputs.iter_mut().filter(has_it) {
+            is_long |= !heavy.is_empty();
+            if !is_long {
+                reader.append(fetched, id, &mut self.pieces, |added| {
+                    weight += added;
+                    Ok(())
+                })?;
+                is_long = weight > PIECE_WEIGHT;
+            }
+        }
+        if is_long {
+            self.pieces.clear();
+            let blocks = self.inputs.iter_mut().filter(has_it);
+            let blocks = blocks.map(|input| (input.segment.clone(), input.blocks_of(id)));
+            self.long = Some(LongSeries::new(id, blocks, self.request_bytes, self.window));
+        }
+        self.inputs
+            .iter_mut()
+            .filter(has_it)
+            .try_for_each(|own| own.advance(after(id), self.window))
     }
 }
 

@@ -2,6 +2,7 @@
 //! duplicate checks and compaction all read here.
 
 pub mod index;
+mod long;
 mod merge;
 mod reader;
 pub mod terms;
@@ -51,7 +52,7 @@ impl Segment {
         try_join_all(opens).await
     }
 
-    fn oldest_first<'a, V: Value>(
+    pub fn oldest_first<'a, V: Value>(
         list: impl IntoIterator<Item = &'a FileMeta>,
         prefixes: &KeySet,
     ) -> Vec<&'a FileMeta> {
@@ -104,6 +105,10 @@ impl Segment {
         };
         let list = Self::oldest_first::<treering_core::Labels>(list, prefixes);
         try_join_all(list.into_iter().map(open).collect::<Vec<_>>()).await
+    }
+
+    pub fn meta(&self) -> &FileMeta {
+        &self.0.file
     }
 
     pub fn format(&self) -> Format {

@@ -71,9 +71,16 @@ impl<V: Value> Default for Reader<V> {
 }
 
 impl<V: Value> Reader<V> {
-    /// Appends what the blocks have of one series. They must be the same in each call.
+    /// Appends what the blocks have of one series. They must be the same in each call. `grew` is
+    /// told the weight that each block adds, and may end it.
     #[inline]
-    pub fn append(&mut self, fetched: &Fetched, id: Id, out: &mut Pieces<V>) -> Result<()> {
+    pub fn append(
+        &mut self,
+        fetched: &Fetched,
+        id: Id,
+        out: &mut Pieces<V>,
+        mut grew: impl FnMut(usize) -> Result<()>,
+    ) -> Result<()> {
         let blocks = &fetched.blocks[..];
         let is_past = blocks.get(self.at).is_some_and(|block| block.last_id < id);
         if is_past || blocks.get(self.at.wrapping_sub(1)).is_some_and(|block| id <= block.last_id) {
@@ -90,6 +97,7 @@ impl<V: Value> Reader<V> {
                 let start = out.times.len();
                 slot.opened.append(row, out).map_err(|error| fetched.segment.blame(error))?;
                 out.note_piece(start);
+                grew(V::weight(&out.values[start..]))?;
             }
             position += 1;
         }
@@ -117,7 +125,7 @@ impl<V: Value> Reader<V> {
 
     /// Closes the blocks before the last id's, for a caller whose ids rise.
     #[inline]
-    pub fn close_passed(&mut self) {
+    fn close_passed(&mut self) {
         if self.first_slot < self.at {
             self.close_before(self.at);
         }

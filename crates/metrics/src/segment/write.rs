@@ -25,6 +25,9 @@ const MAX_SLAB_BLOCKS: usize = 16;
 /// A slab ends with its service once it has one of this many shares of a block's weight.
 const SERVICE_SHARES: usize = 4;
 
+/// A series that weighs more is written in pieces, and merged so.
+pub const PIECE_WEIGHT: usize = 1 << 20;
+
 /// A file under way.
 #[derive(Default)]
 struct Draft {
@@ -36,7 +39,7 @@ struct Draft {
     records: u64,
 }
 
-/// Writes one kind of value as a run of files with disjoint ids.
+/// Writes one kind of value as a run of files, which share no id but that of a series in pieces.
 pub struct SegmentWriter<'a, V> {
     out: &'a FileWriter,
     /// Gives every file its level and sequence.
@@ -94,6 +97,14 @@ impl<'a, V: Value> SegmentWriter<'a, V> {
         }
         self.slab.push(id, times, values);
         self.slab_weight += V::weight(values);
+    }
+
+    /// Adds some of a long series' samples, later than its pieces so far. They share no block with
+    /// another series, since the blocks of one slab must all name the same ids.
+    pub fn push_piece(&mut self, id: Id, times: &[i64], values: &[V]) {
+        self.cut();
+        self.slab.push(id, times, values);
+        self.cut();
     }
 
     /// Lets other tasks run if it has been at work, and stores the files that are full.

@@ -8,7 +8,7 @@ use crate::{
     histogram::Flat,
     id::Id,
     life::{Mark, by_series},
-    segment::write::SegmentWriter,
+    segment::write::{PIECE_WEIGHT, SegmentWriter},
 };
 
 /// Takes each kind in rising order of id, and each series' times rising.
@@ -42,11 +42,34 @@ impl<'a> Flush<'a> {
     }
 
     pub fn floats(&mut self, id: Id, times: &[i64], values: &[f64]) {
-        self.floats.push(id, times, values);
+        if times.len() <= PIECE_WEIGHT {
+            return self.floats.push(id, times, values);
+        }
+        for (times, values) in times.chunks(PIECE_WEIGHT).zip(values.chunks(PIECE_WEIGHT)) {
+            self.floats.push_piece(id, times, values);
+        }
     }
 
-    pub fn histograms(&mut self, id: Id, times: &[i64], values: &[Flat]) {
-        self.histograms.push(id, times, values);
+    /// Takes no more of `values` at once than a piece has.
+    pub async fn histograms(
+        &mut self,
+        id: Id,
+        times: &[i64],
+        values: impl Iterator<Item = Result<Flat>>,
+    ) -> Result<()> {
+        let (mut piece, mut weight) = (Vec::new(), 0);
+        for (end, value) in (1..).zip(values) {
+            piece.push(value?);
+            weight += Flat::weight(&piece[piece.len() - 1..]);
+            if piece.len() == times.len() {
+                self.histograms.push(id, times, &piece);
+            } else if weight >= PIECE_WEIGHT || end == times.len() {
+                self.histograms.push_piece(id, &times[end - piece.len()..end], &piece);
+                (piece, weight) = (Vec::new(), 0);
+                self.histograms.pause().await?;
+            }
+        }
+        Ok(())
     }
 
     /// Marks may come in any order.

@@ -3,23 +3,25 @@
 mod flush;
 mod living;
 mod newest;
+mod points;
 
 use std::ops::RangeInclusive;
 
-use futures::future::try_join_all;
-use treering_core::{FileMeta, Files, KeySet, Matcher, Query, Result, Weigh};
+use futures::{FutureExt, future::try_join_all};
+use treering_core::{Error, FileMeta, Files, Key, KeySet, Matcher, Query, Result, Weigh};
 
 pub use flush::Flush;
 pub use living::living;
 pub use newest::newest;
+pub use points::{FetchBudget, visit_points};
 
 use crate::{
     codec::{Format, Value, dictionary::Dictionary},
     histogram::Flat,
     id::Id,
     identity::{ShortHash, ids_of, whole_families},
-    samples::{Millis, Pieces, Samples},
-    segment::{Fetched, Reader, Segment, terms::Wanted},
+    samples::Millis,
+    segment::{Segment, terms::Wanted},
 };
 
 /// The blocks of labels that are held decoded at once.
@@ -29,39 +31,23 @@ pub fn holds_samples(file: &FileMeta) -> bool {
     f64::holds(file) || Flat::holds(file)
 }
 
-fn in_window(list: &[FileMeta], window: Millis) -> Vec<&FileMeta> {
-    list.iter().filter(|file| window.range().overlaps(file.time)).collect()
+/// Whether a file may have samples under [`Id::orphaned`] ids.
+pub fn holds_orphans(file: &FileMeta) -> bool {
+    holds_samples(file) && file.keys.first == Key(0)
 }
 
-/// The samples that some series, with rising ids, have in a window.
-pub async fn samples<V: Value>(
-    files: &Files,
-    list: &[FileMeta],
-    ids: &[Id],
-    window: Millis,
-) -> Result<Samples<V>> {
-    let prefixes = ids.iter().map(|&id| id.up_to(id)).collect();
-    let mut all = Vec::new();
-    for segment in Segment::open_all::<V>(files, in_window(list, window), &prefixes).await? {
-        let mut blocks = Vec::new();
-        segment.visit_blocks(ids, |block, _| {
-            blocks.extend(block.time.overlaps(window).then_some(*block))
-        });
-        all.push((Fetched::plan(&segment, blocks, window), Reader::<V>::default()));
-    }
-    try_join_all(all.iter_mut().map(|(fetched, _)| fetched.fetch()).collect::<Vec<_>>()).await?;
-    let (mut samples, mut pieces) = (Samples::default(), Pieces::default());
-    for &id in ids {
-        pieces.clear();
-        for (fetched, reader) in &mut all {
-            reader.append(fetched, id, &mut pieces)?;
-            reader.close_passed();
-        }
-        pieces.sort();
-        samples.push(id, &pieces.times, &pieces.values);
-        treering_core::budget::give_way().await;
-    }
-    Ok(samples)
+/// Whether an error says that a file is missing or damaged.
+pub fn is_loss(error: &Error) -> bool {
+    matches!(error, Error::Stale(_) | Error::Corrupt(_))
+}
+
+/// `None` in place of an error that [`is_loss`].
+pub fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
+    outcome.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
+}
+
+fn in_window(list: &[FileMeta], window: Millis) -> Vec<&FileMeta> {
+    list.iter().filter(|file| window.range().overlaps(file.time)).collect()
 }
 
 /// The series in files that a selector matches, in rising order.
@@ -98,33 +84,39 @@ pub async fn matching(
 }
 
 /// For each family and series hash, in rising order of family, the ids under which that series may
-/// have samples in a window. Only a hash's [`ShortHash`] is compared.
+/// have samples in a window. Only a hash's [`ShortHash`] is compared. Also says whether every file
+/// could be read.
 pub async fn ids_by_hash(
     files: &Files,
     list: &[FileMeta],
     series: &[(u32, u128)],
     window: Millis,
-) -> Result<Vec<Vec<Id>>> {
+) -> Result<(Vec<Vec<Id>>, bool)> {
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
-    let all = Wanted::default();
-    let segments =
-        Segment::open_labels(files, in_window(list, window), (&prefixes, window), &all).await?;
-    let mut loads = Vec::new();
-    for (segment, blocks) in &segments {
-        let extents: Vec<_> = blocks.iter().map(|block| block.extent).collect();
-        loads.push(async move { segment.decoded(&extents, HashIndex::decode).await });
-    }
-    let mut found = vec![Vec::new(); series.len()];
-    for index in try_join_all(loads).await?.into_iter().flatten() {
-        let start = series.partition_point(|own| own.0 < *index.families.start());
-        let end = series.partition_point(|own| own.0 <= *index.families.end());
-        for (&(_, hash), found) in series.iter().zip(&mut found).take(end).skip(start) {
-            found.extend(index.ids(ShortHash::of(hash)));
+    let search = async |file: &FileMeta| {
+        let (all, mut found) = (Wanted::default(), Vec::new());
+        for (segment, blocks) in
+            Segment::open_labels(files, [file], (&prefixes, window), &all).await?
+        {
+            for extents in Vec::from_iter(blocks.iter().map(|own| own.extent)).chunks(WAVE_BLOCKS) {
+                for index in segment.decoded(extents, HashIndex::decode).await? {
+                    let start = series.partition_point(|own| own.0 < *index.families.start());
+                    let end = series.partition_point(|own| own.0 <= *index.families.end());
+                    for (at, &(_, hash)) in (start..).zip(&series[start..end]) {
+                        found.extend(index.ids(ShortHash::of(hash)).map(|id| (at, id)));
+                    }
+                    treering_core::budget::give_way().await;
+                }
+            }
         }
-        treering_core::budget::give_way().await;
-    }
-    Ok(found)
+        Ok(found)
+    };
+    let searches = in_window(list, window).into_iter().map(|file| search(file).map(unless_lost));
+    let outcomes = try_join_all(searches.collect::<Vec<_>>()).await?;
+    let mut ids = vec![Vec::new(); series.len()];
+    outcomes.iter().flatten().flatten().for_each(|&(at, id)| ids[at].push(id));
+    Ok((ids, outcomes.iter().all(Option::is_some)))
 }
 
 /// The ids of a block of labels, by series hash.

@@ -5,14 +5,17 @@ use treering_core::{Labels, Reason, Refusals};
 use super::{
     Staged, State, WARM_AT_ONCE,
     chunks::decode,
+    findings::Findings,
     generation::Generations,
+    limit::Life,
     record::{Name, RecordWriter},
     series::Hot,
-    survey::{Findings, Survey},
+    survey::Survey,
 };
 use crate::{
     id::Id,
     identity::pack_stored,
+    life::Tick,
     part::{Labelled, ParsedPart, Row},
     row::{Sample, take_histogram},
 };
@@ -26,9 +29,11 @@ pub struct Admission {
     pub met_unflushed: bool,
     /// Each series' slot, unless it was refused.
     pub slots: Vec<Option<u32>>,
-    /// How many more series the tenant may have, and how many it has, once that has been asked.
-    room: Option<(usize, usize)>,
-    has_arrivals: bool,
+    /// The life that was last asked about, how many more series that meet it the tenant may have,
+    /// and how many it has.
+    room: Option<(Life, usize, usize)>,
+    /// The time of each series' latest row, once one has been new.
+    last_ms: Vec<i64>,
     stored: String,
 }
 
@@ -54,7 +59,7 @@ fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sam
 #[cold]
 fn refuse_series(part: &ParsedPart<'_>, row: u32, new: &Labelled<'_>, out: &mut Admission) {
     out.refusals.add_row(Reason::SeriesLimit, row, || match out.room {
-        Some((0, series)) => format!(
+        Some((_, 0, series)) => format!(
             "tenant {} is at its limit of {series} active series on one writer \
              (--tenant-series), so {} cannot be added",
             part.tenant,
@@ -81,7 +86,7 @@ impl State {
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
             room: None,
-            has_arrivals: false,
+            last_ms: Vec::new(),
             stored: String::new(),
         };
         self.active.cover(part.time);
@@ -123,10 +128,7 @@ impl State {
         if part.rows.is_empty() {
             self.introduce(part, start_ms, &mut out);
         }
-        if out.room.is_some() || out.has_arrivals {
-            self.tenants.tell(part.tenant);
-            self.awaited.tell(part.tenant);
-        }
+        self.tenants.tell(part.tenant);
         out
     }
 
@@ -138,28 +140,24 @@ impl State {
 
     #[inline]
     fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission) {
-        if self.series.hot(slot).has(Hot::AWAITED) {
-            self.note_arrival(slot, out);
-        }
         let hot = self.series.hot(slot);
+        let moves = hot.has(Hot::AWAITED) || Tick::of(time_ms) > Tick::of(hot.newest_ms());
         let name = match hot.has(Hot::SAMPLED) && !hot.has(Hot::SHARES_ORDINAL) {
             true => Name::Ordinal(hot.ordinal),
             false => Name::Whole(self.series.id(slot)),
         };
         out.record.sample(name, time_ms, sample);
-        let tail = self.active.append(&mut self.series, slot, time_ms, sample);
-        out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
-    }
-
-    /// An introduced series is never refused, but counts from its first sample.
-    fn note_arrival(&mut self, slot: u32, out: &mut Admission) {
-        let tenant = &mut self.series.cold_mut(slot).tenant;
-        *tenant = self.awaited.move_series(*tenant, &mut self.tenants);
-        self.series.hot_mut(slot).set(Hot::AWAITED, false);
-        out.has_arrivals = true;
-        if let Some((room, series)) = &mut out.room {
-            (*room, *series) = (room.saturating_sub(1), *series + 1);
+        if moves {
+            self.series.count_in(&mut self.tenants, slot, -1);
         }
+        let tail = self.active.append(&mut self.series, slot, time_ms, sample);
+        if moves {
+            // An introduced series is never refused, but counts from its first sample.
+            out.room.take_if(|_| self.series.hot(slot).has(Hot::AWAITED));
+            self.series.hot_mut(slot).set(Hot::AWAITED, false);
+            self.series.count_in(&mut self.tenants, slot, 1);
+        }
+        out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
     }
 
     /// Adds the series of a part without rows, as if each had its last sample just before the
@@ -168,7 +166,7 @@ impl State {
         let before_ms = start_ms.saturating_sub(1);
         for new in &part.labelled {
             if self.series.find(new.hash).is_none()
-                && let Some(slot) = self.add(part, new, before_ms, out)
+                && let Some(slot) = self.add(part, new, (before_ms, Life::ALL), out)
             {
                 self.series.hot_mut(slot).set_newest_ms(before_ms);
             }
@@ -181,7 +179,15 @@ impl State {
         let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
         // The part may name it twice.
         let slot = self.series.find(new.hash).or_else(|| {
-            let slot = self.add(part, new, time_ms, out)?;
+            if out.last_ms.is_empty() {
+                out.last_ms = vec![i64::MIN; part.series.len()];
+                for row in &part.rows {
+                    let last_ms = &mut out.last_ms[row.series as usize];
+                    *last_ms = row.time_ms.max(*last_ms);
+                }
+            }
+            let life = Life::around(time_ms, out.last_ms[series as usize]);
+            let slot = self.add(part, new, (time_ms, life), out)?;
             self.series.hot_mut(slot).set(Hot::SAMPLED, true);
             Some(slot)
         });
@@ -196,19 +202,23 @@ impl State {
         &mut self,
         part: &ParsedPart<'_>,
         new: &Labelled<'_>,
-        first_ms: i64,
+        (first_ms, life): (i64, Life),
         out: &mut Admission,
     ) -> Option<u32> {
         let (tenant, is_awaited) = (part.tenant, part.rows.is_empty());
-        let count = if is_awaited { &mut self.awaited } else { &mut self.tenants };
-        let (room, series) = out.room.get_or_insert_with(|| count.room(tenant));
+        out.room.take_if(|room| room.0 != life);
+        let (_, room, series) = out.room.get_or_insert_with(|| {
+            let (room, series) = self.tenants.room(tenant, is_awaited, life);
+            (life, room, series)
+        });
         let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
         (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
         let id = Id { family: new.family, group: new.group, ordinal };
-        let slot = self.series.push(new.hash, id, first_ms, count.add_series(tenant));
+        let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         self.store_labels((id, first_ms), tenant, new, out);
         self.series.hot_mut(slot).set(Hot::AWAITED, is_awaited);
         self.series.hot_mut(slot).set(Hot::TOUCHED, true);
+        self.series.count_in(&mut self.tenants, slot, 1);
         Some(slot)
     }
 

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 
 use super::{
     Staged, State,
+    limit::Life,
     series::{Cold, Hot},
 };
 use crate::{
@@ -18,12 +19,12 @@ use crate::{
 };
 
 /// A series is idle once the database has a sample this much later than the series' newest.
-const ACTIVE_MS: i64 = 3_600_000;
+pub const ACTIVE_MS: i64 = 3_600_000;
 /// A sweep is due once the database's newest sample is this much later than at the last one...
 const SWEEP_EVERY_MS: i64 = 900_000;
 /// ...or after this many flushes, since an import of history may not move that at all...
 const SWEEP_EVERY_FLUSHES: u32 = 64;
-/// ...or after this much time, if a tenant is at its limit.
+/// ...or after this much time or any flush, if more series are held than a limit allows.
 const SWEEP_FOR_ROOM_EVERY_MS: i64 = 60_000;
 
 pub type Marked = (Id, i64, Mark);
@@ -49,6 +50,11 @@ impl Ending {
         Self { now_ms, forgotten_ms, sweeps, swept_ms, swept_for_room_ms, flushes, marks, frozen }
     }
 
+    /// Series that had samples in it may now end.
+    pub fn note_flush(&mut self) {
+        self.swept_for_room_ms = i64::MIN;
+    }
+
     pub fn end(&mut self, id: Id, newest_ms: i64) {
         self.forgotten_ms = self.forgotten_ms.max(newest_ms);
         self.marks.push((id, newest_ms, Mark::Ended));
@@ -70,8 +76,8 @@ impl State {
         self.ending.frozen = mem::take(&mut self.ending.marks).into();
     }
 
-    /// Sweeps if a part's new series may not fit. Refused samples move no clock and cause no
-    /// flush, so nothing else might.
+    /// Sweeps if a part's new series would be too many with the idle ones, which the limit leaves
+    /// out, but which take memory too.
     pub fn make_room(
         &mut self,
         part: &ParsedPart<'_>,
@@ -80,7 +86,7 @@ impl State {
     ) {
         let now_ms = self.ending.now_ms.max(part.time.last);
         if now_ms.saturating_sub(self.ending.swept_for_room_ms) >= SWEEP_FOR_ROOM_EVERY_MS
-            && self.tenants.room(part.tenant).0 < part.labelled.len()
+            && self.tenants.room(part.tenant, false, Life::ALL).0 < part.labelled.len()
         {
             self.ending.swept_for_room_ms = now_ms;
             self.sweep(now_ms, if is_flushing { Hot::WAS_FROZEN } else { 0 }, staged);
@@ -89,7 +95,7 @@ impl State {
 
     /// Ends the idle series that have no chain, and none of the flags `spared`.
     fn sweep(&mut self, now_ms: i64, spared: u16, staged: &Mutex<VecDeque<Vec<Staged>>>) {
-        let Self { series, ending, tenants, awaited, .. } = self;
+        let Self { series, ending, tenants, .. } = self;
         let moved = series.retain(|series, slot| {
             let hot = *series.hot_mut(slot);
             series.hot_mut(slot).set(spared & Hot::TOUCHED, false);
@@ -97,8 +103,7 @@ impl State {
             let ends = is_idle && !hot.tail.is_started() && !hot.has(spared);
             if ends && series.cold(slot).tenant != Cold::NO_TENANT {
                 ending.end(series.id(slot), hot.newest_ms());
-                let count = if hot.has(Hot::AWAITED) { &mut *awaited } else { &mut *tenants };
-                count.remove_series(series.cold(slot).tenant);
+                series.count_in(tenants, slot, -1);
             }
             !ends
         });
@@ -108,7 +113,6 @@ impl State {
             }
             self.ending.sweeps += 1;
             self.tenants.tell_all();
-            self.awaited.tell_all();
         }
         self.pasts.retain(|hash| self.series.find(hash).is_some());
     }
@@ -117,10 +121,13 @@ impl State {
     /// back twice as far as it must, so that a backfill that runs backwards does this seldom.
     pub fn note_late(&mut self, slot: u32, time_ms: i64) {
         let (id, tick) = (self.series.id(slot), Tick::of(time_ms));
-        let first = &mut self.series.cold_mut(slot).first;
-        if tick < *first {
+        let first = self.series.cold(slot).first;
+        if tick < first {
             let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);
-            *first = Tick(tick.0.saturating_sub(distance));
+            let first = Tick(tick.0.saturating_sub(distance));
+            self.series.count_in(&mut self.tenants, slot, -1);
+            self.series.cold_mut(slot).first = first;
+            self.series.count_in(&mut self.tenants, slot, 1);
             self.ending.marks.push((id, first.first_ms(), Mark::Began));
         }
     }

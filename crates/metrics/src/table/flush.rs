@@ -6,6 +6,7 @@ use super::{
     WARM_AT_ONCE, chunks::decode, ending::Marked, generation::Generation, postings::Postings,
 };
 use crate::{
+    codec::cursor::{Cursor, Put},
     id::Id,
     row::{append_floats, take_histogram},
     samples::Millis,
@@ -49,25 +50,46 @@ pub async fn write(
         series.iter_mut().for_each(|(id, _)| *id = *adopted.get(id).unwrap_or(id));
     }
     sort(&mut series).await;
-    let (mut codes, mut floats, mut histograms) = (Vec::new(), Run::default(), Run::default());
+    let (mut codes, mut floats) = (Vec::new(), Run::default());
+    // A histogram takes eight times the memory once it is decoded.
+    let (mut histograms, mut coded) = (Run::default(), Vec::new());
     for (at, &(id, line)) in series.iter().enumerate() {
         if at % WARM_AT_ONCE == 0 {
             chunks.warm(series[at..].iter().take(WARM_AT_ONCE).map(|own| own.1).collect());
         }
         chunks.copy(chunks.published(line), &mut codes);
-        append_floats(&codes, chunks.base_ms(), Millis::ALL, &mut floats.times, &mut floats.values);
         if chunks.has_histograms() {
             decode(
                 &codes,
                 chunks.base_ms(),
-                |_, _| {},
-                |ms, mut cursor| take_histogram(&mut cursor).map(|flat| histograms.push(ms, flat)),
+                |time_ms, value| floats.push(time_ms, value),
+                |time_ms, mut cursor| {
+                    histograms.push(time_ms, coded.len());
+                    cursor.bytes().map(|list| coded.put_bytes(list))
+                },
             )?;
+        } else {
+            append_floats(
+                &codes,
+                chunks.base_ms(),
+                Millis::ALL,
+                &mut floats.times,
+                &mut floats.values,
+            );
         }
         // An orphan's series may have a second chain.
         if series.get(at + 1).is_none_or(|next| next.0 != id) {
-            floats.drain(|times, values| flush.floats(id, times, values));
-            histograms.drain(|times, values| flush.histograms(id, times, values));
+            if floats.sort() {
+                flush.floats(id, &floats.times, &floats.values);
+            }
+            if histograms.sort() {
+                let take = |&at: &usize| take_histogram(&mut Cursor(&coded[at..]));
+                let values = histograms.values.iter().map(take);
+                flush.histograms(id, &histograms.times, values).await?;
+            }
+            floats.clear();
+            histograms.clear();
+            coded.clear();
         }
         pause(&mut flush, codes.len()).await?;
     }
@@ -103,18 +125,20 @@ impl<V> Run<V> {
         self.values.push(value);
     }
 
-    /// Gives the samples to `take` in order of time, if there are any.
+    /// Puts the samples in order of time, and says whether there are any.
     #[inline]
-    fn drain(&mut self, take: impl FnOnce(&[i64], &[V])) {
+    fn sort(&mut self) -> bool {
         if !self.times.is_sorted_by(|a, b| a < b) {
             let mut rows: Vec<_> = self.times.drain(..).zip(self.values.drain(..)).collect();
             rows.sort_by_key(|row| row.0);
             rows.dedup_by_key(|row| row.0);
             (self.times, self.values) = rows.into_iter().unzip();
         }
-        if !self.times.is_empty() {
-            take(&self.times, &self.values);
-        }
+        !self.times.is_empty()
+    }
+
+    #[inline]
+    fn clear(&mut self) {
         self.times.clear();
         self.values.clear();
     }

@@ -1,13 +1,18 @@
 //! How many series a tenant may have on one writer.
 //!
 //! No flush frees a series, so without a limit one tenant's could take the memory that all writes
-//! need. The count is kept for each epoch, or a cutover would count every series twice.
+//! need. A new series is weighed against those that are active at its own time, so it matters neither
+//! when idle ones are forgotten, nor in which order history comes. The count is kept for each epoch,
+//! or a cutover would count every series twice.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, ops::Bound, sync::Arc};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use treering_core::Overrides;
+
+use super::ending::ACTIVE_MS;
+use crate::life::Tick;
 
 /// What a series costs a writer: about 70 bytes for good, and the rest in unflushed samples.
 const BYTES_PER_SERIES: u64 = 256;
@@ -19,14 +24,75 @@ pub struct SeriesLimit {
     overrides: Overrides,
     /// What a lone tenant could have in the writer's memory.
     affordable: usize,
-    /// By the epoch's start.
-    epochs: Mutex<HashMap<i64, Counts>>,
+    counts: Mutex<HashMap<Pool, Counts>>,
+}
+
+/// The series that count together.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Pool {
+    epoch: u32,
+    /// Introduced series have a count of their own, since one that never comes must not take the
+    /// place of one that does.
+    is_awaited: bool,
+}
+
+/// From a series' first sample to its newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Life {
+    pub first: Tick,
+    pub newest: Tick,
+}
+
+impl Life {
+    pub const ALL: Self = Self { first: Tick(i32::MIN), newest: Tick(i32::MAX) };
+
+    /// What the life of another series meets, if both are active together. It is rounded in favour of
+    /// the new one.
+    pub fn around(first_ms: i64, last_ms: i64) -> Self {
+        let first = Tick(Tick::of(first_ms - ACTIVE_MS).0 + 1);
+        Self { first, newest: Tick(Tick::of(last_ms + ACTIVE_MS).0 - 1) }
+    }
+}
+
+/// Some series by the ends of their lives, or a change in that.
+#[derive(Debug, Default)]
+struct Census {
+    series: i64,
+    by_first: BTreeMap<Tick, i64>,
+    by_newest: BTreeMap<Tick, i64>,
+}
+
+fn adjust(counts: &mut BTreeMap<Tick, i64>, tick: Tick, change: i64) {
+    let count = counts.entry(tick).or_default();
+    *count += change;
+    if *count == 0 {
+        counts.remove(&tick);
+    }
+}
+
+impl Census {
+    fn add(&mut self, other: &Self, sign: i64) {
+        self.series += sign * other.series;
+        other.by_first.iter().for_each(|(&at, n)| adjust(&mut self.by_first, at, sign * n));
+        other.by_newest.iter().for_each(|(&at, n)| adjust(&mut self.by_newest, at, sign * n));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.by_first.is_empty() && self.by_newest.is_empty()
+    }
+
+    /// How many lives meet this one.
+    fn meeting(&self, life: Life) -> usize {
+        let earlier = self.by_newest.range(..life.first);
+        let later = self.by_first.range((Bound::Excluded(life.newest), Bound::Unbounded));
+        (self.series - earlier.chain(later).map(|own| own.1).sum::<i64>()) as usize
+    }
 }
 
 #[derive(Debug, Default)]
 struct Counts {
-    total: usize,
-    by_tenant: HashMap<Arc<str>, usize>,
+    total: Census,
+    by_tenant: HashMap<Arc<str>, Census>,
 }
 
 impl SeriesLimit {
@@ -35,8 +101,8 @@ impl SeriesLimit {
     pub fn new(memory_bytes: u64, per_tenant: Option<usize>) -> Self {
         let affordable = (memory_bytes / BYTES_PER_SERIES) as usize;
         let per_tenant = per_tenant.unwrap_or(affordable);
-        let (overrides, epochs) = Default::default();
-        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), epochs }
+        let (overrides, counts) = Default::default();
+        Self { per_tenant, overrides, affordable: affordable.max(per_tenant), counts }
     }
 
     #[must_use]
@@ -44,10 +110,12 @@ impl SeriesLimit {
         Self { overrides, ..self }
     }
 
-    /// Each tenant's series in the epoch where it has the most.
+    /// Each tenant's series that are active at its newest sample, in the epoch where it has the most.
     pub fn counts(&self) -> HashMap<Arc<str>, usize> {
         let mut most = HashMap::default();
-        for (tenant, &series) in self.epochs.lock().values().flat_map(|counts| &counts.by_tenant) {
+        for (tenant, census) in self.counts.lock().values().flat_map(|counts| &counts.by_tenant) {
+            let newest_ms = census.by_newest.keys().next_back().map_or(0, |own| own.first_ms());
+            let series = census.meeting(Life::around(newest_ms, newest_ms));
             most.entry(tenant.clone())
                 .and_modify(|most| *most = series.max(*most))
                 .or_insert(series);
@@ -57,42 +125,44 @@ impl SeriesLimit {
 
     /// All tenants together stay under 1.5 times what is affordable, and each under twice what is
     /// left of that. So the largest are refused first, and there is always room for a small one.
-    fn room(&self, epoch: i64, tenant: &str) -> (usize, usize) {
+    fn room(&self, pool: Pool, tenant: &str, life: Life) -> (usize, usize) {
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant);
-        let epochs = self.epochs.lock();
-        let counts = epochs.get(&epoch);
-        let own = counts.and_then(|counts| counts.by_tenant.get(tenant)).map_or(0, |own| *own);
-        let taken = 2 * counts.map_or(0, |counts| counts.total) + own;
+        let counts = self.counts.lock();
+        let counts = counts.get(&pool);
+        let own = counts.and_then(|counts| counts.by_tenant.get(tenant));
+        let own = own.map_or(0, |own| own.meeting(life));
+        let taken = 2 * counts.map_or(0, |counts| counts.total.meeting(life)) + own;
         let shared = self.affordable.saturating_sub(taken.div_ceil(3));
         (shared.min(limit.saturating_sub(own)), own)
     }
 
-    fn replace(&self, epoch: i64, tenant: &Arc<str>, old: usize, new: usize) {
-        let mut epochs = self.epochs.lock();
-        let Counts { total, by_tenant } = epochs.entry(epoch).or_default();
+    fn add(&self, pool: Pool, tenant: &Arc<str>, change: &Census, sign: i64) {
+        let mut counts = self.counts.lock();
+        let Counts { total, by_tenant } = counts.entry(pool).or_default();
         let own = by_tenant.entry(tenant.clone()).or_default();
-        (*total, *own) = (*total + new - old, *own + new - old);
-        if *total == 0 {
-            epochs.remove(&epoch);
-        } else if *own == 0 {
+        total.add(change, sign);
+        own.add(change, sign);
+        if total.series == 0 {
+            counts.remove(&pool);
+        } else if own.series == 0 {
             by_tenant.remove(tenant);
         }
     }
 }
 
+/// Each pair is by whether series are awaited.
 struct Tenant {
     name: Arc<str>,
-    series: usize,
-    /// What the limit was last told.
-    told: usize,
+    told: [Census; 2],
+    untold: [Census; 2],
 }
 
 /// One table's tenants, and its share of their counts.
 pub struct Tenants {
     limit: Arc<SeriesLimit>,
-    /// Known from the first write on.
-    epoch: Option<i64>,
+    /// Known from the first write on. Nothing is counted until then.
+    pub epoch: Option<u32>,
     numbers: HashMap<Arc<str>, u32>,
     all: Vec<Tenant>,
 }
@@ -102,43 +172,29 @@ impl Tenants {
         Self { limit, epoch: None, numbers: HashMap::default(), all: Vec::new() }
     }
 
-    /// Counts a series, and returns its tenant's number. The limit learns of it when it is told.
-    pub fn add_series(&mut self, name: &str) -> u32 {
-        let number = self.numbers.get(name).copied().unwrap_or_else(|| {
+    pub fn number(&mut self, name: &str) -> u32 {
+        self.numbers.get(name).copied().unwrap_or_else(|| {
             let (name, number) = (Arc::<str>::from(name), self.all.len() as u32);
             self.numbers.insert(name.clone(), number);
-            self.all.push(Tenant { name, series: 0, told: 0 });
+            self.all.push(Tenant { name, told: Default::default(), untold: Default::default() });
             number
-        });
-        self.all[number as usize].series += 1;
-        number
+        })
     }
 
-    /// Has another count take over a series, and returns its tenant's number there.
-    pub fn move_series(&mut self, tenant: u32, to: &mut Self) -> u32 {
-        self.remove_series(tenant);
-        to.add_series(&self.all[tenant as usize].name)
-    }
-
-    pub fn has_epoch(&self) -> bool {
-        self.epoch.is_some()
-    }
-
-    pub fn remove_series(&mut self, tenant: u32) {
-        self.all[tenant as usize].series -= 1;
-    }
-
-    #[inline]
-    pub fn enter_epoch(&mut self, start_ms: i64) {
-        if self.epoch.is_none() {
-            self.epoch = Some(start_ms);
-            self.tell_all();
+    /// Adds 1 or -1 for a series. The limit learns of it when it is told.
+    pub fn count(&mut self, tenant: u32, is_awaited: bool, life: Life, change: i64) {
+        if self.epoch.is_some() {
+            let census = &mut self.all[tenant as usize].untold[usize::from(is_awaited)];
+            census.series += change;
+            adjust(&mut census.by_first, life.first, change);
+            adjust(&mut census.by_newest, life.newest, change);
         }
     }
 
-    /// How many more series a tenant may have, and how many it has on this writer.
-    pub fn room(&self, tenant: &str) -> (usize, usize) {
-        self.limit.room(self.epoch.unwrap_or_default(), tenant)
+    /// How many more series a tenant may have that meet `life`, and how many it has on this writer.
+    pub fn room(&mut self, tenant: &str, is_awaited: bool, life: Life) -> (usize, usize) {
+        self.tell(tenant);
+        self.limit.room(Pool { epoch: self.epoch.unwrap_or_default(), is_awaited }, tenant, life)
     }
 
     pub fn tell(&mut self, tenant: &str) {
@@ -146,9 +202,14 @@ impl Tenants {
     }
 
     fn tell_of(&mut self, tenant: u32) {
-        let Tenant { name, series, told } = &mut self.all[tenant as usize];
-        if let Some(epoch) = self.epoch.filter(|_| series != told) {
-            self.limit.replace(epoch, name, std::mem::replace(told, *series), *series);
+        let Tenant { name, told, untold } = &mut self.all[tenant as usize];
+        for (is_awaited, (told, untold)) in
+            [false, true].into_iter().zip(told.iter_mut().zip(untold))
+        {
+            if let Some(epoch) = self.epoch.filter(|_| !untold.is_empty()) {
+                self.limit.add(Pool { epoch, is_awaited }, name, untold, 1);
+                told.add(&std::mem::take(untold), 1);
+            }
         }
     }
 
@@ -159,8 +220,12 @@ impl Tenants {
 
 impl Drop for Tenants {
     fn drop(&mut self) {
-        self.all.iter_mut().for_each(|tenant| tenant.series = 0);
-        self.tell_all();
+        let Some(epoch) = self.epoch else { return };
+        for Tenant { name, told, .. } in &self.all {
+            for (is_awaited, told) in [false, true].into_iter().zip(told) {
+                self.limit.add(Pool { epoch, is_awaited }, name, told, -1);
+            }
+        }
     }
 }
 
@@ -173,17 +238,16 @@ mod tests {
         let limit = Arc::new(SeriesLimit::new(81_000 * BYTES_PER_SERIES, None));
         let flood = |name: &str, epoch| {
             let mut table = Tenants::new(limit.clone());
-            table.enter_epoch(epoch);
-            let room = table.room(name).0;
-            (0..room).for_each(|_| _ = table.add_series(name));
-            table.tell(name);
-            assert_eq!(table.room(name), (0, room));
+            table.epoch = Some(epoch);
+            let (number, room) = (table.number(name), table.room(name, false, Life::ALL).0);
+            (0..room).for_each(|_| table.count(number, false, Life::ALL, 1));
+            assert_eq!(table.room(name, false, Life::ALL), (0, room));
             (table, room)
         };
         let floods = ["a", "b", "c", "d"].map(|name| flood(name, 0));
         assert_eq!(floods.each_ref().map(|own| own.1), [81_000, 27_000, 9000, 3000]);
         assert_eq!(flood("a", 1).1, 81_000);
         drop(floods);
-        assert!(limit.epochs.lock().is_empty());
+        assert!(limit.counts.lock().is_empty());
     }
 }

@@ -21,7 +21,7 @@ use crate::{
     id::Id,
     life::{Mark, holds_living, is_cut_off},
     segment::{Merge, notes},
-    stored,
+    stored::{self, unless_lost},
 };
 
 /// An audit sees that each file is there, and so often reads it whole.
@@ -63,20 +63,14 @@ impl Losses {
     }
 }
 
-pub fn is_loss(error: &Error) -> bool {
-    matches!(error, Error::Stale(_) | Error::Corrupt(_))
-}
-
 async fn lost_among(files: &Files, list: Vec<&FileMeta>, reads: bool) -> Result<Vec<FileMeta>> {
     let check = async |file: &FileMeta| {
         let found = match file.size {
-            0 => return Ok(Some(file.clone())),
+            0 => return Result::<_>::Ok(Some(file.clone())),
             _ if reads => files.verify(file).await,
             _ => files.check_presence(file).await,
         };
-        found
-            .map(|()| None)
-            .or_else(|error| if is_loss(&error) { Ok(Some(file.clone())) } else { Err(error) })
+        Ok(unless_lost(found)?.is_none().then(|| file.clone()))
     };
     Ok(try_join_all(Vec::from_iter(list.into_iter().map(check)))
         .await?
@@ -112,7 +106,7 @@ pub fn free_ordinal(list: &[FileMeta], losses: &Losses, known: u32) -> u32 {
 }
 
 /// What an orphan's chain is called until it is flushed.
-fn placeholder(number: usize) -> Id {
+pub fn placeholder(number: usize) -> Id {
     // No series has this ordinal, so no record's name leads to the slot.
     Id { family: u32::MAX, group: number as u32, ordinal: u32::MAX }
 }
@@ -123,6 +117,7 @@ impl State {
     pub fn orphan(&mut self, name: Name, time_ms: i64) -> Option<u32> {
         let losses = Some(&mut self.losses).filter(|losses| !losses.files.is_empty())?;
         losses.until_ms = losses.until_ms.max(time_ms);
+        self.ending.forgotten_ms = self.ending.forgotten_ms.max(time_ms);
         Some(match losses.orphan_slots.entry(name) {
             Entry::Occupied(known) => *known.get(),
             Entry::Vacant(new) => {
@@ -152,11 +147,11 @@ pub async fn adopt(files: &Files, list: &[FileMeta], orphans: &[Name]) -> Result
             note_ids::<f64>(files, file, &mut found).await?;
             note_ids::<Flat>(files, file, &mut found).await
         };
-        read.await.or_else(|error| if is_loss(&error) { Ok(()) } else { Err(error) })?;
+        unless_lost(read.await)?;
     }
     let id_of = |name: &Name| match *name {
         Name::Whole(id) => id,
-        // Its samples are kept, though nothing says any more whose they are.
+        // Readers look for `Id::orphaned` once its labels are back.
         Name::Ordinal(ordinal) => found[&ordinal].map_or(Id { ordinal, ..Id::MIN }, |own| own.1),
     };
     Ok(orphans

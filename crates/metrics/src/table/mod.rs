@@ -6,7 +6,9 @@
 mod admit;
 mod chunks;
 mod ending;
+mod findings;
 mod flush;
+mod gap;
 mod generation;
 mod index;
 mod limit;
@@ -42,9 +44,11 @@ use treering_core::{
     Selection, Table, TimeRange, View,
 };
 
-use crate::{part::ParsedPart, row::Sample, samples::Millis};
+use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
 use chunks::Tail;
 use ending::Ending;
+use findings::Findings;
+pub use gap::GapTable;
 use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
 use limit::Tenants;
@@ -52,7 +56,7 @@ use loss::Losses;
 use past::Pasts;
 use recover::Names;
 use series::SeriesSet;
-use survey::{Findings, Survey};
+use survey::Survey;
 pub use unflushed::{Detail, NewSeries, Reader, Unflushed};
 
 /// Few enough that what is asked for is still in the first-level cache when it is used.
@@ -62,6 +66,10 @@ const WARM_AT_ONCE: usize = 64;
 const LOOKUPS_AT_ONCE: usize = 32;
 /// A part that waits longer for its turn would miss its sender's deadline.
 const LOOKUP_WAIT: Duration = Duration::from_secs(2);
+
+/// Writes are refused long before a table has this many new series, which would take 6 GB. A gap of
+/// unknown size must not use up a database's ids.
+const MAX_UNFLUSHED_SERIES: u64 = 1 << 26;
 
 /// A sample that is appended, and hidden until its record is durable.
 struct Staged {
@@ -74,9 +82,6 @@ struct Staged {
 struct State {
     series: SeriesSet,
     tenants: Tenants,
-    /// Introduced series have a count of their own, since one that never comes must not take the
-    /// place of one that does.
-    awaited: Tenants,
     /// Above that of every series that the database has had.
     next_ordinal: u32,
     /// Only until replay is over.
@@ -99,6 +104,9 @@ pub struct SampleTable {
     /// The samples of each record that is not yet durable, all in the active generation. Taken
     /// after `state`.
     staged: Mutex<VecDeque<Vec<Staged>>>,
+    /// Each write holds a clone from when it is staged until the log has answered it. A record leaves
+    /// `staged` earlier, before every reader sees it.
+    unanswered: Arc<()>,
     /// Replaced only under `state`.
     generations: ArcSwap<Generations>,
     /// Until orphans are flushed, reads that reach back to this time fail so.
@@ -108,17 +116,23 @@ pub struct SampleTable {
     /// The bits of an `f32`. Not in `state`, since the thread that sets it may not wait.
     share_to_introduce: AtomicU32,
     lookups: Semaphore,
+    fetch_budget: FetchBudget,
 }
 
 /// How far a write came under one hold of the lock.
 enum Progress {
-    Done(Outcome, Option<BoxFuture<'static, Result<()>>>),
+    Done(Outcome, Option<(BoxFuture<'static, Result<()>>, Arc<()>)>),
     /// Files must be read first: these for the survey's doubts, or others for its questions.
     Unsure(Survey, Vec<FileMeta>),
 }
 
 impl SampleTable {
-    pub async fn open(files: Files, list: FileList, limit: Arc<SeriesLimit>) -> Result<Self> {
+    pub async fn open(
+        files: Files,
+        list: FileList,
+        limit: Arc<SeriesLimit>,
+        fetch_budget: FetchBudget,
+    ) -> Result<Self> {
         let state = recover::state(&files.passing(), &list, limit).await?;
         let generations = Generations { frozen: None, active: state.active.shared(), list };
         let (appending, staged, hidden, series_bytes, share_to_introduce) = Default::default();
@@ -128,11 +142,13 @@ impl SampleTable {
             appending,
             state,
             staged,
+            unanswered: Arc::default(),
             generations,
             hidden,
             series_bytes,
             share_to_introduce,
             lookups: Semaphore::new(LOOKUPS_AT_ONCE),
+            fetch_budget,
         };
         table.measure(&table.state.lock());
         Ok(table)
@@ -147,7 +163,7 @@ impl SampleTable {
         &self,
         part: &ParsedPart<'_>,
         start_ms: i64,
-        findings: &Findings,
+        findings: &mut Findings,
         log: &dyn Log,
     ) -> Result<Progress> {
         let _appending = self.appending.lock();
@@ -156,13 +172,16 @@ impl SampleTable {
             return Err(Error::Unavailable("flushes of metrics are behind".into()));
         }
         state.names = None;
-        if !state.tenants.has_epoch() {
-            state.enter_epoch(start_ms);
+        if state.tenants.epoch.is_none() {
+            state.enter_epoch(log.epoch());
         }
         if !part.labelled.is_empty() {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }
-        let survey = state.survey(part);
+        if findings.sweeps != state.ending.sweeps {
+            findings.partial = Pasts::default();
+        }
+        let survey = state.survey(part, &findings.partial);
         if !survey.incomplete.is_empty() {
             let rest = part.without(&survey.incomplete);
             let outcome = Outcome { incomplete: survey.incomplete, rest, ..Outcome::default() };
@@ -182,34 +201,38 @@ impl SampleTable {
 
         let mut staged = self.staged.lock();
         // An empty record is how a repeat waits for its original.
-        if admitted.record.is_empty() && (staged.is_empty() || !admitted.met_unflushed) {
+        let is_settled = staged.is_empty() && Arc::strong_count(&self.unanswered) == 1;
+        if admitted.record.is_empty() && (is_settled || !admitted.met_unflushed) {
             return Ok(Progress::Done(outcome, None));
         }
         let time = if admitted.staged.is_empty() { TimeRange::EMPTY } else { part.time.range() };
         staged.push_back(admitted.staged);
+        let unanswered = self.unanswered.clone();
         drop((staged, state));
-        Ok(Progress::Done(outcome, Some(log.append(admitted.record.finish(), time))))
+        let appended = log.append(admitted.record.finish(), time);
+        Ok(Progress::Done(outcome, Some((appended, unanswered))))
     }
 
     /// Learns the earlier ids of the series that a survey asked about.
-    async fn search_pasts(&self, survey: Survey) -> Result<()> {
+    async fn search_pasts(&self, survey: Survey, findings: &mut Findings) -> Result<()> {
         let (list, forgotten_ms) = {
             let state = self.state.lock();
-            // A repeat that only a lost file could reveal is stored again, and read once.
-            let list = &self.generations.load().list;
-            (
-                Vec::from_iter(list.iter().filter(|own| !state.losses.has(own)).cloned()),
-                state.ending.forgotten_ms,
-            )
+            (self.generations.load().list.clone(), state.ending.forgotten_ms)
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
-        let found = past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
+        let (found, is_whole) =
+            past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
         let mut state = self.state.lock();
-        // A sweep since the survey may have ended the id that was taken to be present.
-        if state.ending.sweeps == sweeps {
-            state.pasts.extend(found);
-            self.measure(&state);
+        // A sweep since the survey may have ended the id that was taken to be present, and a file that
+        // is missing may have been replaced.
+        let is_current = is_whole || self.generations.load().list == list;
+        match state.ending.sweeps == sweeps && is_current {
+            true if is_whole => state.pasts.extend(found),
+            true => findings.partial.extend(found),
+            false => {}
         }
+        findings.sweeps = sweeps;
+        self.measure(&state);
         Ok(())
     }
 
@@ -232,7 +255,7 @@ impl Table for SampleTable {
         let mut turn = None;
         let (outcome, appended) = loop {
             let start_ms = bounds.time.start.millis();
-            let (survey, unread) = match self.try_write(&part, start_ms, &findings, log)? {
+            let (survey, unread) = match self.try_write(&part, start_ms, &mut findings, log)? {
                 Progress::Done(outcome, appended) => break (outcome, appended),
                 Progress::Unsure(survey, unread) => (survey, unread),
             };
@@ -241,14 +264,16 @@ impl Table for SampleTable {
                 turn = timeout(LOOKUP_WAIT, self.lookups.acquire()).await.map_err(behind)?.ok();
             }
             if survey.questions.is_empty() {
-                findings.read(&self.files, unread, &survey.doubts, &part.rows).await?;
+                findings
+                    .read((&self.files, &self.fetch_budget), unread, survey.doubts, &part.rows)
+                    .await?;
             } else {
-                self.search_pasts(survey).await?;
+                self.search_pasts(survey, &mut findings).await?;
             }
         };
         drop(part);
         drop((bytes, findings, turn));
-        if let Some(appended) = appended {
+        if let Some((appended, _unanswered)) = appended {
             appended.await?;
         }
         Ok(outcome)
@@ -274,7 +299,7 @@ impl Table for SampleTable {
 
     fn skip_ids(&self, log_bytes: u64) {
         let next = &mut self.state.lock().next_ordinal;
-        *next = next.saturating_add(log_bytes.try_into().unwrap_or(u32::MAX));
+        *next = next.saturating_add(log_bytes.min(MAX_UNFLUSHED_SERIES) as u32);
     }
 
     fn freeze(&self) {
@@ -320,6 +345,7 @@ impl Table for SampleTable {
         }));
         if flushed {
             (state.ending.frozen, state.losses.frozen) = Default::default();
+            state.ending.note_flush();
             self.hidden.store(None);
         }
         // Freeing a generation takes a while.

@@ -22,6 +22,7 @@ use crate::{
     codec::damaged,
     id::Id,
     identity::{ShortHash, unpack_stored},
+    life::holds_ended,
     samples::Millis,
     stored,
 };
@@ -96,7 +97,7 @@ struct Known {
 pub async fn state(files: &Files, list: &[FileMeta], limit: Arc<SeriesLimit>) -> Result<State> {
     let accepted = loss::at_opening(files, list, false).await?;
     match state_without(files, list, accepted.clone(), limit.clone()).await {
-        Err(error) if loss::is_loss(&error) => match loss::at_opening(files, list, true).await? {
+        Err(error) if stored::is_loss(&error) => match loss::at_opening(files, list, true).await? {
             lost if lost == accepted => Err(error),
             lost => state_without(files, list, lost, limit).await,
         },
@@ -112,17 +113,20 @@ async fn state_without(
 ) -> Result<State> {
     let samples = list.iter().filter(|file| stored::holds_samples(file));
     let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
+    let losses = Losses::of(lost, now_ms);
+    // No mark speaks for the series of a lost file or of a gap.
+    let forgotten = list.iter().filter(|file| holds_ended(file) || losses.has(file));
+    let forgotten_ms = forgotten.map(|file| Millis::within(file.time).last.min(now_ms)).max();
     let mut state = State {
         series: SeriesSet::with_room(0),
-        tenants: Tenants::new(limit.clone()),
-        awaited: Tenants::new(limit),
+        tenants: Tenants::new(limit),
         next_ordinal: 0,
         names: None,
         active: GenerationWriter::new(0),
-        ending: Ending::new(now_ms, i64::MIN),
+        ending: Ending::new(now_ms, forgotten_ms.unwrap_or(i64::MIN)),
         pasts: Pasts::default(),
         introduced: 0,
-        losses: Losses::of(lost, now_ms),
+        losses,
     };
     let sound = Vec::from_iter(list.iter().filter(|file| !state.losses.has(file)).cloned());
     let (mut names, newest) =
@@ -162,7 +166,7 @@ impl State {
         let mut known = Vec::with_capacity(count);
         while let Some(block) = blocks.try_next().await? {
             known.extend(block.rows().map(|(id, tenant, hash, first_ms)| {
-                let tenant = self.tenants.add_series(tenant);
+                let tenant = self.tenants.number(tenant);
                 Known { id, tenant, hash: ShortHash::of(hash), first_ms }
             }));
         }
@@ -189,31 +193,27 @@ impl State {
     }
 
     /// Ends recovery. A series of which it met no sample may only have been introduced.
-    pub fn enter_epoch(&mut self, start_ms: i64) {
+    pub fn enter_epoch(&mut self, epoch: u32) {
+        self.tenants.epoch = Some(epoch);
         for slot in 0..self.series.count() as u32 {
             if !self.series.hot(slot).has(Hot::SAMPLED) {
-                let tenant = &mut self.series.cold_mut(slot).tenant;
-                *tenant = self.tenants.move_series(*tenant, &mut self.awaited);
                 self.series.hot_mut(slot).set(Hot::AWAITED, true);
             }
+            self.series.count_in(&mut self.tenants, slot, 1);
         }
-        self.tenants.enter_epoch(start_ms);
-        // No epoch starts there.
-        self.awaited.enter_epoch(start_ms + 1);
+        self.tenants.tell_all();
     }
 
     fn note_ordinal(&mut self, ordinal: u32) {
         self.next_ordinal = self.next_ordinal.max(ordinal.saturating_add(1));
     }
 
-    /// Registers a series that its tenant already counts.
     #[inline]
     fn restore(&mut self, &Known { id, tenant, hash, first_ms }: &Known, names: &mut Names) {
         self.note_ordinal(id.ordinal);
         let slot = match self.series.find(hash) {
             None => self.series.push(hash, id, first_ms, tenant),
             Some(slot) => {
-                self.tenants.remove_series(self.series.cold(slot).tenant);
                 if self.series.id(slot) == id {
                     return;
                 }
@@ -241,7 +241,7 @@ impl State {
             if names.slot(&self.series, Name::Whole(id)).is_some() {
                 return Err(damaged("a series out of sequence"));
             }
-            let tenant = self.tenants.add_series(unpack_stored(&stored).0);
+            let tenant = self.tenants.number(unpack_stored(&stored).0);
             self.restore(&Known { id, tenant, hash, first_ms }, &mut names);
             self.active.postings.add(id, first_ms, &stored);
         }

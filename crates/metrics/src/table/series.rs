@@ -6,7 +6,11 @@
 //! large step: states are in pages, and the map from hashes is in shards. A freeze reaches a page only
 //! when that is next changed.
 
-use super::{chunks::Tail, prefetch::prefetch};
+use super::{
+    chunks::Tail,
+    limit::{Life, Tenants},
+    prefetch::prefetch,
+};
 use crate::{id::Id, identity::ShortHash, life::Tick};
 
 const PAGE_SERIES: usize = 512;
@@ -233,6 +237,16 @@ impl SeriesSet {
     pub fn id(&self, slot: u32) -> Id {
         let Cold { family, group, .. } = *self.cold(slot);
         Id { family, group, ordinal: self.hot(slot).ordinal }
+    }
+
+    /// Adds a series to its tenant's count with 1, or takes it out with -1. It must be out while its
+    /// first tick, its newest tick or [`Hot::AWAITED`] changes.
+    pub fn count_in(&self, tenants: &mut Tenants, slot: u32, change: i64) {
+        let (hot, &Cold { first, tenant, .. }) = (self.hot(slot), self.cold(slot));
+        if tenant != Cold::NO_TENANT {
+            let life = Life { first, newest: Tick::of(hot.newest_ms()).max(first) };
+            tenants.count(tenant, hot.has(Hot::AWAITED), life, change);
+        }
     }
 
     #[inline]

@@ -7,18 +7,18 @@
 
 use std::ops::Range;
 
-use foldhash::HashMap;
-use treering_core::{FileMeta, Files, Result, Timestamp};
-
-use super::{State, past::Question, prefetch::prefetch, series::Hot};
+use super::{
+    State,
+    findings::Doubt,
+    past::{Pasts, Question},
+    prefetch::prefetch,
+    series::Hot,
+};
 use crate::{
-    histogram::Flat,
-    id::Id,
     identity::ShortHash,
     part::{ParsedPart, Row, checksum_term},
     row::Sample,
     samples::Millis,
-    stored,
 };
 
 /// No fewer than a group has, and few enough that their entries stay in the first-level cache.
@@ -44,69 +44,9 @@ pub struct Survey {
     pub sweeps: u64,
 }
 
-pub struct Doubt {
-    id: Id,
-    time_ms: i64,
-    row: u32,
-}
-
-/// What the files read so far say about a part's rows.
-#[derive(Default)]
-pub struct Findings {
-    read: Vec<String>,
-    /// By row: whether the stored sample has the same value.
-    pub stored: HashMap<u32, bool>,
-}
-
-impl Findings {
-    /// The files that may hold a doubtful row and have not been read.
-    pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
-        if doubts.is_empty() {
-            return Vec::new();
-        }
-        let all = time_of(doubts).range();
-        let may_hold = |file: &FileMeta| {
-            let holds = |doubt: &Doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms));
-            file.records > 0 && file.time.overlaps(all) && doubts.iter().any(holds)
-        };
-        let unread = list.iter().filter(|file| may_hold(file));
-        unread.filter(|file| !self.read.contains(&file.name)).cloned().collect()
-    }
-
-    /// Looks doubts up in files. A row that becomes doubtful later is not in these files: it was
-    /// later than all that its series had when they were listed.
-    pub async fn read(
-        &mut self,
-        files: &Files,
-        list: Vec<FileMeta>,
-        doubts: &[Doubt],
-        rows: &[Row],
-    ) -> Result<()> {
-        let mut ids: Vec<_> = doubts.iter().map(|doubt| doubt.id).collect();
-        ids.sort_unstable();
-        ids.dedup();
-        let window = time_of(doubts);
-        let floats = stored::samples::<f64>(files, &list, &ids, window).await?;
-        let histograms = stored::samples::<Flat>(files, &list, &ids, window).await?;
-        for &Doubt { id, time_ms, row } in doubts {
-            let float = floats.find(id, time_ms).map(|&value| Sample::Float(value));
-            let histogram = || histograms.find(id, time_ms).cloned().map(Sample::Histogram);
-            if let Some(stored) = float.or_else(histogram) {
-                self.stored.insert(row, stored.same(&rows[row as usize].sample));
-            }
-        }
-        self.read.extend(list.into_iter().map(|file| file.name));
-        Ok(())
-    }
-}
-
-fn time_of(doubts: &[Doubt]) -> Millis {
-    doubts.iter().fold(Millis::EMPTY, |all, doubt| all.include(doubt.time_ms))
-}
-
 impl State {
     /// Changes nothing that a reader or another write can see.
-    pub fn survey(&mut self, part: &ParsedPart<'_>) -> Survey {
+    pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
         let (slots, incomplete, doubts, repeats, questions) = Default::default();
         let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
         let mut out = Survey { slots, incomplete, doubts, repeats, questions, questioned, sweeps };
@@ -141,7 +81,7 @@ impl State {
                 }
             }
             if time_ms <= forgotten_ms {
-                self.doubt_past(part, row, &mut out);
+                self.doubt_past(part, row, partial, &mut out);
             }
         }
         if !out.questions.is_empty() {
@@ -210,7 +150,7 @@ impl State {
     }
 
     /// Notes that a row may be stored under an id that its series had before.
-    fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, out: &mut Survey) {
+    fn doubt_past(&self, part: &ParsedPart<'_>, row: u32, partial: &Pasts, out: &mut Survey) {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let question = match (out.slots[series as usize], part.labels_of(series as usize)) {
             (Some(slot), _) => {
@@ -221,7 +161,7 @@ impl State {
             (None, Some(new)) => Question { family: new.family, hash: new.hash, id: None },
             (None, None) => unreachable!("the series would be incomplete"),
         };
-        match self.pasts.ids(question.hash, time_ms) {
+        match [&self.pasts, partial].iter().find_map(|own| own.ids(question.hash, time_ms)) {
             Some(ids) => out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row })),
             None => out.questions.push(question),
         }

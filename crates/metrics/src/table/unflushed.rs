@@ -12,7 +12,7 @@ use super::{
     postings::Postings,
 };
 use crate::{
-    codec::cursor::Cursor,
+    codec::{Value, cursor::Cursor},
     histogram::Flat,
     id::Id,
     identity::ids_of,
@@ -153,23 +153,46 @@ impl Reader<'_> {
         self.visit(id, window, |codes, base_ms| append_floats(codes, base_ms, window, times, out));
     }
 
+    /// `grew` is told the weight of each, and may end it.
     pub fn histograms(
         &mut self,
         id: Id,
         window: Millis,
-        times: &mut Vec<i64>,
-        out: &mut Vec<Flat>,
-    ) {
-        let mut histogram = |time_ms, mut cursor: Cursor<'_>| {
-            if window.contains(time_ms) {
-                times.push(time_ms);
-                out.push(take_histogram(&mut cursor)?);
-            }
+        (times, out): (&mut Vec<i64>, &mut Vec<Flat>),
+        mut grew: impl FnMut(usize) -> Result<()>,
+    ) -> Result<()> {
+        self.visit_histograms(id, window, |time_ms, mut cursor| {
+            times.push(time_ms);
+            out.push(take_histogram(&mut cursor)?);
+            grew(Flat::weight(&out[out.len() - 1..]))
+        })
+    }
+
+    pub fn has_histogram(&mut self, id: Id, window: Millis) -> bool {
+        let mut has_one = false;
+        let note = |_, _: Cursor<'_>| {
+            has_one = true;
             Ok(())
         };
+        self.visit_histograms(id, window, note).expect("a table wrote the codes");
+        has_one
+    }
+
+    fn visit_histograms(
+        &mut self,
+        id: Id,
+        window: Millis,
+        mut visit: impl FnMut(i64, Cursor<'_>) -> Result<()>,
+    ) -> Result<()> {
+        let mut outcome = Ok(());
+        let mut within =
+            |ms, cursor: Cursor<'_>| if window.contains(ms) { visit(ms, cursor) } else { Ok(()) };
         self.visit(id, window, |codes, base_ms| {
-            decode(codes, base_ms, |_, _| {}, &mut histogram).expect("a table wrote the codes");
+            if outcome.is_ok() {
+                outcome = decode(codes, base_ms, |_, _| {}, &mut within);
+            }
         });
+        outcome
     }
 
     /// Visits each of a series' chains, with its base time.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use treering_core::{Bounds, Cache, Error, Files, Phase, Tenant, TimeRange};
+use treering_core::{Bounds, Error, Phase, Tenant, TimeRange};
 
 use crate::{
     Row,
@@ -51,24 +51,6 @@ async fn a_damaged_file_is_named_in_an_error() {
         }
         local.store().put(&path, sound.into()).await.unwrap();
     }
-}
-
-#[tokio::test]
-async fn a_lost_file_of_samples_stops_only_the_writes_that_it_may_contradict() {
-    let local = local().await;
-    let scrape = |time_ms| [(labels("up"), time_ms, float(1.0))];
-    write(&local, &scrape(1000)).await;
-    local.flush().await.unwrap();
-    let file = local.list().into_iter().find(|file| file.records > 0).unwrap();
-    local.store().delete(&format!("0-0/{}", file.name).into()).await.unwrap();
-
-    let files = Files::new(local.store().clone(), Cache::new(1 << 20), "0-0".into());
-    let database = Stepped::open(files, local.list().into()).await;
-    let repeat = database.table.write(part(&scrape(1000)), Bounds::ALL, &*database).await;
-    assert!(repeat.unwrap_err().to_string().contains(&file.name));
-    let later = database.start(&scrape(1001));
-    database.store_next();
-    assert_eq!(later.await.unwrap().refusals.count(), 0);
 }
 
 /// Whatever a table accepts of damaged input, it must be able to flush.

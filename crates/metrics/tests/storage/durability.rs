@@ -20,6 +20,7 @@ pub struct Stepped {
     pub files: Files,
     pub list: Mutex<FileList>,
     pub waiting: Mutex<VecDeque<(Bytes, oneshot::Sender<Result<()>>)>>,
+    pub epoch: u32,
     bounds: Mutex<Bounds>,
 }
 
@@ -28,6 +29,10 @@ impl Log for Stepped {
         let (sender, receiver) = oneshot::channel();
         self.waiting.lock().push_back((record, sender));
         receiver.map(|reply| reply.unwrap_or(Err(Error::Unavailable("fenced".into())))).boxed()
+    }
+
+    fn epoch(&self) -> u32 {
+        self.epoch
     }
 }
 
@@ -60,7 +65,7 @@ impl Stepped {
     pub async fn open(files: Files, list: FileList) -> Arc<Self> {
         let table = MetricsEngine::default().open(files.clone(), list.clone()).await.unwrap();
         let (list, waiting) = (Mutex::new(list), Mutex::default());
-        Arc::new(Self { table, files, list, waiting, bounds: Mutex::new(Bounds::ALL) })
+        Arc::new(Self { table, files, list, waiting, epoch: 0, bounds: Mutex::new(Bounds::ALL) })
     }
 
     /// Starts a write, which must then be waiting for the log.
@@ -329,4 +334,20 @@ async fn series_that_share_a_prefix_of_their_hashes_are_never_confused() {
     for (twin, pod) in twins.unwrap().into_iter().enumerate() {
         assert!(answer[&named(pod)].values().eq(&[(); 3].map(|()| float(twin as f64))));
     }
+}
+
+#[tokio::test]
+async fn a_repeat_waits_until_the_log_has_answered_for_its_original() {
+    let database = Stepped::new().await;
+    let original = database.start(&row("up", 5, 1.0));
+    // A database tells its kept results of a record after it has applied it.
+    let (record, sender) = database.waiting.lock().pop_front().unwrap();
+    database.table.apply(record).unwrap();
+    let repeat = database.start(&row("up", 5, 1.0));
+    sender.send(Ok(())).unwrap();
+    database.store_next();
+    futures::try_join!(original, repeat).unwrap();
+
+    let late = database.table.write(part(&row("up", 5, 1.0)), Bounds::ALL, &*database);
+    assert!(late.now_or_never().unwrap().unwrap().refusals.is_empty());
 }

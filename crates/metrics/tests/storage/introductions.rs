@@ -136,13 +136,14 @@ async fn a_series_is_not_introduced_to_another_range() {
 #[tokio::test]
 async fn a_cutover_counts_each_series_once_and_a_writers_ranges_together() {
     let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(10)));
-    let open = async || {
+    let open = async |epoch| {
         let mut database = Stepped::new().await;
         let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
         Arc::get_mut(&mut database).unwrap().table = table;
+        Arc::get_mut(&mut database).unwrap().epoch = epoch;
         database
     };
-    let (old, new, neighbour) = (open().await, open().await, open().await);
+    let (old, new, neighbour) = (open(0).await, open(1).await, open(1).await);
     store(&old, &scrape(0..10, START_MS - 1, 1.0)).await;
     send(&new, introduction(0..6)).await;
     send(&neighbour, introduction(6..12)).await;

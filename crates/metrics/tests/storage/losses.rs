@@ -1,6 +1,6 @@
 //! After a file of labels or marks is lost, new samples are written and read, and nothing else goes.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
@@ -13,21 +13,21 @@ use treering_metrics::MetricsEngine;
 use crate::{
     batch,
     churn::{HOUR_MS, flush, scrape},
-    durability::Stepped,
+    durability::{Stepped, part},
     millis, read,
 };
 
 const PODS: i64 = 400;
 
 /// A bucket, read with no cache.
-struct Bucket(Arc<InMemory>);
+pub struct Bucket(pub Arc<InMemory>);
 
 impl Bucket {
-    async fn open(&self, list: &[FileMeta]) -> Arc<Stepped> {
+    pub async fn open(&self, list: &[FileMeta]) -> Arc<Stepped> {
         Stepped::open(Files::new(self.0.clone(), Cache::new(0), "db".into()), list.into()).await
     }
 
-    async fn remove(&self, file: &FileMeta) -> (Path, Bytes) {
+    pub async fn remove(&self, file: &FileMeta) -> (Path, Bytes) {
         let path = Path::from(format!("db/{}", file.name));
         let bytes = self.0.get(&path).await.unwrap().bytes().await.unwrap();
         self.0.delete(&path).await.unwrap();
@@ -37,8 +37,12 @@ impl Bucket {
 
 /// Writes a scrape as a gateway does, and returns its record.
 async fn send(database: &Stepped, pods: i64, time_ms: i64) -> Bytes {
-    let batch = batch(&Tenant::default(), &scrape(0..pods, time_ms, time_ms as f64));
-    let (rows, mut complete) = (Vec::from_iter(0..pods as u32), Vec::new());
+    send_of(database, 0..pods, time_ms).await
+}
+
+pub async fn send_of(database: &Stepped, pods: Range<i64>, time_ms: i64) -> Bytes {
+    let batch = batch(&Tenant::default(), &scrape(pods.clone(), time_ms, time_ms as f64));
+    let (rows, mut complete) = (Vec::from_iter(0..pods.count() as u32), Vec::new());
     loop {
         let write = database.table.write(batch.encode(&rows, &complete), Bounds::ALL, database);
         let stored = async {
@@ -61,7 +65,7 @@ async fn send(database: &Stepped, pods: i64, time_ms: i64) -> Bytes {
 }
 
 /// How many series and samples there are from a time on. Each value must be its time.
-async fn count(database: &Arc<Stepped>, first_ms: i64) -> Result<(i64, i64)> {
+pub async fn count(database: &Arc<Stepped>, first_ms: i64) -> Result<(i64, i64)> {
     let shard = Shard { query: Query::default(), keys: KeySet::all(), databases: database.clone() };
     let answer = read(&shard, &[], millis(first_ms, 100 * HOUR_MS)).await?;
     let samples = || answer.values().flatten();
@@ -69,7 +73,7 @@ async fn count(database: &Arc<Stepped>, first_ms: i64) -> Result<(i64, i64)> {
     Ok((answer.len() as i64, samples().count() as i64))
 }
 
-fn list(database: &Stepped) -> Vec<FileMeta> {
+pub fn list(database: &Stepped) -> Vec<FileMeta> {
     database.list.lock().to_vec()
 }
 
@@ -85,11 +89,45 @@ async fn with_two_flushes() -> (Bucket, Arc<Stepped>, FileMeta) {
     (bucket, database, labels)
 }
 
-fn accept(list: Vec<FileMeta>, lost: &FileMeta) -> Vec<FileMeta> {
+pub fn accept(list: Vec<FileMeta>, lost: &FileMeta) -> Vec<FileMeta> {
     let engine = MetricsEngine::default();
     let keep =
         |own: FileMeta| if own.name == lost.name { engine.tombstone(&own) } else { Some(own) };
     list.into_iter().filter_map(keep).collect()
+}
+
+/// Compacts as a database does, which plans with a tombstone in place of a file that is `missing`.
+pub async fn compacted(
+    files: &Files,
+    mut list: Vec<FileMeta>,
+    phase: Phase,
+    missing: Option<&FileMeta>,
+) -> Vec<FileMeta> {
+    let engine = MetricsEngine::default();
+    loop {
+        let planned = missing.map_or(list.clone(), |missing| accept(list.clone(), missing));
+        let Some(job) = engine.plan(&planned, phase).pop() else { return list };
+        list.retain(|file| !job.inputs.contains(file));
+        let out = files.writer(format!("merged.{}", job.inputs[0].name));
+        list.extend(engine.compact(&job, files, &out).await.unwrap());
+    }
+}
+
+/// How many of some rows are refused, with no record logged.
+pub async fn conflicts(database: &Stepped, rows: &[crate::Row]) -> Option<u64> {
+    let write = database.table.write(part(rows), Bounds::ALL, database);
+    let logged = async {
+        while database.waiting.lock().is_empty() {
+            tokio::task::yield_now().await;
+        }
+    };
+    tokio::select! {
+        outcome = write => Some(outcome.unwrap().refusals.count()),
+        () = logged => {
+            database.store_next();
+            None
+        }
+    }
 }
 
 #[tokio::test]
@@ -128,13 +166,8 @@ async fn a_new_owner_keeps_the_logged_samples_of_lost_series_for_when_the_file_i
     assert!(count(&successor, 3000).await.unwrap_err().to_string().contains(&labels.name));
 
     bucket.0.put(&path, bytes.into()).await.unwrap();
-    let (engine, mut files) = (MetricsEngine::default(), list(&successor));
-    for stem in 0.. {
-        let Some(job) = engine.plan(&files, Phase::Closed).pop() else { break };
-        files.retain(|file| !job.inputs.contains(file));
-        let out = successor.files.writer(format!("merged-{stem}"));
-        files.extend(engine.compact(&job, &successor.files, &out).await.unwrap());
-    }
+    let engine = MetricsEngine::default();
+    let files = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
     let (third, samples) = (bucket.open(&files).await, PODS * 7 / 2 + 10);
     assert_eq!(engine.verify(&third.files, &files, Bounds::ALL).await.unwrap(), samples as u64);
     assert_eq!(count(&third, 0).await.unwrap(), (PODS + 10, samples));
@@ -169,4 +202,112 @@ async fn a_series_whose_end_was_lost_gets_no_sample_past_that_end() {
     let third = bucket.open(&list(&successor)).await;
     send(&third, PODS, 5 * HOUR_MS + 1).await;
     assert_eq!(count(&third, 0).await.unwrap(), (PODS, PODS * 7 / 2 + 3));
+}
+
+#[tokio::test]
+async fn no_series_is_retired_without_a_missing_mark_of_its_late_sample() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let database = bucket.open(&[]).await;
+    for (sequence, (pods, hour)) in (1..).zip([(PODS, 9), (PODS, 1), (1, 11), (1, 12), (1, 13)]) {
+        send(&database, pods, hour * HOUR_MS).await;
+        flush(&database, sequence).await;
+    }
+    let is_marks = |file: &FileMeta| file.time == TimeRange::ALL && file.sequence == 2;
+    let marks = list(&database).into_iter().find(is_marks).unwrap();
+    let mut files = list(&database);
+    for missing in [Some(&marks), None] {
+        files = compacted(&database.files, files, Phase::Closed, missing).await;
+        let databases = bucket.open(&files).await;
+        let shard = Shard { query: Query::default(), keys: KeySet::all(), databases };
+        assert_eq!(read(&shard, &[], millis(0, 2 * HOUR_MS)).await.unwrap().len() as i64, PODS);
+    }
+    assert!(!files.contains(&marks));
+}
+
+#[tokio::test]
+async fn logged_samples_show_again_even_if_their_series_earlier_samples_were_lost_too() {
+    let (bucket, database, _) = with_two_flushes().await;
+    let (record, mut removed) = (send(&database, PODS, 3000).await, Vec::new());
+    for file in list(&database).iter().filter(|file| file.sequence == 2) {
+        removed.push(bucket.remove(file).await);
+    }
+    let successor = bucket.open(&list(&database)).await;
+    successor.table.apply(record).unwrap();
+    flush(&successor, 3).await;
+    for (path, bytes) in removed {
+        bucket.0.put(&path, bytes.into()).await.unwrap();
+    }
+    let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
+    for database in [successor, bucket.open(&merged).await] {
+        assert_eq!(count(&database, 0).await.unwrap(), (PODS, PODS * 5 / 2));
+        assert_eq!(count(&database, 3000).await.unwrap(), (PODS, PODS));
+        assert_eq!(conflicts(&database, &scrape(0..PODS, 3000, 0.5)).await, Some(PODS as u64));
+        for name in ["m0", "m1", "m2"] {
+            let keys = KeySet::named(&Tenant::default(), name);
+            let shard = Shard { query: Query::default(), keys, databases: database.clone() };
+            let own = read(&shard, &[], millis(3000, 3000)).await.unwrap();
+            assert!(own.len() as i64 >= PODS / 3);
+            let listed = treering_metrics::series(&shard, &[], millis(3000, 3000)).await.unwrap();
+            assert!(listed.iter().eq(own.keys()));
+        }
+    }
+}
+
+#[tokio::test]
+async fn labels_that_are_back_reveal_repeats_and_conflicts_again() {
+    let (bucket, database, labels) = with_two_flushes().await;
+    let (path, bytes) = bucket.remove(&labels).await;
+    let successor = bucket.open(&list(&database)).await;
+    send(&successor, PODS, 4000).await;
+    flush(&successor, 3).await;
+    // What this learns of the series' past must not outlast the loss.
+    send(&successor, PODS, 1500).await;
+    flush(&successor, 4).await;
+    bucket.0.put(&path, bytes.into()).await.unwrap();
+    for database in [bucket.open(&list(&successor)).await, successor] {
+        assert_eq!(conflicts(&database, &scrape(0..PODS, 2000, 0.5)).await, Some(PODS as u64));
+        assert_eq!(conflicts(&database, &scrape(0..PODS, 2000, 2000.0)).await, Some(0));
+    }
+}
+
+#[tokio::test]
+async fn a_lost_file_of_samples_stops_no_write_and_keeps_its_values_when_it_is_back() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let database = bucket.open(&[]).await;
+    send_of(&database, 0..1, 1000).await;
+    send_of(&database, 1..2, 9000).await;
+    flush(&database, 1).await;
+    let lost = list(&database).into_iter().find(|file| file.records > 0).unwrap();
+    let (path, bytes) = bucket.remove(&lost).await;
+
+    let successor = bucket.open(&list(&database)).await;
+    assert_eq!(conflicts(&successor, &scrape(0..1, 2000, 2000.0)).await, None);
+    assert_eq!(conflicts(&successor, &scrape(0..1, 1000, 0.5)).await, None);
+    assert!(count(&successor, 0).await.unwrap_err().to_string().contains(&lost.name));
+    bucket.0.put(&path, bytes.into()).await.unwrap();
+    assert_eq!(count(&successor, 0).await.unwrap(), (2, 3));
+    flush(&successor, 2).await;
+    let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
+    assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (2, 3));
+}
+
+#[test]
+fn no_merge_of_samples_spans_a_run_that_it_leaves_out() {
+    let run = |sequence: u64, level| FileMeta {
+        name: sequence.to_string(),
+        kind: 6,
+        size: 1,
+        time: millis(0, sequence as i64 * HOUR_MS),
+        sequence,
+        level,
+        ..FileMeta::default()
+    };
+    // The fifth was missing while its neighbours were merged.
+    let levels = (0..40).map(|sequence| u8::from(sequence != 5 && sequence < 20));
+    let list = Vec::from_iter((0..).zip(levels).map(|(sequence, level)| run(sequence, level)));
+    let jobs = MetricsEngine::default().plan(&list, Phase::Live);
+    assert!(!jobs.is_empty());
+    for job in jobs {
+        assert!(job.inputs.windows(2).all(|pair| pair[0].sequence + 1 == pair[1].sequence));
+    }
 }

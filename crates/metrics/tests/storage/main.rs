@@ -1,13 +1,17 @@
 //! Tests of sample storage through its public interface.
 
 mod churn;
+mod cutovers;
 mod damage;
 mod durability;
+mod gaps;
 mod hot_names;
 mod introductions;
 mod late;
+mod limits;
 mod losses;
 mod model;
+mod pairs;
 mod reading;
 mod volume;
 

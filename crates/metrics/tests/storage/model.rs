@@ -8,9 +8,9 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{
     Key, KeyRange, KeySet, Labels, MatchOp, Matcher, Phase, Reason, Sink, Tenant, Timestamp,
-    local::Local,
+    local::Local, wire,
 };
-use treering_metrics::{STALE_NAN, label_names, label_values, selector_keys, series};
+use treering_metrics::{Histogram, STALE_NAN, label_names, label_values, selector_keys, series};
 
 use crate::{Answer, Row, Value, batch, float, histogram, labels, local, millis, read, shard};
 
@@ -39,6 +39,15 @@ fn value(random: &mut StdRng, style: usize, tick: i64) -> Value {
     }
 }
 
+/// Without the empty buckets at a histogram's end, which make no conflict.
+fn trimmed(value: &Value) -> Value {
+    let Value::Histogram(bytes) = value else { return value.clone() };
+    let mut own: Histogram = wire::decode(bytes).unwrap();
+    while own.positive_buckets.pop_if(|count| *count == 0.0).is_some() {}
+    own.positive_spans[0].length = own.positive_buckets.len() as u32;
+    Value::Histogram(wire::encode(&own))
+}
+
 struct History {
     random: StdRng,
     local: Local,
@@ -60,7 +69,8 @@ impl History {
         let mut conflicts = 0;
         for (labels, time_ms, value) in &rows {
             let samples = self.models[tenant].entry(labels.clone()).or_default();
-            conflicts += u64::from(samples.entry(*time_ms).or_insert(value.clone()) != value);
+            let first = samples.entry(*time_ms).or_insert(value.clone());
+            conflicts += u64::from(trimmed(first) != trimmed(value));
         }
         let refusals = self.local.write(Arc::new(batch(&self.tenants[tenant], &rows))).await;
         let refusals = refusals.unwrap();

@@ -95,6 +95,11 @@ impl Opened<Labels> for Dictionary {
                 out.values.push(labels.clone());
             }
             out.values.push(labels);
+        } else if let ([first, last], life) = (&mut out.times[..], self.life(row))
+            && life.last < i64::MAX
+        {
+            // A restored gap gives a series that has ended a second life.
+            (*first, *last) = (life.first.min(*first), life.last.max(*last));
         }
         Ok(())
     }

@@ -1,0 +1,186 @@
+//! Keeps a replica whose readings lag or lead from stepping a counter back at a switch.
+//!
+//! Two readings are in a known order if one replica made both, or if they are dated over
+//! [`MAX_LAG_MS`] apart. The readings that fill a gap and are nearer than that to its edge make a
+//! *stretch*. Of those, only such are shown as lie in order between the readings on either side, so
+//! that they add no fall but one that the better replica cannot have seen.
+
+use std::ops::Range;
+
+use super::replicas::Point;
+
+/// How far one replica's readings may lag behind another's. Two clocks can each be 90 s wrong.
+const MAX_LAG_MS: i64 = 200_000;
+/// A stretch is judged by the readings that are this near to all of it: enough for the longest, and
+/// for a lag beyond each end.
+pub const REACH_MS: i64 = 3 * MAX_LAG_MS;
+/// What falls twice in this time is a gauge.
+const GAUGE_MS: i64 = 300_000;
+
+/// Hides those of a replica's values that may be out of order with a better one's. Neither list has
+/// stale markers.
+pub fn hide_out_of_step(own: &[Point], theirs: &[Point], is_shown: &mut [bool]) {
+    let mut start = 0;
+    while let Some(at) = is_shown[start..].iter().position(|&is_shown| is_shown) {
+        let next = theirs.partition_point(|other| other.time_ms <= own[start + at].time_ms);
+        let [before, after] = [next.wrapping_sub(1), next].map(|at| theirs.get(at));
+        let first_ms = before.map_or(i64::MIN, |edge| edge.time_ms);
+        let last_ms = after.map_or(i64::MAX, |edge| edge.time_ms);
+        let mut judge = |first_ms, last_ms, switches| {
+            Stretch::new(own, theirs, first_ms..last_ms, switches).judge(is_shown);
+        };
+        if last_ms.saturating_sub(first_ms) <= 2 * MAX_LAG_MS {
+            judge(first_ms, last_ms, [true, true]);
+        } else {
+            before.inspect(|_| judge(first_ms, first_ms + MAX_LAG_MS + 1, [true, false]));
+            after.inspect(|_| judge(last_ms - MAX_LAG_MS - 1, last_ms, [false, true]));
+        }
+        start = own.partition_point(|point| point.time_ms < last_ms);
+    }
+}
+
+/// The points after one time and before another.
+fn between(points: &[Point], first_ms: i64, last_ms: i64) -> Range<usize> {
+    let end = points.partition_point(|point| point.time_ms < last_ms);
+    points[..end].partition_point(|point| point.time_ms <= first_ms)..end
+}
+
+struct Stretch<'a> {
+    /// Without its ends.
+    time_ms: Range<i64>,
+    /// Whether each end is a reading of the better replica.
+    switches: [bool; 2],
+    /// Its positions in the whole of its replica.
+    positions: Range<usize>,
+    points: &'a [Point],
+    /// All that is within reach.
+    own: &'a [Point],
+    theirs: &'a [Point],
+}
+
+/// A point as seen from an end of a stretch. After the stretch values are negated, since with time
+/// reversed as well, a counter is still one.
+#[derive(Clone, Copy)]
+struct Reading {
+    distance_ms: i64,
+    value: f64,
+}
+
+/// What comes before a stretch, or after it with time reversed.
+struct Side {
+    /// The reading that is shown beside the stretch. It is minus infinity if none is within reach.
+    bound: f64,
+    /// No reset came so shortly before `bound` that the stretch may be from before it.
+    is_settled: bool,
+    /// One did, and the stretch's replica had not seen it when the stretch began.
+    has_unseen_reset: bool,
+    /// A reading just before the stretch that surely belongs with `bound`, so that a fall from it is
+    /// a reset that is yet to be shown.
+    lead: Option<f64>,
+}
+
+impl<'a> Stretch<'a> {
+    fn new(own: &'a [Point], theirs: &'a [Point], time: Range<i64>, switches: [bool; 2]) -> Self {
+        let near =
+            |all: &'a [Point]| &all[between(all, time.end - REACH_MS, time.start + REACH_MS)];
+        let positions = between(own, time.start, time.end);
+        let (points, own, theirs) = (&own[positions.clone()], near(own), near(theirs));
+        Self { time_ms: time, switches, positions, points, own, theirs }
+    }
+
+    fn judge(&self, is_shown: &mut [bool]) {
+        let is_shown = &mut is_shown[self.positions.clone()];
+        if !is_shown.contains(&true) || self.is_gauge() || self.are_unrelated() {
+            return;
+        }
+        let (before, after) = (self.side(false), self.side(true));
+        let (low, high) = (before.bound, -after.bound);
+        let values = self.points.iter().map(|point| point.value);
+        let values = before.lead.into_iter().chain(values).chain(after.lead.map(|value| -value));
+        let values = Vec::from_iter(values);
+        let runs = Vec::from_iter(values.chunk_by(|a, b| a <= b));
+        let last = runs.len() - 1;
+
+        let is_settled = before.is_settled && after.is_settled;
+        let follows = |value: f64| value >= low && !before.has_unseen_reset;
+        let precedes = |value: f64| value <= high && !after.has_unseen_reset;
+        let count = |is_in: &dyn Fn(f64) -> bool| values.iter().filter(|&&own| is_in(own)).count();
+        let is_early = count(&follows) > count(&precedes);
+        let is_in_order = |run: usize, value: f64| match (last, low <= high) {
+            // With an open end, a value from the wrong side of a reset would lie between the bounds.
+            (0, true) if high == f64::INFINITY => follows(value),
+            (0, true) if low == f64::NEG_INFINITY => precedes(value),
+            (0, true) => (low..=high).contains(&value),
+            (0, false) if is_early => follows(value),
+            (0, false) => precedes(value),
+            // The better replica may have seen this reset, so the bounds decide which side is shown.
+            (_, true) if !is_settled => {
+                run == if before.is_settled { 0 } else { last } && (low..=high).contains(&value)
+            }
+            _ if run == 0 => follows(value),
+            _ if run == last => precedes(value),
+            _ => is_settled,
+        };
+        let verdicts = runs
+            .iter()
+            .enumerate()
+            .flat_map(|(run, values)| values.iter().map(move |&value| is_in_order(run, value)));
+        let verdicts = verdicts.skip(usize::from(before.lead.is_some()));
+        is_shown.iter_mut().zip(verdicts).for_each(|(is_shown, verdict)| *is_shown &= verdict);
+    }
+
+    fn side(&self, is_after: bool) -> Side {
+        let (end_ms, sign) =
+            if is_after { (self.time_ms.end, -1) } else { (self.time_ms.start, 1) };
+        let readings = |points: &[Point]| {
+            let all = points.iter().map(|point| Reading {
+                distance_ms: (end_ms - point.time_ms) * sign,
+                value: point.value * sign as f64,
+            });
+            let mut beyond = Vec::from_iter(all.filter(|reading| reading.distance_ms >= 0));
+            beyond.sort_by_key(|reading| reading.distance_ms);
+            beyond
+        };
+        let (own, theirs) = (readings(self.own), readings(self.theirs));
+        if !self.switches[usize::from(is_after)] {
+            let nearest = own.first().into_iter().chain(theirs.first());
+            let lead = nearest.min_by_key(|reading| reading.distance_ms).map(|own| own.value);
+            let bound = lead.unwrap_or(f64::NEG_INFINITY);
+            return Side { bound, is_settled: true, has_unseen_reset: false, lead };
+        }
+        let rise = theirs.chunk_by(|a, b| a.value >= b.value).next().expect("it ends at a reading");
+        let (bound, rise_ms) = (rise[0].value, rise[rise.len() - 1].distance_ms);
+        let is_settled = rise_ms >= MAX_LAG_MS;
+        let was_higher = |own: &Reading| own.distance_ms > MAX_LAG_MS && own.value > bound;
+        let has_reset = !is_settled && (rise.len() < theirs.len() || own.iter().any(was_higher));
+        let first = if is_after { self.points.last() } else { self.points.first() };
+        let seen = first.map(|point| point.value * sign as f64).into_iter();
+        let is_seen = !seen.chain(own.iter().map(|own| own.value)).is_sorted_by(|a, b| a >= b);
+        let lead = own.first().filter(|own| rise_ms >= own.distance_ms + MAX_LAG_MS);
+        let (has_unseen_reset, lead) = (has_reset && !is_seen, lead.map(|own| own.value));
+        Side { bound, is_settled, has_unseen_reset, lead }
+    }
+
+    fn is_gauge(&self) -> bool {
+        [self.own, self.theirs].into_iter().any(|all| {
+            let near =
+                &all[between(all, self.time_ms.start - GAUGE_MS, self.time_ms.end + GAUGE_MS)];
+            let falls = near.windows(2).filter(|pair| pair[1].value < pair[0].value);
+            let falls = Vec::from_iter(falls.map(|pair| pair[1].time_ms));
+            near.iter().any(|point| point.is_gauge)
+                || falls.windows(2).any(|pair| pair[1] - pair[0] <= GAUGE_MS)
+        })
+    }
+
+    /// Whether one replica stays above the other for longer than a lag or a reset can explain.
+    fn are_unrelated(&self) -> bool {
+        let stays_above = |high: &[Point], low: &[Point]| {
+            let (high_last, low_last) = (high[high.len() - 1], low[low.len() - 1]);
+            [high, low].iter().all(|points| points.is_sorted_by_key(|point| point.value))
+                && high[0].value > low_last.value
+                && high[0].time_ms + MAX_LAG_MS < low_last.time_ms
+                && low[0].time_ms + MAX_LAG_MS < high_last.time_ms
+        };
+        stays_above(self.own, self.theirs) || stays_above(self.theirs, self.own)
+    }
+}

@@ -1,0 +1,204 @@
+//! The table for the records that a lost slot left out, once it is back.
+//!
+//! The database has gone on without them: it may have ended their series, or given them other ids.
+//! So this table knows nothing of which series live, and says nothing of it. It writes the samples,
+//! and their series' labels again as if those had begun and ended with the gap.
+
+use std::{collections::BTreeMap, slice};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use treering_core::{
+    Bounds, Error, FileList, FileMeta, FileWriter, Files, Labels, Log, Outcome, Query, Result,
+    Selection, Table,
+};
+
+use super::{
+    flush,
+    generation::GenerationWriter,
+    loss::placeholder,
+    record::{self, Name},
+    series::SeriesSet,
+};
+use crate::{
+    codec::{Effort, Value, damaged},
+    engine::LIVE_INLINE_INDEX_BYTES,
+    id::Id,
+    life::{Marks, Tick, holds_ended},
+    samples::{Millis, Run},
+    segment::{Merge, write::SegmentWriter},
+    stored::{is_loss, unless_lost},
+};
+
+pub struct GapTable {
+    files: Files,
+    list: FileList,
+    replayed: Mutex<Replayed>,
+}
+
+/// Each name that the records use has a slot, and a placeholder for an id until it is flushed.
+struct Replayed {
+    series: SeriesSet,
+    samples: GenerationWriter,
+    /// Each with its slot, and the time of its samples.
+    names: HashMap<Name, (u32, Millis)>,
+    defined: BTreeMap<Id, Labels>,
+}
+
+/// The ids that names stand for, as far as they are known.
+#[derive(Default)]
+struct Resolved {
+    /// With the time at which its series ended. Of those of format 1 that have had an ordinal, a
+    /// record can mean only the one that lived longest.
+    ids: HashMap<Name, Option<(i64, Id)>>,
+    /// The files that have their labels.
+    sources: Vec<FileMeta>,
+}
+
+impl GapTable {
+    pub fn new(files: Files, list: FileList) -> Self {
+        let (series, samples) = (SeriesSet::with_room(0), GenerationWriter::new(0));
+        let replayed =
+            Replayed { series, samples, names: HashMap::default(), defined: BTreeMap::new() };
+        Self { files: files.passing(), list, replayed: Mutex::new(replayed) }
+    }
+
+    /// Fails if a file that may have a name's labels is lost, and that has not been accepted.
+    async fn resolve(&self, names: impl Iterator<Item = Name>, defined: &[Id]) -> Result<Resolved> {
+        let mut out =
+            Resolved { ids: names.map(|name| (name, None)).collect(), sources: Vec::new() };
+        defined.iter().for_each(|&id| _ = out.note(id, i64::MAX));
+        let marks = unless_lost(Marks::read(&self.files, &self.list).await)?.unwrap_or_default();
+        let mut labels = Vec::from_iter(self.list.iter().filter(|file| Labels::holds(file)));
+        labels.sort_by_key(|file| (holds_ended(file), std::cmp::Reverse(file.time.end)));
+        let mut lost = None;
+        for file in labels {
+            if holds_ended(file) && out.is_whole() {
+                break;
+            }
+            let read = async {
+                let mut merge = Merge::<Labels>::open(&self.files, slice::from_ref(file)).await?;
+                let mut is_source = false;
+                while let Some(Run { id, times, .. }) = merge.next().await? {
+                    let ended_ms = times.get(1).or(marks.ended_ms.get(&id));
+                    is_source |= out.note(id, ended_ms.copied().unwrap_or(i64::MAX));
+                }
+                Ok(is_source)
+            };
+            match read.await {
+                Ok(is_source) => out.sources.extend(is_source.then(|| file.clone())),
+                Err(error) if is_loss(&error) => lost = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        match lost {
+            _ if out.is_whole() => Ok(out),
+            Some(error) => Err(Error::Corrupt(error.to_string())),
+            None if self.list.iter().any(|file| file.size == 0) => Ok(out),
+            None => Err(damaged("an unknown series")),
+        }
+    }
+}
+
+impl Resolved {
+    /// Returns whether some name may stand for the id.
+    fn note(&mut self, id: Id, ended_ms: i64) -> bool {
+        let mut is_named = false;
+        for name in [Name::Whole(id), Name::Ordinal(id.ordinal)] {
+            if let Some(best) = self.ids.get_mut(&name) {
+                (*best, is_named) = ((*best).max(Some((ended_ms, id))), true);
+            }
+        }
+        is_named
+    }
+
+    fn is_whole(&self) -> bool {
+        self.ids.values().all(Option::is_some)
+    }
+
+    fn id(&self, name: Name) -> Id {
+        match (self.ids[&name], name) {
+            (Some((_, id)), _) | (None, Name::Whole(id)) => id,
+            (None, Name::Ordinal(ordinal)) => Id { ordinal, ..Id::MIN },
+        }
+    }
+}
+
+fn not_served() -> Error {
+    Error::Invalid("a gap's table is only replayed into and flushed".into())
+}
+
+#[async_trait]
+impl Table for GapTable {
+    fn apply(&self, record: Bytes) -> Result<()> {
+        let record = record::read(&record)?;
+        let Replayed { series, samples, names, defined } = &mut *self.replayed.lock();
+        defined.extend(record.series.iter().map(|own| (own.id, Labels::from_packed(&own.stored))));
+        samples.cover(record.rows.iter().fold(Millis::EMPTY, |all, row| all.include(row.1)));
+        for (name, time_ms, sample) in &record.rows {
+            let new = || (series.push_orphan(placeholder(series.count())), Millis::EMPTY);
+            let (slot, time) = names.entry(*name).or_insert_with(new);
+            *time = time.include(*time_ms);
+            let tail = samples.append(series, *slot, *time_ms, sample);
+            samples.chunks.chunks.publish(tail);
+        }
+        Ok(())
+    }
+
+    fn freeze(&self) {}
+
+    async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let (samples, names, defined) = {
+            let replayed = self.replayed.lock();
+            (replayed.samples.shared(), replayed.names.clone(), replayed.defined.clone())
+        };
+        let resolved =
+            self.resolve(names.keys().copied(), &Vec::from_iter(defined.keys().copied())).await?;
+        let (mut adopted, mut lives) = (HashMap::default(), HashMap::<Id, Millis>::default());
+        for (name, (slot, time)) in names {
+            adopted.insert(placeholder(slot as usize), resolved.id(name));
+            let life = lives.entry(resolved.id(name)).or_insert(time);
+            *life = life.include(time.first).include(time.last);
+        }
+
+        let template = FileMeta { sequence, ..FileMeta::default() };
+        let writer = || SegmentWriter::new(out, &template, Effort::Quick, LIVE_INLINE_INDEX_BYTES);
+        let mut write = async |writer: &mut SegmentWriter<'_, Labels>, id, labels: &Labels| {
+            if let Some(Millis { first, last }) = lives.remove(&id) {
+                writer.push(
+                    id,
+                    &[first, Tick::of(last).last_ms()],
+                    &[labels.clone(), labels.clone()],
+                );
+            }
+            writer.pause().await
+        };
+        let (mut new, mut known) = (writer(), writer());
+        for (&id, labels) in &defined {
+            write(&mut new, id, labels).await?;
+        }
+        let mut merge = Merge::<Labels>::open(&self.files, &resolved.sources).await?;
+        while let Some(Run { id, values, .. }) = merge.next().await? {
+            write(&mut known, id, &values[0]).await?;
+        }
+        let labels = [new.finish().await?, known.finish().await?].concat();
+        Ok([labels, flush::write(&samples, &[], &adopted, sequence, out).await?].concat())
+    }
+
+    fn committed(&self, _: FileList, _: bool) {}
+
+    async fn write(&self, _: Bytes, _: Bounds, _: &dyn Log) -> Result<Outcome> {
+        Err(not_served())
+    }
+
+    async fn unflushed(&self, _: &Selection, _: &Query) -> Result<Bytes> {
+        Err(not_served())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        let replayed = self.replayed.lock();
+        replayed.series.memory_bytes() + replayed.samples.shared().memory_bytes()
+    }
+}

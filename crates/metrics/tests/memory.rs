@@ -1,0 +1,132 @@
+//! What long series take of the heap. The tests take turns, since they share its count.
+
+use std::{
+    alloc::{GlobalAlloc, Layout, System},
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use futures::TryStreamExt;
+use tokio::sync::Mutex;
+use treering_core::{
+    Labels, Phase, Query, QueryLimits, Result, Sink, Tenant, TimeRange, Timestamp, local::Local,
+};
+use treering_metrics::{Histogram, MetricsEngine, SampleBatch, Span, select};
+
+const MIB: usize = 1 << 20;
+
+static HELD: AtomicUsize = AtomicUsize::new(0);
+static PEAK: AtomicUsize = AtomicUsize::new(0);
+static TURN: Mutex<()> = Mutex::const_new(());
+
+struct Counting;
+
+// SAFETY: every call is passed on unchanged.
+unsafe impl GlobalAlloc for Counting {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        PEAK.fetch_max(HELD.fetch_add(layout.size(), Relaxed) + layout.size(), Relaxed);
+        // SAFETY: the caller's promises are those that this needs.
+        unsafe { System.alloc(layout) }
+    }
+
+    unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+        HELD.fetch_sub(layout.size(), Relaxed);
+        // SAFETY: as above.
+        unsafe { System.dealloc(pointer, layout) }
+    }
+}
+
+#[global_allocator]
+static ALLOCATOR: Counting = Counting;
+
+/// Runs work, and checks how far the heap grows meanwhile.
+async fn within<T>(most_mib: usize, what: &str, work: impl Future<Output = T>) -> T {
+    let before = HELD.load(Relaxed);
+    PEAK.store(before, Relaxed);
+    let outcome = work.await;
+    let grown_mib = (PEAK.load(Relaxed) - before) / MIB;
+    assert!(grown_mib <= most_mib, "{what} took {grown_mib} MiB");
+    outcome
+}
+
+async fn write(local: &Local, pods: Range<i64>, mut add: impl FnMut(&mut SampleBatch, i64)) -> u64 {
+    let mut batch = SampleBatch::new(&Tenant::default());
+    for pod in pods {
+        batch.series(Labels::from_pairs([("__name__", "m"), ("pod", &pod.to_string())]).iter());
+        add(&mut batch, pod);
+    }
+    local.write(Arc::new(batch)).await.unwrap().count()
+}
+
+/// The time and sum of each histogram, in a query of 32 MiB.
+async fn sums(local: &Local, time: TimeRange) -> Result<Vec<(i64, f64)>> {
+    let limits = QueryLimits { memory_bytes: 32 << 20, ..QueryLimits::default() };
+    let (shard, mut found) = (local.shard(&Query::new(Tenant::default(), limits)), Vec::new());
+    let mut parts = select(&shard, &[], time, Default::default()).await?;
+    while let Some(part) = parts.try_next().await? {
+        let mut reader = part.read();
+        while let Some(series) = reader.next().await? {
+            let sums = series.histograms.iter().map(|histogram| histogram.sum);
+            found.extend(series.histogram_times.iter().copied().zip(sums));
+        }
+    }
+    Ok(found)
+}
+
+#[tokio::test]
+async fn a_long_history_of_one_histogram_is_flushed_merged_and_read_in_pieces() {
+    const SAMPLES: i64 = 240_000;
+    let (_turn, local) = (TURN.lock().await, Local::new(Arc::new(MetricsEngine::default())));
+    let local = local.await.unwrap();
+    let mut histogram = Histogram {
+        positive_spans: vec![Span { offset: -80, length: 160 }],
+        positive_buckets: vec![1.0; 160],
+        ..Histogram::default()
+    };
+    // Three flushes, whose times interleave. Two short series lie beside the long one.
+    for flush in 0..3 {
+        for first in (0..SAMPLES).step_by(12_000) {
+            let add = |batch: &mut SampleBatch, pod| {
+                let times = (first + flush..first + 12_000).step_by(3);
+                for time_ms in times.take(if pod == 1 { usize::MAX } else { 1 }) {
+                    histogram.sum = time_ms as f64;
+                    batch.histogram(time_ms, &histogram);
+                }
+            };
+            assert_eq!(write(&local, 0..3, add).await, 0);
+        }
+        within(80, "a flush", local.flush()).await.unwrap();
+    }
+    within(80, "a compaction", local.compact(Phase::Closed)).await.unwrap();
+    assert_eq!(local.verify().await.unwrap(), SAMPLES as u64 + 2 * 60);
+    within(80, "a query", sums(&local, TimeRange::ALL)).await.unwrap_err();
+    for first in (0..SAMPLES).step_by(4000) {
+        let time =
+            TimeRange::new(Timestamp::from_millis(first), Timestamp::from_millis(first + 4000));
+        let found = sums(&local, time).await.unwrap();
+        assert_eq!(found.len(), if first % 12_000 == 0 { 4006 } else { 4000 });
+        assert!(found.iter().all(|&(time_ms, sum)| time_ms as f64 == sum));
+    }
+}
+
+#[tokio::test]
+async fn late_samples_at_scattered_times_are_looked_up_a_block_at_a_time() {
+    const PODS: i64 = 500;
+    const STEPS: i64 = 10_000;
+    let (_turn, local) = (TURN.lock().await, Local::new(Arc::new(MetricsEngine::default())));
+    let local = local.await.unwrap();
+    for first in (0..STEPS).step_by(2000) {
+        let add = |batch: &mut SampleBatch, _| {
+            (first..first + 2000).for_each(|n| batch.float(2 * n, 1.0))
+        };
+        write(&local, 0..PODS, add).await;
+        local.flush().await.unwrap();
+    }
+    local.compact(Phase::Closed).await.unwrap();
+    // Every other one meets a stored sample.
+    let late = |batch: &mut SampleBatch, pod| batch.float(2 * pod * STEPS / PODS + pod % 2, 0.5);
+    assert_eq!(within(16, "a write", write(&local, 0..PODS, late)).await, PODS as u64 / 2);
+}

@@ -1,0 +1,142 @@
+//! Records that a lost slot left out come back, whatever their database has done since.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use object_store::{ObjectStoreExt, memory::InMemory};
+use rand::{Rng, SeedableRng, rngs::StdRng};
+use treering_core::{
+    Bounds, Engine, FileMeta, Files, KeySet, Phase, Query, Result, Shard, TimeRange, with_flushed,
+};
+use treering_metrics::MetricsEngine;
+
+use crate::{
+    Answer,
+    churn::{HOUR_MS, flush, scrape},
+    durability::Stepped,
+    losses::{Bucket, accept, compacted, conflicts, count, list, send_of},
+    millis, read,
+};
+
+/// The files of a gap's records, over the files that it was left out of.
+async fn replay(files: &Files, then: &[FileMeta], records: &[Bytes]) -> Result<Vec<FileMeta>> {
+    let table = MetricsEngine::default().open_gap(files.clone(), then.into()).await?;
+    records.iter().try_for_each(|record| table.apply(record.clone()))?;
+    table.freeze();
+    table.flush(1000, &files.writer("gap".into())).await
+}
+
+struct Sender {
+    random: StdRng,
+    time_ms: i64,
+    sent: Answer,
+}
+
+impl Sender {
+    /// Some of twelve pods, after a pause in which the others may end.
+    async fn send(&mut self, database: &Stepped) -> Bytes {
+        self.time_ms += self.random.random_range(1..HOUR_MS);
+        let first = self.random.random_range(0..12);
+        let pods: Range<i64> = first..self.random.random_range(first + 1..=12);
+        for (labels, time_ms, value) in scrape(pods.clone(), self.time_ms, self.time_ms as f64) {
+            self.sent.entry(labels).or_default().insert(time_ms, value);
+        }
+        send_of(database, pods, self.time_ms).await
+    }
+
+    async fn send_and_flush(&mut self, database: &Stepped, sequences: Range<i64>) {
+        for sequence in sequences {
+            self.send(database).await;
+            flush(database, sequence).await;
+        }
+    }
+
+    async fn check(&self, database: &Arc<Stepped>, seed: u64) {
+        let shard =
+            Shard { query: Query::default(), keys: KeySet::all(), databases: database.clone() };
+        assert!(read(&shard, &[], TimeRange::ALL).await.unwrap() == self.sent, "seed {seed}");
+        for (labels, samples) in &self.sent {
+            for &time_ms in samples.keys() {
+                let found = read(&shard, &[], millis(time_ms, time_ms)).await.unwrap();
+                assert!(found.contains_key(labels), "seed {seed}: {labels} at {time_ms}");
+                let conflict = [(labels.clone(), time_ms, crate::float(0.5))];
+                assert_eq!(conflicts(database, &conflict).await, Some(1), "seed {seed}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restored_gap_adds_its_samples_and_takes_none_while_series_end_and_come_back() {
+    for seed in 0..60 {
+        let random = StdRng::seed_from_u64(seed);
+        let mut sender = Sender { random, time_ms: 0, sent: Answer::new() };
+        let bucket = Bucket(Arc::new(InMemory::new()));
+        let first = bucket.open(&[]).await;
+        sender.send_and_flush(&first, 1..2 + seed as i64 % 5).await;
+        let kept = sender.send(&first).await;
+        let gap = [sender.send(&first).await, sender.send(&first).await, sender.send(&first).await];
+
+        let heir = bucket.open(&list(&first)).await;
+        heir.table.apply(kept).unwrap();
+        heir.table.skip_ids(gap.iter().map(|record| record.len() as u64).sum());
+        flush(&heir, 10).await;
+        let then = list(&heir);
+        sender.send_and_flush(&heir, 11..11 + seed as i64 % 7).await;
+        let log = [sender.send(&heir).await, sender.send(&heir).await];
+
+        let mut files = list(&heir);
+        if seed % 2 == 0 {
+            files = compacted(&heir.files, files, Phase::Closed, None).await;
+        }
+        let restored = replay(&heir.files, &then, &gap).await.unwrap();
+        let third = bucket.open(&with_flushed(&files, restored, "gap")).await;
+        log.into_iter().for_each(|record| third.table.apply(record).unwrap());
+        sender.check(&third, seed).await;
+
+        sender.send_and_flush(&third, 1001..1005).await;
+        let files = compacted(&third.files, list(&third), Phase::Closed, None).await;
+        sender.check(&bucket.open(&files).await, seed).await;
+        let samples: usize = sender.sent.values().map(|samples| samples.len()).sum();
+        let verified = MetricsEngine::default().verify(&third.files, &files, Bounds::ALL).await;
+        assert_eq!(verified.unwrap(), samples as u64, "seed {seed}");
+    }
+}
+
+#[tokio::test]
+async fn a_gap_waits_for_labels_that_were_lost_with_it_unless_they_are_given_up() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let first = bucket.open(&[]).await;
+    for sequence in 1..=2 {
+        send_of(&first, 0..5 * sequence, 1000 * sequence).await;
+        flush(&first, sequence).await;
+    }
+    let gap = [send_of(&first, 0..10, 3000).await];
+    let labels = list(&first).into_iter().rfind(|file| file.time == TimeRange::ALL).unwrap();
+    let (path, bytes) = bucket.remove(&labels).await;
+    let heir = bucket.open(&list(&first)).await;
+    flush(&heir, 3).await;
+    let then = list(&heir);
+    let error = replay(&heir.files, &then, &gap).await.unwrap_err();
+    assert!(!error.is_transient() && error.to_string().contains(&labels.name), "{error}");
+
+    for (files, series) in [(accept(then.clone(), &labels), 5), (then, 10)] {
+        if series == 10 {
+            bucket.0.put(&path, bytes.clone().into()).await.unwrap();
+        }
+        let restored = replay(&heir.files, &files, &gap).await.unwrap();
+        let third = bucket.open(&with_flushed(&files, restored.clone(), "gap")).await;
+        assert_eq!(count(&third, 3000).await.unwrap(), (series, series));
+        for file in &restored {
+            bucket.remove(file).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn the_loss_of_a_whole_log_of_unknown_size_leaves_ids_for_new_series() {
+    let database = Stepped::new().await;
+    database.table.skip_ids(1 << 40);
+    send_of(&database, 0..10, 1000).await;
+    assert_eq!(count(&database, 0).await.unwrap(), (10, 10));
+}

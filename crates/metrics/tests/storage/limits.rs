@@ -1,0 +1,96 @@
+//! A tenant's limit counts the series that are active at a sample's time, on the whole writer.
+
+use std::{ops::Range, sync::Arc};
+
+use treering_core::{Engine, FileList, Timestamp, local::Local};
+use treering_metrics::{MetricsEngine, SeriesLimit};
+
+use crate::{
+    Row,
+    churn::HOUR_MS,
+    durability::{Stepped, part},
+    float, labels, millis, write,
+};
+
+const LIMIT: usize = 100;
+
+/// One that an operator has set, and one that follows from the memory.
+fn engines() -> [MetricsEngine; 2] {
+    [SeriesLimit::new(1 << 30, Some(LIMIT)), SeriesLimit::new(256 * LIMIT as u64, None)]
+        .map(MetricsEngine::new)
+}
+
+/// Each pod's samples of every ten minutes in some hours.
+fn history(name: &str, pods: Range<i64>, hours: Range<i64>) -> Vec<Row> {
+    let times = (hours.start * HOUR_MS..hours.end * HOUR_MS).step_by(600_000);
+    let series = pods.map(|pod| labels(&format!("{name},pod={pod}")));
+    series.flat_map(|own| times.clone().map(move |ms| (own.clone(), ms, float(1.0)))).collect()
+}
+
+/// Half of the limit, all replaced each two hours.
+fn window(number: i64) -> Vec<Row> {
+    history("up", number * 50..(number + 1) * 50, 2 * number..2 * number + 2)
+}
+
+#[tokio::test]
+async fn a_backfill_within_the_limit_is_stored_in_any_order_with_no_flush() {
+    let forwards = Vec::from_iter((0..12).map(window));
+    let backwards = Vec::from_iter(forwards.iter().rev().cloned());
+    for requests in [vec![forwards.concat()], forwards, backwards] {
+        for engine in engines() {
+            let local = Local::new(Arc::new(engine)).await.unwrap();
+            for rows in &requests {
+                assert_eq!(write(&local, rows).await.count(), 0);
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_import_beside_live_series_has_the_same_limit_and_frees_none_of_theirs() {
+    for engine in engines() {
+        let local = Local::new(Arc::new(engine)).await.unwrap();
+        assert!(write(&local, &history("live", 0..100, 100..101)).await.is_empty());
+        for number in 0..12 {
+            assert_eq!(write(&local, &window(number)).await.count(), 0);
+            assert_eq!(write(&local, &history("live", 100..101, 100..101)).await.count(), 6);
+        }
+        assert_eq!(write(&local, &history("old", 0..130, 50..52)).await.count(), 30 * 12);
+        // Series that go on count for all of their time.
+        assert!(write(&local, &history("old", 0..100, 52..60)).await.is_empty());
+        assert_eq!(write(&local, &history("more", 0..1, 55..56)).await.count(), 6);
+    }
+}
+
+#[tokio::test]
+async fn series_that_ended_in_a_range_without_writes_leave_room_in_the_others() {
+    for engine in engines() {
+        let local = Local::new(Arc::new(engine.clone())).await.unwrap();
+        local.scale(Timestamp::MIN, 64).await.unwrap();
+        assert!(write(&local, &history("exploded", 0..100, 0..1)).await.is_empty());
+        local.flush().await.unwrap();
+        assert_eq!(write(&local, &history("load", 0..10, 1..2)).await.count(), 10 * 5);
+        assert_eq!(write(&local, &history("load", 0..90, 3..4)).await.count(), 0);
+        assert_eq!(engine.active_series()[0].1, 90);
+    }
+}
+
+#[tokio::test]
+async fn the_ranges_of_an_epoch_share_one_count_while_the_floor_moves() {
+    let [engine, _] = engines();
+    let mut tables = Vec::new();
+    for (floor_ms, name) in [(-3000, "a"), (-2000, "b")] {
+        let mut database = Stepped::new().await;
+        let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
+        Arc::get_mut(&mut database).unwrap().table = table;
+        let time = millis(floor_ms, 9 * HOUR_MS);
+        let bounds = treering_core::Bounds { time, ..treering_core::Bounds::ALL };
+        let mut write = database.table.write(part(&history(name, 0..70, 0..1)), bounds, &*database);
+        assert!(futures::poll!(&mut write).is_pending());
+        database.store_next();
+        let refused = write.await.unwrap().refusals.count();
+        tables.push((database, refused));
+    }
+    assert_eq!([tables[0].1, tables[1].1], [0, 40 * 6]);
+    assert_eq!(engine.active_series()[0].1, LIMIT);
+}

@@ -1,0 +1,204 @@
+//! HA pairs under generated skews, outages and restarts of their target.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use treering_core::{Tenant, local::Local, wire};
+use treering_metrics::{CounterResetHint, Histogram, STALE_NAN};
+
+use crate::{Row, Value, float, histogram, labels, local, millis, read, read_all, shard, write};
+
+const END_SECS: i64 = 3600;
+
+/// A counter that rises by 1 a second. Each run starts lower than the one before it did, so that a
+/// value tells when it was read, and every reset is a fall.
+struct Target {
+    restarts: Vec<i64>,
+    outages: Vec<Range<i64>>,
+}
+
+struct Replica {
+    phase: i64,
+    skew: i64,
+    outages: Vec<Range<i64>>,
+}
+
+impl Target {
+    fn value(&self, secs: i64) -> f64 {
+        (1_000_000 - 100_000 * self.restarts.partition_point(|&at| at <= secs) as i64 + secs) as f64
+    }
+
+    /// Each scrape's timestamp in seconds, and its value or a stale marker.
+    fn scrapes(&self, replica: &Replica, interval: usize) -> Vec<(i64, f64)> {
+        let (mut scrapes, mut was_up) = (Vec::new(), false);
+        let is_in = |outages: &[Range<i64>], secs| outages.iter().any(|own| own.contains(&secs));
+        for secs in (replica.phase..END_SECS).step_by(interval) {
+            let is_up = !is_in(&self.outages, secs);
+            if !is_in(&replica.outages, secs) && (std::mem::replace(&mut was_up, is_up) || is_up) {
+                scrapes
+                    .push((secs + replica.skew, if is_up { self.value(secs) } else { STALE_NAN }));
+            }
+        }
+        scrapes
+    }
+}
+
+fn rows(name: &str, scrapes: [Vec<(i64, f64)>; 2], as_histograms: bool) -> Vec<Row> {
+    let replicas = ["a", "b"].into_iter().zip(scrapes);
+    let row = |replica, (secs, value): (i64, f64)| {
+        let is_histogram = as_histograms && !value.is_nan();
+        let value = if is_histogram { histogram(1.0, &[value]) } else { float(value) };
+        (labels(&format!("{name},__replica__={replica}")), secs * 1000, value)
+    };
+    replicas.flat_map(|(name, own)| own.into_iter().map(move |own| row(name, own))).collect()
+}
+
+/// Leaves out stale markers. Of a histogram, its count.
+fn readings(samples: &BTreeMap<i64, Value>) -> Vec<(i64, f64)> {
+    let values = samples.iter().map(|(time_ms, value)| match value {
+        Value::Float(bits) => (time_ms / 1000, f64::from_bits(*bits)),
+        Value::Histogram(bytes) => {
+            (time_ms / 1000, wire::decode::<Histogram>(bytes).unwrap().count)
+        }
+    });
+    values.filter(|own| !own.1.is_nan()).collect()
+}
+
+async fn shown(local: &Local, rows: &[Row]) -> Vec<(i64, f64)> {
+    write(local, rows).await;
+    readings(read_all(local).await.values().next().unwrap())
+}
+
+fn falls(shown: &[(i64, f64)]) -> usize {
+    shown.windows(2).filter(|pair| pair[1].1 < pair[0].1).count()
+}
+
+fn outages(random: &mut StdRng, most: usize) -> Vec<Range<i64>> {
+    let outage = |random: &mut StdRng| {
+        let start = random.random_range(0..END_SECS);
+        start..start + random.random_range(10..500)
+    };
+    (0..random.random_range(0..=most)).map(|_| outage(random)).collect()
+}
+
+/// The second replica has outages of its own only if it `is_flaky`.
+fn generate(random: &mut StdRng, is_flaky: bool) -> (Target, [Vec<(i64, f64)>; 2], i64) {
+    let mut target = Target { restarts: Vec::new(), outages: outages(random, 3) };
+    let mut at = random.random_range(300..2000);
+    while at < END_SECS {
+        target.restarts.push(at);
+        target.outages.push(at - random.random_range(0..300)..at);
+        // One that falls twice in five minutes is taken for a gauge.
+        at += random.random_range(900..2500);
+    }
+    let interval = *[5, 15, 30, 60].choose(random).unwrap();
+    let scrapes = [5, 3 * usize::from(is_flaky)].map(|most| {
+        let (phase, skew) = (random.random_range(0..interval), random.random_range(-100..=100));
+        target.scrapes(&Replica { phase, skew, outages: outages(random, most) }, interval as usize)
+    });
+    (target, scrapes, interval)
+}
+
+#[tokio::test]
+async fn no_skew_outage_or_restart_shows_a_reading_after_a_newer_one() {
+    let mut wrong = Vec::new();
+    for seed in 0..6000 {
+        let (_, scrapes, _) = generate(&mut StdRng::seed_from_u64(seed), seed % 2 == 0);
+        let shown = shown(&local().await, &rows("requests", scrapes, seed % 5 == 0)).await;
+        if !shown.is_sorted_by_key(|own| own.1 as i64 % 100_000) {
+            wrong.push(seed);
+        }
+    }
+    assert!(wrong.is_empty(), "{} seeds: {wrong:?}", wrong.len());
+}
+
+#[tokio::test]
+async fn a_counter_that_never_resets_has_its_gaps_filled_but_for_the_skew() {
+    for seed in 0..500 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (target, skew) =
+            (Target { restarts: vec![], outages: vec![] }, seed as i64 % 7 * 20 - 60);
+        let first = Replica { phase: 0, skew: 0, outages: outages(random, 5) };
+        let second = Replica { phase: random.random_range(0..15), skew, outages: vec![] };
+        let scrapes = [first, second].map(|own| target.scrapes(&own, 15));
+        let shown = shown(&local().await, &rows("requests", scrapes, false)).await;
+        let longest = shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap();
+        assert!(longest <= 2 * 15 + skew.abs(), "seed {seed}: {longest} s");
+    }
+}
+
+#[tokio::test]
+async fn every_range_shows_the_same_readings_of_a_skewed_pair() {
+    for seed in 0..150 {
+        let (local, random) = (local().await, &mut StdRng::seed_from_u64(seed));
+        write(&local, &rows("requests", generate(random, true).1, false)).await;
+        let whole = read_all(&local).await.into_values().next().unwrap();
+        for first in (0..END_SECS * 1000).step_by(20_000) {
+            let (shard, last) = (shard(&local, &Tenant::default()), first + 19_999);
+            let answer = read(&shard, &[], millis(first, last)).await.unwrap();
+            assert!(answer.values().flatten().eq(whole.range(first..=last)), "{seed} at {first}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restart_soon_after_a_switch_is_one_fall() {
+    let target = Target { restarts: vec![1245], outages: Vec::from([1065..1245; 1]) };
+    let first = Replica { phase: 1, skew: 90, outages: Vec::from([600..1020; 1]) };
+    let scrapes = [first, Replica { phase: 8, skew: 0, outages: vec![] }];
+    let rows = rows("requests", scrapes.map(|own| target.scrapes(&own, 15)), false);
+    assert_eq!(falls(&shown(&local().await, &rows).await), 1);
+}
+
+#[tokio::test]
+async fn a_target_that_answers_for_less_than_the_skew_does_not_fall() {
+    let target = Target { restarts: vec![], outages: vec![600..960, 1020..1380] };
+    let replicas = [(8, 0), (1, 90)].map(|(phase, skew)| Replica { phase, skew, outages: vec![] });
+    let rows = rows("requests", replicas.map(|own| target.scrapes(&own, 15)), false);
+    assert_eq!(falls(&shown(&local().await, &rows).await), 0);
+}
+
+#[tokio::test]
+async fn a_dip_that_only_the_second_replica_saw_is_shown() {
+    for dip in [600..630, 630..660, 645..690] {
+        let up = |secs: i64| (secs, f64::from(!dip.contains(&secs)));
+        let first = (0..1500).step_by(15).filter(|secs| !(600..690).contains(secs));
+        let scrapes = [first.map(up).collect(), (3..1500).step_by(15).map(up).collect()];
+        let shown = shown(&local().await, &rows("up", scrapes, false)).await;
+        let zeros = shown.iter().filter(|own| own.1 == 0.0).count() as i64;
+        assert_eq!((shown.len(), zeros), (100, (dip.end - dip.start) / 15), "{dip:?}");
+    }
+}
+
+#[tokio::test]
+async fn replicas_that_cannot_be_reading_one_counter_fill_each_others_gaps() {
+    for values in [[1.0, 2.0], [2.0, 1.0]] {
+        let first = (0..1500).step_by(15).filter(|secs| !(600..690).contains(secs));
+        let first = first.map(|secs| (secs, values[0])).collect();
+        let second = (3..1500).step_by(15).map(|secs| (secs, values[1])).collect();
+        assert_eq!(shown(&local().await, &rows("peers", [first, second], false)).await.len(), 100);
+    }
+}
+
+#[tokio::test]
+async fn a_histograms_hint_does_not_speak_of_a_sample_of_the_other_replica() {
+    use CounterResetHint::{NotReset, Reset, Unknown};
+    let sample = |replica, secs: i64, counter_reset_hint| {
+        let count = (secs % 1000) as f64;
+        let value = wire::encode(&Histogram { counter_reset_hint, count, ..Histogram::default() });
+        (labels(&format!("wait,__replica__={replica}")), secs * 1000, Value::Histogram(value))
+    };
+    // Both saw the reset at 1,000 s, the first only after its gap.
+    let hint = |secs, first_after| if secs == first_after { Reset } else { NotReset };
+    let first = (0..2000).step_by(20).filter(|secs| !(700..1300).contains(secs));
+    let mut rows = Vec::from_iter(first.map(|secs| sample("a", secs, hint(secs, 1300))));
+    rows.extend((5..2000).step_by(20).map(|secs| sample("b", secs, hint(secs, 1005))));
+    let local = local().await;
+    write(&local, &rows).await;
+    let shown = read_all(&local).await.into_values().next().unwrap();
+    let hint_at = |secs: i64| match &shown[&(secs * 1000)] {
+        Value::Histogram(bytes) => wire::decode::<Histogram>(bytes).unwrap().counter_reset_hint,
+        Value::Float(_) => unreachable!(),
+    };
+    assert_eq!([705, 1005, 1300].map(hint_at), [Unknown, Reset, Unknown]);
+}
