@@ -110,6 +110,15 @@ async fn spans_that_each_have_a_layout_of_their_own_are_compacted_in_bounded_mem
 }
 
 #[tokio::test]
+async fn spans_whose_keys_all_differ_are_flushed_in_bounded_memory() {
+    let own = |n: u64| {
+        let keys = (0..50_000).flat_map(|key| field(9, field(1, format!("{n}.{key}"))));
+        encoded_span(n as u128 + 1, 1, &Vec::from_iter(keys))
+    };
+    assert_stored_within_bounds([request(&[], &[], (0..30).map(own))].into_iter(), 30).await;
+}
+
+#[tokio::test]
 async fn long_names_are_not_all_listed() {
     let name = "n".repeat(1 << 20);
     let named = |n: u64| encoded_span(n as u128 + 1, 1, &field(5, format!("{n}{name}")));

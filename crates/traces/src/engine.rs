@@ -69,7 +69,10 @@ impl Engine for SpanEngine {
         let mut groups = Vec::new();
         let stretches = segments.split(|file| file.level > 0 && file.size >= self.settled_bytes);
         for (position, stretch) in stretches.enumerate() {
-            let weighed: Vec<_> = stretch.iter().map(|file| weighed(file)).collect();
+            // The files of one flush need not be merged together.
+            let each = stretch.iter().rev().zip(0..);
+            let weighed =
+                each.map(|(file, sequence)| FileMeta { sequence, ..weighed(file) }).collect_vec();
             // No flush will ever join a stretch that lies before a settled segment.
             let phase = if position == 0 { phase } else { Phase::Closed };
             for group in SEGMENT_TIERS.plan(&weighed, phase) {

@@ -1,5 +1,7 @@
 //! Writes a head's records as one file: rows sorted by service, and indexes of traces and values.
 
+mod shares;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
@@ -47,10 +49,36 @@ pub(crate) async fn flush(
     sequence: u64,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
+    if !shares::is_crowded(tenants.values()).await {
+        let Some((file, meta, entries)) = encode(tenants, sequence).await else {
+            return Ok(Vec::new());
+        };
+        let (spare, spare_meta) = index::spare(&meta, &entries);
+        let both = futures::try_join!(out.put(file, meta), out.put(spare, spare_meta))?;
+        return Ok(vec![both.0, both.1]);
+    }
+    // These get no spare, since one is known by its flush's sequence.
+    let mut written = Vec::new();
+    for (tenant, all) in tenants {
+        let mut first = 0;
+        while first < all.rows.len() {
+            let share = shares::share(&all, first);
+            first += share.rows.len();
+            if let Some((file, meta, _)) = encode([(tenant, share)].into(), sequence).await {
+                written.push(out.put(file, meta).await?);
+            }
+        }
+    }
+    Ok(written)
+}
+
+/// A file and its index, unless there are no spans.
+async fn encode(
+    tenants: BTreeMap<&str, Rows>,
+    sequence: u64,
+) -> Option<(FileBuilder, FileMeta, Vec<Entry>)> {
     let keys = tenants.values().flat_map(|all| &all.rows).map(|row| row.key);
-    let Some((first, last)) = itertools::Itertools::minmax(keys).into_option() else {
-        return Ok(Vec::new());
-    };
+    let (first, last) = itertools::Itertools::minmax(keys).into_option()?;
 
     let spans: usize = tenants.values().map(|all| all.rows.len()).sum();
     let mut writer = FlushWriter {
@@ -74,10 +102,7 @@ pub(crate) async fn flush(
     let (meta, summary) = directory.write(&names, Effort::Fast, &mut file);
     let summary = Summary { last_sequence: sequence, dictionary_bytes, pages, ..summary };
     let meta = FileMeta { kind: FLUSHED, sequence, keys: KeyRange::new(first, last), ..meta };
-    let (spare, spare_meta) = index::spare(&meta, &entries);
-    let both =
-        futures::try_join!(out.put(file, summary.attach_to(meta)), out.put(spare, spare_meta))?;
-    Ok(vec![both.0, both.1])
+    Some((file, summary.attach_to(meta), entries))
 }
 
 struct FlushWriter {

@@ -149,16 +149,17 @@ impl Reading<'_> {
                 answer.complete_from = Some(newest.cut);
             }
             Wanted::Listing { subject, filter, limit } => {
-                let mut found = Interner::default();
+                let (mut found, mut charge) = (Interner::default(), Charge::new(self.query));
                 for chunk in chunks {
                     if found.values.len() < *limit {
                         let hits = self.matches(chunk, filter)?;
                         if matches!(subject, Subject::Attributes)
                             && hits.rows.len() == hits.source.frame().len()
+                            && let Some(fields) =
+                                &chunk.parsed(self.selection.tenant.as_str())?.fields
                         {
-                            let parsed = chunk.parsed(self.selection.tenant.as_str())?;
                             for Field { place, key } in
-                                parsed.fields.values().filter(|own| own.place.is_attribute())
+                                fields.values().filter(|own| own.place.is_attribute())
                             {
                                 found.intern(
                                     Type::Bytes,
@@ -168,6 +169,7 @@ impl Reading<'_> {
                         } else {
                             subject.list(&*hits.source, &hits.rows, &mut found)?;
                         }
+                        charge.raise_to(found.values.memory_bytes())?;
                         self.pause(chunk).await?;
                     }
                 }

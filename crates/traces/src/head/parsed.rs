@@ -27,6 +27,7 @@ const MAX_KEPT_COLUMNS: usize = 32;
 const BLOCK_SPANS: usize = 512;
 /// Spans stay as they came if a block would be larger.
 const MAX_BLOCK_BYTES: usize = 32 << 20;
+const MAX_KEPT_FIELDS: usize = 20_000;
 const FIELD_BYTES: usize = 80;
 
 /// What rows take beside their buffers.
@@ -69,7 +70,8 @@ pub(super) struct Parsed {
     longest_nanos: u64,
     /// Covers the keys, if there are any.
     pub keys: Option<KeyRange>,
-    pub fields: foldhash::HashMap<Tokens, Field>,
+    /// `None` if there are too many to keep.
+    pub fields: Option<foldhash::HashMap<Tokens, Field>>,
     columns: Mutex<foldhash::HashMap<Field, Arc<Indexed>>>,
     chunk_bytes: Arc<AtomicUsize>,
 }
@@ -82,13 +84,17 @@ impl Parsed {
         for Slot { place, key, .. } in layouts.flat_map(slots) {
             let field = || Field::new(place, String::from_utf8_lossy(key));
             fields.entry(Tokens::of(place, key)).or_insert_with(field);
+            if fields.len() > MAX_KEPT_FIELDS {
+                break;
+            }
         }
+        let fields = Some(fields).filter(|fields| fields.len() <= MAX_KEPT_FIELDS);
         let source = RowSource::new(rows);
         let Frame { starts, ends, traces, .. } = source.frame();
         let durations = starts.iter().zip(ends).map(|(&start, &end)| duration_nanos(start, end));
         let longest_nanos = durations.max().unwrap_or(0);
         let keys = traces.iter().map(|trace| KeyRange::new(trace.key, trace.key)).reduce(key_hull);
-        let own = size_of::<Self>() + fields.len() * FIELD_BYTES;
+        let own = size_of::<Self>() + fields.as_ref().map_or(0, |own| own.len()) * FIELD_BYTES;
         chunk_bytes
             .fetch_add(own + source.frame().memory_bytes() + row_bytes(&source.all), Relaxed);
         Self {
@@ -170,7 +176,7 @@ impl Parsed {
                 }
             }
             Filter::Field(field, test) if !test.passes_without(field) => {
-                if self.has(field) && !self.look_up(field, test, &mut rows)? {
+                if self.may_have(field) && !self.look_up(field, test, &mut rows)? {
                     return Ok(None);
                 }
             }
@@ -182,8 +188,9 @@ impl Parsed {
         Ok(Some(rows))
     }
 
-    fn has(&self, field: &Field) -> bool {
-        self.fields.contains_key(&Tokens::of(field.place, field.key.as_bytes()))
+    fn may_have(&self, field: &Field) -> bool {
+        let tokens = Tokens::of(field.place, field.key.as_bytes());
+        self.fields.as_ref().is_none_or(|fields| fields.contains_key(&tokens))
     }
 
     /// Adds the rows that may pass, if the test is one of equality.
@@ -239,7 +246,7 @@ impl Source for Parsed {
     }
 
     fn column(&self, field: &Field) -> Result<Arc<Column>> {
-        if !self.has(field) {
+        if !self.may_have(field) {
             return Ok(Arc::default());
         }
         self.indexed(field)?.map_or_else(|| self.new_column(field), |kept| Ok(kept.column.clone()))

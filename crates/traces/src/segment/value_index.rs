@@ -18,8 +18,8 @@ const OWN_ENTRIES: usize = 1024;
 const MAX_MEASUREMENTS: u32 = 128;
 /// Remembering this many entries drops most repeats before they are sorted.
 const RECENT_ENTRIES: usize = 1 << 14;
-/// What a field takes here, in the directory and among the names.
-const FIELD_BYTES: usize = 400;
+/// What a field takes here, in a dictionary, in the directories and among the names.
+const FIELD_BYTES: usize = 2 << 10;
 
 fn is_indexed(place: Place) -> bool {
     use Place::*;

@@ -127,10 +127,11 @@ async fn a_search_of_the_past_reads_only_the_late_spans_of_newer_files() {
     let query = Query::default();
     let past = TimeRange::new(Timestamp::MIN, Timestamp((START + SECOND) as i64));
     assert_eq!(count(&Reader::new(local.cold().shard(&query)), past, false).await, 3);
-    let (stats, stored) = (query.stats(), local.list().iter().map(|file| file.size).sum::<u64>());
+    // The directory, the late block with its dictionary, and one page of trace ids.
+    let stats = query.stats();
     assert!(
-        stats.records_scanned == 3 && stats.bytes_fetched < stored / 20,
-        "{stats:?} of {stored}"
+        stats.records_scanned == 3 && stats.requests <= 3 && stats.bytes_fetched < 4500,
+        "{stats:?}"
     );
     assert_eq!(count(&reader(&local), past, true).await, 6);
 }
