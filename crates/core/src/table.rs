@@ -83,6 +83,12 @@ pub trait Engine: Send + Sync + 'static {
     /// them and asking again must end in none. Damaged files are left out of `list`.
     fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job>;
 
+    /// The jobs that rewrite files without their records from before `floor`. Running them and
+    /// asking again must end in none.
+    fn plan_expiry(&self, _list: &[FileMeta], _floor: Timestamp) -> Vec<Job> {
+        Vec::new()
+    }
+
     /// Writes the files that replace a job's inputs, in bounded memory, on any node.
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>>;
 

@@ -4,18 +4,19 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use treering_core::{
     Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Labels, Phase, Result, Signal,
-    Table, tiers::Tiers, wire,
+    Table, Timestamp, tiers::Tiers, wire,
 };
 
 use crate::{
     codec::Value,
-    compact::merge,
+    compact::{expire, merge},
     histogram::Flat,
     life::{Mark, holds_ended, holds_living, is_cut_off},
     retire,
-    stored::FetchBudget,
+    stored::{FetchBudget, holds_samples},
     table::{GapTable, SampleTable, SeriesLimit},
     verify::verify,
 };
@@ -37,6 +38,15 @@ const MAX_FRESH_FILES: usize = 8;
 /// A live manifest is rewritten often and lists many files. A closed one is neither.
 pub(crate) const LIVE_INLINE_INDEX_BYTES: usize = 256;
 const CLOSED_INLINE_INDEX_BYTES: usize = 8 << 10;
+
+/// A job's detail. Nodes of format 2 send a [`Phase`], which is written like the first two.
+#[derive(Serialize, Deserialize)]
+enum Purpose {
+    Live,
+    Closed,
+    /// Rewrites one file of samples without those before this time.
+    Expire(Timestamp),
+}
 
 #[derive(Clone, Debug)]
 pub struct MetricsEngine {
@@ -100,6 +110,12 @@ impl Engine for MetricsEngine {
         groups.into_iter().map(|inputs| Job { inputs, detail: wire::encode(&phase) }).collect()
     }
 
+    fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
+        let detail = wire::encode(&Purpose::Expire(floor));
+        let mixed = list.iter().filter(|file| holds_samples(file) && file.time.start < floor);
+        mixed.map(|file| Job { inputs: vec![file.clone()], detail: detail.clone() }).collect()
+    }
+
     /// The table must know of the ids that the file had, and that its series are not to be found.
     fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
         let is_needed = holds_living(lost) || is_cut_off(lost) || Mark::holds(lost);
@@ -108,11 +124,15 @@ impl Engine for MetricsEngine {
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         files.check_kinds(&job.inputs, KINDS)?;
-        let inline_bytes = match wire::decode(&job.detail)? {
-            Phase::Live => LIVE_INLINE_INDEX_BYTES,
-            Phase::Closed => CLOSED_INLINE_INDEX_BYTES,
-        };
         let inputs = &job.inputs[..];
+        let inline_bytes = match wire::decode(&job.detail)? {
+            Purpose::Live => LIVE_INLINE_INDEX_BYTES,
+            Purpose::Closed => CLOSED_INLINE_INDEX_BYTES,
+            Purpose::Expire(floor) if inputs.iter().all(f64::holds) => {
+                return expire::<f64>(inputs, files, out, floor).await;
+            }
+            Purpose::Expire(floor) => return expire::<Flat>(inputs, files, out, floor).await,
+        };
         if inputs.iter().all(f64::holds) {
             merge::<f64>(inputs, files, out, inline_bytes).await
         } else if inputs.iter().all(Flat::holds) {

@@ -170,3 +170,38 @@ async fn an_explosion_refuses_only_its_tenants_new_series_and_leaves_memory_for_
         "its old ones have ended"
     );
 }
+
+#[tokio::test]
+async fn expiry_rewrites_mixed_files_without_exactly_the_samples_before_the_floor() {
+    let (database, engine) = (Stepped::new().await, MetricsEngine::default());
+    for (sequence, hours) in [(1, 0..10), (2, 10..12)] {
+        for hour in hours {
+            let wait = (labels("wait"), hour * HOUR_MS, crate::histogram(1.0, &[hour as f64]));
+            store(&database, &[scrape(pods_at(hour), hour * HOUR_MS, 1.0), vec![wait]].concat())
+                .await;
+        }
+        flush(&database, sequence).await;
+    }
+    let (mut expected, mut list) = (database.read().await.unwrap(), database.list.lock().to_vec());
+    for (floor_nanos, first_hour) in [(0, 4), (1, 5)] {
+        let floor = Timestamp::from_millis(4 * HOUR_MS).plus_nanos(floor_nanos);
+        let jobs = engine.plan_expiry(&list, floor);
+        assert_eq!(jobs.len(), 2);
+        for job in jobs {
+            let out = database.files.writer(format!("expired.{}", job.inputs[0].name));
+            let outputs = engine.compact(&job, &database.files, &out).await.unwrap();
+            assert!(outputs.iter().all(|file| (file.sequence, file.level) == (1, 0)));
+            list.retain(|file| !job.inputs.contains(file));
+            list.extend(outputs);
+        }
+        assert!(engine.plan_expiry(&list, floor).is_empty());
+        expected.retain(|_, samples| {
+            samples.retain(|&time_ms, _| time_ms >= first_hour * HOUR_MS);
+            !samples.is_empty()
+        });
+        let successor = Stepped::open(database.files.clone(), list.clone().into()).await;
+        assert!(successor.read().await.unwrap() == expected);
+        let verified = engine.verify(&database.files, &list, treering_core::Bounds::ALL).await;
+        assert_eq!(verified.unwrap(), (12 - first_hour as u64) * 2001);
+    }
+}

@@ -52,7 +52,11 @@ pub async fn send_of(database: &Stepped, pods: Range<i64>, time_ms: i64) -> Byte
         };
         tokio::pin!(write);
         tokio::select! {
-            outcome = &mut write => complete.extend(outcome.unwrap().incomplete),
+            outcome = &mut write => {
+                let incomplete = outcome.unwrap().incomplete;
+                assert!(!incomplete.is_empty(), "nothing was stored");
+                complete.extend(incomplete);
+            }
             () = stored => {
                 let record = database.waiting.lock()[0].0.clone();
                 database.store_next();
