@@ -6,28 +6,51 @@
 #include <linux/futex.h>
 #include <stdarg.h>
 #include <stdint.h>
+#include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 #include <time.h>
 
-static int (*real)(clockid_t, struct timespec *);
+#ifndef __x86_64__
+#error "the vDSO is redirected with x86-64 instructions"
+#endif
+
 static volatile int64_t *missed;
 
-int clock_gettime(clockid_t clock, struct timespec *time) {
-    if (!missed) {
-        real = dlsym(RTLD_NEXT, "clock_gettime");
-        missed = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("FROZEN_NANOS"), O_RDONLY), 0);
-    }
-    if (clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME && clock != CLOCK_REALTIME) return real(clock, time);
+static int read_clock(clockid_t clock, struct timespec *time) {
     int64_t before;
+    long code;
     do {
         before = *missed;
-        real(clock, time);
+        __asm__ volatile("syscall" : "=a"(code) : "a"(SYS_clock_gettime), "D"(clock), "S"(time) : "rcx", "r11", "memory");
     } while (before != *missed);
+    if (code || (clock != CLOCK_MONOTONIC && clock != CLOCK_BOOTTIME && clock != CLOCK_REALTIME)) return code;
     int64_t nanos = time->tv_sec * 1000000000 + time->tv_nsec - before;
     *time = (struct timespec){nanos / 1000000000, nanos % 1000000000};
     return 0;
+}
+
+// The protocol's clock calls the vDSO without going through libc, so it is the vDSO's function that is replaced.
+__attribute__((constructor)) static void redirect_vdso(void) {
+    missed = mmap(0, 8, PROT_READ, MAP_SHARED, open(getenv("FROZEN_NANOS"), O_RDONLY), 0);
+    void *entry = dlsym(dlopen("linux-vdso.so.1", RTLD_LAZY | RTLD_NOLOAD), "__vdso_clock_gettime");
+    // The mapping cannot be split, so all of it is made writable.
+    unsigned long from = 0, to = 0;
+    FILE *maps = fopen("/proc/self/maps", "r");
+    for (char line[512]; fgets(line, sizeof line, maps);)
+        if (strstr(line, "[vdso]")) sscanf(line, "%lx-%lx", &from, &to);
+    fclose(maps);
+    if (!entry || mprotect((void *)from, to - from, PROT_READ | PROT_WRITE | PROT_EXEC)) {
+        perror("the clocks cannot be frozen");
+        exit(2);
+    }
+    // movabs $read_clock, %rax; jmp *%rax
+    unsigned char jump[12] = {0x48, 0xb8, [10] = 0xff, 0xe0};
+    void *target = read_clock;
+    memcpy(jump + 2, &target, sizeof target);
+    memcpy(entry, jump, sizeof jump);
 }
 
 // Rust waits on a futex until a time on its own clock. The kernel's is later, so such a wait would end early.

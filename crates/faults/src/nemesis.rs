@@ -45,6 +45,9 @@ pub enum Fault {
     /// A pause that the node's clocks do not show. It needs the `frozen` scenario's library.
     #[value(skip)]
     Freeze,
+    /// The same for all nodes but one, as when they share a hypervisor.
+    #[value(skip)]
+    FreezeOthers,
     /// Its PUTs fail or take seconds, and its GETs work.
     #[value(skip)]
     CannotPut,
@@ -234,6 +237,11 @@ impl Nemesis {
                 cluster.signal(victim, Signal::CONT);
             }
             Fault::Freeze => cluster.freeze(victim, duration).await?,
+            Fault::FreezeOthers => {
+                let others = cluster.nodes().filter(|&node| node != victim);
+                futures::future::try_join_all(others.map(|node| cluster.freeze(node, duration)))
+                    .await?;
+            }
             Fault::Restart => cluster.terminate(victim).await,
             Fault::RollingRestart => {
                 for node in cluster.nodes().cycle().skip(victim).take(cluster.nodes().len()) {

@@ -35,7 +35,7 @@ pub enum Scenario {
     Upgrade,
     /// Nodes leave and join, so that leases move, and a fault meets most moves. In between, a node cannot PUT
     Elastic,
-    /// A node is paused together with its clocks, and wakes with requests in hand. It needs a C compiler
+    /// One node, or all but one, are paused together with their clocks, and wake with requests in hand. It needs a C compiler, on x86-64
     Frozen,
     /// One node has a short retention and a long max-future, and all the others are paused, killed or cut off
     Minority,
@@ -233,12 +233,12 @@ async fn elastic(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
 }
 
 async fn frozen(mut nemesis: Nemesis, end: Instant) -> Result<()> {
-    let mut moments = Vec::new();
-    while Instant::now() < end {
+    let (mut moments, faults) = (Vec::new(), [Fault::Freeze, Fault::FreezeOthers]);
+    for fault in faults.into_iter().cycle().take_while(|_| Instant::now() < end) {
         sleep(seconds(5)).await;
         let chosen = [Moment::Any, Moment::Flush, Moment::WakeUp, Moment::Cutover];
         let strike = Strike {
-            fault: Fault::Freeze,
+            fault,
             moment: deal(&mut moments, &chosen, &mut nemesis.random),
             at_coordinator: nemesis.random.random(),
             duration: seconds(nemesis.random.random_range(4..12)),
