@@ -4,7 +4,7 @@
 //! Invariants:
 //! - Routing reads no clock ([`Map`]).
 //! - Durability rests on conditional writes alone (`database`).
-//! - Reads are answered only on a fresh map, and a new owner waits out every older one (`writer`).
+//! - A read or a final refusal rests on a map that the bucket confirmed after it began (`context`).
 //!
 //! Time, randomness, network and storage come in through [`Env`], and no code here depends on
 //! hash order or on an unbiased `select!`, so that the simulation replays from a seed.
@@ -35,7 +35,7 @@ mod writer;
 pub use config::Config;
 pub use env::{Clock, Engines, Env, Lane, Spawner, SystemClock, Transport};
 pub use fsck::{FsckReport, fsck};
-pub use node::Node;
+pub use node::{Basis, Node, Reading};
 pub use protocol::bootstrap::init;
 pub use protocol::map::{
     Cordon, Dormant, Epoch, Holding, Lease, Map, Member, MemberId, Placement, Roles, Scaling, Token,

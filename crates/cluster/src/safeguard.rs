@@ -14,8 +14,8 @@ pub(crate) enum Safeguard {
     Wait,
     /// An owner without a read lease reads the map again before it answers.
     ReadLease,
-    /// A querier asks another member whether its map is out of date.
-    Witness,
+    /// Beside each read, a querier asks the bucket whether its map is out of date.
+    Confirmation,
     /// A slot is acknowledged only when all before it are stored.
     StoredPrefix,
     /// Readers drop repeats. It belongs to the engines, so only the test engine asks.
@@ -35,5 +35,9 @@ thread_local! {
 
 #[cfg(test)]
 pub(crate) fn holds(safeguard: Safeguard) -> bool {
-    REMOVED.get() != Some(safeguard)
+    use Safeguard::{Confirmation, ReadLease, Wait};
+    // These two guard the reads of earlier releases' nodes, which confirm no map.
+    let is_like_earlier =
+        safeguard == Confirmation && matches!(REMOVED.get(), Some(Wait | ReadLease));
+    REMOVED.get() != Some(safeguard) && !is_like_earlier
 }

@@ -1,7 +1,7 @@
 //! Which record times a database has been written at, and when, so that a kept result can be
 //! proved to be still true without reading any record.
 //!
-//! Only writes count. A flush, a compaction or a handoff moves records and changes no answer.
+//! Only writes and deletions count. A flush, a compaction or a handoff moves records and changes no answer.
 
 use serde::{Deserialize, Serialize};
 
@@ -85,6 +85,8 @@ impl Changes {
 pub struct Survey {
     /// Records before this are past retention.
     pub floor: Timestamp,
+    /// The databases of earlier epochs have been deleted, with their [`Changes`].
+    pub first_epoch: u32,
     pub databases: Vec<(DatabaseId, Changes)>,
 }
 

@@ -309,7 +309,7 @@ impl Databases for Local {
                 scope.keys.overlaps(bounds.keys) && scope.time.overlaps(bounds.time)
             })
             .map(|(database, _)| (database.id, database.changes.lock().clone()));
-        Ok(Some(Survey { floor: Timestamp::MIN, databases: databases.collect() }))
+        Ok(Some(Survey { floor: Timestamp::MIN, first_epoch: 0, databases: databases.collect() }))
     }
 
     fn results(&self) -> Option<Arc<Results>> {

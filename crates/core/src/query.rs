@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use treering_budget::{Account, Rank, Task};
 
-use crate::{DatabaseId, Error, Result, Tenant};
+use crate::{DatabaseId, Error, Result, Tenant, Timestamp};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryLimits {
@@ -49,9 +49,16 @@ pub struct Stats {
     pub bytes_fetched: u64,
     /// How far outside the time that was asked for a record could have changed the answer.
     pub margin_nanos: i64,
+    /// The lowest and highest floor below which its reads left records out.
+    pub floors: Option<(Timestamp, Timestamp)>,
 }
 
 impl Stats {
+    pub fn note_floor(&mut self, floor: Timestamp) {
+        let (lowest, highest) = self.floors.unwrap_or((floor, floor));
+        self.floors = Some((lowest.min(floor), highest.max(floor)));
+    }
+
     pub fn merge(&mut self, other: Self) {
         self.databases.extend(other.databases);
         self.files_pruned += other.files_pruned;
@@ -62,6 +69,7 @@ impl Stats {
         self.requests += other.requests;
         self.bytes_fetched += other.bytes_fetched;
         self.margin_nanos = self.margin_nanos.max(other.margin_nanos);
+        other.floors.into_iter().flat_map(<[_; 2]>::from).for_each(|floor| self.note_floor(floor));
     }
 }
 
@@ -89,6 +97,7 @@ struct Whole {
     account: Option<Account>,
     held_bytes: AtomicU64,
     stats: Mutex<Stats>,
+    confirmed_generation: OnceLock<u64>,
 }
 
 impl Drop for Usage {
@@ -187,6 +196,11 @@ impl Query {
     #[must_use]
     pub fn annex(&self, purpose: &str) -> Self {
         Self { tenant: self.tenant.annex(purpose), ..self.clone() }
+    }
+
+    /// Set once its querier knows which map holds all that was acknowledged before it came.
+    pub fn confirmed_generation(&self) -> &OnceLock<u64> {
+        &self.usage.whole.confirmed_generation
     }
 
     pub fn tenant(&self) -> &Tenant {

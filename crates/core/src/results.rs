@@ -236,7 +236,7 @@ impl Results {
                 Bytes::copy_from_slice(&shard.compute(&*task, wanted.clone()).await?)
             }
         };
-        known.learn(wanted, shard.query.stats().margin_nanos);
+        known.learn(wanted, &shard.query.stats());
         let entry = Arc::new(Entry { reply, known, is_whole, ticket });
         if survey.is_some() {
             self.kept.insert(question, entry.clone());

@@ -2,7 +2,7 @@
 //! messages between nodes, to which a later version can add fields.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{Error, Result};
 
@@ -22,7 +22,14 @@ pub fn encode_tagged<T: Serialize + ?Sized>(value: &T) -> Bytes {
 }
 
 pub fn decode_tagged<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
-    rmp_serde::from_slice(bytes).map_err(|error| {
-        Error::Unavailable(format!("cannot read a message from another node: {error}"))
-    })
+    rmp_serde::from_slice(bytes).map_err(unreadable)
+}
+
+/// Decodes the first of several values, and leaves the rest in `bytes`.
+pub fn take_tagged<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T> {
+    rmp_serde::from_read(bytes).map_err(unreadable)
+}
+
+fn unreadable(error: rmp_serde::decode::Error) -> Error {
+    Error::Unavailable(format!("cannot read a message from another node: {error}"))
 }

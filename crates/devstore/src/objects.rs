@@ -44,7 +44,7 @@ impl Object {
                 content()?.iter().for_each(|chunk| hash.update(chunk));
                 hash.digest128()
             }
-            _ => xxh3_128(format!("{size} {modified:?}").as_bytes()),
+            _ => tag_of_write(size, modified),
         };
         Ok(Self { size, modified, tag, chunks: Arc::default() })
     }
@@ -65,6 +65,10 @@ impl Object {
     pub fn etag(&self) -> String {
         format!("{:032x}", self.tag)
     }
+}
+
+fn tag_of_write(size: u64, modified: SystemTime) -> u128 {
+    xxh3_128(format!("{size} {modified:?}").as_bytes())
 }
 
 pub enum Listed {
@@ -127,11 +131,16 @@ impl Objects {
         &self,
         name: String,
         chunks: Vec<Bytes>,
+        is_encrypted: bool,
         allow: impl FnOnce(Option<&Object>) -> S3Result,
     ) -> S3Result<Object> {
         let size = chunks.iter().map(|chunk| chunk.len() as u64).sum();
         let mut object =
             Object::new(size, SystemTime::now(), || Ok(chunks.clone())).map_err(disk_error)?;
+        if is_encrypted {
+            // As under SSE-KMS, where equal bytes get a new ETag with each write.
+            object.tag = tag_of_write(size, object.modified);
+        }
         let incoming = self.disk.as_ref().map(|disk| disk.receive(&chunks, object.modified));
         let incoming = incoming.transpose().map_err(disk_error)?;
         let _key = self.lock(&name);

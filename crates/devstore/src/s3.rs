@@ -106,6 +106,7 @@ impl S3 for Bucket {
         &self,
         request: S3Request<PutObjectInput>,
     ) -> S3Result<S3Response<PutObjectOutput>> {
+        let is_encrypted = request.input.server_side_encryption.is_some();
         let PutObjectInput { bucket, key, body, if_match, if_none_match, .. } = request.input;
         let name = name(&bucket, &key)?;
         let chunks = body.map_or_else(Body::empty, Body::from).try_collect::<Vec<_>>().await;
@@ -116,7 +117,8 @@ impl S3 for Bucket {
             Some(object) => check_read(if_match.as_ref(), if_none_match.as_ref(), object)
                 .map_err(|_| s3_error!(PreconditionFailed)),
         };
-        let object = self.blocking(move |objects| objects.put(name, chunks, allow)).await?;
+        let object =
+            self.blocking(move |objects| objects.put(name, chunks, is_encrypted, allow)).await?;
         Ok(S3Response::new(PutObjectOutput { e_tag: etag(&object), ..Default::default() }))
     }
 

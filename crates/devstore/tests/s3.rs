@@ -394,3 +394,13 @@ async fn the_stores_own_delay_leaves_out_the_injected_latency() {
     assert!(u128::from(micros) <= 1000 + 2 * beyond.as_micros(), "{effort:?}");
     assert!(effort.memory_bytes > 0 && effort.upload_micros.0.len() == 1);
 }
+
+#[tokio::test]
+async fn equal_bytes_get_a_new_tag_only_if_they_are_sent_to_be_encrypted() {
+    let store = start(None).await.unwrap();
+    let encrypting = builder(&store, "a").with_sse_kms_encryption("key").build().unwrap();
+    for (client, is_new) in [(client(&store, "a"), false), (encrypting, true)] {
+        let tag = async || put(&client, "map", "same", PutMode::Overwrite).await.unwrap().e_tag;
+        assert_eq!(tag().await != tag().await, is_new);
+    }
+}

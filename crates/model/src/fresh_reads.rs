@@ -34,13 +34,14 @@ enum Safeguard {
     StopAtRelease,
     /// A new owner shows no record until its wait is over.
     ShowAfterWait,
-    /// A querier asks another member, whose map is fresh, whether its own is out of date.
-    Witness,
+    /// A querier has the bucket confirm its map after the query began.
+    Confirmation,
 }
 
 struct FreshReads {
     removed: Option<Safeguard>,
-    /// The querier's clock stands still, as it may while a hypervisor pauses its machine.
+    /// Maps never age, as while a hypervisor pauses the querier and owners with their clocks.
+    /// Otherwise the querier confirms no map, like one of an earlier release.
     is_frozen: bool,
 }
 
@@ -106,9 +107,8 @@ struct State {
     /// What the querier's map says, if it is that the database is dormant.
     seen_dormant: Option<u8>,
     querier_fresh_ticks: u8,
-    /// For so long another member may have a fresh map that is no newer than the querier's.
-    /// `None` while the querier has the newest.
-    witness_ticks: Option<u8>,
+    /// The lowest token that a map could name which was read after the query began.
+    confirmed: Option<u8>,
     query: Query,
     /// What was acknowledged when the query began.
     owed: u8,
@@ -173,7 +173,6 @@ impl FreshReads {
             _ => return None,
         };
         state.granted += u8::from(step == Step::Grant);
-        state.witness_ticks.get_or_insert(FRESH_TICKS);
         Some(())
     }
 
@@ -269,8 +268,8 @@ impl FreshReads {
         Some(match (step, state.query) {
             (Step::CheckMap, Query::Begun)
                 if self.is_frozen
-                    && self.holds(Safeguard::Witness)
-                    && state.witness_ticks == Some(0) =>
+                    && self.holds(Safeguard::Confirmation)
+                    && state.confirmed.is_none() =>
             {
                 return None;
             }
@@ -280,6 +279,7 @@ impl FreshReads {
                 Query::HasFreshMap
             }
             (Step::ReadManifest, Query::HasFreshMap) => Query::Answered(state.seen_dormant?),
+            (Step::Ask(token), _) if Some(token) < state.confirmed => return None,
             (Step::Ask(token), Query::HasFreshMap) if self.serves(tenure(token)) => {
                 Query::AtOwner { token, snapshot: None, is_checked: false }
             }
@@ -318,7 +318,7 @@ impl Model for FreshReads {
             acknowledged: 0,
             seen_dormant: Some(0),
             querier_fresh_ticks: FRESH_TICKS,
-            witness_ticks: None,
+            confirmed: None,
             query: Query::NotBegun,
             owed: 0,
         }]
@@ -342,12 +342,12 @@ impl Model for FreshReads {
         let mut state = *last;
         match step {
             Tick => {
-                let own = state.tenures.iter_mut();
-                let timers = own.flat_map(|own| [&mut own.fresh_ticks, &mut own.wait_ticks]);
-                let querier = (!self.is_frozen).then_some(&mut state.querier_fresh_ticks);
-                for ticks in timers.chain(querier).chain(&mut state.witness_ticks) {
-                    *ticks = ticks.saturating_sub(1);
+                let aging = u8::from(!self.is_frozen);
+                for own in &mut state.tenures {
+                    own.fresh_ticks = own.fresh_ticks.saturating_sub(aging);
+                    own.wait_ticks = own.wait_ticks.saturating_sub(1);
                 }
+                state.querier_fresh_ticks = state.querier_fresh_ticks.saturating_sub(aging);
             }
             Grant | Vacate | Promote | MakeDormant => Self::coordinate(&mut state, step)?,
             Poll(token) | Stop(token) | HearStopped(token) | Open(token) | Store(token)
@@ -355,7 +355,13 @@ impl Model for FreshReads {
                 self.own(&mut state, token, step)?
             }
             QuerierPolls => {
-                (state.querier_fresh_ticks, state.witness_ticks) = (FRESH_TICKS, None);
+                state.querier_fresh_ticks = FRESH_TICKS;
+                if self.is_frozen && state.query == Query::Begun {
+                    state.confirmed = Some(match state.holding {
+                        Holding::Owned { owner, .. } => owner,
+                        _ => state.granted,
+                    });
+                }
                 state.seen_dormant = match state.holding {
                     Holding::Dormant(flushed) => Some(flushed),
                     _ => None,
@@ -373,11 +379,8 @@ impl Model for FreshReads {
         if !matches!(state.query, Query::NotBegun | Query::Begun) {
             state.querier_fresh_ticks = 0;
         }
-        if !self.is_frozen || state.querier_fresh_ticks == 0 {
-            state.witness_ticks = None;
-        }
         if let Query::AtOwner { .. } | Query::Answered(_) = state.query {
-            state.seen_dormant = None;
+            (state.seen_dormant, state.confirmed) = (None, None);
         }
         (state != *last).then_some(state)
     }
@@ -425,10 +428,10 @@ fn no_answer_misses_an_acknowledged_record() {
 }
 
 #[test]
-fn a_querier_whose_clock_stood_still_is_put_right_by_another_member() {
-    prove("fresh reads, frozen querier", FreshReads { removed: None, is_frozen: true });
-    let removed = Some(Safeguard::Witness);
-    refute(Safeguard::Witness, FreshReads { removed, is_frozen: true }, COMPLETE);
+fn nodes_whose_clocks_stood_still_are_put_right_by_the_bucket() {
+    prove("fresh reads, frozen clocks", FreshReads { removed: None, is_frozen: true });
+    let removed = Some(Safeguard::Confirmation);
+    refute(Safeguard::Confirmation, FreshReads { removed, is_frozen: true }, COMPLETE);
 }
 
 /// It is enough that the check follows the request's arrival.

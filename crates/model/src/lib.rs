@@ -10,7 +10,9 @@ mod files;
 mod fresh_reads;
 mod horizon;
 mod read_leases;
+mod retention;
 mod shared_log;
+mod spare_map;
 
 use std::{fmt::Debug, hash::Hash};
 

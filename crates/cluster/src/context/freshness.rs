@@ -2,35 +2,39 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::{join, pending};
-use tokio::time::sleep;
-use treering_core::{Error, Result};
+use bytes::Bytes;
+use futures::future::{join, try_join};
+use treering_core::{Error, Result, Timestamp};
 
-use super::{Context, within};
+use super::{Context, rounds::Rounds, within};
 use crate::{
+    Lane, layout,
     protocol::{
         lease::ReadLease,
-        map::{Map, MemberId},
-        message::{Request, Target},
+        map::Map,
+        message::Target,
+        store_clock::PRECISION_NANOS,
         timers::{FRESH_FOR, GRANT_WAIT, READ_DEADLINE},
         view::Seen,
     },
     safeguard::{self, Safeguard},
-    watched::Watched,
 };
 
-/// After this, a second witness and the bucket are asked as well.
-const WITNESS_PATIENCE: Duration = Duration::from_millis(50);
-/// The least time between two rounds, which all the reads that began in it share.
-const WITNESS_GAP: Duration = Duration::from_millis(2);
+/// The least time between two reads of the map, and how much longer one waits for the last.
+const CONFIRMATION_PACE: (Duration, Duration) =
+    (Duration::from_millis(2), Duration::from_millis(50));
+/// The same for probes of the store's clock, each of which is a PUT.
+const CLOCK_PROBE_PACE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+const CONFIRMATION: &str = "the object store to confirm the map";
 
-/// Rounds of asking another member for [`Map::changed`], which are numbered from one.
+/// What reads and final refusals ask the bucket.
+///
+/// A hypervisor can pause machines together with their clocks, after which an old map looks fresh.
+/// Any node, even a new one, may have taken over meanwhile, so no member can vouch for a map.
 #[derive(Default)]
-pub(crate) struct Witnessing {
-    /// The last that has begun, and the last that a read waits for.
-    rounds: Watched<(u64, u64)>,
-    /// The last that has ended, and its answer.
-    answer: Watched<(u64, u64)>,
+pub(crate) struct Inquiries {
+    map: Rounds<Result<()>>,
+    store_time: Rounds<Result<Timestamp>>,
 }
 
 impl Context {
@@ -69,86 +73,65 @@ impl Context {
         }
     }
 
-    /// Runs a querier's `read` on a fresh map, and again if another member has a newer one.
-    ///
-    /// A hypervisor can pause a machine with its clock, after which an old map looks fresh.
-    pub async fn witnessed<T, F: Future<Output = Result<T>>>(
+    /// A map that holds every change committed before this call, whatever this node's clock says.
+    pub async fn current_map(&self) -> Result<Arc<Map>> {
+        self.inquiries.map.next().await?;
+        Ok(self.view.map())
+    }
+
+    /// A time that the store's clock had not passed at this call, whatever this node's clock says.
+    pub async fn latest_store_time(&self) -> Result<Timestamp> {
+        self.inquiries.store_time.next().await
+    }
+
+    /// Runs `read` on a fresh map while the bucket is asked, and again if that has a map that
+    /// differs in more than its times.
+    pub async fn on_current_map<T, F: Future<Output = Result<T>>>(
         &self,
         read: impl Fn(Arc<Map>) -> F,
     ) -> Result<T> {
-        let awaited = "the object store to confirm the map";
-        let map = within(READ_DEADLINE, awaited, self.view.fresh()).await?;
-        if map.members.keys().all(|&id| id == self.id) || !safeguard::holds(Safeguard::Witness) {
+        let map = self.fresh_map().await?;
+        if !safeguard::holds(Safeguard::Confirmation) {
             return read(map).await;
         }
-        let Witnessing { rounds, answer } = &self.witnessing;
-        let round = rounds.update(|(begun, wanted)| {
-            *wanted = *begun + 1;
-            *wanted
-        });
-        let newest = async {
-            let changed = answer.find(|&(ended, found)| (ended >= round).then_some(found)).await;
-            self.view.poll_until(|seen| seen.map.generation >= changed).await;
-            changed
-        };
         let generation = map.generation;
-        let (outcome, changed) = join(read(map), within(READ_DEADLINE, awaited, newest)).await;
-        if changed? <= generation {
-            return outcome;
-        }
-        drop(outcome);
-        read(self.view.map()).await
-    }
-
-    /// What this node tells another that calls it as a witness.
-    pub fn testify(&self) -> Result<u64> {
-        let is_fresh = self.view.age() < FRESH_FOR;
-        let stale = || Error::Stale("the witness has no fresh map".into());
-        is_fresh.then(|| self.view.map().changed).ok_or_else(stale)
-    }
-
-    /// Asks the member whose id follows this node's, so that the work is spread, and then stays
-    /// with whichever answers.
-    pub async fn keep_calling_witnesses(self: Arc<Self>) {
-        let (Witnessing { rounds, answer }, mut first) = (&self.witnessing, self.id);
-        loop {
-            rounds.until(|(begun, wanted)| wanted > begun).await;
-            let round = rounds.update(|(begun, _)| {
-                *begun += 1;
-                *begun
-            });
-            let (began_at, map) = (self.now(), self.view.map());
-            let ring = map.members.range(first..).chain(map.members.range(..first));
-            let mut others = ring.filter(|(id, member)| {
-                **id != self.id && member.cordon.is_none() && self.links.is_direct(&member.address)
-            });
-            let [one, other] = [(); 2].map(|()| others.next().map(|(&id, _)| id));
-            let patience = if one.is_some() { WITNESS_PATIENCE } else { Duration::ZERO };
-            let hedges = async {
-                sleep(patience).await;
-                first = other.unwrap_or(first);
-                tokio::select! {
-                    biased;
-                    changed = self.ask_witness(&map, other) => changed,
-                    map = self.view.refreshed() => map.changed,
-                }
-            };
-            let changed = tokio::select! {
-                biased;
-                changed = self.ask_witness(&map, one) => changed,
-                changed = hedges => changed,
-            };
-            answer.update(|answer| *answer = (round, changed));
-            self.sleep_until(began_at + WITNESS_GAP).await;
+        let confirmed = async {
+            match within(READ_DEADLINE, CONFIRMATION, self.current_map()).await.flatten() {
+                Ok(current) if current.changed <= generation => Ok(()),
+                other => Err(other),
+            }
+        };
+        match try_join(confirmed, async { Ok(read(map).await) }).await {
+            Ok(((), outcome)) => outcome,
+            Err(newer) => read(newer?).await,
         }
     }
 
-    async fn ask_witness(&self, map: &Map, witness: Option<MemberId>) -> u64 {
-        if let Some(address) = witness.and_then(|id| map.address(id))
-            && let Ok((changed, _)) = self.exchange(address, &Request::Witness, None).await
-        {
-            return changed;
-        }
-        pending().await
+    /// A map that the bucket has lately confirmed, by this node's clock.
+    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
+        within(READ_DEADLINE, CONFIRMATION, self.view.fresh()).await
+    }
+
+    pub async fn keep_inquiring(self: Arc<Self>) {
+        let confirm = || async {
+            self.count(|counters| counters.map_polls += 1);
+            self.view.poll(&self.control).await.map_err(|error| {
+                self.view.poll_soon();
+                Error::Unavailable(format!("cannot confirm the map: {error}"))
+            })
+        };
+        let Inquiries { map, store_time } = &self.inquiries;
+        let probes = store_time.keep_running(CLOCK_PROBE_PACE, || self.probe_store_time());
+        join(map.keep_running(CONFIRMATION_PACE, confirm), probes).await;
+    }
+
+    /// The map's own timestamp will not do: its coordinator may have been paused too.
+    async fn probe_store_time(self: &Arc<Self>) -> Result<Timestamp> {
+        let (path, cx) = (layout::probe(self.random()), self.clone());
+        self.control.put_if_absent(&path, Bytes::from("probe").into()).await?;
+        let found = self.control.get(&path).await?;
+        self.spawn(Lane::Control, async move { _ = cx.control.delete(vec![path]).await });
+        let lost = || Error::Unavailable("the object store has lost a probe of its clock".into());
+        Ok(found.ok_or_else(lost)?.modified.plus_nanos(PRECISION_NANOS))
     }
 }

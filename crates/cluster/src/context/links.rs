@@ -2,6 +2,7 @@
 //!
 //! A copy of a bucket lists the original's members, and has its secret. So a member that was on
 //! the map before this node came is not called until a coordinator of this bucket has heard it.
+//! And a request names its member, since a copy's node may have taken that one's address.
 //!
 //! A member that this node cannot reach keeps its leases while the coordinator hears it. It is
 //! then called through a member that can. That one forwards directly, so there are no loops.
@@ -21,7 +22,7 @@ use treering_core::{Error, Result};
 
 use super::Context;
 use crate::{
-    layout,
+    MemberId, layout,
     protocol::{
         map::Map,
         message::{self, Request},
@@ -87,6 +88,23 @@ impl Context {
         self.exchange_by_best_way(address, request, tail).await
     }
 
+    pub(super) fn head_for(&self, address: &str, request: &Request) -> Result<Bytes> {
+        if request.is_for_anyone() || address == self.config.address {
+            return Ok(message::head(request));
+        }
+        let map = self.view.map();
+        let member = map.members.iter().find(|(_, member)| member.address == address);
+        let gone = || Error::Stale(format!("no member is at {address}"));
+        Ok(message::addressed_head(request, Some(*member.ok_or_else(gone)?.0)))
+    }
+
+    pub fn check_addressee(&self, addressee: Option<MemberId>) -> Result<()> {
+        if addressee.is_some_and(|id| id != self.id) {
+            return Err(Error::Stale(format!("another node now runs at {}", self.config.address)));
+        }
+        Ok(())
+    }
+
     /// Calls directly, and has the address probed if no reply comes.
     async fn exchange_and_note<R: DeserializeOwned>(
         &self,
@@ -133,7 +151,8 @@ impl Context {
         request: &Request,
         tail: impl IntoIterator<Item = Bytes>,
     ) -> Result<(R, Bytes)> {
-        let message: Vec<_> = std::iter::once(message::head(request)).chain(tail).collect();
+        let message: Vec<_> =
+            std::iter::once(self.head_for(address, request)?).chain(tail).collect();
         self.exchange_directly(relay, &Request::Relay { address: address.into() }, message).await
     }
 

@@ -2,6 +2,7 @@
 
 mod freshness;
 mod links;
+mod rounds;
 
 use std::{
     sync::{Arc, OnceLock, Weak},
@@ -9,7 +10,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use freshness::Witnessing;
+use freshness::Inquiries;
 use futures::FutureExt;
 pub(crate) use links::Links;
 use object_store::path::Path;
@@ -41,7 +42,7 @@ pub(crate) struct Context {
     pub view: View,
     pub links: Links,
     pub leases: ReadLeases,
-    pub witnessing: Witnessing,
+    pub inquiries: Inquiries,
     pub random: Mutex<StdRng>,
     pub counters: Mutex<Counters>,
     /// Ends every task of the node.
@@ -123,7 +124,7 @@ impl Context {
         request: &Request,
         tail: impl IntoIterator<Item = Bytes>,
     ) -> Result<(R, Bytes)> {
-        let chunks = std::iter::once(message::head(request)).chain(tail).collect();
+        let chunks = std::iter::once(self.head_for(address, request)?).chain(tail).collect();
         let own = self.loopback.get().filter(|_| address == self.config.address);
         let transport = own.and_then(Weak::upgrade).unwrap_or_else(|| self.env.transport.clone());
         let unreachable = |error| match error {

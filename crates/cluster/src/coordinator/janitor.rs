@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use treering_core::{Result, Timestamp};
 
+use super::spare::Spared;
 use crate::{
     context::Context,
     layout,
@@ -14,13 +15,15 @@ const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
 
-pub(super) async fn keep_tidying(cx: Arc<Context>) {
+pub(super) async fn keep_tidying(cx: Arc<Context>, spared: Spared) {
     let first_epoch = |map: &crate::Map| map.epochs.first().map_or(0, |epoch| epoch.id);
     loop {
         let first = first_epoch(&cx.view.map());
         // By then no writer may use, and no query may still hold, a map that lists them.
         tokio::time::sleep(cx.config.delete_after + WRITABLE_FOR).await;
-        if tidy(&cx, first).await == Ok(true) {
+        // Nor may the spare map list them.
+        let unlisted_below = spared.get().map_or(0, |map| first_epoch(&map)).min(first);
+        if tidy(&cx, unlisted_below).await == Ok(true) && unlisted_below == first {
             let expiry = cx.view.until(|map| first_epoch(map) > first);
             let _ = tokio::time::timeout(TIDY_EVERY, expiry).await;
         }

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use treering_core::DatabaseId;
+use treering_core::{DatabaseId, Timestamp};
 
 use super::{balance::Balancer, roster::Roster};
 use crate::{
-    Holding, Lease, Map, MemberId, Token,
+    Dormant, Holding, Lease, Map, MemberId, Token,
     protocol::{message::Progress, view::nanos},
 };
 
@@ -37,6 +37,28 @@ pub(super) fn deal(
     }
 }
 
+/// The databases that can hold records from before `floor`. One that was never opened holds none.
+pub(super) fn straddling(map: &Map, floor: Timestamp) -> impl Iterator<Item = DatabaseId> {
+    let older = map.databases().take_while(move |database| database.bounds.time.start < floor);
+    let opened = older.filter(|database| database.holding != Holding::Dormant(Dormant::default()));
+    opened.map(|database| database.id)
+}
+
+/// Has every database that reaches below `floor` opened anew, when the floor has jumped to or from it.
+///
+/// After a rise, an opening deletes what lies below. After a fall, it fences out a deletion that is
+/// still on its way, and clears what tables remember of deleted records, whose resends they would
+/// take for repeats. So under one token the floor never falls.
+pub(super) fn renew_tokens(map: &mut Map, floor: Timestamp) {
+    let token = Token(map.generation);
+    let older = map.epochs.iter_mut().take_while(|epoch| epoch.start < floor);
+    for holding in older.flat_map(|epoch| &mut epoch.holdings) {
+        if let Holding::Owned { lease, .. } = *holding {
+            *holding = Holding::Owned { lease: Lease { token, ..lease }, successor: None };
+        }
+    }
+}
+
 /// Finds an owner for each database that needs one.
 pub(super) fn regrant<'a>(
     map: &mut Map,
@@ -53,7 +75,14 @@ pub(super) fn regrant<'a>(
 fn settle_all(map: &mut Map, roster: &Roster) {
     let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
     for index in 0..map.epochs.len() {
-        let is_live = map.epoch_time(index).end > map.time;
+        let time = map.epoch_time(index);
+        let is_live =
+            time.end > map.time && roster.unspared_from.is_none_or(|from| time.start < from);
+        let epoch = &mut map.epochs[index];
+        if time.start > map.time && matches!(epoch.holdings[0], Holding::Dormant(_)) {
+            // An introduction to a database that has no owner yet would be lost.
+            epoch.announced = epoch.announced.max(map.time);
+        }
         for range in 0..map.epochs[index].holdings.len() {
             let database = map.placement(index, range);
             let reports =

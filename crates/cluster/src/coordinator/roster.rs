@@ -86,6 +86,8 @@ pub(super) struct Roster {
     pub requests: Requests,
     /// Since when all members' flags have agreed with the map.
     pub unanimous_since: Option<Duration>,
+    /// Epochs that start then or later are not in the spare map yet, and so get no owners.
+    pub unspared_from: Option<Timestamp>,
     /// How far ahead of the cluster a record has been, and when.
     senders_lead: (Duration, Duration),
 }

@@ -1,44 +1,63 @@
-//! Keeps a spare map, because the map alone knows which keys and times each database holds.
-//!
-//! A spare is safe to copy over the map however old its leases are: it has none, so every
-//! database is opened anew, and its tokens are above any that the lost map can have granted.
+//! Keeps the spare map up to date, and says which map it stands for.
 
 use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use treering_core::Result;
 
-use crate::{Holding, Map, context::Context, layout};
+use super::time::USUAL_LEAD;
+use crate::{
+    Lane, Map,
+    context::Context,
+    layout,
+    protocol::{spare, timers::HORIZON_STEP, view::nanos},
+};
 
-/// More generations than a century has seconds.
-const GENERATION_LEAP: u64 = 1 << 32;
-/// Even with no change of epochs, so that a restored floor is not far behind.
+/// Even with no other change, so that a restored floor is not far behind.
 const RENEW_EVERY: Duration = Duration::from_secs(3600);
-const RETRY_AFTER: Duration = Duration::from_secs(10);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
 
-pub(super) async fn keep_a_spare(cx: Arc<Context>) {
-    let epochs = |map: &Map| [map.epochs.first(), map.epochs.last()].map(|e| e.map(|e| e.id));
-    loop {
-        let map = cx.view.until(|map| !map.epochs.is_empty()).await;
-        if let Err(error) = replace_spare(&cx, &map).await {
-            tracing::warn!(%error, "cannot write a spare map");
-            sleep(RETRY_AFTER).await;
-            continue;
+/// The last map whose spare this term has stored.
+#[derive(Clone, Default)]
+pub(super) struct Spared(Arc<Mutex<Option<Arc<Map>>>>);
+
+impl Spared {
+    pub fn get(&self) -> Option<Arc<Map>> {
+        self.0.lock().clone()
+    }
+
+    pub async fn keep_renewing(self, cx: Arc<Context>) {
+        loop {
+            let map = cx.view.until(|map| !map.epochs.is_empty()).await;
+            if let Err(error) = self.renew(&cx, &map).await {
+                tracing::warn!(%error, "cannot write a spare map");
+                sleep(RETRY_AFTER).await;
+                continue;
+            }
+            let _ = timeout(RENEW_EVERY, cx.view.until(|newer| outdates(newer, &map))).await;
         }
-        let _ = timeout(RENEW_EVERY, cx.view.until(|newer| epochs(newer) != epochs(&map))).await;
+    }
+
+    async fn renew(&self, cx: &Arc<Context>, map: &Arc<Map>) -> Result<()> {
+        let path = spare::write(&cx.control, map).await?;
+        *self.0.lock() = Some(map.clone());
+        let own = cx.clone();
+        // Apart, so that a store that is slow to delete holds up no later spare.
+        cx.spawn(Lane::Compaction, async move {
+            let bucket = own.data.giving_up_after(RETRY_AFTER);
+            let spares = bucket.list(&layout::spares()).await.into_iter().flatten();
+            let older = spares.map(|spare| spare.location).filter(|other| *other < path);
+            own.delete(older.collect()).await;
+        });
+        Ok(())
     }
 }
 
-async fn replace_spare(cx: &Context, map: &Map) -> Result<()> {
-    let mut spare = Map { generation: map.generation + GENERATION_LEAP, ..map.clone() };
-    (spare.coordinator, spare.deputy, spare.changed) = (None, None, spare.generation);
-    spare.unheard.clear();
-    spare.exclusive.clear();
-    spare.members.clear();
-    spare.epochs.iter_mut().for_each(|epoch| epoch.holdings.fill(Holding::Vacant));
-    let path = layout::spare(spare.generation);
-    cx.data.swap(&path, None, spare.encode().into()).await?;
-    let spares = cx.data.list(&layout::spares()).await?.into_iter().map(|spare| spare.location);
-    cx.delete(spares.filter(|other| *other < path).collect()).await;
-    Ok(())
+/// Whether going back to `spared` could hide a record. Its spare also shows that up at a start.
+fn outdates(map: &Map, spared: &Map) -> bool {
+    let is_far = map.horizon > map.time.plus_nanos(nanos(USUAL_LEAD + HORIZON_STEP));
+    map.changed > spared.generation
+        || map.young_until != spared.young_until
+        || is_far && map.horizon > spared.horizon
 }

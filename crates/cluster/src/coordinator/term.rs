@@ -8,9 +8,12 @@ use tokio::time::timeout;
 use treering_core::{Result, Timestamp};
 
 use super::{
-    Coordinator, janitor, leases,
+    Coordinator,
+    decided::Decided,
+    janitor, leases,
     scaling::{self, Scaler},
-    spare, time, votes,
+    spare::Spared,
+    time, votes,
 };
 use crate::{
     Lane, Lease, MAX_RANGES, Map,
@@ -18,6 +21,7 @@ use crate::{
     layout,
     protocol::{
         message::{Hint, Request, Sample},
+        spare,
         timers::{CALL_TIMEOUT, HEARTBEAT_EVERY, MAP_WRITE_EVERY, MAP_WRITE_GAP},
         view::Seen,
     },
@@ -37,6 +41,8 @@ struct Term {
     /// The version that the next one replaces.
     base: Seen,
     scaler: Scaler,
+    spared: Spared,
+    decided: Decided,
     /// When the base's time was read.
     stepped_at: Duration,
     /// When the last write ended.
@@ -46,8 +52,10 @@ struct Term {
 impl Coordinator {
     /// Writes the map until deposed or gone. Fails if this node is not fit for the office.
     pub(super) async fn serve(self: &Arc<Self>, lease: Lease, base: Seen) -> Result<()> {
-        let (cx, scaler) = (&self.cx, Scaler::default());
-        let mut term = Term { lease, base, scaler, stepped_at: cx.now(), written_at: None };
+        let (cx, scaler, spared) = (&self.cx, Scaler::default(), Spared::default());
+        let decided = Decided::by(&base.map);
+        let mut term =
+            Term { lease, base, scaler, spared, decided, stepped_at: cx.now(), written_at: None };
         let in_office = cx.stop.child_token();
         let _ends_chores = in_office.clone().drop_guard();
         if !self.write_next(&mut term).await? {
@@ -57,10 +65,14 @@ impl Coordinator {
         cx.count(|counters| counters.elections_won += 1);
         self.with_roster(|roster, now| roster.begin_term(now))?;
         cx.spawn_until(&in_office, Lane::Control, self.clone().keep_warning_heirs());
-        cx.spawn_until(&in_office, Lane::Compaction, janitor::keep_tidying(cx.clone()));
+        cx.spawn_until(
+            &in_office,
+            Lane::Compaction,
+            janitor::keep_tidying(cx.clone(), term.spared.clone()),
+        );
         cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
         cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
-        cx.spawn_until(&in_office, Lane::Compaction, spare::keep_a_spare(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Control, term.spared.clone().keep_renewing(cx.clone()));
         let writes = async {
             while self.write_next(&mut term).await? {}
             Ok(())
@@ -76,15 +88,23 @@ impl Coordinator {
     /// Waits until a version is due, and writes it. Returns whether this node is still in office.
     async fn write_next(&self, term: &mut Term) -> Result<bool> {
         let (cx, next) = (&self.cx, Arc::new(self.next_map(term).await?));
-        let (sent_at, bytes) = (cx.now(), next.encode());
-        match cx
-            .control
-            .swap(&layout::map(), Some(&term.base.version), bytes.clone().into())
-            .await?
-        {
+        let (sent_at, bytes, path) = (cx.now(), next.encode(), layout::map());
+        let swap = loop {
+            match cx.control.swap(&path, Some(&term.base.version), bytes.clone().into()).await? {
+                // It was stored again as it was, and so only its tag is new.
+                Swap::Lost(found)
+                    if Map::decode(&found.bytes).is_ok_and(|own| own == *term.base.map) =>
+                {
+                    term.base.version = found.version;
+                }
+                swap => break swap,
+            }
+        };
+        match swap {
             Swap::Done(version) => {
                 cx.view.install(next.clone(), version.clone(), sent_at);
                 let old = std::mem::replace(&mut term.base.map, next);
+                term.decided.note(&old, &term.base.map);
                 (term.base.version, term.written_at) = (version, Some(cx.now()));
                 self.hint_members(&old, &term.base, &bytes);
                 cx.count(|counters| counters.map_writes += 1);
@@ -128,7 +148,10 @@ impl Coordinator {
         let mut map = Map::clone(&base);
         (map.generation, map.nonce) = (base.generation + 1, cx.random());
         map.coordinator = Some(term.lease);
-        let own = self.membership.describe();
+        if spare::is_restored(&base) {
+            time::lift_horizon(&mut map, cx.view.store_time().end);
+        }
+        let (own, spared) = (self.membership.describe(), term.spared.get());
         let (ranges, is_gathered) = self.with_roster(|roster, now| {
             roster.hear_ballot(own, now);
             roster.update_members(&mut map, cx.id, now);
@@ -137,6 +160,7 @@ impl Coordinator {
                 return (None, false);
             }
             votes::count(&mut map, roster, now);
+            roster.requests.scale.take_if(|own| term.decided.has_overtaken_scale(own, &base));
             (term.scaler.due(&mut map, roster, usual_load, now), is_gathered)
         })?;
         if let Some(ranges) = ranges {
@@ -147,7 +171,8 @@ impl Coordinator {
             if !(map.is_founded() || is_gathered) {
                 return false;
             }
-            let commands = std::mem::take(&mut roster.requests.settings);
+            let mut commands = std::mem::take(&mut roster.requests.settings);
+            commands.retain(|change| !term.decided.has_overtaken(change, &base));
             let obey =
                 |consent: Option<Timestamp>, change| consent.max(votes::obey(&mut map, change));
             let delete_before = commands.iter().fold(None, obey);
@@ -159,8 +184,18 @@ impl Coordinator {
                 senders_lead: roster.senders_lead(map.time.max(store), now),
                 delete_before,
             };
-            time::advance(&mut map, clocks);
+            roster.unspared_from = time::unspared_from(&map, spared.as_deref());
+            time::advance(&mut map, clocks, spared.as_deref());
+            let is_cut = time::is_cut(&base, &map);
+            if is_cut {
+                roster.requests.wake.extend(leases::straddling(&map, map.floor));
+            }
             leases::deal(&mut map, roster, usual_load, is_gathered, now);
+            if is_cut || map.floor < base.floor {
+                let higher_floor = map.floor.max(base.floor);
+                leases::renew_tokens(&mut map, higher_floor);
+                map.changed = map.generation;
+            }
             let has_stopped = |member| cx.leases.expire(&base, member, now);
             leases::mark_exclusive(
                 &mut map,
@@ -175,7 +210,9 @@ impl Coordinator {
             !commands.is_empty()
         })?;
         let mut epochs = map.epochs.iter().zip(&base.epochs);
-        if map.epochs.len() != base.epochs.len() || !epochs.all(|(new, old)| new.is_held_like(old))
+        if map.epochs.len() != base.epochs.len()
+            || !epochs.all(|(new, old)| new.is_held_like(old))
+            || differs_in_settings(&base, &map)
         {
             map.changed = map.generation;
         }
@@ -222,9 +259,13 @@ fn differs_in_roles(old: &Map, new: &Map) -> bool {
     offices(old) != offices(new) || (&old.members, &old.unheard) != (&new.members, &new.unheard)
 }
 
+fn differs_in_settings(old: &Map, new: &Map) -> bool {
+    let settings = |map: &Map| (map.settings(), map.scaling, map.votes.carried);
+    settings(old) != settings(new)
+}
+
 /// Whether anything has changed that should not wait for the next routine write.
 fn differs(old: &Map, new: &Map) -> bool {
-    let settings = |map: &Map| (map.retention, map.max_future, map.ranges_per_writer, map.votes);
-    let plans = |map: &Map| (map.horizon, map.scaling, map.young_until);
-    differs_in_roles(old, new) || settings(old) != settings(new) || plans(old) != plans(new)
+    let plans = |map: &Map| (map.horizon, map.young_until, map.votes);
+    differs_in_roles(old, new) || plans(old) != plans(new)
 }

@@ -7,8 +7,9 @@ use std::time::Duration;
 use treering_core::Timestamp;
 
 use crate::{
-    Map,
+    Epoch, Map,
     protocol::{
+        spare,
         timers::{HORIZON_STEP, WRITABLE_FOR},
         view::nanos,
     },
@@ -39,10 +40,38 @@ pub(super) struct Clocks {
     pub delete_before: Option<Timestamp>,
 }
 
+/// Puts a restored spare's horizon past any that the lost map can have had.
+pub(super) fn lift_horizon(map: &mut Map, store: Timestamp) {
+    let lead = spare::reach(map).max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
+    map.horizon = map.horizon.max(step_after(map.time.max(store).plus_nanos(nanos(lead))));
+}
+
+/// Whether a command has raised the floor, and not only the passing of time.
+pub(super) fn is_cut(old: &Map, new: &Map) -> bool {
+    let passed = new.time.0.saturating_sub(old.time.0).saturating_add(nanos(TRUSTED_DRIFT));
+    let most = if new.retention < old.retention { 0 } else { passed.saturating_mul(2) };
+    old.is_founded() && new.floor > old.floor.plus_nanos(most)
+}
+
+fn step_after(time: Timestamp) -> Timestamp {
+    let next = time.plus_nanos(nanos(HORIZON_STEP));
+    next.plus_nanos(-next.0.rem_euclid(nanos(HORIZON_STEP)))
+}
+
+/// The start of the first epoch that the horizon has yet to pass, and that the spare lacks.
+pub(super) fn unspared_from(map: &Map, spared: Option<&Map>) -> Option<Timestamp> {
+    let is_unspared = |epoch: &&Epoch| {
+        epoch.start >= map.horizon && spared.is_none_or(|spared| spared.epoch(epoch.id).is_none())
+    };
+    map.epochs.iter().find(is_unspared).filter(|_| map.is_founded()).map(|epoch| epoch.start)
+}
+
 /// Moves the time, horizon and floor on, and drops the epochs that lie below the floor.
-pub(super) fn advance(map: &mut Map, clocks: Clocks) {
+///
+/// It admits no record that restoring the spare of `spared` would hide or delete.
+pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     let Clocks { elapsed, store, members, senders_lead, delete_before } = clocks;
-    let is_first = !map.is_founded();
+    let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.plus_nanos(nanos(MEMBER_SKEW))));
     map.time = match agreed {
@@ -56,11 +85,11 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks) {
         map.young_until = map.time.plus_nanos(nanos(YOUNG_FOR));
     }
 
-    let step = nanos(HORIZON_STEP);
     let lead = if map.time < map.young_until { YOUNG_LEAD } else { USUAL_LEAD };
-    let lead = lead.max(senders_lead + HORIZON_STEP).min(map.max_future);
-    let wanted = map.time.plus_nanos(nanos(lead)).plus_nanos(step);
-    map.horizon = map.horizon.max(wanted.plus_nanos(-wanted.0.rem_euclid(step)));
+    let reach = spared.map_or(Duration::ZERO, spare::reach);
+    let lead = lead.max((senders_lead + HORIZON_STEP).min(reach)).min(map.max_future);
+    let wanted = step_after(map.time.plus_nanos(nanos(lead)));
+    map.horizon = map.horizon.max(wanted.min(unspared_from.unwrap_or(wanted)));
 
     let retention = nanos(map.retention);
     let is_store_ahead = store > map.time.plus_nanos(nanos(TRUSTED_DRIFT));
@@ -80,7 +109,10 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks) {
         if kept_from < oldest.start && is_forgotten {
             oldest.start = Timestamp::MIN;
         }
-        map.floor = kept_from.max(oldest.start);
+        let oldest_id = oldest.id;
+        let spared = spared.filter(|spared| spared.epochs[0].id == oldest_id);
+        let spared_floor = spared.map_or(Timestamp::MAX, Map::lowest_floor);
+        map.floor = map.lowest_floor().max(spared_floor).min(map.floor);
     }
 
     let expired = map.epoch_at(map.floor).unwrap_or(0);
@@ -100,10 +132,10 @@ mod tests {
     fn after_a_second(store: i64, members: Option<i64>) -> [i64; 3] {
         let at = |seconds| Timestamp::from_secs(NOW + seconds);
         let mut map = Map::empty(0, [0; 32]);
-        advance(&mut map, Clocks { store: at(0), members: Some(at(0)), ..Clocks::default() });
+        advance(&mut map, Clocks { store: at(0), members: Some(at(0)), ..Clocks::default() }, None);
         map.young_until = Timestamp::MIN;
         let (elapsed, store, members) = (Duration::from_secs(1), at(store), members.map(at));
-        advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() });
+        advance(&mut map, Clocks { elapsed, store, members, ..Clocks::default() }, None);
         [map.time, map.horizon, map.floor].map(|time| time.millis() / 1000 - NOW)
     }
 

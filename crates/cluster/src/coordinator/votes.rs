@@ -8,17 +8,14 @@ use std::time::Duration;
 use treering_core::{Error, Result, Timestamp};
 
 use super::roster::Roster;
-use crate::{Map, Settings, SettingsChange};
+use crate::{Map, Settings, SettingsChange, protocol::timers::LEASE};
 
 /// The electorate shrinks to the members that are left once they have agreed for this long.
 const SHRINK_AFTER: Duration = Duration::from_secs(600);
 
 pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
-    let voters: Vec<_> =
-        map.members.iter().filter(|(_, member)| member.roles.coordinator).collect();
-    let flags: Vec<_> =
-        voters.iter().filter_map(|(id, _)| Some(roster.peers.get(id)?.last.flags)).collect();
-    let present = voters.len() as u32;
+    let Some(flags) = ballots(map, roster) else { return };
+    let present = flags.len() as u32;
     let electorate = if map.is_founded() { map.votes.electorate.max(present) } else { present };
     let mut poll = Poll { flags, electorate, has_dissent: false };
     let carried = &mut map.votes.carried;
@@ -35,7 +32,7 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     if shortens(map, &won) && delete_before.is_none() {
         tracing::warn!("flags never shorten the retention: run `treering settings --retention`");
     }
-    obey(map, &SettingsChange { settings: won, delete_before });
+    obey(map, &SettingsChange { settings: won, delete_before, given_on: None });
 
     roster.unanimous_since = roster.unanimous_since.or(Some(now)).filter(|_| !poll.has_dissent);
     let has_settled = roster.unanimous_since.is_some_and(|since| now >= since + SHRINK_AFTER);
@@ -43,6 +40,19 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     if has_settled || present >= electorate {
         roster.unanimous_since = None;
     }
+}
+
+/// Each voter's flags, unless some member may be an earlier process of another.
+///
+/// A process that has been replaced is on the map until its lease ends, or it has left. So all
+/// must have been heard for a while since the last of them came.
+fn ballots(map: &Map, roster: &Roster) -> Option<Vec<Settings>> {
+    let voters = map.members.iter().filter(|(_, member)| member.roles.coordinator);
+    let peers = voters.map(|(id, _)| roster.peers.get(id)).collect::<Option<Vec<_>>>()?;
+    let last_came = peers.iter().map(|peer| peer.steady_since).max()?;
+    let coexist = peers.iter().all(|peer| peer.heard_at >= last_came + LEASE);
+    let staying = peers.into_iter().filter(|peer| !peer.last.member.leaving);
+    (coexist || !map.is_founded()).then(|| staying.map(|peer| peer.last.flags).collect())
 }
 
 struct Poll {

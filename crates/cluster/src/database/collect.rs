@@ -125,7 +125,8 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
 /// By this floor, retention has dropped any record that a paused writer could still have in hand.
 fn seals_expire(map: &Map, objects: &[ObjectMeta]) -> Timestamp {
     let newest = objects.iter().map(|object| object.last_modified.timestamp_millis()).max();
-    Timestamp::from_millis(newest.unwrap_or(0)).plus_nanos(nanos(map.max_future + SEAL_SLACK))
+    Timestamp::from_millis(newest.unwrap_or(0))
+        .plus_nanos(nanos(map.max_future.saturating_add(SEAL_SLACK)))
 }
 
 /// For the store's clock, and for a horizon that runs ahead of max-future.

@@ -169,7 +169,7 @@ impl Database {
     }
 
     /// Runs a job and commits it. A failure to compute gives the inputs that are to blame.
-    async fn compact(&self, signal: Signal, job: Job) -> Result<(Job, Vec<String>)> {
+    pub(super) async fn compact(&self, signal: Signal, job: Job) -> Result<(Job, Vec<String>)> {
         let (database, stem) = (self.target.database, self.take_stem());
         let work = Compaction { database, signal, job: job.clone(), stem: stem.clone() };
         let outputs = match self.shared.compactor.compute_anywhere(work).await {

@@ -7,6 +7,7 @@ mod collect;
 mod commit;
 mod compaction;
 pub(crate) mod damage;
+mod expiry;
 mod fill;
 mod flush;
 mod handoff;

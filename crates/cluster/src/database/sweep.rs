@@ -1,4 +1,4 @@
-//! A database's housekeeping: its spare manifest, retention, deleting what is dead, and noticing
+//! A database's housekeeping: its spare manifest, when to expire records, deleting what is dead, and noticing
 //! that it is done.
 //!
 //! Commits say which files are dead. A listing finds whatever a crash or a late PUT leaves behind.
@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use treering_core::Result;
 
-use super::{Database, Manifest, State, TableState};
+use super::{Database, State, TableState, expiry::Purge};
 use crate::{layout, wal};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -23,7 +23,7 @@ impl Database {
         let spare_every = config.delete_after.min(config.flush_interval) * 4 / 5;
         let (mut spared_at, mut spared_bytes) = (self.cx.now(), 0);
         let (mut swept_at, mut listed_at) = (self.cx.now(), self.cx.now());
-        let mut was_current = false;
+        let (mut was_current, purge) = (false, Purge::below(self.cx.view.map().floor));
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             // Fresh, in case the bucket was emptied and another cluster now uses these names.
@@ -55,6 +55,7 @@ impl Database {
                 continue;
             }
             self.expire().await?;
+            let may_end = self.go_on_purging(&purge) && may_end;
             let version = self.manifest().version;
             if may_end
                 || now >= listed_at + LIST_EVERY
@@ -72,24 +73,6 @@ impl Database {
                 return Ok(());
             }
         }
-    }
-
-    async fn expire(&self) -> Result<()> {
-        if self.manifest().expires().is_none_or(|expires| expires > self.cx.view.map().floor) {
-            return Ok(());
-        }
-        let drop_expired = |next: &mut Manifest| {
-            // Only now, since the floor may have fallen, and older records been flushed.
-            let floor = self.cx.view.map().floor;
-            for table in &mut next.tables {
-                table.gaps.retain(|gap| gap.time.end > floor);
-                if table.files.list().iter().any(|file| file.time.end <= floor) {
-                    let kept = table.files.list().iter().filter(|file| file.time.end > floor);
-                    table.files.set(kept.cloned().collect());
-                }
-            }
-        };
-        self.commit(drop_expired, None).await
     }
 
     /// Deletes the files that have been dead for long enough, unless the spare still lists them.

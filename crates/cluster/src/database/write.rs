@@ -1,6 +1,12 @@
 //! A part's way through a database: checked by its table, logged, and then applied.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -9,7 +15,8 @@ use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRa
 use super::Database;
 use crate::{
     Token,
-    protocol::message::load_of,
+    context::within,
+    protocol::{message::load_of, timers::WRITE_DEADLINE},
     wal::{Landing, Landings, Packed, Record},
 };
 
@@ -38,6 +45,7 @@ struct Appender<'a> {
     /// The part being written, which most tables log as it is, and the form in which it came.
     part: Bytes,
     packed: Packed,
+    has_logged: AtomicBool,
 }
 
 impl Log for Appender<'_> {
@@ -46,6 +54,7 @@ impl Log for Appender<'_> {
             true => std::ptr::eq(&*record, &*self.part).then(|| self.packed.clone()),
             false => Some(Packed::plain(record.clone())),
         };
+        self.has_logged.store(true, Ordering::Relaxed);
         self.database.stream.append(self.signal, (record, packed), time)
     }
 
@@ -97,12 +106,23 @@ impl Database {
         let part = packed.open()?;
         self.load.lock().add(part.len() as u64, now);
         self.weighted_load.lock().add(load_of(signal, part.len()), now);
-        let log = Appender { database: self, signal, part: part.clone(), packed };
+        let has_logged = AtomicBool::new(false);
+        let log = Appender { database: self, signal, part: part.clone(), packed, has_logged };
         let outcome = self.tables[index].write(part, bounds, &log).await?;
         if outcome.incomplete.is_empty() {
             self.confirmed().await?;
+            if !log.has_logged.into_inner() {
+                self.check_granted().await?;
+            }
         }
         Ok(outcome)
+    }
+
+    /// No seal stops a part that needs no slot, and an heir may have deleted what it repeats.
+    async fn check_granted(&self) -> Result<()> {
+        let map = within(WRITE_DEADLINE, "the map", self.cx.current_map()).await??;
+        let is_granted = map.grants(self.target.database, self.target.token);
+        is_granted.then_some(()).ok_or_else(|| self.target.moved())
     }
 
     pub(super) async fn keep_applying(self: Arc<Self>, mut landings: Landings) -> Result<()> {

@@ -14,7 +14,7 @@ use crate::{
     Engines, Holding, Map, Placement,
     database::manifest::{Manifest, Stored, listed_logs},
     layout,
-    protocol::bootstrap::PATIENCE,
+    protocol::bootstrap::{Evidence, PATIENCE},
     store::{Bucket, FileStore},
 };
 
@@ -63,10 +63,12 @@ impl FsckReport {
 pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
     let bucket = Bucket::data(store).giving_up_after(PATIENCE);
     let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
+    let evidence = Evidence::gather(&bucket).await?;
     let object = bucket.get(&layout::map()).await?.ok_or_else(no_cluster)?;
     let mut report = FsckReport::default();
     let Some(map) = report.note(Map::decode(&object.bytes))? else { return Ok(report) };
     report.generation = map.generation;
+    report.note(evidence.check(&map))?;
 
     for path in bucket.list(&layout::spares()).await?.into_iter().map(|spare| spare.location) {
         if let Some(spare) = bucket.get(&path).await? {

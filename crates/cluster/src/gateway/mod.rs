@@ -33,15 +33,13 @@ use crate::{
     owners::Attempts,
     protocol::{
         message::{PartHead, Sample, Target, load_of},
-        timers::{HORIZON_STEP, MAP_WRITE_GAP, WRITE_DEADLINE},
+        timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
         view::nanos,
     },
     wal::Packed,
     writer::Writer,
 };
 
-/// Past max-future by this much, a record is past the horizon of any map, seen or not.
-const SURELY_PAST_HORIZON: Duration = HORIZON_STEP.saturating_mul(2);
 /// A part that is still refused this close to its deadline fails with the writer's own reason.
 const BRAKE_MARGIN: Duration = Duration::from_millis(500);
 
@@ -101,7 +99,7 @@ impl Gateway {
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
         let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
-        let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await?;
+        let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
         let mut refusals = Refusals::default();
         let routed = route::route(&map, batch.places(), &mut refusals).into_iter();
         let parts: Vec<_> = routed.map(|(id, rows)| Part::new(batch, id, rows)).collect();
@@ -192,36 +190,38 @@ impl Gateway {
     }
 
     /// Waits for a map that can route each record or refuse it for good.
-    async fn deciding_map(&self, batch: &dyn Batch) -> Arc<Map> {
-        let view = &self.cx.view;
+    async fn deciding_map(&self, batch: &dyn Batch) -> Result<Arc<Map>> {
+        let (cx, view) = (&self.cx, &self.cx.view);
         let times = || batch.places().iter().map(|&(_, time)| time);
-        let map = view.until(|map| !map.epochs.is_empty() && map.horizon > Timestamp::MIN).await;
-        let writable = map.writable();
-        if times().all(|time| writable.contains(time)) {
-            return map;
-        }
-        // After a long shutdown the map's own time is far behind, until a coordinator writes it.
-        let limit =
-            |map: &Map| map.time.max(view.store_time().end).plus_nanos(nanos(map.max_future));
-        let holds_between = |map: &Map, last: Timestamp| {
-            times().any(|time| map.writable().end <= time && time <= last)
+        let newest_between = |map: &Map, last| {
+            times().filter(|&time| map.writable().end <= time && time <= last).max()
         };
-        let mut map = view.fresh().await;
-        while holds_between(&map, limit(&map).plus_nanos(nanos(SURELY_PAST_HORIZON))) {
-            // An earlier attempt may have stored it under a horizon that this node has not seen.
-            map = view.refreshed().await;
-            if !holds_between(&map, limit(&map)) {
-                break;
+        let mut map =
+            view.until(|map| !map.epochs.is_empty() && map.horizon > Timestamp::MIN).await;
+        // After a long shutdown the map's own time is far behind, until a coordinator writes it.
+        let (mut store_time, mut is_probed) = (view.store_time().end, false);
+        loop {
+            let writable = map.writable();
+            if times().all(|time| writable.contains(time)) {
+                return Ok(map);
             }
-            let last = limit(&map);
-            times()
-                .filter(|&time| time <= last)
-                .max()
-                .inspect(|&time| self.membership.ask_for_horizon(time));
+            let limit =
+                |map: &Map, now: Timestamp| map.time.max(now).plus_nanos(nanos(map.max_future));
+            // The retention may have been raised, or an earlier attempt may have stored a record
+            // under a horizon that this node has not seen.
+            map = cx.current_map().await?;
+            store_time = store_time.max(view.store_time().end);
+            let Some(waiting) = newest_between(&map, limit(&map, store_time)) else {
+                if is_probed || newest_between(&map, Timestamp::MAX).is_none() {
+                    return Ok(map);
+                }
+                (store_time, is_probed) = (store_time.max(cx.latest_store_time().await?), true);
+                continue;
+            };
+            self.membership.ask_for_horizon(waiting);
             let moved = view.poll_until(|seen| seen.map.horizon > map.horizon);
             map = tokio::time::timeout(MAP_WRITE_GAP, moved).await.unwrap_or(map.clone());
         }
-        map
     }
 
     /// Sends one database's rows until they are durable. Routing is final: only the owner moves.
@@ -245,8 +245,13 @@ impl Gateway {
         let mut attempts = Attempts::new(&self.cx, database);
         let (mut refusals, mut complete) = (Refusals::default(), Vec::new());
         loop {
-            let map = first_map.take().unwrap_or_else(|| self.cx.view.map());
-            if oldest < map.floor && rows.iter().any(|row| time(row) < map.floor) {
+            let mut map = first_map.take().unwrap_or_else(|| self.cx.view.map());
+            let expires =
+                |map: &Map| oldest < map.floor && rows.iter().any(|row| time(row) < map.floor);
+            if expires(&map) {
+                map = self.cx.current_map().await?;
+            }
+            if expires(&map) {
                 let expired = rows.extract_if(.., |row| time(row) < map.floor);
                 expired.for_each(|row| route::refuse(&map, row, time(&row), &mut refusals));
                 if rows.is_empty() {

@@ -2,6 +2,7 @@
 
 mod commands;
 mod lifecycle;
+mod reads;
 mod status;
 
 use std::sync::{
@@ -15,10 +16,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde::Serialize;
 use tokio_util::sync::{CancellationToken, DropGuard};
-use treering_core::{
-    Batch, Databases, Query, Refusals, Result, Scope, Selection, Signal, Sink, Snapshot, Survey,
-    Tenant, Timestamp, wire,
-};
+use treering_core::{Batch, Query, Refusals, Result, Signal, Sink, Tenant, Timestamp, wire};
 
 use crate::{
     Config, Counters, Env, Lane, Map, MemberId, Status, Transport,
@@ -38,6 +36,8 @@ use crate::{
     store::{Bucket, FileStore},
     writer::Writer,
 };
+
+pub use reads::{Basis, Reading};
 
 /// A handle on a running node. Its tasks end when the last handle is dropped.
 #[derive(Clone)]
@@ -89,7 +89,7 @@ impl Node {
             stop: CancellationToken::new(),
             loopback: OnceLock::new(),
             leases: Default::default(),
-            witnessing: Default::default(),
+            inquiries: Default::default(),
             links: Links::new(in_force, &config.address),
             config,
             env,
@@ -119,7 +119,7 @@ impl Node {
         });
         cx.spawn(Lane::Control, cx.clone().prove_members());
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
-        cx.spawn(Lane::Control, cx.clone().keep_calling_witnesses());
+        cx.spawn(Lane::Control, cx.clone().keep_inquiring());
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));
@@ -133,6 +133,11 @@ impl Node {
     /// Answers another node's request. Errors travel inside the reply.
     pub async fn handle(&self, request: Bytes) -> Bytes {
         self.0.handle(request).await
+    }
+
+    #[cfg(test)]
+    pub(crate) fn context(&self) -> Arc<Context> {
+        self.0.cx.clone()
     }
 
     pub fn id(&self) -> MemberId {
@@ -160,12 +165,17 @@ impl Node {
         map.address(member).filter(|address| self.0.cx.links.is_direct(address)).map(Into::into)
     }
 
-    /// A map on which reads may be answered.
-    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
-        self.0.reader.fresh_map().await
+    /// Refuses a request that was meant for another node, which had this one's address.
+    pub fn check_addressee(&self, addressee: Option<MemberId>) -> Result<()> {
+        self.0.cx.check_addressee(addressee)
     }
 
-    /// Reads the map again now, as after an [`Error::Stale`].
+    /// A map that the bucket has lately confirmed, by this node's clock.
+    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
+        self.0.cx.fresh_map().await
+    }
+
+    /// Reads the map again now, as after a [`treering_core::Error::Stale`].
     pub async fn refresh_map(&self) -> Result<Arc<Map>> {
         within(READ_DEADLINE, "the map", self.0.cx.view.refreshed()).await
     }
@@ -193,7 +203,10 @@ impl Node {
 
 impl Parts {
     async fn handle(&self, request: Bytes) -> Bytes {
-        let (request, tail) = match message::split(request) {
+        let split = message::split_request(request).and_then(|(request, addressee, tail)| {
+            self.cx.check_addressee(addressee).map(|()| (request, tail))
+        });
+        let (request, tail) = match split {
             Ok(split) => split,
             Err(error) => return reply::<()>(Err(error)),
         };
@@ -237,7 +250,6 @@ impl Parts {
                 reply(Ok(()))
             }
             Request::Ping => reply(Ok(())),
-            Request::Witness => reply(self.cx.testify()),
             Request::ProbeStore => reply(coordinator::probe_store(&self.cx).await),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),
@@ -303,16 +315,5 @@ impl Sink for Node {
 
     fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
         self.0.gateway.check_room(tenant, signal)
-    }
-}
-
-#[async_trait]
-impl Databases for Node {
-    async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.0.reader.snapshots(query, selection).await
-    }
-
-    async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.0.reader.changes(query, scope).await.map(Some)
     }
 }

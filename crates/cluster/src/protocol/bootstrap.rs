@@ -10,6 +10,7 @@ use treering_core::{Error, Result, Timestamp};
 use super::{
     map::{Epoch, Map},
     settings::check_ranges,
+    spare,
     view::nanos,
 };
 use crate::{
@@ -46,20 +47,40 @@ pub async fn init(
     create_map(&bucket, history, &mut random).await
 }
 
+/// What the bucket shows of how new its map must be. It is read before the map, because an epoch
+/// is on that before it has a folder, and a spare is written after it.
+pub(crate) struct Evidence {
+    newest_epoch: Option<u64>,
+    last_spare: Option<Map>,
+}
+
+impl Evidence {
+    pub async fn gather(bucket: &Bucket) -> Result<Self> {
+        let databases = layout::databases();
+        let (folders, last_spare) =
+            futures::try_join!(bucket.subfolders(&databases), spare::last(bucket))?;
+        let newest_epoch = folders.iter().filter_map(layout::leading_number).max();
+        Ok(Self { newest_epoch, last_spare })
+    }
+
+    pub fn check(&self, map: &Map) -> Result<()> {
+        // It would give that epoch's number to another, whose keys and times differ.
+        if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
+            return Err(layout::outdated_map());
+        }
+        spare::check_map(map, self.last_spare.as_ref())
+    }
+}
+
 /// Reads the map, after creating it if the prefix is empty.
 pub(crate) async fn load_map(bucket: &Bucket, random: &mut StdRng) -> Result<Object> {
-    // Listed first, because an epoch is on the map before it has a folder.
-    let folders = bucket.subfolders(&layout::databases()).await?;
-    let newest_epoch = folders.iter().filter_map(layout::leading_number).max();
+    let evidence = Evidence::gather(bucket).await?;
     loop {
         let Some(object) = bucket.get(&layout::map()).await? else {
             create_map(bucket, &[], random).await?;
             continue;
         };
-        // It would give that epoch's number to another, whose keys and times differ.
-        if newest_epoch > Map::decode(&object.bytes)?.epochs.last().map(|last| last.id.into()) {
-            return Err(layout::outdated_map());
-        }
+        evidence.check(&Map::decode(&object.bytes)?)?;
         return Ok(object);
     }
 }

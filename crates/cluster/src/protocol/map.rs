@@ -17,6 +17,7 @@ use treering_core::{
 use super::{
     format1,
     settings::{DEFAULT_RANGES_PER_WRITER, Settings, Votes},
+    view::nanos,
 };
 use crate::{
     layout,
@@ -187,7 +188,7 @@ impl fmt::Debug for Secret {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
     pub generation: u64,
-    /// The last generation that changed the epochs or a lease.
+    /// The last generation that changed the epochs, a lease or a setting, or made the floor jump.
     pub(crate) changed: u64,
     /// Tells a writer whose reply was lost whether this version is its own.
     pub(crate) nonce: u64,
@@ -274,10 +275,20 @@ impl Map {
         self.time > Timestamp::MIN
     }
 
+    pub(crate) fn settings(&self) -> (Duration, Duration, u32) {
+        (self.retention, self.max_future, self.ranges_per_writer)
+    }
+
     pub(crate) fn has_settings(&self, settings: &Settings) -> bool {
         settings.retention.is_none_or(|given| given == self.retention)
             && settings.max_future.is_none_or(|given| given == self.max_future)
             && settings.ranges_per_writer.is_none_or(|given| given == self.ranges_per_writer)
+    }
+
+    /// Where the floor falls to after the retention was raised, as far as the epochs reach back.
+    pub(crate) fn lowest_floor(&self) -> Timestamp {
+        let kept_from = self.time.plus_nanos(-nanos(self.retention));
+        self.epochs.first().map_or(self.floor, |oldest| self.floor.min(kept_from.max(oldest.start)))
     }
 
     /// Who renews a member's read lease.

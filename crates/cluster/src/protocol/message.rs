@@ -3,10 +3,12 @@
 //! A message is a version byte, the length of its head, the head, and then bulk bytes that are
 //! never copied into the head. A head's fields are tagged, so a later version may add one that has
 //! a default, or a request that an older node declines. A reply's head is a `Result` of the type named below.
+//!
+//! A request's head may end with the id of the member that it is for, which earlier releases skip.
 
 use std::time::Duration;
 
-use bytes::{BufMut, Bytes};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use treering_core::{
     DatabaseId, Error, Job, Key, Outcome, Result, Selection, Signal, Timestamp, wire,
@@ -49,8 +51,6 @@ pub(crate) enum Request {
     Hint(Hint),
     /// Gives `()`.
     Ping,
-    /// Gives [`super::map::Map::changed`], from a fresh map.
-    Witness,
     /// From the coordinator: write and read the bucket. Gives `()` once both have worked.
     ProbeStore,
     /// Gives `()`.
@@ -71,6 +71,24 @@ pub(crate) enum Request {
     FindProbe(u64),
     /// To the coordinator: this epoch has a damaged database. Gives `()`.
     EndEpoch(u32),
+}
+
+impl Request {
+    /// Whether it may go to a node that is not on the map, and does no harm at a stranger.
+    pub fn is_for_anyone(&self) -> bool {
+        use Request::{Canvass, FindProbe, Heartbeat, Hint, Ping, ProbeStore, Relay, Sample};
+        matches!(
+            self,
+            Heartbeat(_)
+                | Canvass { .. }
+                | Hint(_)
+                | Ping
+                | ProbeStore
+                | FindProbe(_)
+                | Sample { .. }
+                | Relay { .. }
+        )
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -190,6 +208,9 @@ pub(crate) struct ScaleRequest {
     pub scaling: Scaling,
     /// The newest epoch that the asker knew, so that a repeated request opens no second one.
     pub after_epoch: u32,
+    /// As in [`SettingsChange`].
+    #[serde(default)]
+    pub given_on: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -201,24 +222,53 @@ pub(crate) struct NodeReport {
 }
 
 pub(crate) fn head<T: Serialize>(value: &T) -> Bytes {
+    addressed_head(value, None)
+}
+
+pub(crate) fn addressed_head<T: Serialize>(value: &T, addressee: Option<MemberId>) -> Bytes {
     let encoded = wire::encode_tagged(value);
-    let mut head = Vec::with_capacity(PREFIX_BYTES + encoded.len());
-    head.put_u8(VERSION);
-    head.put_u32_le(encoded.len() as u32);
-    head.put_slice(&encoded);
-    head.into()
+    let addressee = addressee.map(|id| wire::encode_tagged(&id)).unwrap_or_default();
+    let length = (encoded.len() + addressee.len()) as u32;
+    [&[VERSION][..], &length.to_le_bytes(), &encoded, &addressee].concat().into()
 }
 
 /// Decodes a message's head, and returns the bytes after it.
 pub(crate) fn split<T: DeserializeOwned>(message: Bytes) -> Result<(T, Bytes)> {
-    let unreadable = || {
-        let cause = "a message from another node is cut short, or from an incompatible version";
-        Error::Unavailable(cause.into())
-    };
+    let (head, tail) = cut(message)?;
+    Ok((wire::decode_tagged(&head).map_err(|_| unreadable())?, tail))
+}
+
+/// The same for a request, with the member that it is for.
+pub(crate) fn split_request(message: Bytes) -> Result<(Request, Option<MemberId>, Bytes)> {
+    let (head, tail) = cut(message)?;
+    let mut rest = &head[..];
+    let request = wire::take_tagged(&mut rest).map_err(|_| unreadable())?;
+    let addressee = (!rest.is_empty()).then(|| wire::take_tagged(&mut rest)).transpose()?;
+    Ok((request, addressee, tail))
+}
+
+fn cut(message: Bytes) -> Result<(Bytes, Bytes)> {
     let Some(([VERSION, length @ ..], rest)) = message.split_first_chunk::<PREFIX_BYTES>() else {
         return Err(unreadable());
     };
     let head = rest.get(..u32::from_le_bytes(*length) as usize).ok_or_else(unreadable)?;
-    let value = wire::decode_tagged(head).map_err(|_| unreadable())?;
-    Ok((value, message.slice(PREFIX_BYTES + head.len()..)))
+    Ok((message.slice_ref(head), message.slice(PREFIX_BYTES + head.len()..)))
+}
+
+fn unreadable() -> Error {
+    let cause = "a message from another node is cut short, or from an incompatible version";
+    Error::Unavailable(cause.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_knows_no_addressees_reads_a_request_that_has_one() {
+        let message = addressed_head(&Request::Await { ticket: 7 }, Some(MemberId(u64::MAX)));
+        assert!(matches!(split(message.clone()), Ok((Request::Await { ticket: 7 }, _))));
+        assert_eq!(split_request(message).unwrap().1, Some(MemberId(u64::MAX)));
+        assert_eq!(split_request(head(&Request::Report)).unwrap().1, None);
+    }
 }

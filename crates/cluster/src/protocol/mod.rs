@@ -8,6 +8,7 @@ pub(crate) mod map;
 pub(crate) mod message;
 pub(crate) mod report;
 pub(crate) mod settings;
+pub(crate) mod spare;
 pub(crate) mod store_clock;
 pub(crate) mod timers;
 pub(crate) mod view;

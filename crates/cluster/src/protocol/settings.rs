@@ -25,6 +25,9 @@ pub struct SettingsChange {
     pub settings: Settings,
     /// The operator's consent to delete what lies before this time. A shorter retention needs it.
     pub delete_before: Option<Timestamp>,
+    /// The generation that its node saw first, so that a repeat undoes no later command.
+    #[serde(default)]
+    pub given_on: Option<u64>,
 }
 
 /// What the map remembers of the members' flags.

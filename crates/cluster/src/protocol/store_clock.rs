@@ -12,7 +12,7 @@ use crate::protocol::view::nanos;
 /// How many lower bounds are kept. A wrong one is forgotten after this many more.
 const READINGS: usize = 16;
 /// S3's timestamps are whole seconds.
-const PRECISION_NANOS: i64 = 1_000_000_000;
+pub(crate) const PRECISION_NANOS: i64 = 1_000_000_000;
 
 /// Offsets are the store's time less this node's monotonic time.
 pub(crate) struct StoreClock {

@@ -14,6 +14,7 @@ use crate::{
     Clock, Map, MemberId, layout,
     protocol::{
         message::Hint,
+        spare,
         store_clock::StoreClock,
         timers::{FRESH_FOR, GRANT_WAIT, POLL_EVERY, POLL_GAP, STALL},
     },
@@ -148,15 +149,31 @@ impl View {
                 }
                 recent.push_back((now, map.clone()));
                 (seen.map, seen.version) = (map, version);
+            } else if map.generation == seen.map.generation && sent_at >= seen.confirmed_at {
+                // The same bytes get a new tag if they are stored again, as when they are encrypted.
+                seen.version = version;
             }
             seen.confirmed_at = seen.confirmed_at.max(sent_at);
         });
     }
 
     /// Takes in the answer to a request that was sent when generation `known` had been seen.
-    ///
-    /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
     pub fn install_object(&self, object: Object, sent_at: Duration, known: u64) -> Result<()> {
+        let map = self.decode(&object, known)?;
+        // A poll takes in a restored spare, once it has found that to be the last.
+        if !spare::is_leap(known, map.generation) {
+            self.install_decoded(map, object, sent_at);
+        }
+        Ok(())
+    }
+
+    fn install_decoded(&self, map: Arc<Map>, object: Object, sent_at: Duration) {
+        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
+        self.install(map, object.version, sent_at);
+    }
+
+    /// Fails with [`Error::Invalid`] if the map is another cluster's, which nothing can cure.
+    fn decode(&self, object: &Object, known: u64) -> Result<Arc<Map>> {
         let Seen { map, version, .. } = self.seen();
         let is_known = is_same(&version, &object.version);
         let map = if is_known { map } else { Arc::new(Map::decode(&object.bytes)?) };
@@ -168,9 +185,7 @@ impl View {
             let cause = format!("its generation fell from {known} to {}", map.generation);
             return Err(layout::damaged_map(cause));
         }
-        self.store_clock.lock().note(object.modified, sent_at, self.clock.monotonic());
-        self.install(map, object.version, sent_at);
-        Ok(())
+        Ok(map)
     }
 
     /// Takes in the coordinator's word of a new generation, and the map itself if it is enclosed.
@@ -211,10 +226,16 @@ impl View {
         }
     }
 
-    async fn poll(&self, bucket: &Bucket) -> Result<()> {
+    pub async fn poll(&self, bucket: &Bucket) -> Result<()> {
         let (sent_at, known) = (self.clock.monotonic(), self.map().generation);
         let missing = || layout::damaged_map("it has been deleted");
-        self.install_object(bucket.get(&layout::map()).await?.ok_or_else(missing)?, sent_at, known)
+        let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
+        let map = self.decode(&object, known)?;
+        if spare::is_leap(known, map.generation) {
+            spare::check_map(&map, spare::last(bucket).await?.as_ref())?;
+        }
+        self.install_decoded(map, object, sent_at);
+        Ok(())
     }
 }
 

@@ -5,6 +5,7 @@ mod ownerless;
 use std::{collections::BTreeMap, sync::Arc};
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+pub(crate) use ownerless::until_not_worth_awaiting;
 use parking_lot::Mutex;
 use tokio::time::timeout;
 use treering_core::{
@@ -14,7 +15,7 @@ use treering_core::{
 
 use crate::{
     Holding, Lane, Lease, Map, Placement,
-    context::{Context, within},
+    context::Context,
     database::manifest::{Delta, Manifest, Stored, TableEntry},
     owners::Attempts,
     protocol::{
@@ -42,20 +43,13 @@ impl Reader {
         Self { cx, writer, known: Mutex::default(), ownerless: Default::default() }
     }
 
-    pub async fn fresh_map(&self) -> Result<Arc<Map>> {
-        within(READ_DEADLINE, "the object store to confirm the map", self.cx.view.fresh()).await
-    }
-
-    pub async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.cx.witnessed(|map| self.snapshots_on(map, query, selection.clone())).await
-    }
-
-    async fn snapshots_on(
+    pub async fn snapshots(
         &self,
-        map: Arc<Map>,
         query: &Query,
         mut selection: Selection,
     ) -> Result<Vec<Snapshot>> {
+        let map = self.cx.fresh_map().await?;
+        query.record(|stats| stats.note_floor(map.floor));
         let retained = TimeRange::new(map.floor, Timestamp::MAX);
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
@@ -109,13 +103,12 @@ impl Reader {
             let stored = |table: &TableEntry| Ok(table.changes.clone());
             Result::<_>::Ok((id, self.ask(query, id, (signal, time), stored, owned).await?))
         };
-        let survey = |map: Arc<Map>| async move {
-            let ids = Vec::from_iter(map.overlapping(&scope.keys, time).map(|found| found.id));
-            let databases =
-                stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
-            Ok(Survey { floor: map.floor, databases })
-        };
-        self.cx.witnessed(survey).await
+        let map = self.cx.fresh_map().await?;
+        let ids = Vec::from_iter(map.overlapping(&scope.keys, time).map(|found| found.id));
+        let databases =
+            stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
+        let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
+        Ok(Survey { floor: map.floor, first_epoch, databases })
     }
 
     /// Asks a database's owner, unless its manifest has all the `wanted` records.

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use treering_core::{DatabaseId, Error, Result, Signal, TimeRange};
 
 use crate::{
-    Holding, Lane,
+    Holding, Lane, Map, MemberId,
     context::Context,
     database::manifest::{LogEntry, Manifest, Stored},
     protocol::{
@@ -62,7 +62,7 @@ impl Looks {
         let database =
             map.database(id).filter(|own| !matches!(own.holding, Holding::Dormant(_)))?;
         let time = time.intersect(database.bounds.time);
-        if time.end.plus_nanos(nanos(RECENT)) > map.time {
+        if is_recent(time, &map) {
             return None;
         }
         sleep(SILENCE).await;
@@ -102,6 +102,23 @@ impl Looks {
         let (manifest, unflushed) = look(&cx, id).await?;
         self.0.lock().entry(id).or_default().last_found = Some((cx.now(), unflushed.clone()));
         Ok((manifest, unflushed))
+    }
+}
+
+fn is_recent(time: TimeRange, map: &Map) -> bool {
+    time.end.plus_nanos(nanos(RECENT)) > map.time
+}
+
+/// Ends if `member` falls silent while another node could read `time` without it.
+pub(crate) async fn until_not_worth_awaiting(cx: &Context, member: MemberId, time: TimeRange) {
+    if is_recent(time, &cx.view.map()) {
+        return std::future::pending().await;
+    }
+    sleep(SILENCE).await;
+    while let Some(address) = cx.view.map().address(member)
+        && cx.call::<()>(address, &Request::Ping, PROBE_WITHIN).await.is_ok()
+    {
+        sleep(PROBE_WITHIN).await;
     }
 }
 

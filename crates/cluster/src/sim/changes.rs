@@ -21,7 +21,7 @@ use crate::{Config, Scaling};
 
 type Survey = BTreeMap<DatabaseId, Changes>;
 
-async fn survey(host: &Arc<Host>) -> Option<Survey> {
+pub(super) async fn survey(host: &Arc<Host>) -> Option<Survey> {
     let scope = Scope { signal: Signal::Logs, keys: KeySet::all(), time: TimeRange::ALL };
     let node = host.node()?;
     let asked = host.run(async move { node.changes(&Query::default(), &scope).await });
@@ -42,7 +42,7 @@ async fn read(host: &Arc<Host>) -> Option<BTreeSet<(DatabaseId, Record)>> {
     timeout(seconds(15), asked).await.ok()??
 }
 
-fn since(earlier: &Survey, later: &Survey, id: DatabaseId) -> Vec<TimeRange> {
+pub(super) fn since(earlier: &Survey, later: &Survey, id: DatabaseId) -> Vec<TimeRange> {
     later[&id].since(earlier.get(&id).map(Changes::revision).unwrap_or_default()).collect()
 }
 

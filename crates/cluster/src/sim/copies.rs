@@ -2,15 +2,21 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory};
+use serde::de::IgnoredAny;
 use tokio::time::sleep;
+use treering_core::{DatabaseId, FileMeta, Job, Signal};
 
 use super::{
     cluster::{Cluster, SEEDS, seconds},
     simulate,
     world::World,
 };
-use crate::{Config, Env, Node};
+use crate::{
+    Config, Env, Node,
+    protocol::message::{Compaction, Request},
+};
 
 async fn copy_of(world: &World) -> Arc<InMemory> {
     let copy = Arc::new(InMemory::new());
@@ -35,6 +41,28 @@ async fn assert_stays_apart(world: &Arc<World>, copy: Arc<InMemory>) {
         }
     }
     assert_eq!(Vec::from_iter(node.map().members.keys().copied()), [node.id()]);
+}
+
+#[test]
+fn a_copys_node_at_a_members_address_takes_none_of_the_originals_requests() {
+    simulate(async {
+        let world = Cluster::start(1, 2, Config::new("")).await.world;
+        let (copy, staying) = (copy_of(&world).await, world.coordinator().unwrap());
+        let moved = &world.hosts()[1 - staying.machine];
+        let env = Env { store: copy.clone(), control_store: copy, ..world.env(moved) };
+        let stranger = Node::start(Config::new(moved.machine.to_string()), env).await.unwrap();
+        let _still_beating = moved.node.lock().replace(stranger);
+        let (cx, address) = (staying.node().unwrap().context(), moved.machine.to_string());
+        let (database, job) = (
+            DatabaseId { epoch: 0, range: 0 },
+            Job { inputs: vec![FileMeta::default()], detail: Bytes::new() },
+        );
+        let work = Compaction { database, signal: Signal::Logs, job, stem: "1-1".into() };
+        for request in [Request::Report, Request::Compact(work)] {
+            let refusal = cx.call::<IgnoredAny>(&address, &request, seconds(1)).await.unwrap_err();
+            assert!(refusal.to_string().contains("another node now runs"), "{refusal}");
+        }
+    });
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Cluster {
     }
 
     /// A cluster whose first epoch has gone dormant, and a time in it.
-    async fn with_dormant_epoch(seed: u64) -> (Self, treering_core::Timestamp) {
+    pub(super) async fn with_dormant_epoch(seed: u64) -> (Self, treering_core::Timestamp) {
         let cluster = Self::start(seed, 3, hurried(DAY)).await;
         let began = cluster.world.now();
         cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
@@ -76,7 +76,7 @@ fn a_record_that_wakes_a_database_is_not_shown_and_then_missed() {
 
 #[test]
 fn a_node_whose_clock_stood_still_answers_nothing_stale() {
-    needs(Safeguard::Witness, async |seed| {
+    needs(Safeguard::Confirmation, async |seed| {
         let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
         let (world, clients) = (&cluster.world, &cluster.clients);
         let frozen = world.hosts()[seed as usize % 3].clone();
@@ -96,6 +96,47 @@ fn a_node_whose_clock_stood_still_answers_nothing_stale() {
 }
 
 #[test]
+fn nodes_that_were_frozen_alone_or_all_together_answer_nothing_stale() {
+    needs(Safeguard::Confirmation, async |seed| {
+        let count = 1 + seed as usize % 3;
+        let cluster = Cluster::start(seed, count, Config::new("")).await;
+        let (world, clients, frozen) = (&cluster.world, &cluster.clients, cluster.world.hosts());
+        frozen.iter().for_each(|host| host.freeze());
+        clients.avoided.lock().extend(0..count);
+        world.firewalled.lock().extend(0..count);
+        world.add_machines(1);
+        sleep(seconds(20)).await;
+        cluster.send_now(Signal::Logs, 2).await;
+        world.firewalled.lock().clear();
+        frozen.iter().for_each(|host| host.resume());
+        cluster.keep_reading(&frozen, KeySet::all(), TimeRange::ALL).await;
+        cluster
+    });
+}
+
+#[test]
+fn a_node_whose_clocks_stood_still_refuses_no_current_record() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1 + seed as usize % 3, hurried(DAY)).await;
+            let (world, clients, frozen) =
+                (&cluster.world, &cluster.clients, cluster.world.any_host());
+            frozen.freeze();
+            world.firewalled.lock().insert(frozen.machine);
+            sleep(seconds(100)).await;
+            *frozen.skew_nanos.lock() = -100_000_000_000;
+            world.firewalled.lock().clear();
+            frozen.resume();
+            let records = clients.records(5, 64, world.now());
+            clients.expect(Signal::Logs, &records);
+            let _ = clients.try_send(&frozen, Signal::Logs, &records).await;
+            clients.send(Signal::Logs, records).await;
+            assert_eq!(cluster.audit(frozen.machine).await, 5, "seed {seed}");
+        });
+    }
+}
+
+#[test]
 fn an_owner_that_is_cut_off_stops_answering_before_its_heir_skips_the_wait() {
     needs(Safeguard::ReadLease, async |seed| {
         let world = super::world::World::new(seed, Config::new(""), 1..10);
@@ -108,7 +149,7 @@ fn an_owner_that_is_cut_off_stops_answering_before_its_heir_skips_the_wait() {
         let deputy: usize = map.address(map.deputy.unwrap().member).unwrap().parse().unwrap();
         let island: Vec<_> = (0..4).filter(|at| ![coordinator, deputy].contains(at)).collect();
         let hosts: Vec<_> = island.iter().map(|&at| world.hosts()[at].clone()).collect();
-        // Two, so that each has a witness. They lose the bucket only just before their leases.
+        // They lose the bucket only just before their leases.
         for (a, b) in island.iter().flat_map(|&a| [(a, coordinator), (a, deputy)]) {
             world.cuts.lock().extend([(a, b), (b, a)]);
             cluster.clients.avoided.lock().insert(a);

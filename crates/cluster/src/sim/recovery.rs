@@ -171,7 +171,10 @@ fn reads_do_not_wait_for_a_planned_handoff() {
             loop {
                 let (node, began) = (reader.node().unwrap(), cluster.world.elapsed());
                 let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
-                let read = async move { node.snapshots(&Query::default(), all).await };
+                // The confirmation of the map takes a round trip to the store, handoff or not.
+                let query = Query::default();
+                query.confirmed_generation().set(0).unwrap();
+                let read = async move { node.snapshots(&query, all).await };
                 reader.run(read).await.unwrap().unwrap();
                 longest = longest.max(cluster.world.elapsed() - began);
                 sleep(Duration::from_millis(10)).await;

@@ -12,7 +12,7 @@ use super::{
     simulate,
     world::World,
 };
-use crate::{Config, Scaling, Settings, SettingsChange, protocol::view::nanos};
+use crate::{Config, Map, Scaling, Settings, SettingsChange, protocol::view::nanos};
 
 const DEFAULTS: (Duration, Duration) = (Duration::from_secs(30 * 86_400), Duration::from_secs(600));
 
@@ -25,17 +25,17 @@ fn in_force(world: &World) -> (Duration, Duration) {
     (map.retention, map.max_future)
 }
 
-fn retention(retention: Duration, delete_before: Option<Timestamp>) -> SettingsChange {
+pub(super) fn retention(retention: Duration, delete_before: Option<Timestamp>) -> SettingsChange {
     let settings = Settings { retention: Some(retention), ..Settings::default() };
-    SettingsChange { settings, delete_before }
+    SettingsChange { settings, delete_before, given_on: None }
 }
 
 impl Cluster {
-    fn ago(&self, time: Duration) -> Timestamp {
+    pub(super) fn ago(&self, time: Duration) -> Timestamp {
         self.world.now().plus_nanos(-nanos(time))
     }
 
-    async fn send_aged(&self, age: Duration) {
+    pub(super) async fn send_aged(&self, age: Duration) {
         self.clients.send(Signal::Logs, self.clients.records(10, 64, self.ago(age))).await;
     }
 }
@@ -87,6 +87,73 @@ fn most_nodes_flags_change_a_setting_but_never_shorten_the_retention_nor_undo_a_
         restart_two(longer).await;
         assert_eq!(in_force(world).0, 7 * DAY);
     });
+}
+
+#[test]
+fn a_node_that_is_replaced_on_a_new_address_votes_once() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let world = World::new(seed, Config::new(""), 1..10);
+            world.boot(0);
+            sleep(seconds(8)).await;
+            for machine in 1..5 {
+                let host = world.boot_with(machine, odd());
+                sleep(seconds(8) + world.millis(0..1000)).await;
+                let node = host.node().unwrap();
+                match seed % 2 {
+                    0 => host.kill(),
+                    _ => drop(host.run(async move { node.shutdown().await })),
+                }
+            }
+            assert_eq!(in_force(&world), DEFAULTS, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn the_flags_of_nodes_that_replace_dead_ones_on_new_addresses_count() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let world = Cluster::start(seed, 3, Config::new("")).await.world;
+            world.hosts().iter().for_each(|host| host.kill());
+            for machine in 3..6 {
+                world.boot_with(machine, odd());
+            }
+            sleep(seconds(30)).await;
+            assert_eq!(in_force(&world).1, 2 * DAY, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_command_that_is_sent_again_undoes_no_later_one() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, Config::new("")).await;
+            let (world, paused) = (&cluster.world, cluster.other_than_coordinator());
+            let coordinator = world.coordinator().unwrap().machine;
+            let (node, mistake) =
+                (paused.node().unwrap(), retention(4 * DAY, Some(cluster.ago(4 * DAY))));
+            let commands = paused.run(async move {
+                futures::join!(node.configure(mistake), node.scale(Scaling::Fixed(2)))
+            });
+            let has_both = |map: &Map| map.retention == 4 * DAY && map.scaling == Scaling::Fixed(2);
+            // It hears of no map from now on, and then its timers run out.
+            world.firewalled.lock().insert(paused.machine);
+            sleep(Duration::from_millis(620)).await;
+            paused.pause();
+            sleep(seconds(3)).await;
+            assert!(has_both(&world.store.map().unwrap()), "seed {seed}");
+            cluster.keep_days(30).await;
+            cluster.node(coordinator).scale(Scaling::Fixed(5)).await.unwrap();
+            world.firewalled.lock().clear();
+            paused.resume();
+            commands.await;
+            sleep(seconds(5)).await;
+            let map = world.store.map().unwrap();
+            assert_eq!((map.retention, map.scaling), (30 * DAY, Scaling::Fixed(5)), "seed {seed}");
+        });
+    }
 }
 
 #[test]

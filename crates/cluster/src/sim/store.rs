@@ -34,6 +34,8 @@ pub struct Faults {
     pub slow: BTreeMap<usize, (Range<u64>, bool)>,
     /// Every write fails, while reads work.
     pub is_read_only: bool,
+    /// So does every write of a path that holds the text.
+    pub unwritable: Option<&'static str>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
     pub clock_skew_nanos: i64,
@@ -47,6 +49,12 @@ pub struct Faults {
     pub slot_transfer: Duration,
     /// Told of the next node to write or delete a path that holds the text.
     pub trap: Option<(&'static str, oneshot::Sender<Arc<Host>>)>,
+}
+
+impl Faults {
+    fn bars(&self, written: &Path) -> bool {
+        self.is_read_only || self.unwritable.is_some_and(|text| written.as_ref().contains(text))
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -249,7 +257,7 @@ impl Client {
             let link = self.host.as_ref().map(|host| (host.machine, self.is_control));
             (
                 link.is_some_and(|link| faults.cut_off.contains(&link)),
-                faults.is_down || faults.is_read_only && changes.is_some(),
+                faults.is_down || changes.is_some_and(|path| faults.bars(path)),
                 faults.error_rate,
             )
         };

@@ -23,6 +23,8 @@ thread_local! {
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a reader waits for a core at the owner.
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
+    pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -159,9 +161,21 @@ impl Engine for ToyEngine {
         (0..3).map(level).map(job).filter(|job| job.inputs.len() >= FILES_PER_LEVEL).collect()
     }
 
+    fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
+        let job =
+            |file: &FileMeta| Job { inputs: vec![file.clone()], detail: wire::encode(&floor) };
+        list.iter().filter(|file| file.time.start < floor).map(job).collect()
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let meta = FileMeta { level: job.inputs[0].level + 1, ..job.inputs[0].clone() };
-        write_file(out, read_files(files, &job.inputs).await?, meta).await
+        let mut records = read_files(files, &job.inputs).await?;
+        let floor = wire::decode(&job.detail).unwrap_or(Timestamp::MIN);
+        records.retain(|record| record.time >= floor);
+        if records.is_empty() {
+            return Ok(Vec::new());
+        }
+        write_file(out, records, meta).await
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
@@ -193,7 +207,8 @@ impl Table for ToyTable {
                 incomplete.push(at);
             }
         }
-        if incomplete.is_empty() {
+        let is_repeat = SKIPS_REPEATS.get() && self.0.lock().applied.contains(&part);
+        if incomplete.is_empty() && !is_repeat {
             log.append(part.clone(), TimeRange::around(rows.iter().map(|(record, _)| record.time)))
                 .await?;
             assert!(self.0.lock().applied.contains(&part), "a write waits for its own apply");

@@ -158,8 +158,10 @@ impl Writer {
             let database = tenure.serving_records(head.newest > Timestamp::MIN).await?;
             self.cx.view.younger_than(WRITABLE_FOR).await;
             let map = self.cx.view.poll_until(|seen| head.newest < seen.map.writable().end).await;
-            let placement =
-                map.database(head.target.database).ok_or_else(|| head.target.moved())?;
+            // A floor that has fallen comes with a new token, and is not for this one's tables.
+            let Target { database: id, token } = head.target;
+            let placement = map.database(id).filter(|_| map.grants(id, token));
+            let placement = placement.ok_or_else(|| head.target.moved())?;
             let time = placement.bounds.time.intersect(map.writable());
             Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
         };

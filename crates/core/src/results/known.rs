@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::{DatabaseId, Revision, Survey, TimeRange, Timestamp};
+use crate::{DatabaseId, Revision, Stats, Survey, TimeRange, Timestamp};
 
 /// Each gap that is computed apart pays for finding its series again.
 const MAX_GAPS: usize = 3;
@@ -11,9 +11,10 @@ const MAX_GAPS: usize = 3;
 pub(super) struct Known {
     first_step: i64,
     is_true: Vec<bool>,
-    /// The true steps have every write up to these, and no record below the floor.
+    /// The true steps have every write up to these.
     revisions: Vec<(DatabaseId, Revision)>,
-    floor: Timestamp,
+    /// They have no record from before this starts, and every one from its end on.
+    floors: TimeRange,
     /// How far outside its own time a write can change a step.
     pub margin_nanos: i64,
 }
@@ -21,7 +22,8 @@ pub(super) struct Known {
 impl Known {
     pub fn none(steps: Range<i64>) -> Self {
         let (is_true, revisions) = (vec![false; (steps.end - steps.start) as usize], Vec::new());
-        Self { first_step: steps.start, is_true, revisions, floor: Timestamp::MIN, margin_nanos: 0 }
+        let floors = TimeRange::new(Timestamp::MIN, Timestamp::MIN);
+        Self { first_step: steps.start, is_true, revisions, floors, margin_nanos: 0 }
     }
 
     pub fn steps(&self) -> Range<i64> {
@@ -63,13 +65,19 @@ impl Known {
 
     /// Forgets the steps that have changed. The first one reads `first_time`.
     pub fn update(&mut self, survey: Option<&Survey>, first_time: TimeRange, step_nanos: i64) {
-        let Some(Survey { floor, databases }) = survey else { return self.is_true.fill(false) };
+        let Some(Survey { floor, first_epoch, databases }) = survey else {
+            return self.is_true.fill(false);
+        };
         let then = std::mem::take(&mut self.revisions);
+        // The floor may have passed an epoch and fallen again, unseen.
+        if then.first().is_some_and(|(oldest, _)| oldest.epoch < *first_epoch) {
+            self.is_true.fill(false);
+        }
         let written = databases.iter().flat_map(|(id, changes)| {
             let seen = then.binary_search_by_key(id, |(id, _)| *id).map(|index| then[index].1);
             changes.since(seen.unwrap_or_default())
         });
-        let expired = TimeRange::new(self.floor.min(*floor), self.floor.max(*floor));
+        let expired = self.floors_with(*floor, *floor);
         let (read, step_nanos) = (first_time.widened(self.margin_nanos), step_nanos.max(1));
         let steps_between = |from: Timestamp, to: Timestamp| {
             let steps = (i128::from(to.0) - i128::from(from.0)).div_euclid(step_nanos.into());
@@ -82,7 +90,11 @@ impl Known {
         }
         self.revisions = databases.iter().map(|(id, changes)| (*id, changes.revision())).collect();
         self.revisions.sort_unstable();
-        self.floor = *floor;
+        self.floors = TimeRange::new(*floor, *floor);
+    }
+
+    fn floors_with(&self, lowest: Timestamp, highest: Timestamp) -> TimeRange {
+        TimeRange::new(self.floors.start.min(lowest), self.floors.end.max(highest))
     }
 
     /// The stretches of `wanted` to compute. It forgets the true steps that they take in.
@@ -111,8 +123,11 @@ impl Known {
     }
 
     /// These steps have been computed since the last [`Self::update`].
-    pub fn learn(&mut self, steps: Range<i64>, margin_nanos: i64) {
+    pub fn learn(&mut self, steps: Range<i64>, stats: &Stats) {
         self.set(steps, true);
-        self.margin_nanos = self.margin_nanos.max(margin_nanos);
+        self.margin_nanos = self.margin_nanos.max(stats.margin_nanos);
+        if let Some((lowest, highest)) = stats.floors {
+            self.floors = self.floors_with(lowest, highest);
+        }
     }
 }

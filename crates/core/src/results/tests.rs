@@ -16,6 +16,9 @@ struct World {
     records: Vec<i64>,
     changes: HashMap<u32, Changes>,
     floor: i64,
+    /// What the floor is for a moment, while the next task computes.
+    passing_floor: Option<i64>,
+    first_epoch: u32,
     is_cut_off: bool,
     computed: Vec<Range<i64>>,
     /// Whether each helper is up.
@@ -75,7 +78,11 @@ impl Databases for Node {
         let databases =
             (world.changes.iter().filter(|(epoch, _)| epochs.contains(&i64::from(**epoch))))
                 .map(|(&epoch, changes)| (DatabaseId { epoch, range: 0 }, changes.clone()));
-        Ok(Some(Survey { floor: Timestamp(world.floor), databases: databases.collect() }))
+        Ok(Some(Survey {
+            floor: Timestamp(world.floor),
+            first_epoch: world.first_epoch,
+            databases: databases.collect(),
+        }))
     }
 
     fn results(&self) -> Option<Arc<Results>> {
@@ -149,8 +156,15 @@ impl Stepped for Count {
         TimeRange::inclusive(Timestamp(first - WIDTH + 1), Timestamp(last))
     }
 
-    async fn compute(self, _: &Shard) -> Result<Bytes> {
+    async fn compute(self, shard: &Shard) -> Result<Bytes> {
+        let (lasting, passing) = {
+            let world = &mut *self.world.lock();
+            let passing = world.passing_floor.take().unwrap_or(world.floor);
+            (std::mem::replace(&mut world.floor, passing), passing)
+        };
+        shard.query.record(|stats| stats.note_floor(Timestamp(passing)));
         let counts = self.counts();
+        self.world.lock().floor = lasting;
         self.world.lock().computed.push(self.steps());
         tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         Ok(wire::encode(&counts))
@@ -181,6 +195,29 @@ async fn a_moved_window_computes_its_edge_and_what_a_write_or_the_floor_has_touc
     assert_eq!(node.cost(13..113).await, [(50, 53), (112, 113)]);
     node.0.lock().floor = 126;
     assert_eq!(node.cost(13..113).await, [(13, 15)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_floor_that_rose_and_fell_during_a_task_leaves_no_step_short() {
+    let node = Node::new();
+    (0..900).step_by(7).for_each(|time| node.write(time));
+    node.0.lock().passing_floor = Some(300);
+    node.ask(10..80).await;
+    assert_eq!(node.cost(10..80).await, [(10, 33)]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_epoch_that_was_deleted_between_two_equal_floors_leaves_no_step() {
+    let node = Node::new();
+    (0..1500).step_by(7).for_each(|time| node.write(time));
+    node.ask(10..110).await;
+    {
+        let mut world = node.0.lock();
+        world.records.retain(|&time| time >= 1000);
+        world.changes.remove(&0);
+        world.first_epoch = 1;
+    }
+    assert_eq!(node.cost(10..110).await, [(10, 110)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -47,7 +47,7 @@ pub async fn run(args: Args) -> Result<()> {
     }
     let delete_before = retention.filter(|_| delete_older).map(kept_from);
     let request = target.request(Method::POST, "/admin/settings")?;
-    target.send(request.json(&SettingsChange { settings, delete_before })).await?;
+    target.send(request.json(&SettingsChange { settings, delete_before, given_on: None })).await?;
     print(describe(&target.status().await?))
 }
 

@@ -1,12 +1,12 @@
 //! Spreads a query's task over the queriers: one call to each that has some of its keys.
 //!
-//! The map here only chooses boundaries and workers. Each worker takes its snapshots on a fresh
-//! map of its own, so a stale choice costs time and never an answer.
+//! The map here only chooses boundaries and workers. Each worker takes its snapshots on a map of
+//! its own, no older than the query's basis, so a stale choice costs time and never an answer.
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{FutureExt, future, future::BoxFuture};
-use treering_cluster::MemberId;
+use treering_cluster::{Basis, MemberId};
 use treering_core::{Backend, Charge, Error, Query, Result, Scope};
 
 use super::{
@@ -29,6 +29,7 @@ type Replies = Vec<(Bytes, Charge)>;
 struct Job<'a> {
     here: &'a Worker,
     query: &'a Query,
+    basis: Basis,
     task: Bytes,
     may_reuse_results: bool,
 }
@@ -51,7 +52,7 @@ impl Job<'_> {
     }
 
     async fn run(&self, share: Share, scope: &Scope, failed: &[MemberId]) -> Result<Replies> {
-        let (Worker { node, peers, .. }, query) = (self.here, self.query);
+        let (node, query) = (&self.here.node, self.query);
         let assignment = Assignment {
             tenant: query.tenant().clone(),
             limits: *query.limits(),
@@ -60,12 +61,14 @@ impl Job<'_> {
             task: self.task.clone(),
             may_reuse_results: self.may_reuse_results,
             helpers: share.helpers,
+            basis: Some(self.basis),
+            addressee: None,
         };
         let is_remote = |&id: &MemberId| id != node.id() && node.direct_address(id).is_some();
         let reply = match share.worker.filter(is_remote) {
             // In a task of its own, so that the calls to other workers leave first.
             None => query.spawn(self.here.clone().run(query.clone(), assignment)).await?,
-            Some(worker) => match assignment.send(node, peers, worker, query).await {
+            Some(worker) => match self.send(&assignment, worker, scope).await {
                 // Not if the worker is merely busy: it has the data, which any other would have to
                 // fetch. Every querier picks the same stand-in, so that only one does.
                 Err(Error::Unavailable(_) | Error::Stale(_)) => {
@@ -80,13 +83,34 @@ impl Job<'_> {
         charge.add(reply.len())?;
         Ok(vec![(reply, charge)])
     }
+
+    async fn send(
+        &self,
+        assignment: &Assignment,
+        worker: MemberId,
+        scope: &Scope,
+    ) -> Result<Bytes> {
+        let Worker { node, peers, .. } = self.here;
+        tokio::select! {
+            biased;
+            reply = assignment.send(node, peers, worker, self.query) => reply,
+            () = node.until_not_worth_awaiting(worker, scope.time) => {
+                Err(Error::Unavailable("a query's worker is silent".into()))
+            }
+        }
+    }
 }
 
 #[async_trait]
 impl Backend for Scatter {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
-        let job = Job { here: &self.0, query, task, may_reuse_results: may_reuse_results() };
-        let replies = job.spread(scope, Vec::new()).await?;
+        let (here, may_reuse_results) = (&self.0, may_reuse_results());
+        let spread = |basis| {
+            let (job, scope) =
+                (Job { here, query, basis, task: task.clone(), may_reuse_results }, scope.clone());
+            async move { job.spread(scope, Vec::new()).await }
+        };
+        let replies = here.node.read(query, spread).await?;
         Ok(replies.into_iter().map(|(reply, _)| reply).collect())
     }
 }

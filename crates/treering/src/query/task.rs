@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_cluster::{MemberId, Node};
+use treering_cluster::{Basis, MemberId, Node};
 use treering_core::{Error, KeySet, Query, QueryLimits, Result, Signal, Stats, Tenant, wire};
 use treering_rpc::{Channel, Client};
 
@@ -21,6 +21,12 @@ pub struct Assignment {
     pub may_reuse_results: bool,
     /// Nodes with which the worker may share the task, if it proves heavy.
     pub helpers: Vec<MemberId>,
+    /// Without one, as from an earlier release's querier, the worker has the map confirmed itself.
+    #[serde(default)]
+    pub basis: Option<Basis>,
+    /// The node at its address may by now be another, even one on a copy of the bucket.
+    #[serde(default)]
+    pub addressee: Option<MemberId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -47,7 +53,8 @@ impl Assignment {
                 }
             }
         };
-        let call = peers.call(&address, Channel::Tasks, vec![wire::encode_tagged(self)], query);
+        let request = wire::encode_tagged(&Self { addressee: Some(worker), ..self.clone() });
+        let call = peers.call(&address, Channel::Tasks, vec![request], query);
         let reply = tokio::select! { biased; reply = call => reply, lost = is_lost => lost }?;
         let Reply { result, stats } = wire::decode_tagged(&reply)?;
         query.record(|total| total.merge(stats));

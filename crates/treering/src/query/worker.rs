@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use treering_cluster::Node;
+use treering_cluster::{Basis, Node, Reading};
 use treering_core::{
     Databases, Error, Query, Result, Scope, Selection, Shard, Snapshot, Stats, Survey,
     budget::Account,
@@ -33,13 +33,16 @@ pub struct Worker {
 /// What a task sees of its node.
 struct Surroundings {
     worker: Worker,
+    reading: Reading,
     assignment: Assignment,
 }
 
 impl Worker {
     /// Runs a task that another node sent, on the current account.
     pub async fn handle(self, request: Bytes) -> Bytes {
-        let reply = match wire::decode_tagged::<Assignment>(&request) {
+        let assignment = wire::decode_tagged::<Assignment>(&request)
+            .and_then(|own| self.node.check_addressee(own.addressee).map(|()| own));
+        let reply = match assignment {
             Ok(assignment) => {
                 let (tenant, limits) = (assignment.tenant.clone(), assignment.limits);
                 let query = Query::new(tenant, limits).on(Account::current());
@@ -53,8 +56,18 @@ impl Worker {
     }
 
     pub(super) async fn run(self, query: Query, assignment: Assignment) -> Result<Bytes> {
-        let surroundings = Arc::new(Surroundings { worker: self, assignment });
-        let (Surroundings { worker, assignment }, mut restarts) = (&*surroundings, 0);
+        match assignment.basis {
+            Some(basis) => self.run_on(basis, &query, &assignment).await,
+            None => self.node.read(&query, |basis| self.run_on(basis, &query, &assignment)).await,
+        }
+    }
+
+    async fn run_on(&self, basis: Basis, query: &Query, assignment: &Assignment) -> Result<Bytes> {
+        // Before the task can join another's run, which then has that map too.
+        let reading = self.node.reading(basis).await?;
+        let assignment = Assignment { basis: Some(basis), ..assignment.clone() };
+        let surroundings = Arc::new(Surroundings { worker: self.clone(), reading, assignment });
+        let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
         loop {
             let (keys, databases) = (assignment.keys.clone(), surroundings.clone());
             let shard = Shard { query: query.for_task(), keys, databases };
@@ -71,11 +84,11 @@ impl Worker {
 #[async_trait]
 impl Databases for Surroundings {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {
-        self.worker.node.snapshots(query, selection).await
+        self.reading.snapshots(query, selection).await
     }
 
     async fn changes(&self, query: &Query, scope: &Scope) -> Result<Option<Survey>> {
-        self.worker.node.changes(query, scope).await
+        self.reading.changes(query, scope).await
     }
 
     fn results(&self) -> Option<Arc<Results>> {
@@ -102,7 +115,7 @@ impl Helpers for Surroundings {
 
     async fn run(&self, helper: usize, query: &Query, task: Bytes) -> Result<Bytes> {
         metrics::counter!("treering_query_tasks_shared_total").increment(1);
-        let Self { worker: Worker { node, peers, .. }, assignment } = self;
+        let Self { worker: Worker { node, peers, .. }, assignment, .. } = self;
         // The whole reply is kept here.
         let piece = Assignment {
             task,

@@ -2,14 +2,16 @@
 
 use std::{fs, path::Path, process::Command, thread, time::Duration};
 
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::{
     fixture::{FORMAT_1, copy_objects},
     harness::{
         Cluster, Running, TREERING, await_ready, eventually, free_ports, get_json, now_millis,
-        treering,
+        only_value, promql, signal, treering,
     },
+    reads::await_flushed,
     senders::{count_all_signals, write_all_signals},
 };
 
@@ -18,7 +20,10 @@ fn copy_store(cluster: &Cluster) -> TempDir {
     eventually("a copy", || {
         let (dir, mut copy) = (tempfile::tempdir().unwrap(), Command::new("cp"));
         copy.arg("-r").arg(cluster.dir.path().join("store")).arg(dir.path());
-        copy.output().unwrap().status.success().then_some(dir)
+        copy.output().unwrap().status.success().then_some(())?;
+        // One that was copied after the map may be newer, which would show the map as outdated.
+        fs::remove_dir_all(dir.path().join("store/treering/dev/spare")).ok()?;
+        Some(dir)
     })
 }
 
@@ -77,4 +82,26 @@ fn nodes_on_a_copy_form_a_cluster_of_their_own_and_leave_the_original_alone() {
     for cluster in [&original, &copy] {
         assert!(treering(&["fsck", "--url", cluster.url(0)]).contains("no problems"));
     }
+}
+
+#[test]
+fn a_copys_node_on_a_members_port_answers_none_of_the_originals_queries() {
+    let original = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
+    let (querier, old) = (original.url(0), now_millis() - 600_000);
+    let (dir, store) = (copy_store(&original), format!("127.0.0.1:{}", free_ports(1)));
+    write_all_signals(querier, 0..200, old);
+    await_flushed(querier);
+    let mut serve = Command::new(TREERING);
+    serve.args(["store", "--listen", &store, "--dir"]).arg(dir.path().join("store"));
+    let _store = Running::start(&mut serve);
+
+    original.hold_map();
+    let mut moved = original.nodes[1].clone();
+    signal(moved.pid, Signal::KILL);
+    eventually("the port to close", || std::net::TcpStream::connect(&moved.url[7..]).err());
+    moved.env.insert("AWS_ENDPOINT".into(), format!("http://{store}"));
+    let _stranger = moved.start_again();
+    await_ready(&format!("{}/ready", moved.url));
+    let query = r#"sum(count_over_time({__name__=~"probe_.*"}[1d]))"#;
+    assert_eq!(only_value(&promql(querier, query, old + 1000)), 200.0);
 }

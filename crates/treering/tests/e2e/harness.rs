@@ -18,7 +18,7 @@ use std::{
 use reqwest::blocking::Client;
 use rustix::process::{Pid, Signal, kill_process};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
 pub const TREERING: &str = env!("CARGO_BIN_EXE_treering");
@@ -112,6 +112,13 @@ impl Cluster {
 
     pub fn url(&self, node: usize) -> &str {
         &self.nodes[node].url
+    }
+
+    /// Fails every write of the map from now on, so that no member is dropped from it.
+    pub fn hold_map(&self) {
+        let rule = json!({"fault": "slow_down", "operations": ["put"], "key_contains": "dev/map"});
+        let faults = HTTP.put(format!("{}/_faults", self.nodes[0].env["AWS_ENDPOINT"]));
+        faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
     }
 }
 

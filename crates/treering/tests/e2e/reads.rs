@@ -16,7 +16,7 @@ use crate::{
 const RESULT_HITS: &str = "treering_result_cache_hits_total";
 const DISK_HITS: &str = r#"treering_disk_cache_reads_total{outcome="hit"}"#;
 
-fn await_flushed(url: &str) {
+pub fn await_flushed(url: &str) {
     eventually("a flush of everything", || {
         let status: Value =
             serde_json::from_str(&treering(&["status", "--json", "--url", url])).unwrap();
@@ -107,6 +107,19 @@ fn a_worker_that_dies_or_hangs_with_a_task_costs_a_retry_and_not_the_query() {
         });
         assert!(counter(querier, "treering_query_task_retries_total") > 0);
     }
+}
+
+#[test]
+fn a_query_of_flushed_records_leaves_a_paused_worker_before_the_map_does() {
+    let cluster = Cluster::start(2, &[("TREERING_FLUSH_INTERVAL", "1s")]);
+    let (querier, old) = (cluster.url(0), now_millis() - 600_000);
+    write_all_signals(querier, 0..200, old);
+    await_flushed(querier);
+    cluster.hold_map();
+    signal(cluster.nodes[1].pid, Signal::STOP);
+    let query = r#"sum(count_over_time({__name__=~"probe_.*"}[1d]))"#;
+    assert_eq!(only_value(&promql(querier, query, old + 1000)), 200.0);
+    signal(cluster.nodes[1].pid, Signal::KILL);
 }
 
 #[test]

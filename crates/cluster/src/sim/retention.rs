@@ -1,0 +1,151 @@
+//! Changes of retention, and what is written and read just after them.
+
+use futures::future::join_all;
+use tokio::time::sleep;
+use treering_core::{KeySet, Signal, TimeRange};
+
+use super::{
+    changes::{since, survey},
+    chaos::hurried,
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    settings::retention,
+    simulate, toy,
+};
+use crate::{Config, Scaling};
+
+impl Cluster {
+    pub(super) async fn keep_days(&self, days: u32) {
+        let is_shorter = days * DAY < self.world.store.map().unwrap().retention;
+        let change = retention(days * DAY, is_shorter.then(|| self.ago(days * DAY)));
+        let coordinator = self.world.coordinator().unwrap().machine;
+        self.node(coordinator).configure(change).await.unwrap();
+    }
+}
+
+#[test]
+fn every_node_takes_and_shows_older_records_as_soon_as_a_raise_returns() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 3, Config::new("")).await;
+            let (hosts, clients) = (cluster.world.hosts(), &cluster.clients);
+            cluster.keep_days(400).await;
+            let write_and_read = async |host| {
+                let records = clients.records(10, 64, cluster.ago(100 * DAY));
+                clients.expect(Signal::Logs, &records);
+                clients.try_send(host, Signal::Logs, &records).await.unwrap();
+                let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+                join_all(hosts.iter().map(|host| clients.query(host, all.clone()))).await;
+            };
+            join_all(hosts.iter().map(write_and_read)).await;
+            assert_eq!(cluster.audit(0).await, 30, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn what_is_sent_again_after_a_raise_is_no_repeat_of_what_was_deleted() {
+    for is_deletion_slow in [false, true] {
+        toy::SKIPS_REPEATS.set(true);
+        simulate(async {
+            let cluster = Cluster::start(1, 1, hurried(30 * DAY)).await;
+            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            let records = clients.records(10, 64, cluster.ago(20 * DAY));
+            clients.send(Signal::Logs, records.clone()).await;
+            sleep(seconds(20)).await;
+            faults.lock().unwritable = is_deletion_slow.then_some("manifest");
+            cluster.keep_days(7).await;
+            sleep(seconds(10)).await;
+            cluster.keep_days(30).await;
+            let throttling_ends = async {
+                sleep(seconds(3)).await;
+                faults.lock().unwritable = None;
+            };
+            futures::join!(clients.send(Signal::Logs, records), throttling_ends);
+            sleep(seconds(30)).await;
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_was_frozen_acknowledges_no_repeat_of_what_its_heir_deleted() {
+    toy::SKIPS_REPEATS.set(true);
+    simulate(async {
+        let cluster = Cluster::start(5, 1, hurried(30 * DAY)).await;
+        let (world, clients, frozen) = (&cluster.world, &cluster.clients, cluster.world.any_host());
+        let records = clients.records(10, 64, cluster.ago(20 * DAY));
+        clients.send(Signal::Logs, records.clone()).await;
+        frozen.freeze();
+        world.firewalled.lock().insert(0);
+        world.boot(1);
+        sleep(seconds(20)).await;
+        cluster.keep_days(7).await;
+        sleep(seconds(20)).await;
+        clients.forget_expired();
+        cluster.keep_days(30).await;
+        world.store.faults.lock().cut_off.insert((0, true));
+        frozen.resume();
+        clients.expect(Signal::Logs, &records);
+        assert!(clients.try_send(&frozen, Signal::Logs, &records).await.is_err());
+        assert_eq!(cluster.audit(1).await, 0);
+    });
+}
+
+#[test]
+fn a_deletion_is_reported_as_a_change_by_an_owner_and_by_a_dormant_manifest() {
+    for ends_epoch in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(2, 1, hurried(30 * DAY)).await;
+            let (host, then) = (cluster.world.any_host(), cluster.ago(20 * DAY));
+            cluster.send_aged(20 * DAY).await;
+            if ends_epoch {
+                cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            }
+            sleep(seconds(60)).await;
+            let before = survey(&host).await.unwrap();
+            cluster.keep_days(7).await;
+            sleep(seconds(60)).await;
+            cluster.clients.forget_expired();
+            cluster.keep_days(30).await;
+            assert_eq!(cluster.audit(0).await, 0);
+            let (after, &id) = (survey(&host).await.unwrap(), before.keys().next().unwrap());
+            assert!(since(&before, &after, id).iter().any(|time| time.contains(then)));
+        });
+    }
+}
+
+#[test]
+fn a_shorter_retention_deletes_older_records_from_files_that_also_hold_newer_ones() {
+    for ends_epoch in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(3, 2, hurried(30 * DAY)).await;
+            for age in [20 * DAY, 7 * DAY + seconds(600), 2 * DAY] {
+                cluster.send_aged(age).await;
+            }
+            if ends_epoch {
+                cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            }
+            sleep(seconds(60)).await;
+            cluster.keep_days(7).await;
+            sleep(seconds(60)).await;
+            cluster.clients.forget_expired();
+            cluster.keep_days(30).await;
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn the_longest_retention_and_max_future_stop_no_node() {
+    simulate(async {
+        let cluster = Cluster::start(4, 1, hurried(DAY)).await;
+        let mut change = retention(seconds(u64::MAX), None);
+        change.settings.max_future = Some(seconds(u64::MAX));
+        cluster.node(0).configure(change).await.unwrap();
+        cluster.send_aged(1000 * DAY).await;
+        cluster.world.boot(0);
+        sleep(seconds(60)).await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}

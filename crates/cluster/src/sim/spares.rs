@@ -1,0 +1,167 @@
+//! A map that is lost, rolled back or stored anew, and its cure from the spare.
+
+use bytes::Bytes;
+use tokio::time::sleep;
+use treering_core::Signal;
+
+use super::{
+    chaos::hurried,
+    cluster::{Cluster, DAY, SEEDS, seconds},
+    simulate,
+    store::Client,
+    toy,
+};
+use crate::{Config, Node, Scaling, Settings, SettingsChange, fsck, layout, protocol::view::nanos};
+
+impl Cluster {
+    fn last_spare(&self) -> Bytes {
+        self.world.store.find("spare/").pop().expect("there is a spare").1
+    }
+
+    async fn lose_and_restore_map(&self) {
+        let spare = self.last_spare();
+        self.world.store.tamper(&layout::map(), None);
+        sleep(seconds(3)).await;
+        self.world.store.tamper(&layout::map(), Some(spare));
+        self.world.store.faults.lock().unwritable = None;
+        sleep(seconds(15)).await;
+    }
+
+    async fn send_ahead(&self, lead_seconds: u64) {
+        let time = self.world.now().plus_nanos(nanos(seconds(lead_seconds)));
+        self.clients.send(Signal::Logs, self.clients.records(10, 64, time)).await;
+    }
+
+    async fn assert_no_node_starts(&self) {
+        let start = Node::start(Config::new("9"), self.world.env(&self.world.any_host())).await;
+        let error = start.err().expect("the map is refused").to_string();
+        assert!(error.contains("older than") && error.contains("spare/"), "{error}");
+    }
+}
+
+#[test]
+fn a_setting_survives_the_cure_from_the_moment_that_its_command_returns() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 2, hurried(30 * DAY)).await;
+            cluster.keep_days(400).await;
+            cluster.world.store.faults.lock().unwritable = Some("spare/");
+            cluster.send_aged(100 * DAY).await;
+            cluster.lose_and_restore_map().await;
+            assert_eq!(cluster.audit(0).await, 10, "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn a_retention_that_no_spare_has_admits_no_record_and_its_command_fails() {
+    simulate(async {
+        let cluster = Cluster::start(1, 2, hurried(30 * DAY)).await;
+        cluster.world.store.faults.lock().unwritable = Some("spare/");
+        let change = super::settings::retention(400 * DAY, None);
+        assert!(cluster.node(0).configure(change).await.is_err());
+        cluster.send_aged(100 * DAY).await;
+        assert_eq!(cluster.audit(0).await, 0);
+    });
+}
+
+#[test]
+fn the_epoch_after_a_cure_starts_past_every_record() {
+    for (max_future, lead) in [(600, 100), (600, 590), (200_000, 190_000)] {
+        simulate(async {
+            let cluster = Cluster::start(2, 2, Config::new("")).await;
+            let settings =
+                Settings { max_future: Some(seconds(max_future)), ..Settings::default() };
+            let change = SettingsChange { settings, delete_before: None, given_on: None };
+            cluster.node(0).configure(change).await.unwrap();
+            if max_future == 600 {
+                cluster.world.store.faults.lock().unwritable = Some("spare/");
+            }
+            cluster.send_ahead(lead).await;
+            cluster.lose_and_restore_map().await;
+            cluster.node(0).scale(Scaling::Fixed(3)).await.unwrap();
+            assert_eq!(cluster.audit(0).await, 10, "{lead} s ahead");
+        });
+    }
+}
+
+#[test]
+fn an_epoch_that_no_spare_has_gets_no_record_and_no_folder() {
+    simulate(async {
+        let cluster = Cluster::start(3, 2, hurried(DAY)).await;
+        cluster.world.store.faults.lock().unwritable = Some("spare/");
+        let _ = cluster.node(0).scale(Scaling::Fixed(3)).await;
+        sleep(seconds(40)).await;
+        let cure = async {
+            sleep(seconds(10)).await;
+            assert_eq!(cluster.objects_with("db/1-"), 0);
+            cluster.lose_and_restore_map().await;
+        };
+        futures::join!(cluster.send_ahead(0), cure);
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn a_map_from_before_a_waking_is_refused_and_the_spare_cures_it() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            let older = world.store.map().unwrap().encode();
+            clients.send(Signal::Logs, clients.records(10, 64, past)).await;
+            world.hosts().iter().for_each(|host| host.kill());
+            sleep(seconds(1)).await;
+            world.store.tamper(&layout::map(), Some(older));
+            let report = fsck(Client::new(world, None, false), &toy::engines()).await.unwrap();
+            assert!(report.problems.concat().contains("older than"), "{:?}", report.problems);
+            cluster.assert_no_node_starts().await;
+
+            world.store.tamper(&layout::map(), Some(cluster.last_spare()));
+            world.boot(0);
+            sleep(seconds(15)).await;
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
+}
+
+#[test]
+fn no_node_takes_a_spare_that_is_not_the_last() {
+    simulate(async {
+        let cluster = Cluster::start(4, 2, hurried(30 * DAY)).await;
+        let (store, earlier) = (&cluster.world.store, cluster.last_spare());
+        cluster.keep_days(400).await;
+        cluster.send_aged(100 * DAY).await;
+        store.tamper(&layout::map(), Some(earlier));
+        sleep(seconds(60)).await;
+        assert!(cluster.node(0).ready().is_err());
+        cluster.assert_no_node_starts().await;
+        cluster.lose_and_restore_map().await;
+        assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+#[test]
+fn a_map_that_is_stored_again_with_a_new_tag_stops_neither_its_coordinator_nor_an_election() {
+    for loses_coordinator in [false, true] {
+        simulate(async {
+            let cluster = Cluster::start(5, 3, Config::new("")).await;
+            let (world, survivor) = (&cluster.world, cluster.other_than_coordinator().machine);
+            while world.elapsed() < world.store.traffic.lock().map_written_at + seconds(2) {
+                sleep(seconds(1) / 10).await;
+            }
+            world.store.objects.lock().get_mut(&layout::map()).unwrap().1.e_tag =
+                Some("kms".into());
+            let before = world.store.map().unwrap();
+            if loses_coordinator {
+                world.coordinator().unwrap().kill();
+            }
+            sleep(seconds(5)).await;
+            let after = world.store.map().unwrap();
+            assert!(after.generation > before.generation);
+            assert_eq!(after.coordinator != before.coordinator, loses_coordinator);
+            cluster.send_ahead(0).await;
+            assert_eq!(cluster.audit(survivor).await, 10);
+        });
+    }
+}

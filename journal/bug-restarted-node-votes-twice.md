@@ -1,0 +1,19 @@
+# A node and its replacement both voted on settings
+
+**Found by.** A lead from reading the code, which later tests of the core and of the operator's tools showed. The second also found the
+reverse.
+
+**How it showed.** One node of two had `--max-future 1s`. Replaced on a new address, it prevailed. And three nodes that replaced three dead
+ones could never raise the retention, since the electorate had become six.
+
+**Cause.** Every member on the map was counted, also one that was stopping, or dead and within its lease.
+
+**Fix.** Votes and the electorate are counted only while every voter has been heard 1.6 s after the last one came. A stopping node does not
+count.
+
+**Test.** `sim::settings::a_node_that_is_replaced_on_a_new_address_votes_once` and
+`the_flags_of_nodes_that_replace_dead_ones_on_new_addresses_count`. Both failed before, the first only with a quick store: at 20 to 200 ms
+the old lease had ended before the new process was heard.
+
+**Cost.** Flags take effect 1.6 s later. A replacement that runs beside its predecessor for longer, before that is told to stop, is still a
+second node: nothing tells the two apart. An electorate that is already too large stays so, and `treering settings` gets past it.
