@@ -93,7 +93,7 @@ impl Pace {
         let spare = late[1..].iter().take_while(|&&late| late <= allowed).count() as u32;
         // The nearly late may be waiting for a writer with a longer tick, which would keep this one
         // short for nothing. So one step is tried while they are few and none is late.
-        let spare = spare.max(u32::from(late[0] == 0 && late[1] * WRITES_PER_LATE <= writes * 4));
+        let spare = spare.max(u32::from(late[0] == 0 && late[1] * WRITES_PER_LATE <= writes * 2));
         let agreed = spare.min(std::mem::replace(&mut state.last_spare, spare));
         let next = match late[0] > allowed.max(1) {
             true => (steps + 1 + late[0] * 10 / writes).min(MOST_STEPS as u32),
