@@ -17,7 +17,7 @@ use parking_lot::{Mutex, RwLock};
 
 use crate::{
     Backend, Batch, Bounds, Cache, Changes, DatabaseId, Databases, Engine, FileList, FileMeta,
-    FileWriter, Files, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope,
+    FileWriter, Files, Job, Key, KeyRange, KeySet, Log, Phase, Query, Refusals, Result, Scope,
     Selection, Shard, Sink, Snapshot, Survey, Table, TimeRange, Timestamp, Worker,
     results::Results,
 };
@@ -172,10 +172,19 @@ impl Local {
 
     /// Compacts until the engine plans nothing more.
     pub async fn compact(&self, phase: Phase) -> Result<()> {
+        self.run_jobs(|list| self.engine.plan(list, phase)).await
+    }
+
+    /// Rewrites files until none has a record from before `floor`.
+    pub async fn expire(&self, floor: Timestamp) -> Result<()> {
+        self.run_jobs(|list| self.engine.plan_expiry(list, floor)).await
+    }
+
+    async fn run_jobs(&self, plan: impl Fn(&[FileMeta]) -> Vec<Job>) -> Result<()> {
         for (database, _) in self.databases() {
             loop {
                 let list = database.list.read().clone();
-                let Some(job) = self.engine.plan(&list, phase).into_iter().next() else { break };
+                let Some(job) = plan(&list).into_iter().next() else { break };
                 let (files, out) = (self.files(database.id).passing(), self.writer(&database).1);
                 database.commit(&job.inputs, self.engine.compact(&job, &files, &out).await?, false);
                 job.inputs.iter().for_each(|file| files.forget(file));

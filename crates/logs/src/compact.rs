@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use treering_columns::Strings;
-use treering_core::{FileMeta, FileWriter, Files, Result, budget::give_way, tiers};
+use treering_core::{FileMeta, FileWriter, Files, Result, Timestamp, budget::give_way};
 
 use crate::{
     block::{COLUMNS, Encoded, Finished},
@@ -29,13 +29,14 @@ const MAX_PENDING_BYTES: usize = 48 << 20;
 
 pub(crate) async fn compact(
     inputs: &[FileMeta],
+    (meta, floor): (FileMeta, Timestamp),
     files: &Files,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
     let files = files.passing();
     let sources = inputs.iter().map(|file| sources_of(&files, file)).collect::<Vec<_>>();
     let sources = stream::iter(sources).buffered(PARALLEL_INDEXES).try_concat().await?;
-    merge(&sources, tiers::successor(inputs), out).await
+    merge(&sources, meta, floor, out).await
 }
 
 pub(crate) async fn sources_of(files: &Files, file: &FileMeta) -> Result<Vec<Arc<Source>>> {
@@ -48,9 +49,11 @@ pub(crate) fn count_repeats(repeats: u64) {
 }
 
 /// Writes the entries of sources, given oldest first, as files with the level and sequence of `meta`.
+/// It leaves out those from before `floor`.
 pub(crate) async fn merge(
     sources: &[Arc<Source>],
     meta: FileMeta,
+    floor: Timestamp,
     out: &FileWriter,
 ) -> Result<Vec<FileMeta>> {
     let mut pieces: Vec<_> =
@@ -68,7 +71,7 @@ pub(crate) async fn merge(
     };
     let expected_bytes = pieces.iter().map(stored_bytes).sum();
     let (mut writer, mut repeats) = (SegmentWriter::new(out, meta, expected_bytes), 0);
-    let (mut pending, mut rest) = (Pending::default(), pieces.as_slice());
+    let (mut pending, mut rest) = (Pending { floor, ..Pending::default() }, pieces.as_slice());
     while !rest.is_empty() {
         let (mut bytes, mut rows) = (0, 0);
         let count = rest.iter().take_while(|piece| {
@@ -81,7 +84,7 @@ pub(crate) async fn merge(
         });
         let window;
         (window, rest) = rest.split_at(count.count());
-        for (piece, fetched) in window.iter().zip(fetch(window).await?) {
+        for (piece, fetched) in window.iter().zip(fetch(window, floor).await?) {
             let is_crowded = pending.bytes > MAX_PENDING_BYTES;
             pending
                 .write_before(if is_crowded { u32::MAX } else { first_service(piece) }, &mut writer)
@@ -110,19 +113,25 @@ enum Fetched {
 }
 
 /// Fetches pieces of any sources, and returns them in the order given.
-async fn fetch(window: &[Piece]) -> Result<Vec<Fetched>> {
+async fn fetch(window: &[Piece], floor: Timestamp) -> Result<Vec<Fetched>> {
     let mut by_source: Vec<_> = window.iter().enumerate().collect();
     by_source.sort_by_key(|(_, piece)| Arc::as_ptr(&piece.source).addr());
-    let fetches = by_source.chunk_by(|a, b| a.1.shares_source(b.1)).map(fetch_from_one_source);
+    let fetches = by_source
+        .chunk_by(|a, b| a.1.shares_source(b.1))
+        .map(|own| fetch_from_one_source(own, floor));
     let mut fetched: Vec<_> =
         try_join_all(fetches.collect::<Vec<_>>()).await?.into_iter().flatten().collect();
     fetched.sort_by_key(|(position, _)| *position);
     Ok(fetched.into_iter().map(|(_, fetched)| fetched).collect())
 }
 
-async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<(usize, Fetched)>> {
+async fn fetch_from_one_source<'a>(
+    pieces: &[(usize, &'a Piece)],
+    floor: Timestamp,
+) -> Result<Vec<(usize, Fetched)>> {
     let source = &pieces[0].1.source;
-    let is_settled = |piece: &Piece| source.index.blocks[piece.block].settled;
+    let is_settled =
+        |piece: &Piece| source.index.blocks[piece.block].settled && piece.time().start >= floor;
     let (mut moving, opening): (Vec<_>, Vec<_>) =
         pieces.iter().copied().partition(|(_, piece)| is_settled(piece) && !piece.is_contested());
     let (settled, loose): (Vec<_>, Vec<_>) = opening.into_iter().partition(|own| is_settled(own.1));
@@ -155,6 +164,7 @@ async fn fetch_from_one_source<'a>(pieces: &[(usize, &'a Piece)]) -> Result<Vec<
 struct Pending<'a> {
     services: BTreeMap<u32, Vec<DecodedRun<'a>>>,
     bytes: usize,
+    floor: Timestamp,
 }
 
 struct DecodedRun<'a> {
@@ -208,11 +218,17 @@ impl<'a> Pending<'a> {
             service.entries.reserve(runs.iter().map(|run| run.rows.len()).sum());
             for runs in runs.chunk_by(|a, b| a.stream == b.stream) {
                 let start = service.entries.len();
-                runs.iter().for_each(|run| service.entries.extend(run.entries()));
+                let entries = runs.iter().flat_map(DecodedRun::entries);
+                service.entries.extend(entries.filter(|entry| entry.time >= self.floor.0));
+                if service.entries.len() == start {
+                    continue;
+                }
                 service.entries[start..].sort_by_key(|entry| entry.time);
                 service.streams.push((runs[0].stream.clone(), service.entries.len()));
             }
-            writer.add_service(&service).await?;
+            if !service.entries.is_empty() {
+                writer.add_service(&service).await?;
+            }
             give_way().await;
         }
         Ok(())

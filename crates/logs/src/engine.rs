@@ -8,7 +8,7 @@ use hashbrown::HashMap;
 use treering_columns::LANES;
 use treering_core::{
     Bounds, Engine, Error, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal,
-    Table, budget::give_way, tiers::Tiers,
+    Table, Timestamp, budget::give_way, tiers, tiers::Tiers, wire,
 };
 
 use crate::{
@@ -75,8 +75,20 @@ impl Engine for LogEngine {
         TIERS.plan(&as_planned(list), phase).into_iter().map(job).collect()
     }
 
+    fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
+        let job =
+            |file: &FileMeta| Job { inputs: vec![file.clone()], detail: wire::encode(&floor) };
+        list.iter().filter(|file| file.time.start < floor).map(job).collect()
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        compact(&job.inputs, files, out).await
+        let mut next = tiers::successor(&job.inputs);
+        let mut floor = Timestamp::MIN;
+        if !job.detail.is_empty() {
+            // The rest of its run stays at its level.
+            (next.level, floor) = (job.inputs[0].level, wire::decode(&job.detail)?);
+        }
+        compact(&job.inputs, (next, floor), files, out).await
     }
 
     async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {

@@ -8,7 +8,8 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use treering_core::{
-    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table, View,
+    Bounds, FileList, FileMeta, FileWriter, Log, Outcome, Query, Result, Selection, Table,
+    Timestamp, View,
 };
 
 use crate::{
@@ -80,7 +81,7 @@ impl Table for LogTable {
 
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let sources: Vec<_> = self.pack(true).await?.sources().collect();
-        merge(&sources, FileMeta { sequence, ..FileMeta::default() }, out).await
+        merge(&sources, FileMeta { sequence, ..FileMeta::default() }, Timestamp::MIN, out).await
     }
 
     fn committed(&self, _list: FileList, flushed: bool) {

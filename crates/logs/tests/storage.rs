@@ -343,3 +343,27 @@ async fn one_pod_of_a_large_service_is_read_from_a_small_share_of_its_bytes() {
     assert_eq!((pod.0, service.0), (3200, 80_000));
     assert!(pod.1 < service.1 / 2, "{pod:?} of {service:?}");
 }
+
+#[tokio::test]
+async fn expiry_rewrites_a_file_with_exactly_its_lines_from_the_floor_on() {
+    for is_compacted in [false, true] {
+        let local = stored((0..20).map(|flush| requests(flush * 5000..(flush + 1) * 5000))).await;
+        let mut ended = LogBatchBuilder::new(&Tenant::default());
+        for (service, pod) in [("cart", "gone"), ("gone", "gone")] {
+            ended.stream(Labels::from_pairs([("pod", pod), (SERVICE_NAME, service)]).iter());
+            ended.push(Timestamp(5), "last words", LabelsRef::default());
+        }
+        local.write(Arc::new(ended.finish())).await.unwrap();
+        local.flush().await.unwrap();
+        if is_compacted {
+            local.compact(Phase::Closed).await.unwrap();
+        }
+        for (floor, left) in [(61_234, 38_766), (99_999, 1), (100_000, 0)] {
+            local.expire(Timestamp(floor)).await.unwrap();
+            assert_eq!(local.verify().await.unwrap(), left);
+            let lines = lines_with(&local, &Query::default(), "").await.unwrap();
+            assert_eq!(lines.len() as u64, left);
+            assert!(left == 0 || lines.iter().any(|line| line.ends_with(&trace_id(floor))));
+        }
+    }
+}
