@@ -89,6 +89,11 @@ pub trait Engine: Send + Sync + 'static {
         Vec::new()
     }
 
+    /// What is left of `list` at `floor`. Nothing in it may end at or below that.
+    fn expire(&self, list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
+        list.iter().filter(|file| file.time.end > floor).cloned().collect()
+    }
+
     /// Writes the files that replace a job's inputs, in bounded memory, on any node.
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>>;
 

@@ -9,7 +9,9 @@ use bytes::Bytes;
 use futures::future::{OptionFuture, try_join_all};
 use itertools::Itertools;
 use treering_columns::{Effort, Encoder, cursor::damaged};
-use treering_core::{FileBuilder, FileMeta, FileWriter, Files, KeyRange, Result, Timestamp};
+use treering_core::{
+    FileBuilder, FileMeta, FileWriter, Files, KeyRange, Result, TimeRange, Timestamp,
+};
 
 use crate::{
     Filter,
@@ -42,10 +44,11 @@ const MAX_CATALOG_BYTES: usize = 24 << 20;
 const PREFETCHED_PIECES: usize = 32;
 const ROUNDS_PER_YIELD: usize = 16;
 
-/// Writes one segment with every span of `inputs`. `next` gives its level and sequence.
+/// Writes one segment with the spans of `inputs` from `floor` on. `next` gives its level and sequence.
 pub(crate) async fn merge_files(
     files: &Files,
     inputs: &[FileMeta],
+    floor: Timestamp,
     next: FileMeta,
     out: &FileWriter,
 ) -> Result<(FileMeta, Names)> {
@@ -57,7 +60,9 @@ pub(crate) async fn merge_files(
     }
     let mut tenants = BTreeMap::<_, Vec<_>>::new();
     let opened = try_join_all(inputs.iter().map(|file| Stored::open(files, file))).await?;
-    for stored in opened.into_iter().flatten() {
+    let has_spans =
+        |stored: &Stored| stored.section().blocks.iter().any(|own| own.time.end > floor);
+    for stored in opened.into_iter().flatten().filter(has_spans) {
         tenants.entry(stored.section().tenant.clone()).or_default().push(stored);
     }
 
@@ -66,7 +71,7 @@ pub(crate) async fn merge_files(
     let mut directory = Directory::default();
     for sections in tenants.into_values() {
         let late_before = main_start.plus_nanos(-LATE_NANOS);
-        directory.sections.push(merge_sections(&sections, late_before, &mut segment).await?);
+        directory.sections.push(merge_sections(&sections, floor, late_before, &mut segment).await?);
     }
     let SegmentWriter { mut file, names, dictionary_bytes, .. } = segment;
     let (meta, summary) = directory.write(&names, Effort::Tight, &mut file);
@@ -86,6 +91,7 @@ struct Step {
 
 async fn merge_sections(
     inputs: &[Stored],
+    floor: Timestamp,
     late_before: Timestamp,
     segment: &mut SegmentWriter,
 ) -> Result<Section> {
@@ -115,7 +121,13 @@ async fn merge_sections(
     let mut blocks = Blocks::new(inputs, &trace_ids, &steps, false);
     while let Some((step, decoded, named)) = blocks.next().await? {
         let frame = named.as_ref().unwrap_or(decoded.frame());
-        census.add(frame);
+        if frame.time.start >= floor {
+            census.add(frame);
+        } else {
+            let mut rows = (0..frame.len() as u32).collect();
+            frame.narrow_to(TimeRange::new(floor, Timestamp::MAX), &mut rows);
+            census.add(&frame.select(&rows));
+        }
         own[step.input].iter_mut().for_each(|own| own.add(frame));
     }
     let (ids, mut own_ids) = (census.finish().await, Vec::new());
@@ -141,7 +153,7 @@ async fn merge_sections(
                 frame.find_parents(&own_ids[step.input])?;
                 pool.all.set_headers(&frame);
             }
-            pool.take_new_rows()
+            pool.take_new_rows(floor)
         });
         added.map_err(|error| inputs[step.input].blame(error))?;
         (ahead, fresh) = (&ahead[1..], fresh + rows.len());
@@ -247,11 +259,14 @@ impl Pool<'_> {
         (self.all, self.services) = Default::default();
     }
 
-    fn take_new_rows(&mut self) -> Result<()> {
+    fn take_new_rows(&mut self, floor: Timestamp) -> Result<()> {
         self.services.catch_up(&self.all.catalog);
         let mut last = None;
         for row in &self.all.rows {
-            let id = Header::read(self.all.bytes(row)).trace_id;
+            let Header { trace_id: id, start, .. } = Header::read(self.all.bytes(row));
+            if start < floor {
+                continue;
+            }
             let trace = match last {
                 Some((known, trace)) if known == id => trace,
                 _ => {

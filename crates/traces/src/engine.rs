@@ -7,14 +7,16 @@ use bytes::Bytes;
 use itertools::Itertools;
 use treering_core::{
     Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Phase, Result, Signal, Table,
-    TimeRange,
+    TimeRange, Timestamp,
     tiers::{Tiers, successor},
+    wire,
 };
 
 use crate::{
     compact::merge_files,
+    expiry,
     head::Head,
-    index::{self, is_spare, is_spare_of},
+    index::{self, is_spare, with_spares},
     names::Names,
     read::count_distinct,
     segment::directory::Directory,
@@ -78,9 +80,7 @@ impl Engine for SpanEngine {
             for group in SEGMENT_TIERS.plan(&weighed, phase) {
                 let chosen =
                     stretch.iter().rev().filter(|f| group.iter().any(|g| g.name == f.name));
-                let spares = chosen.clone().filter(|file| file.kind == FLUSHED);
-                let spares = spares.filter_map(|own| list.iter().find(|f| is_spare_of(own, f)));
-                groups.push(chosen.copied().chain(spares).cloned().collect());
+                groups.push(with_spares(&chosen.copied().collect_vec(), list));
             }
         }
         let indexes =
@@ -89,27 +89,36 @@ impl Engine for SpanEngine {
         groups.into_iter().map(|inputs| Job { inputs, detail: Bytes::new() }).collect()
     }
 
+    fn plan_expiry(&self, list: &[FileMeta], floor: Timestamp) -> Vec<Job> {
+        expiry::plan(list, floor)
+    }
+
+    fn expire(&self, list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
+        expiry::expire(list, floor)
+    }
+
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
-        let time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
-        let (next, entries) = (successor(&job.inputs), self.index_file_entries);
+        let mut time = job.inputs.iter().fold(TimeRange::EMPTY, |hull, file| hull.hull(file.time));
+        let (mut next, entries) = (successor(&job.inputs), self.index_file_entries);
+        let is_expiry = !job.detail.is_empty();
+        if is_expiry {
+            time.start = time.start.max(wire::decode(&job.detail)?);
+            next.level = job.inputs[0].level.max(1);
+        }
         if job.inputs.iter().all(|file| file.kind == INDEX) {
             let inputs: Vec<_> = job.inputs.iter().collect();
-            return index::merge(
-                files,
-                &inputs,
-                None,
-                None,
-                entries,
-                FileMeta { time, ..next },
-                out,
-            )
-            .await;
+            // Only the segments can tell which names are left.
+            let names = match is_expiry {
+                true => Some(Names::union(files, &inputs).await?.unlisted()),
+                false => None,
+            };
+            let meta = FileMeta { time, ..next };
+            return index::merge(files, &inputs, None, names.as_ref(), entries, meta, out).await;
         }
-        // Spares only leave with their flushes.
         let inputs = Vec::from_iter(job.inputs.iter().filter(|file| file.kind != INDEX).cloned());
-        let (segment, names) = merge_files(files, &inputs, next, out).await?;
+        let (segment, names) = merge_files(files, &inputs, time.start, next, out).await?;
         // The other inputs' keys went into index files when they were first compacted.
-        let flushed: Vec<_> = job.inputs.iter().filter(|file| file.kind == FLUSHED).collect();
+        let flushed: Vec<_> = inputs.iter().filter(|file| file.level == 0).collect();
         let sequence = flushed.iter().map(|file| file.sequence).min().unwrap_or_default();
         let meta = FileMeta { level: 1, sequence, time, ..FileMeta::default() };
         let indexes =
@@ -138,10 +147,8 @@ impl Engine for SpanEngine {
         count_distinct(files, list, tenants).await
     }
 
-    /// Tells readers to ask the segments of a lost index's time themselves.
     fn tombstone(&self, lost: &FileMeta) -> Option<FileMeta> {
-        let is_needed = lost.kind == INDEX && !is_spare(lost);
-        is_needed.then(|| Summary::default().attach_to(FileMeta { size: 0, ..lost.clone() }))
+        index::tombstone(lost)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::{
     names::Names,
     segment::directory::Directory,
     source::gallop,
-    summary::{INDEX, Summary},
+    summary::{FLUSHED, INDEX, Summary},
     values::{put_integers, take_integers},
 };
 
@@ -174,6 +174,19 @@ pub(crate) fn is_spare(file: &FileMeta) -> bool {
 
 pub(crate) fn is_spare_of(flushed: &FileMeta, file: &FileMeta) -> bool {
     is_spare(file) && file.sequence == flushed.sequence | SPARE
+}
+
+/// The inputs of a job that merges `files`. Spares leave with their flushes.
+pub(crate) fn with_spares(files: &[&FileMeta], list: &[FileMeta]) -> Vec<FileMeta> {
+    let flushed = files.iter().filter(|file| file.kind == FLUSHED);
+    let spares = flushed.filter_map(|own| list.iter().find(|file| is_spare_of(own, file)));
+    files.iter().copied().chain(spares).cloned().collect()
+}
+
+/// Tells readers to ask the segments of an index's time themselves.
+pub(crate) fn tombstone(gone: &FileMeta) -> Option<FileMeta> {
+    let is_needed = gone.kind == INDEX && !is_spare(gone);
+    is_needed.then(|| Summary::default().attach_to(FileMeta { size: 0, ..gone.clone() }))
 }
 
 /// A second copy of a flush's keys. Without it, any trace might have spans in a flush that is lost.

@@ -61,6 +61,12 @@ impl Names {
         Ok(all)
     }
 
+    /// Says of the same tenants that their names are not listed here.
+    pub fn unlisted(self) -> Self {
+        let tenants = self.tenants.into_keys().map(|tenant| (tenant, None));
+        Self { tenants: tenants.collect(), text_bytes: 0 }
+    }
+
     pub fn write(&self, effort: Effort, file: &mut FileBuilder) -> Extent {
         let mut block = Vec::new();
         Encoder::new(effort).bytes(&wire::encode(self), &mut block);

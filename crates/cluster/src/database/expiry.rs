@@ -36,11 +36,11 @@ impl Database {
         }
         let drop_expired = |next: &mut Manifest| {
             let floor = self.unless_fallen(floor);
-            for table in &mut next.tables {
+            for (table, signal) in next.tables.iter_mut().zip(Signal::ALL) {
                 table.gaps.retain(|gap| gap.time.end > floor);
                 if table.files.list().iter().any(|file| file.time.end <= floor) {
-                    let kept = table.files.list().iter().filter(|file| file.time.end > floor);
-                    table.files.set(kept.cloned().collect());
+                    let kept = self.cx.engine(signal).expire(table.files.list(), floor);
+                    table.files.set(kept.into());
                 }
             }
         };

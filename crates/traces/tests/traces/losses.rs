@@ -5,8 +5,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
 use treering_core::{
-    Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileMeta, Files, KeySet, Phase, Query,
-    Result, Selection, Shard, Snapshot, Tenant, TimeRange,
+    Batch, Bounds, Cache, DatabaseId, Databases, Engine, FileMeta, Files, Job, KeySet, Phase,
+    Query, Result, Selection, Shard, Snapshot, Tenant, TimeRange, Timestamp,
 };
 use treering_traces::{Field, Filter, Reader, SpanBatch, SpanEngine};
 
@@ -14,6 +14,10 @@ use crate::support::*;
 
 const INDEX: u8 = 2;
 const FLUSHED: u8 = 3;
+
+fn start_of(trace: u64) -> Timestamp {
+    Timestamp((START + trace * SECOND / 1000) as i64)
+}
 
 #[derive(Clone, Default)]
 struct Database {
@@ -43,11 +47,15 @@ impl Database {
         Files::new(self.store.clone(), Cache::new(64 << 20), Path::default())
     }
 
-    /// Each trace is one span, which starts as many milliseconds after the start as its number says.
+    /// Each trace is one span, whose start is [`start_of`] it.
     async fn flush(&mut self, traces: std::ops::Range<u64>) {
         let service = format!("from-{}", traces.start);
-        let spans = traces.map(|n| Single::new(&service, span(n, 1, START + n * SECOND / 1000)));
-        let body = request(&Vec::from_iter(spans));
+        let spans = traces.map(|n| Single::new(&service, span(n, 1, start_of(n).0 as u64)));
+        self.flush_spans(&Vec::from_iter(spans)).await;
+    }
+
+    async fn flush_spans(&mut self, spans: &[Single]) {
+        let body = request(spans);
         let (batch, _) = SpanBatch::decode(Tenant::default(), body.into()).unwrap();
         let table = self.engine.open(self.files(), Arc::default()).await.unwrap();
         table.apply(batch.encode(&Vec::from_iter(0..batch.places().len() as u32), &[])).unwrap();
@@ -61,12 +69,16 @@ impl Database {
         loop {
             let list = Vec::from_iter(self.list.iter().filter(|f| Some(*f) != without).cloned());
             let Some(job) = self.engine.plan(&list, Phase::Closed).pop() else { return };
-            self.sequence += 1;
-            let out = self.files().writer(self.sequence.to_string());
-            let outputs = self.engine.compact(&job, &self.files(), &out).await.unwrap();
-            self.list.retain(|file| !job.inputs.contains(file));
-            self.list.extend(outputs);
+            self.run(job).await;
         }
+    }
+
+    async fn run(&mut self, job: Job) {
+        self.sequence += 1;
+        let out = self.files().writer(self.sequence.to_string());
+        let outputs = self.engine.compact(&job, &self.files(), &out).await.unwrap();
+        self.list.retain(|file| !job.inputs.contains(file));
+        self.list.extend(outputs);
     }
 
     fn of_kind(&self, kind: u8) -> Vec<FileMeta> {
@@ -200,6 +212,55 @@ async fn a_segment_that_has_outlived_its_oldest_index_is_still_found() {
             (count, services)
         );
         database.flush(count..count + 100).await;
+        database.compact(None).await;
+    }
+}
+
+#[tokio::test]
+async fn expired_spans_that_a_later_segment_keeps_are_found_if_the_floor_falls() {
+    let engine = SpanEngine { settled_bytes: 0, ..SpanEngine::default() };
+    let mut database = Database { engine, ..Database::default() };
+    // The second flush has the oldest spans. Only the segments are merged.
+    for first in [200, 0, 100] {
+        database.flush(first..first + 100).await;
+        database.run(engine.plan(&database.list, Phase::Closed).remove(0)).await;
+    }
+    database.run(SpanEngine::default().plan(&database.list, Phase::Closed).remove(0)).await;
+    assert_eq!((database.of_kind(INDEX).len(), database.list.len()), (3, 4));
+    for floor in [100, 250] {
+        database.list = database.engine.expire(&database.list, start_of(floor));
+        assert!(database.list.iter().all(|file| file.time.end > start_of(floor)));
+        assert_eq!((database.found(0..300).await.unwrap(), database.services().await), (300, 3));
+    }
+    assert_eq!(database.engine.expire(&database.list, start_of(300)), []);
+}
+
+#[tokio::test]
+async fn files_are_rewritten_without_their_expired_spans_and_names() {
+    // Each trace is a chain through a service for each of its times, so parents are ranked.
+    let chain = |trace: u64| {
+        (1..=4).map(move |id: u64| {
+            let mut link = span(trace, id, start_of(trace % 2 * 1000 + id * 100).0 as u64);
+            link.parent_span_id = if id > 1 { (id - 1).to_be_bytes().into() } else { Vec::new() };
+            Single::new(&format!("at-{}", link.start_time_unix_nano), link)
+        })
+    };
+    let (floor, mut database) = (start_of(1300), Database::default());
+    database.flush_spans(&Vec::from_iter((0..50).flat_map(chain))).await;
+    database.compact(None).await;
+    database.flush_spans(&Vec::from_iter((50..100).flat_map(chain))).await;
+    while let Some(job) = database.engine.plan_expiry(&database.list, floor).pop() {
+        database.run(job).await;
+    }
+    assert!(database.list.iter().all(|file| file.time.start >= floor));
+    for _ in 0..2 {
+        assert_eq!((database.verify().await.unwrap(), database.services().await), (100, 2));
+        for trace in 0..100 {
+            let found = database.reader().decoded_traces(&[trace_id(trace)]).await.unwrap();
+            let mut found = split(found.concat());
+            found.sort_by_key(|single| single.span().start_time_unix_nano);
+            assert!(found.into_iter().eq(chain(trace).skip(if trace % 2 == 1 { 2 } else { 4 })));
+        }
         database.compact(None).await;
     }
 }
