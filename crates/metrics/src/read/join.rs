@@ -77,6 +77,8 @@ pub struct Joined {
     label_ends: Vec<u32>,
     pub pass: Pass,
     pub has_replicas: bool,
+    /// If it has: the low half of each series' hash, which ends in the low half of its key.
+    pub hashes: Vec<u64>,
     charge: Charge,
 }
 
@@ -175,7 +177,8 @@ impl<'a> Joiner<'a> {
     fn new(plan: &'a Plan, pass: Pass) -> Self {
         let (hits, labels, label_ends, has_replicas) = Default::default();
         let charge = Charge::new(&plan.query);
-        let joined = Joined { hits, labels, label_ends, pass, has_replicas, charge };
+        let joined =
+            Joined { hits, labels, label_ends, pass, has_replicas, hashes: Vec::new(), charge };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
             Default::default();
         Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned }
@@ -307,6 +310,7 @@ impl<'a> Joiner<'a> {
     fn finish(self) -> Joined {
         let (mut joined, mut names) = (self.joined, Vec::from_iter(self.replicas));
         if joined.has_replicas {
+            joined.hashes = self.hashes.iter().map(|own| own.0[0]).collect();
             // Replicas were numbered as they were met.
             let mut ranks = vec![0; names.len() + 1];
             names.sort_unstable();

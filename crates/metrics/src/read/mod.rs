@@ -61,7 +61,10 @@ pub async fn select(
     time: TimeRange,
     needs: Needs,
 ) -> Result<BoxStream<'static, Result<Part>>> {
-    let plan = Arc::new(Plan::new(shard, matchers, time, Detail::All, needs).await?);
+    Ok(parts(Arc::new(Plan::new(shard, matchers, time, Detail::All, needs).await?)))
+}
+
+fn parts(plan: Arc<Plan>) -> BoxStream<'static, Result<Part>> {
     let slices = plan.slices();
     let is_alone = slices.len() == 1;
     let slice = move |prefixes| Slice { plan: plan.clone(), prefixes, pass: Pass::ALL };
@@ -79,7 +82,7 @@ pub async fn select(
         run(load.into_parts(), is_inline)
     };
     let parts = loads.map_ok(fetch).try_buffered(LOADS_AHEAD);
-    Ok(parts.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten().boxed())
+    parts.map_ok(|parts| stream::iter(parts).map(Ok)).try_flatten().boxed()
 }
 
 /// Runs work in a task of its own, which goes on while its reader is busy, unless it `is_inline`.
@@ -112,7 +115,7 @@ impl Slice {
                 try_join_all(opens.collect::<Vec<_>>()),
                 Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
             )?;
-            if joined.has_replicas && !plan.has_margin {
+            if joined.has_replicas && plan.margin_ms == 0 {
                 self.plan = plan.with_margin().await?;
                 continue;
             }

@@ -2,17 +2,20 @@
 
 use std::{mem, ops::Range, sync::Arc};
 
-use treering_core::{Charge, LabelsRef, Result};
+use foldhash::HashMap;
+use futures::TryStreamExt;
+use treering_core::{Charge, Key, KeyRange, LabelsRef, Result};
 
 use super::{
     join::Hit,
     load::{Load, Selected},
-    replicas::{self, Point},
+    replicas::{self, Point, WIDE_MARGIN_MS},
 };
 use crate::{
     CounterResetHint, Histogram,
     codec::{Value, damaged, summary::Skipped},
     histogram::{Flat, without_reset_hint},
+    identity::series_id,
     is_stale,
     samples::Pieces,
     segment::{Fetched, Reader},
@@ -56,6 +59,10 @@ pub struct SeriesReader<'a> {
     /// The series that summaries did not do for, which are read again in full.
     deferred: Vec<&'a [Hit]>,
     is_second_round: bool,
+    /// The first hits of the pairs that the margin did not do for, and those that have been read again
+    /// with a wide one, each with the number of its labels.
+    slow: Vec<Hit>,
+    reread: Vec<(u32, Buffers)>,
     /// For each source.
     readers: Vec<Readers<'a>>,
     series: Buffers,
@@ -119,6 +126,8 @@ impl Part {
             unwarmed: usize::MAX,
             deferred: Vec::new(),
             is_second_round: false,
+            slow: Vec::new(),
+            reread: Vec::new(),
             readers: Readers::of(selected, &self.load),
             series: Buffers::default(),
             histograms: Vec::new(),
@@ -163,6 +172,13 @@ impl<'a> SeriesReader<'a> {
             }
             let Some(first) = self.hits.first() else {
                 if self.deferred.is_empty() {
+                    if !self.slow.is_empty() {
+                        Box::pin(self.reread_slow()).await?;
+                    }
+                    if let Some((labels, series)) = self.reread.pop() {
+                        self.series = series;
+                        return self.show(labels).map(Some);
+                    }
                     let scanned = mem::take(&mut self.scanned) as u64;
                     self.selected.plan.query.record(|stats| stats.records_scanned += scanned);
                     return Ok(None);
@@ -205,6 +221,29 @@ impl<'a> SeriesReader<'a> {
         Ok(())
     }
 
+    async fn reread_slow(&mut self) -> Result<()> {
+        let (Selected { plan, joined, .. }, slow) = (self.selected, mem::take(&mut self.slow));
+        let hash = |hit: &Hit| joined.hashes[hit.series as usize];
+        let keys = slow.iter().map(|hit| Key(series_id(hit.id.family, hash(hit) as u32)));
+        let keys = keys.map(|key| KeyRange::new(key, key)).collect();
+        let labels = slow.iter().map(|hit| (hash(hit), hit.labels)).collect::<HashMap<_, _>>();
+        let mut parts = super::parts(plan.with_wide_margin(&keys).await?);
+        while let Some(part) = parts.try_next().await? {
+            let mut reader = part.read();
+            for hits in reader.hits.chunk_by(|a, b| a.series == b.series) {
+                let hash = reader.selected.joined.hashes.get(hits[0].series as usize);
+                if let Some(&labels) = hash.and_then(|hash| labels.get(hash))
+                    && reader.read(hits)?
+                {
+                    self.longest.charge.add(reader.longest.weight * BYTES_PER_WEIGHT)?;
+                    self.reread.push((labels, mem::take(&mut reader.series)));
+                }
+                treering_core::budget::give_way().await;
+            }
+        }
+        Ok(())
+    }
+
     /// Reads one series' hits, and says whether there is anything to show.
     #[inline]
     fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
@@ -212,8 +251,9 @@ impl<'a> SeriesReader<'a> {
         self.longest.weight = 0;
         if hits[0].replica == hits[hits.len() - 1].replica {
             self.read_replica(hits)?;
-        } else {
-            self.merge_replicas(hits)?;
+        } else if !self.merge_replicas(hits)? {
+            self.slow.push(hits[0]);
+            return Ok(false);
         }
         let Buffers { floats, histograms } = &mut self.series;
         if !floats.skipped.is_empty() {
@@ -227,7 +267,7 @@ impl<'a> SeriesReader<'a> {
         }
         floats.sort();
         histograms.sort();
-        if plan.has_margin {
+        if plan.margin_ms > 0 {
             floats.keep(plan.shown);
             histograms.keep(plan.shown);
         }
@@ -285,8 +325,8 @@ impl<'a> SeriesReader<'a> {
         self.charge.raise_to(opened)
     }
 
-    /// Makes one series of several replicas.
-    fn merge_replicas(&mut self, hits: &[Hit]) -> Result<()> {
+    /// Makes one series of several replicas, unless that takes a wider margin.
+    fn merge_replicas(&mut self, hits: &[Hit]) -> Result<bool> {
         let (mut all, mut replicas) = (Buffers::default(), Vec::new());
         for replica in hits.chunk_by(|a, b| a.replica == b.replica) {
             self.read_replica(replica)?;
@@ -323,7 +363,7 @@ impl<'a> SeriesReader<'a> {
                 });
             }
             points.sort_by_key(|point| point.time_ms);
-            replicas.extend((!points.is_empty()).then_some(points));
+            replicas.push(points);
             all.floats.values.append(&mut floats.values);
             all.histograms.values.append(&mut histograms.values);
             // So that no replica's first sample follows another's last.
@@ -332,10 +372,13 @@ impl<'a> SeriesReader<'a> {
         let Buffers { floats, histograms } = &mut self.series;
         floats.clear();
         histograms.clear();
-        let merged =
-            if replicas.len() > 1 { replicas::merge(&replicas) } else { replicas.concat() };
+        let plan = &self.selected.plan;
+        let merged = replicas::merge(&replicas, plan.margin_ms == WIDE_MARGIN_MS)?;
+        if merged.doubtful_ms.iter().any(|&time_ms| plan.shown.contains(time_ms)) {
+            return Ok(false);
+        }
         let mut last: Option<usize> = None;
-        for Point { time_ms, is_histogram, index, .. } in merged {
+        for Point { time_ms, is_histogram, index, .. } in merged.points {
             if is_histogram {
                 // A hint speaks of the sample before it in its own replica.
                 let follows = last.replace(index).is_none_or(|last| last + 1 == index);
@@ -351,7 +394,7 @@ impl<'a> SeriesReader<'a> {
                 floats.values.push(all.floats.values[index]);
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     #[inline]

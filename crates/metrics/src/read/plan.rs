@@ -9,7 +9,12 @@ use treering_core::{
     Weigh,
 };
 
-use super::{Needs, join, replicas::MARGIN_MS, selector_keys, source::Source};
+use super::{
+    Needs, join,
+    replicas::{MARGIN_MS, WIDE_MARGIN_MS},
+    selector_keys,
+    source::Source,
+};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -32,7 +37,8 @@ pub struct Plan {
     pub merges_replicas: bool,
     /// The time that was asked for. The sources may cover more.
     pub shown: Millis,
-    pub has_margin: bool,
+    /// How far they do on each side.
+    pub margin_ms: i64,
     shard: Shard,
     matchers: Vec<Matcher>,
     with_margin: OnceCell<Arc<Self>>,
@@ -89,7 +95,7 @@ impl Plan {
             matchers: matchers.to_vec(),
             query: shard.query.clone(),
             shown: Millis::within(time),
-            has_margin: false,
+            margin_ms: 0,
             needs,
             shard,
             with_margin: OnceCell::new(),
@@ -99,15 +105,22 @@ impl Plan {
     /// The same plan, with sources that reach far enough on each side to choose between replicas,
     /// which takes every sample.
     pub async fn with_margin(&self) -> Result<Arc<Self>> {
-        let widen = || async {
-            let (time, margin) = (self.shown.range(), MARGIN_MS * 1_000_000);
-            self.query.record(|stats| stats.margin_nanos = margin);
-            let time = time.widened(margin);
-            let needs = Needs { windows: None, ..self.needs.clone() };
-            let plan = Self::new(&self.shard, &self.matchers, time, Detail::All, needs).await?;
-            Ok(Arc::new(Self { shown: self.shown, has_margin: true, ..plan }))
-        };
+        let widen = || self.widened(&self.shard, MARGIN_MS);
         self.with_margin.get_or_try_init(widen).await.cloned()
+    }
+
+    /// A plan for the replicas with these keys, whose samples are too far apart for this one's margin.
+    pub async fn with_wide_margin(&self, keys: &KeySet) -> Result<Arc<Self>> {
+        self.widened(&self.shard.within(keys), WIDE_MARGIN_MS).await
+    }
+
+    async fn widened(&self, shard: &Shard, margin_ms: i64) -> Result<Arc<Self>> {
+        let margin = margin_ms * 1_000_000;
+        self.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin));
+        let (time, needs) =
+            (self.shown.range().widened(margin), Needs { windows: None, ..self.needs.clone() });
+        let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
+        Ok(Arc::new(Self { shown: self.shown, margin_ms, ..plan }))
     }
 
     /// One of so many equal shares of the query's memory.

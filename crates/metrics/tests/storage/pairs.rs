@@ -202,3 +202,44 @@ async fn a_histograms_hint_does_not_speak_of_a_sample_of_the_other_replica() {
     };
     assert_eq!([705, 1005, 1300].map(hint_at), [Unknown, Reset, Unknown]);
 }
+
+#[tokio::test]
+async fn a_pair_that_scrapes_seldom_reads_as_its_first_replica_in_every_range() {
+    for (interval, fifths) in
+        [250, 300, 600, 900, 3600].into_iter().flat_map(|own| (1..5).map(move |n| (own, n)))
+    {
+        let scrapes = |shift, missed| {
+            let ticks = (0..12).filter(move |&tick| tick != missed);
+            Vec::from_iter(ticks.map(|tick| (tick * interval + shift, 1.0)))
+        };
+        let (local, shift) = (local().await, interval * fifths / 5);
+        write(&local, &rows("slow", [scrapes(0, 6), scrapes(shift, -1)], false)).await;
+        // Another series is read beside it, and the first replica's one gap is filled once.
+        write(&local, &rows("quick", [vec![(0, 1.0), (15, 1.0)], vec![(5, 1.0)]], false)).await;
+        local.flush().await.unwrap();
+        let whole = read_all(&local).await;
+        assert_eq!(whole[&labels("quick")].len(), 2);
+        let whole = &whole[&labels("slow")];
+        assert_eq!(whole.len(), if fifths < 3 { 12 } else { 11 }, "{interval} s, {fifths} fifths");
+        for first in (60_000..12_000 * interval).step_by(200 * interval as usize) {
+            let (shard, last) = (shard(&local, &Tenant::default()), first + 200 * interval - 1);
+            let answer = read(&shard, &[], millis(first, last)).await.unwrap();
+            assert!(
+                answer.values().flatten().eq(whole.range(first..=last)),
+                "{interval} at {first}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_series_of_very_many_replicas_is_refused_by_name() {
+    let local = local().await;
+    let row = |n: i64| (labels(&format!("up,__replica__={n}")), n * 3_600_000, float(1.0));
+    write(&local, &Vec::from_iter((0..1001).map(row))).await;
+    let shard = shard(&local, &Tenant::default());
+    let error = read(&shard, &[], millis(0, 1 << 40)).await.unwrap_err();
+    assert!(error.to_string().contains("over 1000 replicas"), "{error}");
+    let some = read(&shard, &[], millis(0, 900 * 3_600_000)).await.unwrap();
+    assert_eq!(some[&labels("up")].len(), 901);
+}
