@@ -5,6 +5,6 @@
 **Cause.** A delta first writes a claim to the hidden tenant `TENANT/deltas`. Overrides were kept under the tenant's own name only.
 
 **Fix.** `Overrides::replace` enters each tenant's limits for its claims too. A delta series has one series of claims, so they fit where it does.
-The other hidden tenants hold lines, and have no limit on streams.
+Exemplars, the other hidden tenant that has a limit, get it in the same way.
 
 **Test.** `the_claims_of_a_tenants_deltas_have_its_limit` in `core`. **Cost.** None.

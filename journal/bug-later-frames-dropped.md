@@ -13,6 +13,9 @@ now read by the reference library, which `columns` already links, and which tell
 Its safe bindings were the first try, but they read ahead into a buffer of their own, which could have swallowed a small later frame.
 gzip, zstd and snappy were already right. Snappy's stream has no end mark, so a cut between two of its chunks cannot be seen.
 
+**Other bodies that were acknowledged and not used up.** OTLP in JSON that was sent to another signal's path had only unknown fields, and got 200
+with nothing stored. It now gets 400. A metric in protobuf whose data came in two fields kept the second, and is now refused.
+
 **Tests.** `crates/ingest/tests/fuzz/frames.rs`: several frames, a cut at every byte, and trailing bytes, in each codec.
 
 **Cost.** Each stream of deflate sets up a decoder, so a body may have 65,536 of them, and gets 413 past that. LZ4's legacy format (`lz4 -l`), which

@@ -21,10 +21,11 @@ pub struct Overrides(Arc<RwLock<HashMap<u64, TenantLimits>>>);
 
 impl Overrides {
     pub fn replace(&self, all: impl IntoIterator<Item = (Tenant, TenantLimits)>) {
-        let with_claims = |(tenant, own): (Tenant, TenantLimits)| {
-            [tenant.seed(), tenant.annex(annex::DELTAS).seed()].map(|seed| (seed, own))
+        let with_annexes = |(tenant, own): (Tenant, TenantLimits)| {
+            let annexes = [annex::DELTAS, annex::EXEMPLARS].map(|name| tenant.annex(name));
+            annexes.into_iter().chain([tenant]).map(move |tenant| (tenant.seed(), own))
         };
-        *self.0.write() = all.into_iter().flat_map(with_claims).collect();
+        *self.0.write() = all.into_iter().flat_map(with_annexes).collect();
     }
 
     pub fn of(&self, tenant_seed: u64) -> TenantLimits {

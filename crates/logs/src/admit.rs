@@ -2,7 +2,9 @@
 
 use bytes::Bytes;
 use treering_columns::cursor::damaged;
-use treering_core::{Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp};
+use treering_core::{
+    Bounds, Labels, Reason, Refusals, Result, Tenant, TimeRange, Timestamp, annex,
+};
 
 use crate::{
     active::{ActiveStreams, Tenure},
@@ -29,9 +31,10 @@ pub(crate) fn admit(
     let part = Part::parse(&record)?;
     let tenant = Tenant::from_stored(part.tenant);
     let (streams, time) = check(part.clone(), tenant.seed(), bounds)?;
-    // Exemplars have a stream for each series, and series have a limit of their own.
+    // Of the annexes, only that of exemplars has streams that a sender's labels make.
+    let is_limited = part.tenant.split_once('/').is_none_or(|(_, own)| own == annex::EXEMPLARS);
     let refused =
-        if tenant.is_annex() { Vec::new() } else { active.admit(tenant.seed(), &streams, tenure) };
+        if is_limited { active.admit(tenant.seed(), &streams, tenure) } else { Vec::new() };
     let mut refusals = Refusals::default();
     if refused.is_empty() {
         return Ok(Admitted { record, time, refusals });

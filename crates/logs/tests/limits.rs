@@ -78,3 +78,11 @@ async fn a_service_that_runs_away_on_a_new_owner_leaves_room_for_the_others() {
     assert!(send(&local, "anonymous", &[("wild", 0..1000)]).await >= 2 * 960);
     assert_eq!(send(&local, "anonymous", &[("g", 0..10)]).await, 0);
 }
+
+#[tokio::test]
+async fn exemplars_have_a_limit_of_their_own_and_rules_checkpoints_have_none() {
+    let local = Local::new(Arc::new(LogEngine::new(100))).await.unwrap();
+    assert_eq!(send(&local, "anonymous/exemplars", &[("metric", 0..1000)]).await, 2 * 950);
+    assert_eq!(send(&local, "anonymous", &[("metric", 0..50)]).await, 0);
+    assert_eq!(send(&local, "anonymous/rules", &[("group", 0..1000)]).await, 0);
+}

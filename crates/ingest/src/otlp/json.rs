@@ -65,8 +65,30 @@ pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
     };
     // Reading each record apart scans the text once for each level, so it is the second try.
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
-    (transcode(json, false).or_else(|_| transcode(text(json).as_bytes(), true)))
-        .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))
+    let out: Transcoded = (transcode(json, false)
+        .or_else(|_| transcode(text(json).as_bytes(), true)))
+    .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))?;
+    // Unknown fields are skipped, so another signal's request would pass for an empty one.
+    if out.protobuf.is_empty()
+        && let Ok(top) = serde_json::from_slice::<AnySignal>(json)
+        && let held = [top.metrics, top.logs, top.spans]
+        && let Some(other) =
+            Signal::ALL.into_iter().find(|&own| own != signal && held[own as usize].is_some())
+    {
+        let name = other.as_str();
+        return Err(Error::Invalid(format!("the body holds {name}: send it to /v1/{name}")));
+    }
+    Ok(out)
+}
+
+#[derive(serde::Deserialize)]
+struct AnySignal {
+    #[serde(rename = "resourceMetrics", alias = "resource_metrics")]
+    metrics: Option<IgnoredAny>,
+    #[serde(rename = "resourceLogs", alias = "resource_logs")]
+    logs: Option<IgnoredAny>,
+    #[serde(rename = "resourceSpans", alias = "resource_spans")]
+    spans: Option<IgnoredAny>,
 }
 
 fn field_named(message: &MessageDescriptor, name: &str) -> Option<FieldDescriptor> {

@@ -9,7 +9,7 @@ use foldhash::HashMap;
 use treering_core::{
     Error, Result,
     annex::Metadata,
-    proto::{Fields, Value},
+    proto::{Fields, Malformed, Value},
 };
 
 use super::{
@@ -85,9 +85,14 @@ fn push_metric<'a>(
             (1, Value::Bytes(bytes)) => name = bytes,
             (2, Value::Bytes(bytes)) => help = bytes,
             (3, Value::Bytes(bytes)) => unit = bytes,
+            (5 | 7 | 9 | 10 | 11, _) if data.is_some() => {
+                return Err(Error::Invalid("a metric has more than one field of data".into()));
+            }
             (number @ (5 | 7 | 9 | 10 | 11), Value::Bytes(bytes)) => {
                 data = Some((number, Fields(bytes)))
             }
+            // As in a log record that was sent to the path for metrics.
+            (1..=3, _) => return Err(Malformed.into()),
             _ => {}
         }
     }

@@ -331,7 +331,8 @@ impl<'a> Points<'a> {
 
     fn push_buckets(&mut self, name: &str, point: &Fields<'_>) -> Result<()> {
         let (counts, bounds) = (point.fixed64s(6)?, point.fixed64s(7)?);
-        self.push_totals(name, point, None)?;
+        // A point with no recorded value has no sum, and its series must end all the same.
+        self.push_totals(name, point, self.stale.then_some(0.0))?;
         let mut below = 0.0;
         for (count, bound) in counts.into_iter().zip(bounds) {
             let bound = f64::from_bits(bound);

@@ -132,3 +132,29 @@ fn a_histogram_whose_zero_threshold_is_not_a_number_refuses_only_itself() {
         assert!(reply.places.len() == 1 && reply.text.contains("zero threshold"), "{reply:?}");
     }
 }
+
+#[test]
+fn a_histogram_with_no_recorded_value_ends_its_sum_too() {
+    let point = message(1, &[fixed64(3, 1 << 40), bodies::varint(10, 1)]);
+    let body = bytes(1, bytes(2, message(2, &[bytes(1, "wait"), bytes(9, point)])));
+    assert_eq!(Gateway::new().post(Endpoint::Otlp(Signal::Metrics), "", body).places.len(), 3);
+}
+
+#[test]
+fn points_in_a_metric_whose_data_comes_in_pieces_are_stored_or_refused() {
+    let gauge = |time: u64| bytes(5, message(1, &[fixed64(3, time << 40), fixed64(6, 1)]));
+    let body = bytes(1, bytes(2, message(2, &[bytes(1, "a"), gauge(1), gauge(2)])));
+    let reply = Gateway::new().post(Endpoint::Otlp(Signal::Metrics), "", body);
+    assert!(reply.places.len() == 2 || reply.text.contains("refused"), "{reply:?}");
+}
+
+#[test]
+fn otlp_json_of_another_signal_is_refused() {
+    let gateway = Gateway::new();
+    for (sent, to) in Signal::ALL.into_iter().flat_map(|sent| Signal::ALL.map(|to| (sent, to))) {
+        let key = ["resourceMetrics", "resourceLogs", "resourceSpans"][sent as usize];
+        let reply =
+            gateway.post(Endpoint::OtlpJson(to), "", format!(r#"{{"{key}":[{{}}]}}"#).into());
+        assert_eq!(reply.status.is_success(), sent == to, "{key} to {to:?}: {reply:?}");
+    }
+}

@@ -217,6 +217,20 @@ fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_delta_that_format_1_stored_counts_once_when_it_is_resent() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let as_format_1 = series(&[("__name__", "orders"), ("job", "shop")], &[(now, 5.0)]);
+    assert_eq!(deliver(remote_write(url, vec![as_format_1])).0, 204);
+    let sum = json!({"aggregationTemporality": 1, "dataPoints": [{"timeUnixNano": nanos(now), "asInt": 5}]});
+    let source = [("service.name", "shop"), ("host.name", "web-1")];
+    export(url, json!([resource(&source, json!([{"name": "orders", "sum": sum}]))]));
+    let total = only_value(&promql(url, "sum(sum_over_time(orders[1m]))", now));
+    assert_eq!(total, 5.0, "known issue: format 1 did not keep a delta's source");
+}
+
+#[test]
 fn a_kube_prometheus_pair_counts_once() {
     let cluster = Cluster::start(2, &[]);
     let (url, now) = (cluster.url(0), now_millis());
