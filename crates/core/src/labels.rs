@@ -20,6 +20,10 @@ pub struct Labels(Arc<str>);
 pub struct LabelsRef<'a>(&'a str);
 
 impl Labels {
+    /// The most that a stored series or stream may have, and their size when packed.
+    pub const MAX_COUNT: usize = 128;
+    pub const MAX_BYTES: usize = 32 << 10;
+
     /// Sorts the pairs. The last value of a repeated name wins, and empty values are dropped.
     pub fn from_pairs<N: AsRef<str>, V: AsRef<str>>(
         pairs: impl IntoIterator<Item = (N, V)>,

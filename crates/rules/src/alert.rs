@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, METRIC_NAME};
 
@@ -9,8 +10,13 @@ use crate::rule::{Alerting, Outcome, number};
 
 /// A resolved alert is sent for this long, in case an Alertmanager missed it.
 const KEEP_RESOLVED_MS: i64 = 15 * 60_000;
-pub const RESEND_MS: i64 = 60_000;
-pub const ALERT_METRICS: [&str; 2] = ["ALERTS", "ALERTS_FOR_STATE"];
+/// Of one rule's resolved alerts. Those that do not fit are sent once.
+const MAX_RESOLVED_BYTES: usize = 4 << 20;
+/// An alert's entries in its rule's state, its announcer and the queues.
+const OVERHEAD_BYTES: usize = 400;
+pub const NAME_LABEL: &str = "alertname";
+pub const FOR_STATE_METRIC: &str = "ALERTS_FOR_STATE";
+pub const ALERT_METRICS: [&str; 2] = ["ALERTS", FOR_STATE_METRIC];
 
 /// One rule's, by their labels.
 pub type Alerts = BTreeMap<Labels, Alert>;
@@ -26,9 +32,6 @@ pub struct Alert {
     pub fired_at: Option<i64>,
     pub keep_firing_since: Option<i64>,
     pub resolved_at: Option<i64>,
-    /// Not kept, so that a successor sends everything again.
-    #[serde(skip)]
-    sent_at: Option<i64>,
 }
 
 impl Alert {
@@ -37,46 +40,73 @@ impl Alert {
         let state = if self.fired_at.is_some() { "firing" } else { "pending" };
         self.resolved_at.is_none().then_some(state)
     }
+}
 
-    /// Whether Alertmanager should hear of it now, which is then taken as done.
-    pub fn take_turn(&mut self, now: i64) -> bool {
-        let is_due = self.fired_at.is_some() && self.sent_at.is_none_or(|at| now - at >= RESEND_MS);
-        self.sent_at = if is_due { Some(now) } else { self.sent_at };
-        is_due
-    }
-
-    /// Its samples of `ALERTS` and `ALERTS_FOR_STATE`.
-    pub fn samples(&self, labels: &Labels) -> impl Iterator<Item = (Labels, f64)> {
+/// Their samples of `ALERTS` and `ALERTS_FOR_STATE`.
+pub fn samples(alerts: &Alerts) -> impl Iterator<Item = (Labels, f64)> {
+    let own = |(labels, alert): (&Labels, &Alert)| {
+        let state = alert.state()?;
         let [of_state, of_start] = ALERT_METRICS.map(|name| labels.with(METRIC_NAME, name));
-        let start = (self.active_at / 1000) as f64;
-        let samples = |state| [(of_state.with("alertstate", state), 1.0), (of_start, start)];
-        self.state().map(samples).into_iter().flatten()
+        Some([
+            (of_state.with("alertstate", state), 1.0),
+            (of_start, (alert.active_at / 1000) as f64),
+        ])
+    };
+    alerts.iter().filter_map(own).flatten()
+}
+
+pub fn series(alerts: &Alerts) -> impl Iterator<Item = Labels> {
+    samples(alerts).map(|sample| sample.0)
+}
+
+pub fn bytes(labels: &Labels, annotations: &Labels) -> usize {
+    OVERHEAD_BYTES + labels.packed().len() + annotations.packed().len()
+}
+
+pub fn total_bytes(alerts: &Alerts) -> usize {
+    alerts.iter().map(|(labels, alert)| bytes(labels, &alert.annotations)).sum()
+}
+
+/// Lets the alerts that hold go on from when another rule, or a lost checkpoint, had them start.
+pub fn inherit(alerts: &mut Alerts, holding: &[Outcome], starts: &HashMap<Labels, i64>) {
+    for Outcome { labels, .. } in holding {
+        if let Some(&active_at) = starts.get(labels) {
+            alerts.entry(labels.clone()).or_insert(Alert { active_at, ..Alert::default() });
+        }
     }
 }
 
-/// Takes the alerts whose condition holds at `now`. A second call for one time changes nothing.
-pub fn advance(alerts: &mut Alerts, rule: Alerting, holding: Vec<Outcome>, now: i64) {
-    let mut before = std::mem::take(alerts);
+/// The alerts at `now`, given those whose condition holds then.
+pub fn advance(before: &Alerts, rule: Alerting, holding: Vec<Outcome>, now: i64) -> Alerts {
+    let mut alerts = Alerts::new();
     for Outcome { labels, value, annotations } in holding {
-        let active = before.remove(&labels).filter(|alert| alert.resolved_at.is_none());
-        let alert = active.unwrap_or(Alert { active_at: now, ..Alert::default() });
+        let active = before.get(&labels).filter(|alert| alert.resolved_at.is_none());
+        let (active_at, fired_at) = active.map_or((now, None), |own| (own.active_at, own.fired_at));
         // A `for` that was made longer takes an alert back to pending.
-        let fired_at =
-            (now - alert.active_at >= rule.hold_ms).then(|| alert.fired_at.unwrap_or(now));
+        let fired_at = (now - active_at >= rule.hold_ms).then(|| fired_at.unwrap_or(now));
         let value = format!("{:e}", number(&value)).replace("inf", "Inf");
-        alerts.insert(
-            labels,
-            Alert { annotations, value, fired_at, keep_firing_since: None, ..alert },
-        );
+        alerts
+            .insert(labels, Alert { annotations, value, active_at, fired_at, ..Alert::default() });
     }
-    for (labels, mut alert) in before.into_iter().filter(|(_, alert)| alert.fired_at.is_some()) {
+    let mut resolved = Vec::new();
+    for (labels, alert) in before {
+        if alert.fired_at.is_none() || alerts.contains_key(labels) {
+            continue;
+        }
+        let mut alert = alert.clone();
         if alert.resolved_at.is_none()
-            && now - *alert.keep_firing_since.get_or_insert(now) >= rule.keep_firing_ms
+            && now - *alert.keep_firing_since.get_or_insert(now) < rule.keep_firing_ms
         {
-            (alert.resolved_at, alert.sent_at) = (Some(now), None);
-        }
-        if alert.resolved_at.is_none_or(|at| now - at <= KEEP_RESOLVED_MS) {
-            alerts.insert(labels, alert);
+            alerts.insert(labels.clone(), alert);
+        } else if now - *alert.resolved_at.get_or_insert(now) <= KEEP_RESOLVED_MS {
+            resolved.push((labels.clone(), alert));
         }
     }
+    resolved.sort_by_key(|(_, alert)| std::cmp::Reverse(alert.resolved_at));
+    let mut kept_bytes = 0;
+    alerts.extend(resolved.into_iter().take_while(|(labels, alert)| {
+        kept_bytes += bytes(labels, &alert.annotations);
+        kept_bytes <= MAX_RESOLVED_BYTES
+    }));
+    alerts
 }

@@ -5,14 +5,20 @@
 
 use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
 
-use futures::{TryStreamExt, future::try_join_all};
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
+use bytes::Bytes;
+use futures::future::join_all;
+use object_store::{ObjectStore, UpdateVersion, path::Path};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout};
+use treering_cluster::{Bucket, Object, Swap};
 use treering_core::{Error, Result};
 
-use crate::group::{Group, GroupKey};
+use crate::{
+    checkpoint::OUTAGE_TOLERANCE_MS,
+    group::{Group, GroupKey},
+};
 
 /// Part of the storage format.
 const SHARDS: usize = 32;
@@ -28,7 +34,26 @@ pub struct Stored {
     pub key: GroupKey,
     /// Earlier checkpoints are of a group that was deleted.
     pub created_ms: i64,
+    /// When it was last stored in place of a deleted one. Earlier times are not evaluated.
+    #[serde(default)]
+    pub revived_ms: i64,
+    #[serde(default)]
+    pub changed_ms: i64,
     pub group: Group,
+    /// A deleted group stays for a while, without rules, so that any node can end its alerts.
+    #[serde(skip)]
+    pub is_deleted: bool,
+}
+
+impl Stored {
+    pub fn deleted(&self, now: i64) -> Self {
+        let (key, group) = (self.key.clone(), self.group.without_rules());
+        Self { key, group, changed_ms: now, is_deleted: true, ..*self }
+    }
+
+    pub fn is_forgotten(&self, now: i64) -> bool {
+        self.is_deleted && now > self.changed_ms + OUTAGE_TOLERANCE_MS
+    }
 }
 
 pub type Groups = BTreeMap<GroupKey, Arc<Stored>>;
@@ -41,19 +66,23 @@ struct Shard {
 }
 
 #[derive(Serialize, Deserialize)]
-struct Object<T> {
+struct Contents<T> {
     format: u32,
+    /// No two writes have the same bytes, or a delayed one could find its ETag again.
+    #[serde(default)]
+    nonce: u64,
     groups: T,
+    deleted: Option<T>,
 }
 
 pub struct Catalog {
-    store: Arc<dyn ObjectStore>,
+    bucket: Bucket,
     /// Each is held through a request, so that an older reply never replaces a newer one.
     turns: [tokio::sync::Mutex<()>; SHARDS],
     /// The shards, and how often any has been replaced.
     known: Mutex<([Arc<Shard>; SHARDS], u64)>,
-    /// The tag of `rules/changed` before the last refresh, and when that was.
-    listed: Mutex<Option<(Option<String>, Instant)>>,
+    /// What `rules/changed` held before the last refresh, and when that was.
+    listed: Mutex<Option<(Option<Bytes>, Instant)>>,
 }
 
 fn changed_path() -> Path {
@@ -74,7 +103,8 @@ fn shard_of(key: &GroupKey) -> usize {
 
 impl Catalog {
     pub fn new(store: Arc<dyn ObjectStore>) -> Self {
-        Self { store, turns: Default::default(), known: Mutex::default(), listed: Mutex::default() }
+        let (turns, known, listed) = Default::default();
+        Self { bucket: Bucket::data(store), turns, known, listed }
     }
 
     /// Rises whenever the groups may have changed.
@@ -83,14 +113,19 @@ impl Catalog {
     }
 
     /// As last seen, in order.
-    pub fn groups(&self, wanted: impl Fn(&GroupKey) -> bool) -> Vec<Arc<Stored>> {
+    pub fn groups(&self, wanted: impl Fn(&Stored) -> bool) -> Vec<Arc<Stored>> {
+        self.with_deleted(|stored| !stored.is_deleted && wanted(stored))
+    }
+
+    pub fn with_deleted(&self, wanted: impl Fn(&Stored) -> bool) -> Vec<Arc<Stored>> {
         let shards = self.known.lock().0.clone();
         let all = shards.iter().flat_map(|shard| shard.groups.values());
-        let mut groups: Vec<_> = all.filter(|stored| wanted(&stored.key)).cloned().collect();
+        let mut groups: Vec<_> = all.filter(|stored| wanted(stored)).cloned().collect();
         groups.sort_by(|a, b| a.key.cmp(&b.key));
         groups
     }
 
+    /// It may be a deleted one.
     pub fn get(&self, key: &GroupKey) -> Option<Arc<Stored>> {
         self.shard(shard_of(key)).groups.get(key).cloned()
     }
@@ -107,13 +142,8 @@ impl Catalog {
 
     /// Like [`Self::refresh`], but trusts `rules/changed`, which costs a twelfth of a LIST.
     pub async fn check(&self) -> Result<()> {
-        let tag = patiently(async {
-            match self.store.head(&changed_path()).await {
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                found => Ok(found?.e_tag),
-            }
-        });
-        let (tag, listed) = (tag.await?, self.listed.lock().clone());
+        let changed = patiently(self.bucket.get(&changed_path())).await?;
+        let (tag, listed) = (changed.map(|object| object.bytes), self.listed.lock().clone());
         if listed.is_none_or(|(old, at)| old != tag || at.elapsed() > LIST_EVERY) {
             self.refresh().await?;
             *self.listed.lock() = Some((tag, Instant::now()));
@@ -123,8 +153,7 @@ impl Catalog {
 
     /// Learns of every change that was made before the call. One bad object keeps back no other.
     pub async fn refresh(&self) -> Result<()> {
-        let listing = async { Ok(self.store.list(Some(&folder())).try_collect().await?) };
-        let listed: Vec<object_store::ObjectMeta> = patiently(listing).await?;
+        let listed = patiently(self.bucket.list(&folder())).await?;
         let reloads = (0..SHARDS).map(async |shard| {
             let found = listed.iter().find(|object| object.location == path_of(shard));
             let is_current = match (found, &self.shard(shard).version) {
@@ -138,7 +167,7 @@ impl Catalog {
             let _turn = self.turns[shard].lock().await;
             patiently(self.reload(shard)).await
         });
-        futures::future::join_all(reloads).await.into_iter().collect()
+        join_all(reloads).await.into_iter().collect()
     }
 
     /// Stores or deletes groups. Each object changes at once, and after an error only some may have.
@@ -148,13 +177,14 @@ impl Catalog {
             by_shard.entry(shard_of(&change.0)).or_default().push(change);
         }
         let swaps = by_shard.iter().map(|(&shard, own)| patiently(self.swap(shard, own, now_ms)));
-        let swapped = try_join_all(swaps).await;
-        let (path, nonce) = (changed_path(), rand::random::<u64>().to_string());
-        let touch = async { Ok(self.store.put(&path, nonce.into()).await?) };
-        if let Err(error) = patiently(touch).await {
-            tracing::warn!(%error, "other nodes will learn of a change of rules late");
-        }
-        swapped.map(drop)
+        let swapped: Result<()> = join_all(swaps).await.into_iter().collect();
+        // Whoever wins a race for it has written it after these changes too.
+        let touch = async {
+            let (path, nonce) = (changed_path(), rand::random::<u64>().to_string());
+            let version = self.bucket.get(&path).await?.map(|object| object.version);
+            self.bucket.swap(&path, version.as_ref(), nonce.into()).await.map(drop)
+        };
+        swapped.and(patiently(touch).await)
     }
 
     async fn swap(
@@ -166,26 +196,17 @@ impl Catalog {
         let (_turn, path) = (self.turns[shard].lock().await, path_of(shard));
         for attempt in 0u32.. {
             let old = self.shard(shard);
-            let mut groups = old.groups.clone();
-            for (key, group) in changes.iter().cloned() {
-                let created_ms = groups.remove(&key).map_or(now, |old| old.created_ms);
-                let stored = |group| (key.clone(), Arc::new(Stored { key, created_ms, group }));
-                groups.extend(group.map(stored));
-            }
-            let mode = old.version.clone().map_or(PutMode::Create, PutMode::Update);
-            match self.store.put_opts(&path, encode(&groups).into(), mode.into()).await {
-                Ok(put) => {
-                    self.install(shard, Shard { version: Some(put.into()), groups });
+            let groups = changed(&old.groups, changes, now);
+            match self.bucket.swap(&path, old.version.as_ref(), encode(&groups).into()).await {
+                Ok(Swap::Done(version)) => {
+                    self.install(shard, Shard { version: Some(version), groups });
                     break;
                 }
-                // Whether it lost a race or only its reply, the change can be made again.
-                Err(error) => tracing::debug!(%error, "a change of rules is tried again"),
+                Ok(Swap::Lost(_)) | Err(Error::Stale(_)) => {}
+                Err(error) => return Err(error),
             }
             sleep(RETRY_AFTER.mul_f64(rand::random::<f64>()) * attempt.min(5)).await;
-            match self.reload(shard).await {
-                Err(error) if !error.is_transient() => return Err(error),
-                _ => {}
-            }
+            self.reload(shard).await?;
         }
         Ok(())
     }
@@ -193,13 +214,11 @@ impl Catalog {
     /// The caller has the shard's turn.
     async fn reload(&self, shard: usize) -> Result<()> {
         let path = path_of(shard);
-        let found = match self.store.get(&path).await {
-            Err(object_store::Error::NotFound { .. }) => Shard::default(),
-            reply => {
-                let reply = reply?;
-                let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
-                let groups = decode(&reply.bytes().await?).map_err(|e| e.in_object(&path))?;
-                Shard { version: Some(UpdateVersion { e_tag, version }), groups }
+        let found = match self.bucket.get(&path).await? {
+            None => Shard::default(),
+            Some(Object { bytes, version, .. }) => {
+                let groups = decode(&bytes).map_err(|error| error.in_object(&path))?;
+                Shard { version: Some(version), groups }
             }
         };
         self.install(shard, found);
@@ -216,6 +235,28 @@ impl Catalog {
     }
 }
 
+fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> Groups {
+    let mut groups = groups.clone();
+    groups.retain(|_, stored| !stored.is_forgotten(now));
+    for (key, group) in changes.iter().cloned() {
+        let stored = match (groups.get(&key), group) {
+            (Some(old), None) if !old.is_deleted => old.deleted(now),
+            (_, None) => continue,
+            (Some(old), Some(group)) if !old.is_deleted && old.group == group => continue,
+            (old, Some(group)) => Stored {
+                key: key.clone(),
+                created_ms: old.map_or(now, |old| old.created_ms),
+                revived_ms: old.map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
+                changed_ms: now,
+                group,
+                is_deleted: false,
+            },
+        };
+        groups.insert(key, Arc::new(stored));
+    }
+    groups
+}
+
 /// Some stores quote a tag in a header and not in a listing.
 fn bare(tag: &Option<String>) -> Option<&str> {
     tag.as_deref().map(|tag| tag.trim_matches('"'))
@@ -227,7 +268,8 @@ async fn patiently<T>(work: impl Future<Output = Result<T>>) -> Result<T> {
 }
 
 fn encode(groups: &Groups) -> Vec<u8> {
-    let object = Object { format: FORMAT, groups: Vec::from_iter(groups.values()) };
+    let (deleted, groups): (Vec<_>, _) = groups.values().partition(|stored| stored.is_deleted);
+    let object = Contents { format: FORMAT, nonce: rand::random(), groups, deleted: Some(deleted) };
     let compress = || {
         let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
         encoder.include_checksum(true)?;
@@ -240,12 +282,16 @@ fn encode(groups: &Groups) -> Vec<u8> {
 fn decode(bytes: &[u8]) -> Result<Groups> {
     let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());
     let json = zstd::decode_all(bytes).map_err(|error| damaged(&error))?;
-    let Object::<&serde_json::value::RawValue> { format, groups } =
+    let Contents::<&RawValue> { format, groups, deleted, .. } =
         serde_json::from_slice(&json).map_err(|error| damaged(&error))?;
     if format != FORMAT {
         return Err(Error::Newer(format!("format version {format}")));
     }
-    let groups: Vec<Stored> =
-        serde_json::from_str(groups.get()).map_err(|error| damaged(&error))?;
-    Ok(groups.into_iter().map(|stored| (stored.key.clone(), Arc::new(stored))).collect())
+    let mut all = Groups::new();
+    for (list, is_deleted) in [(groups.get(), false), (deleted.map_or("[]", RawValue::get), true)] {
+        for stored in serde_json::from_str::<Vec<Stored>>(list).map_err(|error| damaged(&error))? {
+            all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
+        }
+    }
+    Ok(all)
 }

@@ -1,23 +1,31 @@
 //! A group's state after an evaluation, kept as log lines in an annex of its tenant.
 //!
 //! The lines share the writers' logs with all other records, so they cost no request of their own.
+//! Many alerts or series overflow into a stream of their own, so that the rest stays quick to list.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
-    Backend, Labels, LabelsRef, MatchOp, Matcher, Query, Result, SERVICE_NAME, TimeRange, Timestamp,
+    Backend, Error, Labels, LabelsRef, MatchOp, Matcher, Query, Result, SERVICE_NAME, TimeRange,
+    Timestamp,
 };
 use treering_logs::{LogBatch, LogBatchBuilder};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{alert::Alerts, catalog::Stored};
 
 const ANNEX: &str = "rules";
 /// A checkpoint is cut into lines `NONCE INDEX COUNT JSON` of one time, which are stored together.
 const PIECE_BYTES: usize = 256 << 10;
+/// Past this, the rules' alerts and series overflow.
+const INLINE_BYTES: usize = 16 << 10;
+/// How many lines of an overflow are written, or read, at once.
+const PIECES_PER_WRITE: usize = 16;
+const PIECES_PER_READ: usize = 4;
 const MAX_LINES: usize = 1 << 20;
 /// After a longer time without an evaluation, a group starts afresh.
-const OUTAGE_TOLERANCE_MS: i64 = 3_600_000;
+pub const OUTAGE_TOLERANCE_MS: i64 = 3_600_000;
 /// A group that is this much behind its interval is shown as unknown.
 const LATENESS_MS: i64 = 30_000;
 /// Up to this many groups are looked up by name.
@@ -32,6 +40,18 @@ pub struct Checkpoint {
     pub evaluator: String,
     /// By [`crate::group::Group::rule_ids`].
     pub rules: BTreeMap<u64, RuleState>,
+    /// Present until the rules' alerts and series have been read.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overflow: Option<Overflow>,
+}
+
+/// Lines `NONCE JSON`, a nanosecond apart, that list each rule's alerts and series.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+struct Overflow {
+    time: Timestamp,
+    nonce: u32,
+    pieces: usize,
+    bytes: usize,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -40,34 +60,139 @@ pub struct RuleState {
     pub seconds: f32,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
+    /// Whether that error stops its alerts from being sent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_silent: bool,
+    /// The time of its last samples.
+    pub sampled_ms: Option<i64>,
     #[serde(skip_serializing_if = "Alerts::is_empty")]
-    pub alerts: Alerts,
+    pub alerts: Arc<Alerts>,
+    /// [`Self::worst`], while the alerts are in the overflow.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    worst: Option<String>,
+    /// A recording rule's metric, and the sorted [`fingerprint`]s of its last samples.
+    #[serde(skip_serializing_if = "String::is_empty")]
+    pub record: String,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    pub series: Arc<[u64]>,
+    /// Those samples' labels, if this node gave them.
+    #[serde(skip)]
+    pub labels: Option<Arc<[Labels]>>,
+}
+
+impl RuleState {
+    /// `firing` if any of its alerts is, or else `pending` if any is.
+    pub fn worst(&self) -> Option<&str> {
+        self.alerts.values().filter_map(|alert| alert.state()).min().or(self.worst.as_deref())
+    }
+}
+
+/// Part of the storage format.
+pub fn fingerprint(labels: &Labels) -> u64 {
+    xxh3_64(labels.packed().as_bytes())
 }
 
 fn stream_name(stored: &Stored) -> String {
     format!("{:016x}", stored.key.id() ^ stored.created_ms as u64)
 }
 
+fn overflow_name(stored: &Stored) -> String {
+    format!("{}-overflow", stream_name(stored))
+}
+
+/// A line that no reader looks for.
+pub fn probe(stored: &Stored, time: Timestamp) -> LogBatch {
+    batch(stored, &[(SERVICE_NAME, &overflow_name(stored))], [(time, "probe".into())])
+}
+
+fn batch(
+    stored: &Stored,
+    stream: &[(&str, &str)],
+    lines: impl IntoIterator<Item = (Timestamp, String)>,
+) -> LogBatch {
+    let mut batch = LogBatchBuilder::new(&stored.key.tenant.annex(ANNEX));
+    batch.stream(Labels::from_sorted(stream.iter().copied()).iter());
+    lines.into_iter().for_each(|(time, line)| batch.push(time, &line, LabelsRef::default()));
+    batch.finish()
+}
+
+fn to_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("every key is a string or a number")
+}
+
+fn pieces(mut rest: &str) -> Vec<&str> {
+    let piece = || {
+        let piece;
+        (piece, rest) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
+        Some(piece).filter(|piece| !piece.is_empty())
+    };
+    std::iter::from_fn(piece).collect()
+}
+
 impl Checkpoint {
-    pub fn to_batch(&self, stored: &Stored, time: Timestamp) -> LogBatch {
-        let json = serde_json::to_string(self).expect("every key is a string or a number");
-        let (mut rest, mut pieces) = (json.as_str(), Vec::new());
-        while !rest.is_empty() {
-            let (piece, after) = rest.split_at(rest.floor_char_boundary(PIECE_BYTES));
-            pieces.push(piece);
-            rest = after;
+    /// Each must be stored before the next.
+    pub fn to_batches(&self, stored: &Stored, time: Timestamp) -> Vec<LogBatch> {
+        let (mut head, mut batches, nonce) = (self.clone(), Vec::new(), rand::random::<u32>());
+        let lists = self.rules.iter().map(|(id, rule)| (id, &rule.alerts, &rule.series));
+        let lists = lists.filter(|(_, alerts, series)| !alerts.is_empty() || !series.is_empty());
+        let json = to_json(&Vec::from_iter(lists));
+        head.overflow = None;
+        if json.len() > INLINE_BYTES {
+            let (name, pieces) = (overflow_name(stored), pieces(&json));
+            let line = |(place, piece)| (time.plus_nanos(place), format!("{nonce} {piece}"));
+            let mut lines = (0..).zip(&pieces).map(line).peekable();
+            while lines.peek().is_some() {
+                let lines = lines.by_ref().take(PIECES_PER_WRITE);
+                batches.push(batch(stored, &[(SERVICE_NAME, &name)], lines));
+            }
+            head.overflow = Some(Overflow { time, nonce, pieces: pieces.len(), bytes: json.len() });
+            for rule in head.rules.values_mut() {
+                rule.worst = rule.worst().map(Into::into);
+                (rule.alerts, rule.series) = Default::default();
+            }
         }
-        let interval = stored.group.interval_ms().to_string();
-        let stream =
-            Labels::from_sorted([("interval", interval), (SERVICE_NAME, stream_name(stored))]);
-        let mut lines = LogBatchBuilder::new(&stored.key.tenant.annex(ANNEX));
-        lines.stream(stream.iter());
-        let nonce = if pieces.len() > 1 { rand::random::<u32>() } else { 0 };
-        for (index, piece) in pieces.iter().enumerate() {
-            let line = format!("{nonce} {index} {} {piece}", pieces.len());
-            lines.push(time, &line, LabelsRef::default());
+        let (json, interval) = (to_json(&head), stored.group.interval_ms().to_string());
+        let pieces = pieces(&json);
+        let line = |(index, piece)| (time, format!("{nonce} {index} {} {piece}", pieces.len()));
+        let stream = [("interval", &*interval), (SERVICE_NAME, &stream_name(stored))];
+        batches.push(batch(stored, &stream, pieces.iter().enumerate().map(line)));
+        batches
+    }
+
+    /// What [`Self::read_overflow`] will add, as JSON.
+    pub fn overflow_bytes(&self) -> usize {
+        self.overflow.map_or(0, |overflow| overflow.bytes)
+    }
+
+    /// Gives the rules their alerts and series. The query is charged only for a few lines at a time.
+    pub async fn read_overflow(
+        &mut self,
+        backend: &dyn Backend,
+        query: &Query,
+        stored: &Stored,
+    ) -> Result<()> {
+        let Some(Overflow { time, nonce, pieces, .. }) = self.overflow.take() else {
+            return Ok(());
+        };
+        let (name, prefix, mut json) = (overflow_name(stored), format!("{nonce} "), String::new());
+        for first in (0..pieces).step_by(PIECES_PER_READ) {
+            let [start, end] = [first, pieces.min(first + PIECES_PER_READ)];
+            let time = TimeRange::new(time.plus_nanos(start as i64), time.plus_nanos(end as i64));
+            let (query, matchers) =
+                (query.for_task().annex(ANNEX), vec![Matcher::equal(SERVICE_NAME, &name)]);
+            let lines = treering_logql::lines(backend, &query, matchers, time, MAX_LINES).await?;
+            let own =
+                lines.iter().rev().filter_map(|line| Some((line.1, line.2.strip_prefix(&prefix)?)));
+            json.extend(BTreeMap::from_iter(own).into_values());
         }
-        lines.finish()
+        let lists: Vec<(u64, _, _)> = serde_json::from_str(&json).map_err(|error| {
+            Error::Corrupt(format!("the checkpoint of {:?} is not whole: {error}", stored.key.name))
+        })?;
+        for (id, alerts, series) in lists {
+            let rule = self.rules.entry(id).or_default();
+            (rule.alerts, rule.series, rule.worst) = (alerts, series, None);
+        }
+        Ok(())
     }
 
     /// The one that a group goes on from, if any.

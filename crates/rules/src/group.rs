@@ -36,7 +36,7 @@ impl GroupKey {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Group {
     pub name: String,
@@ -120,13 +120,19 @@ impl Group {
     /// What names each rule's state. As in Prometheus, that outlives a change of all but the rule's
     /// name and labels.
     pub fn rule_ids(&self) -> Vec<u64> {
-        let mut ids = BTreeSet::new();
+        let mut copies = BTreeMap::new();
         let id = |rule: &Definition| {
             let parts = serde_json::to_vec(&(&rule.record, &rule.alert, &rule.labels));
             let first = xxh3_64(&parts.expect("strings are JSON"));
-            (0..).map(|copy| first.wrapping_add(copy)).find(|&id| ids.insert(id)).unwrap_or(first)
+            first.wrapping_add(*copies.entry(first).and_modify(|copy| *copy += 1).or_insert(0))
         };
         self.rules.iter().map(id).collect()
+    }
+
+    /// What is left of it once it is deleted.
+    pub fn without_rules(&self) -> Self {
+        let (interval, query_offset) = (self.interval.clone(), self.query_offset.clone());
+        Self { name: self.name.clone(), interval, query_offset, ..Self::default() }
     }
 
     fn check(&self, language: Language) -> Result<(), String> {

@@ -1,35 +1,40 @@
 //! Alerting and recording rules in PromQL and LogQL.
 //!
 //! Rule groups lie in the bucket (`catalog`). Every node works out from the map which groups are
-//! its own (`schedule`), and evaluates each at fixed times (`evaluation`). After each evaluation it
+//! its own (`schedule`), and evaluates each at fixed times (`evaluator`). After each evaluation it
 //! stores the group's state as a hidden log line (`checkpoint`), from which a successor goes on and
-//! any node answers `/api/v1/rules`.
+//! any node answers `/api/v1/rules`. Alerts are sent beside that (`announcer`, `notifier`).
 //!
 //! Invariants:
 //! - Nothing rests on there being one evaluator. Two write the same series at the same times, which
 //!   the store keeps once.
 //! - A checkpoint is stored only after all samples up to its time.
+//! - A series or alert ends only if writes work, senders have had time to catch up, and no other rule
+//!   gives it.
 //! - Evaluators never talk to each other.
 
 mod alert;
+mod announcer;
 mod api;
 mod catalog;
 mod checkpoint;
-mod evaluation;
+mod evaluator;
 mod group;
 mod notifier;
+mod outage;
 mod output;
 mod rule;
 mod schedule;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
 
-use self::{catalog::Catalog, notifier::Notifier};
+use self::{catalog::Catalog, notifier::Notifier, outage::Outages};
 
 /// Work that needs a [`Query`].
 pub type Job = Box<dyn FnOnce(Query) -> BoxFuture<'static, ()> + Send>;
@@ -59,6 +64,8 @@ pub struct Config {
     /// Each gets every alert.
     pub alertmanagers: Vec<reqwest::Url>,
     pub http: reqwest::Client,
+    /// What the alerts of this node's groups may take.
+    pub alert_bytes: usize,
 }
 
 /// One node's part in the cluster's rules.
@@ -66,17 +73,24 @@ pub struct Ruler {
     config: Config,
     catalog: Catalog,
     notifier: Notifier,
+    started_ms: i64,
+    /// When this node could get no fresh map.
+    outages: Mutex<Outages>,
+    /// What the alerts of its groups take.
+    alert_bytes: AtomicUsize,
 }
 
 impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
         let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
-        Arc::new(Self { config, catalog, notifier })
+        let (started_ms, (outages, alert_bytes)) =
+            (config.host.time().millis(), Default::default());
+        Arc::new(Self { config, catalog, notifier, started_ms, outages, alert_bytes })
     }
 
     /// Evaluates this node's groups and sends their alerts, until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.catalog.follow(), self.notifier.run(), schedule::run(&self));
+        tokio::join!(self.catalog.follow(), self.notifier.run(&self), schedule::run(&self));
     }
 
     async fn query<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -89,6 +103,12 @@ impl Ruler {
             Box::new(|query| Box::pin(async move { _ = sender.send(work(ruler, query).await) }));
         self.config.host.run(tenant.clone(), job).await?;
         receiver.await.map_err(|_| Error::Unavailable("the query stopped early".into()))?
+    }
+
+    async fn evaluators(&self) -> Result<Vec<String>> {
+        let (started, evaluators) = (self.now_millis(), self.config.host.evaluators().await);
+        self.outages.lock().note(started..self.now_millis(), evaluators.is_ok());
+        evaluators
     }
 
     fn now_millis(&self) -> i64 {

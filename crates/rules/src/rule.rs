@@ -1,6 +1,6 @@
 //! One rule, compiled, and what it gives at one time.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashSet;
 use treering_core::{Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp};
@@ -10,6 +10,7 @@ use treering_promql::{Data, Timing, Value};
 
 use crate::{
     Config,
+    alert::NAME_LABEL,
     group::{Definition, Group, Language, millis},
 };
 
@@ -20,7 +21,7 @@ const MAX_TEMPLATE_QUERIES: usize = 100;
 
 pub struct Rule {
     pub name: String,
-    pub expr: String,
+    pub expr: Arc<str>,
     pub language: Language,
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
@@ -40,6 +41,12 @@ pub struct Alerting {
 enum Text {
     Plain(String),
     Template(AlertTemplate),
+}
+
+pub enum Found {
+    All(Vec<Outcome>),
+    /// Says how far the rule is past its limit.
+    TooMany(String),
 }
 
 /// A sample to record, or an alert whose condition holds.
@@ -77,13 +84,18 @@ impl Rule {
             }
         };
         let labels: BTreeMap<_, _> = group.labels.iter().chain(&rule.labels).collect();
+        let reads = reads.map_err(|error| format!("in {language:?}, {error}"))?;
+        // A template's `query` may read anything.
+        let mut texts = labels.values().copied().chain(rule.annotations.values());
+        let may_query =
+            is_alerting && texts.any(|text| text.contains("{{") && text.contains("query"));
         let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
         Ok(Self {
             name: rule.name().into(),
-            expr: rule.expr.clone(),
+            expr: rule.expr.as_str().into(),
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
-            reads: reads.map_err(|error| format!("in {language:?}, {error}"))?,
+            reads: reads.filter(|_| !may_query),
             labels: labels.into_iter().map(compile).collect::<Result<_, _>>()?,
             annotations: rule.annotations.iter().map(compile).collect::<Result<_, _>>()?,
             limit: if is_alerting { limit.min(MAX_ALERTS) } else { limit },
@@ -94,20 +106,15 @@ impl Rule {
         self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
     }
 
-    pub async fn evaluate(
-        &self,
-        config: &Config,
-        query: &Query,
-        millis: i64,
-    ) -> Result<Vec<Outcome>> {
+    pub async fn evaluate(&self, config: &Config, query: &Query, millis: i64) -> Result<Found> {
         let series = self.ask(config, query, &self.expr, millis).await?;
         let (kind, name_label) = match self.alerting {
-            Some(_) => ("alerts", "alertname"),
+            Some(_) => ("alerts", NAME_LABEL),
             None => ("series", METRIC_NAME),
         };
         if series.len() > self.limit {
             let (limit, count) = (self.limit, series.len());
-            return Err(Error::Limit(format!("exceeded limit of {limit} with {count} {kind}")));
+            return Ok(Found::TooMany(format!("exceeded limit of {limit} with {count} {kind}")));
         }
         let mut expander = Expander { rule: self, config, query, millis, queried: Vec::new() };
         let (mut outcomes, mut seen, mut pacer) =
@@ -128,7 +135,7 @@ impl Rule {
             pacer.series(bytes).await;
             outcomes.push(Outcome { labels, value, annotations });
         }
-        Ok(outcomes)
+        Ok(Found::All(outcomes))
     }
 
     async fn ask(

@@ -14,7 +14,10 @@ use tokio::{
 use treering_core::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Ruler, catalog::Stored, evaluation::Evaluator, group::GroupKey};
+use crate::{
+    Ruler, announcer::Announcer, catalog::Stored, checkpoint::OUTAGE_TOLERANCE_MS,
+    evaluator::Evaluator, group::GroupKey, outage::Trust,
+};
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 /// A group that waits for its next time looks this often for an edit, or a new evaluator.
@@ -22,11 +25,17 @@ const WAKE_EVERY_MS: i64 = 5000;
 /// Groups that start together are this far apart, or else spread over their interval. Their queries
 /// go before all others, so a burst would stall dashboards.
 const START_SPACING: Duration = Duration::from_millis(25);
-/// Missed times are made up for, but for no longer than this at a stretch, since alerts wait meanwhile.
+/// Missed times are made up for, unless the group has gained nothing in this long.
 const CATCH_UP_FOR: Duration = Duration::from_secs(30);
 const MAX_CATCH_UP: i64 = 60;
+/// An evaluation that is later than this, beyond its interval, is no news for Alertmanagers.
+const NEWS_MS: i64 = 60_000;
+/// A group that is catching up stores a checkpoint this often.
+const CHECKPOINT_EVERY: Duration = Duration::from_secs(10);
+/// A group that has been held up for this long says so.
+const WARN_AFTER: Duration = Duration::from_secs(30);
 
-fn is_own(ruler: &Ruler, evaluators: &[String], group_id: u64) -> bool {
+pub fn is_own(ruler: &Ruler, evaluators: &[String], group_id: u64) -> bool {
     let winner = evaluators.iter().max_by_key(|node| xxh3_64_with_seed(node.as_bytes(), group_id));
     winner == Some(&ruler.config.address)
 }
@@ -45,14 +54,17 @@ pub async fn run(ruler: &Arc<Ruler>) {
             reviewed = None;
         }
         gauge!("treering_rule_groups").set(running.len() as f64);
-        let Ok(evaluators) = ruler.config.host.evaluators().await else { continue };
+        let Ok(evaluators) = ruler.evaluators().await else { continue };
         let now = Some((ruler.catalog.revision(), evaluators.clone()));
         if std::mem::replace(&mut reviewed, now.clone()) == now {
             continue;
         }
-        let is_new =
-            |key: &GroupKey| !running.contains_key(key) && is_own(ruler, &evaluators, key.id());
-        let new = ruler.catalog.groups(is_new);
+        let time = ruler.now_millis();
+        let new = ruler.catalog.with_deleted(|stored| {
+            !running.contains_key(&stored.key)
+                && !stored.is_forgotten(time)
+                && is_own(ruler, &evaluators, stored.key.id())
+        });
         let count = new.len() as u32;
         for (place, stored) in (0..).zip(new) {
             let interval = Duration::from_millis(stored.group.interval_ms() as u64);
@@ -64,74 +76,129 @@ pub async fn run(ruler: &Arc<Ruler>) {
 
 async fn follow(ruler: Arc<Ruler>, stored: Arc<Stored>, wait: Duration) {
     sleep(wait).await;
-    let (id, mut evaluator, mut behind_since) = (stored.key.id(), None, None);
-    loop {
-        let step = async {
-            let is_own = is_own(&ruler, &ruler.config.host.evaluators().await?, id);
-            let current = ruler.catalog.get(&stored.key);
-            let current = current.filter(|current| current.created_ms == stored.created_ms);
-            match (current, evaluator.as_mut()) {
-                (None, Some(_)) => {
-                    evaluator.take().map(Evaluator::retire).expect("it is some").await
-                }
-                (Some(current), None) if is_own => {
-                    evaluator = Some(Evaluator::resume(&ruler, current).await?);
-                    return Ok(true);
-                }
-                (Some(current), Some(evaluator)) if is_own => {
-                    if !Arc::ptr_eq(&current, &evaluator.stored) && current != evaluator.stored {
-                        evaluator.replace(current);
-                    }
-                    return step(&ruler, evaluator, id, &mut behind_since).await.map(|()| true);
-                }
-                _ => {}
-            }
-            Result::Ok(false)
-        };
-        match step.await {
-            Ok(true) => {}
-            Ok(false) => return,
-            Err(error) => {
-                tracing::debug!(%error, group = stored.key.name, "a rule group waits");
-                sleep(REVIEW_EVERY.mul_f64(1.0 + 4.0 * rand::random::<f64>())).await;
-            }
-        }
+    let announcer = Arc::new(Announcer::new(ruler.clone()));
+    let (id, checkpointed) = (stored.key.id(), Instant::now());
+    let mut turn =
+        Turn { ruler, id, stored, announcer: announcer.clone(), behind: None, checkpointed };
+    tokio::select! {
+        () = turn.run() => {}
+        () = announcer.keep_renewing() => {}
     }
 }
 
-/// Evaluates the next time that is due, or else waits a while.
-async fn step(
-    ruler: &Ruler,
-    group: &mut Evaluator,
+/// A group's time on this node.
+struct Turn {
+    ruler: Arc<Ruler>,
     id: u64,
-    behind_since: &mut Option<Instant>,
-) -> Result<()> {
-    let interval = group.stored.group.interval_ms();
-    let latest_at = |now: i64| now - (now - (id % interval as u64) as i64).rem_euclid(interval);
-    let now = ruler.now_millis();
-    let latest = latest_at(now);
-    let next = group.state.time_ms.map_or(latest, |last| latest_at(last) + interval);
-    if next > latest {
-        sleep(Duration::from_millis((next - now).clamp(10, WAKE_EVERY_MS) as u64)).await;
-        return Ok(());
-    }
-    // An outage starts the stretch again.
-    let since = behind_since.take();
-    let is_hopeless = since.is_some_and(|since| since.elapsed() > CATCH_UP_FOR);
-    let time = if is_hopeless { latest } else { next.max(latest - MAX_CATCH_UP * interval) };
-    group.evaluate(time).await?;
-    counter!("treering_rule_group_times_missed_total").increment(((time - next) / interval) as u64);
+    stored: Arc<Stored>,
+    announcer: Arc<Announcer>,
+    /// When a stretch of catching up began, and how far behind the group was then.
+    behind: Option<(Instant, i64)>,
+    checkpointed: Instant,
+}
 
-    // A node that was paused, or is making up for lost time, must not send old news as new.
-    let is_current = time == latest;
-    if is_current && is_own(ruler, &ruler.config.host.evaluators().await.unwrap_or_default(), id) {
-        group.notify();
+impl Turn {
+    async fn run(&mut self) {
+        let (mut evaluator, mut held_since, mut has_warned) = (None, None, false);
+        loop {
+            let error = match self.review(&mut evaluator).await {
+                Ok(false) => return,
+                Ok(true) => {
+                    (held_since, has_warned) = (None, false);
+                    continue;
+                }
+                Err(error) => error,
+            };
+            counter!("treering_rule_group_waits_total").increment(1);
+            if held_since.get_or_insert_with(Instant::now).elapsed() > WARN_AFTER
+                && !std::mem::replace(&mut has_warned, true)
+            {
+                let (tenant, group) = (&self.stored.key.tenant, &self.stored.key.name);
+                tracing::warn!(%tenant, group, %error, "a rule group is held up");
+            }
+            self.behind = None;
+            sleep(REVIEW_EVERY.mul_f64(0.5 + rand::random::<f64>())).await;
+        }
     }
-    group.store_samples(time).await;
-    if is_current {
-        group.checkpoint().await;
-    } else {
-        *behind_since = since.or_else(|| Some(Instant::now()));
+
+    /// Takes one step, and returns whether the group is still this node's.
+    async fn review(&mut self, evaluator: &mut Option<Evaluator>) -> Result<bool> {
+        let is_own = is_own(&self.ruler, &self.ruler.evaluators().await?, self.id);
+        let now = self.ruler.now_millis();
+        match self.ruler.catalog.get(&self.stored.key) {
+            Some(current) if current.created_ms != self.stored.created_ms => return Ok(false),
+            Some(current) => self.stored = current,
+            None if self.stored.is_deleted => {}
+            None => self.stored = Arc::new(self.stored.deleted(now)),
+        }
+        if !is_own || self.stored.is_forgotten(now) {
+            return Ok(false);
+        }
+        let Some(group) = evaluator else {
+            let (announcer, stored) = (self.announcer.clone(), self.stored.clone());
+            *evaluator = Some(Evaluator::resume(&self.ruler, announcer, stored).await?);
+            return Ok(true);
+        };
+        if !Arc::ptr_eq(&self.stored, &group.stored) && self.stored != group.stored {
+            group.replace(self.stored.clone());
+        }
+        if !group.writes_are_failing() && group.retire_removed_rules().await? {
+            group.checkpoint().await?;
+        }
+        self.step(group).await.map(|()| true)
     }
-    Ok(())
+
+    /// Evaluates the next time that is due, or else waits a while.
+    async fn step(&mut self, group: &mut Evaluator) -> Result<()> {
+        let Stored { created_ms, revived_ms, is_deleted, .. } = *self.stored;
+        let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
+        let phase = (self.id % interval as u64) as i64;
+        let latest_at = |now: i64| now - (now - phase).rem_euclid(interval);
+        let (latest, first) =
+            (latest_at(now), latest_at(created_ms.max(revived_ms) - 1) + interval);
+        let next = match group.state.time_ms {
+            Some(last) => first.max(latest_at(last) + interval),
+            None if now - first <= OUTAGE_TOLERANCE_MS => first,
+            None => latest,
+        };
+        let is_due = next <= latest && !is_deleted;
+        let is_recent = |time| now - time <= interval + NEWS_MS;
+        let mut time = next.max(latest - MAX_CATCH_UP * interval);
+        if is_due && (group.trust(time) == Trust::None || !is_recent(time)) {
+            group.preview(latest).await?;
+        }
+        if group.writes_are_failing() {
+            return group.probe().await;
+        } else if !is_due || group.trust(time) == Trust::None {
+            self.behind = None;
+            let wait = if is_deleted {
+                WAKE_EVERY_MS
+            } else if is_due {
+                500
+            } else {
+                next - now
+            };
+            sleep(Duration::from_millis(wait.clamp(10, WAKE_EVERY_MS) as u64)).await;
+            return Ok(());
+        }
+
+        let stretch = self.behind.take_if(|(since, _)| since.elapsed() > CATCH_UP_FOR);
+        if stretch.is_some_and(|(_, lag)| latest - time >= lag) {
+            time = latest;
+        } else if time < latest {
+            self.behind.get_or_insert((Instant::now(), latest - time));
+        }
+        let outcome = group.evaluate(time, is_recent(time)).await;
+        if outcome.is_err() {
+            group.preview(latest).await?;
+        }
+        outcome?;
+        let missed = (time - next) / interval;
+        counter!("treering_rule_group_times_missed_total").increment(missed as u64);
+        if time == latest || self.checkpointed.elapsed() > CHECKPOINT_EVERY {
+            group.checkpoint().await?;
+            self.checkpointed = Instant::now();
+        }
+        Ok(())
+    }
 }

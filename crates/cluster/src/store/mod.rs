@@ -25,14 +25,14 @@ use treering_core::{Error, Result, Timestamp};
 /// As do servers that compare a quoted ETag with a bare one.
 pub(crate) const REFUSES_OWN_TAG: &str = "refuses If-Match although the ETag is the object's own";
 
-pub(crate) struct Object {
+pub struct Object {
     pub bytes: Bytes,
     pub version: UpdateVersion,
     /// By the store's clock.
     pub modified: Timestamp,
 }
 
-pub(crate) enum Swap {
+pub enum Swap {
     Done(UpdateVersion),
     /// The object holds other bytes. Ours may have been there before them.
     Lost(Object),
@@ -40,9 +40,9 @@ pub(crate) enum Swap {
 
 /// Each kind of traffic has its own, so that none waits for another's hedges or retries.
 #[derive(Clone, Debug)]
-pub(crate) struct Bucket {
+pub struct Bucket {
     store: Arc<dyn ObjectStore>,
-    pub effort: Arc<Effort>,
+    pub(crate) effort: Arc<Effort>,
     reads: Arc<Hedger>,
     writes: Arc<Hedger>,
     retries: Arc<RetryBudget>,

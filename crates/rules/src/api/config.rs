@@ -71,7 +71,7 @@ impl Api {
     async fn find(&self, tenant: &Tenant, place: &Place) -> Result<Vec<Arc<Stored>>, Failure> {
         self.0.catalog.refresh().await?;
         let is = |wanted: &Option<String>, name: &str| wanted.as_ref().is_none_or(|w| w == name);
-        Ok(self.0.catalog.groups(|key| {
+        Ok(self.0.catalog.groups(|Stored { key, .. }| {
             (&key.tenant, key.language) == (tenant, self.1)
                 && is(&place.namespace, &key.namespace)
                 && is(&place.group, &key.name)
@@ -140,16 +140,15 @@ async fn store(
         let (tenant, namespace, name) = (tenant.clone(), namespace.clone(), group.name.clone());
         changes.insert(GroupKey { tenant, language, namespace, name }, Some(group));
     }
-    let kept = api.0.catalog.groups(|key| key.tenant == tenant && !changes.contains_key(key));
+    let kept =
+        api.0.catalog.groups(|own| own.key.tenant == tenant && !changes.contains_key(&own.key));
     let all = kept.iter().map(|stored| &stored.group).chain(changes.values().flatten());
     let rules: usize = all.map(|group| group.rules.len().max(1)).sum();
     if rules > MAX_TENANT_RULES {
         let cause = format!("a tenant may have {MAX_TENANT_RULES} rules, and this makes {rules}");
         return Err(Error::Invalid(cause).into());
     }
-    if is_file {
-        changes.retain(|key, new| api.0.catalog.get(key).map(|old| old.group.clone()) != *new);
-    }
+    // An unchanged group is written too, or a delayed write of an earlier request could still land.
     api.change(changes.into_iter().collect()).await
 }
 

@@ -3,8 +3,12 @@
 use std::sync::Arc;
 
 use axum::{Extension, Router, extract::State, response::Response, routing::get};
-use serde_json::{Value, json};
-use treering_core::{Error, Labels, Query};
+use serde::Serialize;
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
+use treering_core::{Charge, Error, Labels, Query};
 use treering_eval::{
     Pacer,
     http::{Params, json_reply},
@@ -39,6 +43,21 @@ impl Ruler {
         let found = Checkpoint::current(&*self.config.backend, query, &groups, self.now_millis());
         Ok(found.await?.into_iter().map(Option::unwrap_or_default).collect())
     }
+
+    async fn read_alerts(
+        &self,
+        query: &Query,
+        stored: &Stored,
+        checkpoint: &mut Checkpoint,
+    ) -> Result<Charge, Error> {
+        let mut charge = Charge::new(query);
+        if checkpoint.rules.values().any(|rule| rule.worst().is_some()) {
+            // As text, and then parsed.
+            charge.add(2 * checkpoint.overflow_bytes())?;
+            checkpoint.read_overflow(&*self.config.backend, query, stored).await?;
+        }
+        Ok(charge)
+    }
 }
 
 async fn alerts(
@@ -46,11 +65,12 @@ async fn alerts(
     Extension(query): Extension<Query>,
 ) -> Result<Response, Failure> {
     ruler.catalog.check().await?;
-    let groups = ruler.catalog.groups(|key| key.tenant == *query.tenant());
+    let groups = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
     let mut list = List::new("alerts");
-    for checkpoint in ruler.checkpoints(&query, &groups).await? {
-        for alert in checkpoint.rules.values().flat_map(|rule| &rule.alerts).filter_map(alert_json)
-        {
+    for (stored, mut checkpoint) in groups.iter().zip(ruler.checkpoints(&query, &groups).await?) {
+        let _charge = ruler.read_alerts(&query, stored, &mut checkpoint).await?;
+        let rules = stored.group.rule_ids().into_iter().filter_map(|id| checkpoint.rules.get(&id));
+        for alert in rules.flat_map(|rule| rule.alerts.iter()).filter_map(alert_json) {
             list.push(&query, &alert).await?;
         }
     }
@@ -82,7 +102,7 @@ async fn rules(
             && (selectors.is_empty() || selectors.iter().any(matches))
     };
     ruler.catalog.check().await?;
-    let mut groups = ruler.catalog.groups(|key| key.tenant == *query.tenant());
+    let mut groups = ruler.catalog.groups(|stored| stored.key.tenant == *query.tenant());
     groups.retain(|stored| {
         let Stored { key, group, .. } = &**stored;
         passes("file", &key.namespace)
@@ -102,13 +122,17 @@ async fn rules(
 
     let (mut list, has_alerts) =
         (List::new("groups"), params.get("exclude_alerts") != Some("true"));
-    for (stored, checkpoint) in groups.iter().zip(ruler.checkpoints(&query, &groups).await?) {
+    for (stored, mut checkpoint) in groups.iter().zip(ruler.checkpoints(&query, &groups).await?) {
+        let _charge = match has_alerts {
+            true => Some(ruler.read_alerts(&query, stored, &mut checkpoint).await?),
+            false => None,
+        };
         let Stored { key, group, .. } = &**stored;
         let last = checkpoint.time_ms.map_or(NEVER.into(), rfc3339);
         let rules = group.rules.iter().zip(group.rule_ids()).filter(|(rule, _)| is_wanted(rule));
         let rules =
             rules.map(|(rule, id)| rule_json(rule, checkpoint.rules.get(&id), &last, has_alerts));
-        let group = json!({
+        let fields = json!({
             "name": key.name,
             "file": key.namespace,
             "language": key.language,
@@ -117,14 +141,34 @@ async fn rules(
             "evaluator": checkpoint.evaluator,
             "evaluationTime": checkpoint.seconds,
             "lastEvaluation": last,
-            "rules": Value::from_iter(rules),
         });
-        list.push(&query, &group).await?;
+        list.push(&query, &ShownGroup { fields, rules: rules.collect() }).await?;
     }
     Ok(list.finish(&more.unwrap_or_default()))
 }
 
-fn rule_json(rule: &Definition, state: Option<&RuleState>, last: &str, has_alerts: bool) -> Value {
+#[derive(Serialize)]
+struct ShownGroup {
+    #[serde(flatten)]
+    fields: Value,
+    rules: Vec<ShownRule>,
+}
+
+#[derive(Serialize)]
+struct ShownRule {
+    #[serde(flatten)]
+    fields: Value,
+    /// As text, which takes a tenth of the memory of a tree.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    alerts: Option<Vec<Box<RawValue>>>,
+}
+
+fn rule_json(
+    rule: &Definition,
+    state: Option<&RuleState>,
+    last: &str,
+    has_alerts: bool,
+) -> ShownRule {
     let mut shown = json!({
         "type": if rule.record.is_empty() { "alerting" } else { "recording" },
         "name": rule.name(),
@@ -138,16 +182,17 @@ fn rule_json(rule: &Definition, state: Option<&RuleState>, last: &str, has_alert
         shown["lastError"] = json!(error);
     }
     if rule.record.is_empty() {
-        let alerts = || state.into_iter().flat_map(|state| &state.alerts);
-        // "firing" sorts first.
-        let worst = alerts().filter_map(|(_, alert)| alert.state()).min();
-        shown["state"] = json!(worst.unwrap_or("inactive"));
+        shown["state"] = json!(state.and_then(RuleState::worst).unwrap_or("inactive"));
         shown["duration"] = json!(millis(&rule.hold) as f64 / 1000.0);
         shown["keepFiringFor"] = json!(millis(&rule.keep_firing_for) as f64 / 1000.0);
         shown["annotations"] = json!(rule.annotations);
-        shown["alerts"] = alerts().filter(|_| has_alerts).filter_map(alert_json).collect();
     }
-    shown
+    let alerts = state.filter(|_| has_alerts).into_iter().flat_map(|state| state.alerts.iter());
+    let text = |alert| to_raw_value(&alert_json(alert)?).ok();
+    ShownRule {
+        fields: shown,
+        alerts: rule.record.is_empty().then(|| alerts.filter_map(text).collect()),
+    }
 }
 
 fn alert_json((labels, alert): (&Labels, &Alert)) -> Option<Value> {
@@ -172,8 +217,8 @@ impl List {
         Self(format!(r#"{{"status":"success","data":{{"{name}":["#), Pacer::default())
     }
 
-    async fn push(&mut self, query: &Query, item: &Value) -> Result<(), Error> {
-        let item = item.to_string();
+    async fn push(&mut self, query: &Query, item: &(impl Serialize + Sync)) -> Result<(), Error> {
+        let item = serde_json::to_string(item).expect("every key is a string");
         query.charge(item.len())?;
         self.0.extend([if self.0.ends_with('[') { "" } else { "," }, &item]);
         self.1.series(item.len()).await;

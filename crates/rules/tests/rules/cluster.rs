@@ -26,12 +26,18 @@ use treering_metrics::{MetricsEngine, SampleBatch};
 use treering_promql::{Data, Timing};
 use treering_rules::{Config, Host, Job, Ruler};
 
+use crate::alertmanager::Alertmanager;
+
 pub const START_MS: i64 = 1_800_000_000_000;
 
 #[derive(Default)]
 pub struct Faults {
     pub reads: AtomicBool,
     pub writes: AtomicBool,
+    /// Reads of samples time out after 100 s.
+    pub slow_samples: AtomicBool,
+    /// A query may hold only 6 MiB.
+    pub little_memory: AtomicBool,
 }
 
 struct World {
@@ -51,6 +57,11 @@ fn query(tenant: Tenant) -> Query {
 }
 
 impl World {
+    fn limited_query(&self, tenant: Tenant) -> Query {
+        let memory_bytes = if self.faults.little_memory.load(Relaxed) { 6 << 20 } else { 1 << 30 };
+        Query::new(tenant, QueryLimits { memory_bytes, ..QueryLimits::default() })
+    }
+
     fn local(&self, signal: Signal) -> &Local {
         if signal == Signal::Metrics { &self.metrics } else { &self.logs }
     }
@@ -68,7 +79,7 @@ impl Host for World {
 
     async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
         unless(&self.faults.reads)?;
-        job(query(tenant)).await;
+        job(self.limited_query(tenant)).await;
         Ok(())
     }
 }
@@ -85,6 +96,10 @@ impl Sink for World {
 #[async_trait]
 impl Backend for World {
     async fn scatter(&self, query: &Query, scope: Scope, task: Bytes) -> Result<Vec<Bytes>> {
+        if scope.signal == Signal::Metrics && self.faults.slow_samples.load(Relaxed) {
+            tokio::time::sleep(Duration::from_secs(100)).await;
+            return Err(Error::Timeout("the query ran for too long".into()));
+        }
         self.local(scope.signal).scatter(query, scope, task).await
     }
 }
@@ -94,6 +109,9 @@ pub struct Cluster {
     nodes: Vec<(String, Arc<Ruler>, JoinHandle<()>)>,
     calls: AtomicUsize,
     pub faults: Arc<Faults>,
+    pub alertmanager: Alertmanager,
+    /// Whose requests these are.
+    pub tenant: Tenant,
 }
 
 impl Cluster {
@@ -112,6 +130,7 @@ impl Cluster {
             faults: Arc::default(),
         });
         let store = Arc::new(object_store::memory::InMemory::new());
+        let alertmanager = Alertmanager::start(world.clone()).await;
         let start = |&address: &&str| {
             let ruler = Ruler::new(Config {
                 host: world.clone(),
@@ -120,13 +139,15 @@ impl Cluster {
                 store: store.clone(),
                 address: address.into(),
                 external_url: String::new(),
-                alertmanagers: Vec::new(),
-                http: reqwest::Client::new(),
+                alertmanagers: vec![alertmanager.url.clone()],
+                http: reqwest::Client::builder().no_proxy().build().unwrap(),
+                alert_bytes: 64 << 20,
             });
             (address.into(), ruler.clone(), tokio::spawn(ruler.run()))
         };
         let nodes = addresses.iter().map(start).collect();
-        Self { nodes, calls: AtomicUsize::new(0), faults: world.faults.clone(), world }
+        let (calls, tenant) = Default::default();
+        Self { nodes, calls, faults: world.faults.clone(), world, alertmanager, tenant }
     }
 
     pub async fn wait(&self, secs: u64) {
@@ -140,13 +161,23 @@ impl Cluster {
         self.world.members.lock().retain(|member| member != address);
     }
 
+    /// Only these evaluate from now on.
+    pub fn set_members(&self, addresses: &[&str]) {
+        *self.world.members.lock() = addresses.iter().map(|&address| address.into()).collect();
+    }
+
+    pub fn now_ms(&self) -> i64 {
+        self.world.time().millis()
+    }
+
     /// Goes to each node in turn.
     pub async fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         let ruler = &self.nodes[self.calls.fetch_add(1, Relaxed) % self.nodes.len()].1;
         let routes =
             ruler.reading_routes().merge(ruler.writing_routes()).merge(ruler.status_routes());
-        let routes =
-            routes.layer(Extension(Tenant::default())).layer(Extension(query(Tenant::default())));
+        let routes = routes
+            .layer(Extension(self.tenant.clone()))
+            .layer(Extension(self.world.limited_query(self.tenant.clone())));
         let request = Request::builder().method(method).uri(path).body(Body::from(body.to_owned()));
         let (head, body) = routes.oneshot(request.unwrap()).await.unwrap().into_parts();
         let body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
@@ -181,6 +212,14 @@ impl Cluster {
             batch.float(START_MS - 60_000, 0.0);
         }
         self.world.write(Arc::new(batch)).await.unwrap();
+    }
+
+    /// Writes samples of a series, whether or not writes fail.
+    pub async fn write(&self, labels: &[(&str, &str)], samples: &[(i64, f64)]) {
+        let mut batch = SampleBatch::new(&Tenant::default());
+        batch.series(Labels::from_pairs(labels.iter().copied()).iter());
+        samples.iter().for_each(|&(millis, value)| batch.float(millis, value));
+        assert!(self.world.metrics.write(Arc::new(batch)).await.unwrap().is_empty());
     }
 
     async fn ask(&self, text: &str) -> Data {

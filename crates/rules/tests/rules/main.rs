@@ -1,6 +1,9 @@
 //! Rules on nodes that share one store, in simulated time.
 
+mod alertmanager;
+mod alerts;
 mod cluster;
+mod series;
 
 use cluster::{Cluster, START_MS};
 use serde_json::json;
@@ -229,7 +232,8 @@ async fn every_rule_of_kube_prometheus_loads_and_runs() {
             cluster.store(name, &std::fs::read_to_string(file.path()).unwrap()).await;
         }
     }
-    cluster.wait(30).await;
+    // The longest interval is 3 minutes.
+    cluster.wait(200).await;
     let groups = cluster.groups().await;
     let rules =
         groups.as_array().unwrap().iter().flat_map(|group| group["rules"].as_array().unwrap());

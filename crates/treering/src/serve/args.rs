@@ -177,6 +177,7 @@ pub struct Shares {
     pub cache: u64,
     pub results: u64,
     pub queries: u64,
+    pub alerts: u64,
     /// Of files on their way from the store, and again to it.
     pub link: u64,
 }
@@ -210,6 +211,7 @@ impl Args {
             cache: caches - caches / RESULTS_SHARE,
             results: caches / RESULTS_SHARE,
             queries,
+            alerts: total / 8,
             link: (total / 32).min(MAX_LINK_BYTES),
         }
     }

@@ -121,8 +121,9 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
             overrides,
             budget: threads.budget.clone(),
         };
-        let ruler = args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone())?;
-        tokio::spawn(ruler.clone().run());
+        let ruler =
+            args.rules.ruler(&url, &node, &queries, scatter.clone(), env.store.clone(), shares)?;
+        threads.rules.spawn(ruler.clone().run());
         let prometheus = treering_promql::router(scatter.clone())
             .layer(Extension(ReplicaNames::new(&args.replica_labels)))
             .merge(ruler.status_routes());

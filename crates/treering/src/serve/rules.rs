@@ -10,6 +10,7 @@ use treering_core::{Backend, Tenant, Timestamp};
 use treering_rules::{Config, Host, Job, Ruler};
 use url::Url;
 
+use super::args::Shares;
 use crate::{client::parse_url, query::Frontend};
 
 #[derive(clap::Args)]
@@ -36,6 +37,7 @@ impl RuleArgs {
         frontend: &Frontend,
         backend: Arc<dyn Backend>,
         store: Arc<dyn ObjectStore>,
+        shares: &Shares,
     ) -> Result<Arc<Ruler>> {
         let external_url = self.external_url.as_ref().map_or(address, Url::as_str);
         Ok(Ruler::new(Config {
@@ -47,6 +49,7 @@ impl RuleArgs {
             external_url: external_url.trim_end_matches('/').into(),
             alertmanagers: self.alertmanager.clone(),
             http: reqwest::Client::builder().build()?,
+            alert_bytes: shares.alerts as usize,
         }))
     }
 }

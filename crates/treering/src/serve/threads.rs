@@ -11,6 +11,7 @@ use super::args::Shares;
 
 /// A busy thread looks at sockets and timers after so many tasks, which may take milliseconds each.
 const TASKS_BETWEEN_POLLS: u32 = 8;
+const CORES_PER_RULES_THREAD: usize = 4;
 const CORES_PER_TRANSFER_THREAD: usize = 4;
 
 pub struct Threads {
@@ -20,6 +21,8 @@ pub struct Threads {
     pub writes: Runtime,
     /// The connections that carry files, and queries between nodes.
     pub transfers: Runtime,
+    /// What rules do between their queries: compiling, alerts and checkpoints.
+    pub rules: Runtime,
     /// Everything else.
     pub budget: Budget,
 }
@@ -41,6 +44,9 @@ impl Threads {
         };
         Ok(Self {
             control: builder("control").worker_threads(1).build()?,
+            rules: builder("rules")
+                .worker_threads(cores.div_ceil(CORES_PER_RULES_THREAD))
+                .build()?,
             writes: writes.event_interval(TASKS_BETWEEN_POLLS).build()?,
             budget: Budget::start(config, transfers.handle().clone())?,
             transfers,

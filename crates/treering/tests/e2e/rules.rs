@@ -116,3 +116,39 @@ fn alerts_reach_alertmanager_through_the_loss_of_their_evaluator() {
     treering(&["rules", "delete", "logs", "--logql", "--url", url]);
     eventually("Errors to resolve", || heard("Errors").is_null().then_some(()));
 }
+
+fn store_rule(url: &str, expr: &str) {
+    let group = json!({"name": "g", "rules": [{"alert": "Page", "expr": expr}]});
+    assert_eq!(
+        deliver(HTTP.post(format!("{url}/config/v1/rules/n")).body(group.to_string())).0,
+        202
+    );
+}
+
+fn fail_once(cluster: &Cluster, fault: Value, key: &str) {
+    let rule = json!({"fault": fault, "operations": ["put"], "key_contains": key, "times": 1});
+    let faults = HTTP.put(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]));
+    faults.json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+}
+
+#[test]
+fn a_delayed_write_of_rules_undoes_no_later_change() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    store_rule(url, "vector(1) > 5");
+    fail_once(&cluster, json!({"late_write": "5s"}), "rules/groups");
+    store_rule(url, "vector(1) > 0");
+    store_rule(url, "vector(1) > 5");
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    assert!(deliver(HTTP.get(format!("{url}/config/v1/rules/n/g"))).1.contains("> 5"));
+}
+
+#[test]
+fn every_node_sees_a_change_of_rules_although_the_store_throttles_its_signal() {
+    let cluster = Cluster::start(2, &[]);
+    let listed = || get_json(cluster.url(1), "/api/v1/rules", &[])["data"]["groups"].take();
+    assert_eq!(listed(), json!([]));
+    fail_once(&cluster, json!("slow_down"), "rules/changed");
+    store_rule(cluster.url(0), "vector(1)");
+    assert_eq!(listed()[0]["name"], "g");
+}

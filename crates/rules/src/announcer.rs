@@ -1,0 +1,115 @@
+//! What Alertmanagers have been told of one group's alerts, and when they must hear it again.
+//!
+//! It runs beside the group's evaluations, so that neither a slow rule nor a failing write lets an
+//! alert lapse.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use treering_core::Labels;
+
+use crate::{
+    Ruler,
+    alert::Alerts,
+    checkpoint::OUTAGE_TOLERANCE_MS,
+    notifier::{Notice, RESEND_MS, Source},
+};
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Announcer {
+    ruler: Arc<Ruler>,
+    rules: Mutex<BTreeMap<u64, Announced>>,
+}
+
+struct Announced {
+    source: Arc<Source>,
+    /// Each with when it was last sent.
+    alerts: BTreeMap<Labels, (Notice, Option<i64>)>,
+    next_resend: i64,
+    /// Past this, nothing is known of the rule's condition, and its alerts lapse.
+    renewed_until: i64,
+}
+
+/// How much an evaluation says of the alerts that it did not find.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Absent {
+    Unknown,
+    Resolved,
+}
+
+impl Announcer {
+    pub fn new(ruler: Arc<Ruler>) -> Self {
+        Self { ruler, rules: Mutex::default() }
+    }
+
+    /// Takes a rule's alerts as of `time`, and sends what has changed.
+    pub fn update(&self, id: u64, source: Source, alerts: &Alerts, time: i64, absent: Absent) {
+        let mut rules = self.rules.lock();
+        let mut before = rules.remove(&id).map(|rule| rule.alerts).unwrap_or_default();
+        let mut after = BTreeMap::new();
+        for (labels, alert) in alerts {
+            let Some(fired_at) = alert.fired_at else { continue };
+            let (annotations, resolved_at) = (alert.annotations.clone(), alert.resolved_at);
+            if resolved_at.is_none() || absent == Absent::Resolved {
+                let old = before.remove(labels).filter(|old| old.0.resolved_at == resolved_at);
+                let notice = Notice { annotations, fired_at, resolved_at };
+                after.insert(labels.clone(), (notice, old.and_then(|old| old.1)));
+            }
+        }
+        let (source, now) = (Arc::new(source), self.ruler.now_millis());
+        for (labels, (notice, sent_at)) in before {
+            if absent == Absent::Unknown {
+                after.insert(labels, (notice, sent_at));
+            } else if notice.resolved_at.is_none() {
+                let resolved_at = Some(time.max(notice.fired_at));
+                self.ruler.notifier.send(&source, &labels, &Notice { resolved_at, ..notice }, now);
+            }
+        }
+        if !after.is_empty() {
+            let renewed_until = time + source.interval_ms + OUTAGE_TOLERANCE_MS;
+            let rule = Announced { source, alerts: after, next_resend: now, renewed_until };
+            self.send_due(rules.entry(id).or_insert(rule), now);
+        }
+    }
+
+    /// Stops renewing a rule's alerts, with no word on them.
+    pub fn forget(&self, id: u64) {
+        self.rules.lock().remove(&id);
+    }
+
+    /// Resolves those alerts of a removed rule that have ended with it.
+    pub fn retire(&self, id: u64, has_ended: impl Fn(&Labels) -> bool) {
+        let (Some(rule), now) = (self.rules.lock().remove(&id), self.ruler.now_millis()) else {
+            return;
+        };
+        for (labels, (notice, _)) in rule.alerts {
+            if notice.resolved_at.is_none() && has_ended(&labels) {
+                let notice = Notice { resolved_at: Some(now), ..notice };
+                self.ruler.notifier.send(&rule.source, &labels, &notice, now);
+            }
+        }
+    }
+
+    pub async fn keep_renewing(&self) {
+        loop {
+            tokio::time::sleep(LOOK_EVERY).await;
+            let now = self.ruler.now_millis();
+            let is_due =
+                |rule: &&mut Announced| (rule.next_resend..rule.renewed_until).contains(&now);
+            self.rules.lock().values_mut().filter(is_due).for_each(|rule| self.send_due(rule, now));
+        }
+    }
+
+    fn send_due(&self, rule: &mut Announced, now: i64) {
+        rule.next_resend = i64::MAX;
+        for (labels, (notice, sent_at)) in &mut rule.alerts {
+            let recent = sent_at.filter(|at| now - at < RESEND_MS);
+            if recent.is_none() {
+                self.ruler.notifier.send(&rule.source, labels, notice, now);
+            }
+            let sent_at = *sent_at.insert(recent.unwrap_or(now));
+            rule.next_resend = rule.next_resend.min(sent_at + RESEND_MS);
+        }
+    }
+}

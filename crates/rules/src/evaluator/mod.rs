@@ -1,0 +1,211 @@
+//! One group on its evaluator: its state, and the queries and writes that every step needs.
+
+mod pass;
+mod recorded;
+mod retirement;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::Ordering::Relaxed},
+    time::Duration,
+};
+
+use tokio::time::sleep;
+use treering_core::{Error, Query, Result, Timestamp};
+
+use crate::{
+    Ruler,
+    alert::{self, Alerts},
+    announcer::{Absent, Announcer},
+    catalog::Stored,
+    checkpoint::{self, Checkpoint},
+    notifier::Source,
+    outage::{Outages, Trust},
+    rule::{Found, Rule},
+};
+
+/// A query that fails for a passing reason is tried again after each of these, and then after the
+/// last for as long as its rule has patience.
+const RETRY_WAITS: [Duration; 3] =
+    [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
+
+pub struct Evaluator {
+    ruler: Arc<Ruler>,
+    announcer: Arc<Announcer>,
+    id: u64,
+    pub stored: Arc<Stored>,
+    /// Each with its id. A rule that another version took may not compile in this one.
+    rules: Vec<(u64, Result<Arc<Rule>, String>)>,
+    /// As of the last time whose samples are all stored.
+    pub state: Checkpoint,
+    /// While that lags: the alerts at a later time, as far as they could be told.
+    preview: Option<(i64, BTreeMap<u64, Arc<Alerts>>)>,
+    /// Of this group's own writes.
+    outages: parking_lot::Mutex<Outages>,
+    /// Its part of [`Ruler::alert_bytes`].
+    alert_bytes: usize,
+    checkpointed_at: Timestamp,
+    /// When to look again whether removed rules can be ended.
+    retire_at: i64,
+}
+
+impl Evaluator {
+    /// Goes on from the group's newest checkpoint, or from as much of it as can be read.
+    pub async fn resume(
+        ruler: &Arc<Ruler>,
+        announcer: Arc<Announcer>,
+        stored: Arc<Stored>,
+    ) -> Result<Self> {
+        let (sought, now) = (stored.clone(), ruler.now_millis());
+        let state = ruler.query(&stored.key.tenant, async move |ruler, query| {
+            let (backend, mut state) = (&*ruler.config.backend, Checkpoint::default());
+            let read = async {
+                state =
+                    Checkpoint::newest(backend, &query, &sought, now).await?.unwrap_or_default();
+                state.read_overflow(backend, &query, &sought).await
+            };
+            match read.await {
+                Err(error @ (Error::Corrupt(_) | Error::Limit(_))) => {
+                    tracing::warn!(%error, group = sought.key.name, "a group has lost its alerts");
+                    state.rules.clear();
+                    Ok(state)
+                }
+                read => read.map(|()| state),
+            }
+        });
+        let state = state.await?;
+        let mut this = Self {
+            ruler: ruler.clone(),
+            announcer,
+            id: stored.key.id(),
+            rules: compile(&stored),
+            state: Checkpoint::default(),
+            preview: None,
+            outages: Default::default(),
+            alert_bytes: 0,
+            checkpointed_at: Timestamp::MIN,
+            retire_at: 0,
+            stored,
+        };
+        this.commit(state);
+        let Some(time) = this.state.time_ms else { return Ok(this) };
+        // A time that nobody evaluated before this node started may mean that all were down.
+        this.outages.get_mut().note(time + this.stored.group.interval_ms()..ruler.started_ms, true);
+        let exprs: BTreeMap<_, _> = this.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
+        for (&id, state) in this.state.rules.iter().filter(|rule| !rule.1.is_silent) {
+            let source =
+                this.source(exprs.get(&id).map_or_else(Arc::default, |&expr| expr.clone()));
+            if now < time + source.lapse_ms() {
+                this.announcer.update(id, source, &state.alerts, time, Absent::Unknown);
+            }
+        }
+        Ok(this)
+    }
+
+    pub fn replace(&mut self, stored: Arc<Stored>) {
+        (self.rules, self.stored, self.retire_at) = (compile(&stored), stored, 0);
+    }
+
+    pub fn trust(&self, time: i64) -> Trust {
+        let now = self.ruler.now_millis();
+        self.outages.lock().trust(time, now).min(self.ruler.outages.lock().trust(time, now))
+    }
+
+    pub fn writes_are_failing(&self) -> bool {
+        self.outages.lock().is_failing()
+    }
+
+    /// Learns whether writes work, with one that changes nothing.
+    pub async fn probe(&self) -> Result<()> {
+        let batch = checkpoint::probe(&self.stored, self.ruler.config.host.time());
+        self.writing(self.ruler.config.sink.write(Arc::new(batch))).await.map(drop)
+    }
+
+    /// Without it, a successor only has more to evaluate again.
+    pub async fn checkpoint(&mut self) -> Result<()> {
+        // Dated first, so that a pause from here on cannot put it after a successor's.
+        self.checkpointed_at =
+            self.ruler.config.host.time().max(self.checkpointed_at.plus_nanos(1));
+        if !crate::schedule::is_own(&self.ruler, &self.ruler.evaluators().await?, self.id) {
+            return Ok(());
+        }
+        self.state.evaluator.clone_from(&self.ruler.config.address);
+        for batch in self.state.to_batches(&self.stored, self.checkpointed_at) {
+            let refusals = self.writing(self.ruler.config.sink.write(Arc::new(batch))).await?;
+            if !refusals.is_empty() {
+                tracing::warn!(%refusals, "a rule group's checkpoint was refused");
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    async fn writing<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
+        let (started, outcome) = (self.ruler.now_millis(), write.await);
+        self.outages.lock().note(started..self.ruler.now_millis(), outcome.is_ok());
+        outcome
+    }
+
+    fn commit(&mut self, state: Checkpoint) {
+        let bytes = state.rules.values().map(|rule| alert::total_bytes(&rule.alerts)).sum();
+        self.ruler.alert_bytes.fetch_add(bytes, Relaxed);
+        self.ruler.alert_bytes.fetch_sub(std::mem::replace(&mut self.alert_bytes, bytes), Relaxed);
+        self.state = state;
+    }
+
+    fn compiled(&self) -> impl Iterator<Item = (u64, &Arc<Rule>)> {
+        self.rules.iter().filter_map(|(id, rule)| Some((*id, rule.as_ref().ok()?)))
+    }
+
+    fn source(&self, expr: Arc<str>) -> Source {
+        Source::new(&self.stored, self.id, expr)
+    }
+
+    /// The outer error is the cluster's, and the inner the rule's own.
+    async fn ask(&self, rule: &Arc<Rule>, time: i64, until: i64) -> Result<Result<Found>> {
+        let (rule, millis) = (rule.clone(), self.sample_time(time));
+        self.retrying(until, move |ruler, query| {
+            let rule = rule.clone();
+            async move { rule.evaluate(&ruler.config, &query, millis).await }
+        })
+        .await
+    }
+
+    async fn retrying<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
+        &self,
+        until: i64,
+        work: impl Fn(Arc<Ruler>, Query) -> F + Clone + Send + 'static,
+    ) -> Result<Result<T>> {
+        let mut waits = RETRY_WAITS.into_iter();
+        loop {
+            let started = self.ruler.now_millis();
+            let error = match self.ruler.query(&self.stored.key.tenant, work.clone()).await {
+                Err(error) if error.is_transient() || matches!(error, Error::Timeout(_)) => error,
+                answer => return Ok(answer),
+            };
+            self.ruler.evaluators().await?;
+            let now = self.ruler.now_millis();
+            if self.ruler.outages.lock().overlaps(started..now) {
+                return Err(error);
+            }
+            let wait = waits.next().or(RETRY_WAITS.last().copied().filter(|_| now < until));
+            let Some(wait) = wait.filter(|_| error.is_transient()) else { return Ok(Err(error)) };
+            sleep(wait.mul_f64(rand::random_range(0.5..1.5))).await;
+        }
+    }
+
+    fn sample_time(&self, time: i64) -> i64 {
+        time - self.stored.group.query_offset_ms()
+    }
+}
+
+impl Drop for Evaluator {
+    fn drop(&mut self) {
+        self.ruler.alert_bytes.fetch_sub(self.alert_bytes, Relaxed);
+    }
+}
+
+fn compile(Stored { key, group, .. }: &Stored) -> Vec<(u64, Result<Arc<Rule>, String>)> {
+    let rules = group.rules.iter().map(|rule| Rule::new(key.language, group, rule).map(Arc::new));
+    group.rule_ids().into_iter().zip(rules).collect()
+}

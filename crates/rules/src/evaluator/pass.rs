@@ -1,0 +1,231 @@
+//! A group's rules in order at one time. A pass counts only once all its samples are stored, and
+//! is made again otherwise.
+
+use std::sync::{Arc, atomic::Ordering::Relaxed};
+
+use foldhash::HashSet;
+use metrics::{counter, histogram};
+use tokio::time::Instant;
+use treering_core::{Error, Labels, METRIC_NAME, Result};
+
+use super::{Evaluator, recorded::rule_name};
+use crate::{
+    alert::{self, Alerts, FOR_STATE_METRIC},
+    announcer::Absent,
+    checkpoint::{Checkpoint, RuleState, fingerprint},
+    outage::Trust,
+    output::Output,
+    rule::{Alerting, Found, Outcome, Rule},
+};
+
+/// A rule whose query is refused holds its group for this long, or until its next time is due.
+const PATIENCE_MS: i64 = 60_000;
+/// A rule's alerts may always take this much, so that one storm silences no other rule.
+const SMALL_ALERTS_BYTES: usize = 64 << 10;
+
+struct Pass {
+    time: i64,
+    /// Whether Alertmanagers hear of it.
+    is_news: bool,
+    output: Output,
+    has_probed: bool,
+    /// What its rules' alerts have grown by.
+    grown_bytes: usize,
+}
+
+impl Evaluator {
+    /// Fails if the cluster cannot answer or store, or senders may still owe what the time needs.
+    pub async fn evaluate(&mut self, time: i64, is_recent: bool) -> Result<()> {
+        let (started, mut next) = (Instant::now(), self.state.clone());
+        let is_news = is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time);
+        let output = Output::new(self.sample_time(time));
+        let mut pass = Pass { time, is_news, output, has_probed: false, grown_bytes: 0 };
+        for (place, (id, rule)) in self.rules.iter().enumerate() {
+            let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());
+            state.error = match rule {
+                Ok(rule) => {
+                    // A rule sees what those before it gave. Only one that may read it waits for the store.
+                    if pass.output.unstored_metrics().any(|name| rule.may_read(name)) {
+                        self.store(&mut pass.output, place).await?;
+                    }
+                    let outcome = self.evaluate_rule(&mut pass, *id, rule, state).await?;
+                    outcome.err().map(|error| error.to_string())
+                }
+                Err(cause) => Some(cause.clone()),
+            };
+            state.seconds = started.elapsed().as_secs_f32();
+        }
+        self.store(&mut pass.output, self.rules.len()).await?;
+        for (id, refusal) in pass.output.refusals {
+            next.rules.entry(id).or_default().error = Some(refusal);
+        }
+        (next.time_ms, next.seconds) = (Some(time), started.elapsed().as_secs_f64());
+        self.report(&next);
+        histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
+        self.commit(next);
+        self.preview.take_if(|_| is_news);
+        Ok(())
+    }
+
+    /// Sends the alerts that fire at `time`, while earlier times wait. It ends none, and stores nothing.
+    pub async fn preview(&mut self, time: i64) -> Result<()> {
+        let mut rules = match &self.preview {
+            Some((previewed, _)) if *previewed >= time => return Ok(()),
+            Some((_, rules)) => rules.clone(),
+            None => self.state.rules.iter().map(|(&id, rule)| (id, rule.alerts.clone())).collect(),
+        };
+        for (id, rule) in self.compiled() {
+            let Some(alerting) = rule.alerting else { continue };
+            if let Ok(Found::All(outcomes)) = self.ask(rule, time, 0).await? {
+                let alerts = rules.entry(id).or_default();
+                let next = alert::advance(alerts, alerting, outcomes, time);
+                if self.check_room(alerts, &next, 0).is_ok() {
+                    *alerts = Arc::new(next);
+                    let source = self.source(rule.expr.clone());
+                    self.announcer.update(id, source, alerts, time, Absent::Unknown);
+                }
+            }
+        }
+        self.preview = Some((time, rules));
+        Ok(())
+    }
+
+    /// The inner error is the rule's own. Its alerts and series then stay as they were.
+    async fn evaluate_rule(
+        &self,
+        pass: &mut Pass,
+        id: u64,
+        rule: &Arc<Rule>,
+        state: &mut RuleState,
+    ) -> Result<Result<()>> {
+        let due = pass.time + self.stored.group.interval_ms();
+        // One that goes on failing must not keep the others behind.
+        let held = state.error.is_none().then(|| self.ruler.now_millis() + PATIENCE_MS);
+        let found = self.ask(rule, pass.time, due.max(held.unwrap_or(0))).await?;
+        let outcome = match (found, rule.alerting) {
+            (Ok(Found::All(all)), None) => Ok(self.record(pass, id, rule, all, state).await?),
+            (Ok(Found::All(all)), Some(alerting)) => {
+                self.alert(pass, id, (rule, alerting), all, state).await?
+            }
+            // As in Prometheus, it then has no alerts, and a rule at fault sends nothing.
+            (Ok(Found::TooMany(cause)), _) => {
+                let alerts = std::mem::take(&mut state.alerts);
+                pass.output.add(id, Vec::new(), alert::series(&alerts).collect());
+                Err(Error::Execution(cause))
+            }
+            (Err(error), _) => Err(error),
+        };
+        state.is_silent = matches!(outcome, Err(Error::Execution(_) | Error::Invalid(_)));
+        if outcome.is_ok() {
+            state.sampled_ms = Some(self.sample_time(pass.time));
+        } else if state.is_silent {
+            self.announcer.forget(id);
+        }
+        Ok(outcome)
+    }
+
+    async fn record(
+        &self,
+        pass: &mut Pass,
+        id: u64,
+        rule: &Rule,
+        outcomes: Vec<Outcome>,
+        state: &mut RuleState,
+    ) -> Result<()> {
+        let labels: Arc<[_]> = outcomes.iter().map(|outcome| outcome.labels.clone()).collect();
+        let mut series: Vec<_> = labels.iter().map(fingerprint).collect();
+        series.sort_unstable();
+        let ended = self.recorded_series(state, |own| series.binary_search(&own).is_err()).await?;
+        if !ended.is_empty() {
+            self.confirm_ending(pass).await?;
+        }
+        let samples = outcomes.into_iter().map(|outcome| (outcome.labels, outcome.value));
+        pass.output.add(id, samples.collect(), ended);
+        (state.series, state.labels) = (series.into(), Some(labels));
+        state.record.clone_from(&rule.name);
+        Ok(())
+    }
+
+    async fn alert(
+        &self,
+        pass: &mut Pass,
+        id: u64,
+        (rule, alerting): (&Rule, Alerting),
+        outcomes: Vec<Outcome>,
+        state: &mut RuleState,
+    ) -> Result<Result<()>> {
+        let mut before = state.alerts.clone();
+        if state.sampled_ms.is_none() && !outcomes.is_empty() {
+            let starts = self.recorded_starts(&rule.name, pass.time).await?;
+            alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
+        }
+        let after = alert::advance(&before, alerting, outcomes, pass.time);
+        match self.check_room(&state.alerts, &after, pass.grown_bytes) {
+            Ok(bytes) => pass.grown_bytes += bytes,
+            Err(error) => return Ok(Err(error)),
+        }
+        let samples: Vec<_> = alert::samples(&after).map(|own| (own.0, own.1.into())).collect();
+        let given: HashSet<&Labels> = samples.iter().map(|sample| &sample.0).collect();
+        let ended: Vec<_> =
+            alert::series(&state.alerts).filter(|own| !given.contains(own)).collect();
+        if ended.iter().any(|labels| labels.get(METRIC_NAME) == Some(FOR_STATE_METRIC)) {
+            self.confirm_ending(pass).await?;
+        }
+        pass.output.add(id, samples, ended);
+        if pass.is_news {
+            let source = self.source(rule.expr.clone());
+            self.announcer.update(id, source, &after, pass.time, Absent::Resolved);
+        }
+        state.alerts = Arc::new(after);
+        Ok(Ok(()))
+    }
+
+    /// Returns what a rule's alerts grow by, if the node has room for that.
+    fn check_room(&self, before: &Alerts, after: &Alerts, taken_bytes: usize) -> Result<usize> {
+        let (bytes, limit) = (alert::total_bytes(after), self.ruler.config.alert_bytes);
+        let growth = bytes.saturating_sub(alert::total_bytes(before));
+        let used = self.ruler.alert_bytes.load(Relaxed) + taken_bytes;
+        if growth == 0 || bytes <= SMALL_ALERTS_BYTES || used + growth <= limit {
+            return Ok(growth);
+        }
+        let limit = limit >> 20;
+        Err(Error::Limit(format!(
+            "this node's alerts would pass {limit} MiB, an eighth of --memory"
+        )))
+    }
+
+    /// Fails if a series may seem to have ended only because its senders could not write.
+    async fn confirm_ending(&self, pass: &mut Pass) -> Result<()> {
+        if !std::mem::replace(&mut pass.has_probed, true) {
+            self.probe().await?;
+        }
+        match self.trust(pass.time) {
+            Trust::Full => Ok(()),
+            _ => Err(Error::Unavailable("senders may still be catching up after an outage".into())),
+        }
+    }
+
+    /// Stores what the rules before this place gave.
+    pub(super) async fn store(&self, output: &mut Output, place: usize) -> Result<()> {
+        let mut later = None;
+        let may_give = |labels: &Labels| {
+            let names = || self.stored.group.rules[place..].iter().map(|rule| rule.name());
+            later.get_or_insert_with(|| HashSet::from_iter(names())).contains(rule_name(labels))
+        };
+        let sink = &*self.ruler.config.sink;
+        self.writing(output.store(sink, &self.stored.key.tenant, may_give)).await
+    }
+
+    fn report(&self, next: &Checkpoint) {
+        counter!("treering_rule_evaluations_total").increment(self.rules.len() as u64);
+        let errors =
+            self.rules.iter().filter_map(|(id, _)| Some((id, next.rules[id].error.as_ref()?)));
+        counter!("treering_rule_failures_total").increment(errors.clone().count() as u64);
+        for (id, error) in errors {
+            if self.state.rules.get(id).is_none_or(|before| before.error.is_none()) {
+                let (tenant, group) = (&self.stored.key.tenant, &self.stored.key.name);
+                tracing::warn!(%tenant, group, error, "a rule has begun to fail");
+            }
+        }
+    }
+}

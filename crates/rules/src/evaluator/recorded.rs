@@ -1,0 +1,109 @@
+//! What rules have recorded, read back. Series and alerts go by their labels, whichever group or
+//! node gave them.
+
+use foldhash::{HashMap, HashSet};
+use treering_core::{Labels, METRIC_NAME, Result};
+use treering_promql::{Data, Timing};
+
+use super::Evaluator;
+use crate::{
+    alert::{ALERT_METRICS, FOR_STATE_METRIC, NAME_LABEL},
+    checkpoint::{RuleState, fingerprint},
+    rule::number,
+};
+
+/// The name of the rule that gives a series.
+pub fn rule_name(labels: &Labels) -> &str {
+    let metric = labels.get(METRIC_NAME).unwrap_or_default();
+    labels.get(NAME_LABEL).filter(|_| ALERT_METRICS.contains(&metric)).unwrap_or(metric)
+}
+
+/// A JSON string is a PromQL string too.
+fn equal(label: &str, value: &str) -> String {
+    format!("{label}={}", serde_json::Value::from(value))
+}
+
+impl Evaluator {
+    /// Those series of a recording rule's last time whose fingerprints are `wanted`.
+    pub(super) async fn recorded_series(
+        &self,
+        state: &RuleState,
+        wanted: impl Fn(u64) -> bool,
+    ) -> Result<Vec<Labels>> {
+        let is_wanted = |labels: &Labels| {
+            let own = fingerprint(labels);
+            wanted(own) && state.series.binary_search(&own).is_ok()
+        };
+        match (&state.labels, state.sampled_ms) {
+            _ if !state.series.iter().any(|&own| wanted(own)) => Ok(Vec::new()),
+            (Some(labels), _) => Ok(labels.iter().filter(|own| is_wanted(own)).cloned().collect()),
+            (None, millis) => {
+                let timing = Timing { lookback: 1, ..Timing::instant(millis.unwrap_or_default()) };
+                let text = format!("{{{}}}", equal(METRIC_NAME, &state.record));
+                let Some(Data::Vector(all)) = self.read(text, timing).await? else {
+                    return Ok(Vec::new());
+                };
+                Ok(all.into_iter().map(|series| series.0).filter(is_wanted).collect())
+            }
+        }
+    }
+
+    /// Since when, in milliseconds, each alert of this name was active just before `time`.
+    pub(super) async fn recorded_starts(
+        &self,
+        name: &str,
+        time: i64,
+    ) -> Result<HashMap<Labels, i64>> {
+        let mut timing = Timing::instant(self.sample_time(time) - 1);
+        timing.lookback = timing.lookback.max(2 * self.stored.group.interval_ms());
+        let text = format!("{FOR_STATE_METRIC}{{{}}}", equal(NAME_LABEL, name));
+        let Some(Data::Vector(all)) = self.read(text, timing).await? else {
+            return Ok(HashMap::default());
+        };
+        let start = |(labels, secs): (Labels, _)| {
+            (labels.with(METRIC_NAME, ""), ((number(&secs) * 1000.0) as i64).clamp(0, time))
+        };
+        Ok(all.into_iter().map(start).collect())
+    }
+
+    /// The series of the same rule name as `example` that have a sample in the last `window_ms`
+    /// at a time that `is_foreign`. `None` if that cannot be told.
+    pub(super) async fn recorded_by_others(
+        &self,
+        example: &Labels,
+        window_ms: i64,
+        is_foreign: impl Fn(i64) -> bool,
+    ) -> Result<Option<HashSet<Labels>>> {
+        let name = rule_name(example);
+        let selector = match example.get(METRIC_NAME) {
+            Some(metric) if metric == name => equal(METRIC_NAME, name),
+            _ => {
+                format!("{METRIC_NAME}=~'{}', {}", ALERT_METRICS.join("|"), equal(NAME_LABEL, name))
+            }
+        };
+        let timing = Timing::instant(self.ruler.now_millis());
+        let Some(Data::Matrix(all)) =
+            self.read(format!("{{{selector}}}[{window_ms}ms]"), timing).await?
+        else {
+            return Ok(None);
+        };
+        let foreign = all.into_iter().filter(|own| own.points.iter().any(|own| is_foreign(own.0)));
+        Ok(Some(foreign.map(|series| series.labels).collect()))
+    }
+
+    /// `None` if the query itself fails, which must not stop the group.
+    async fn read(&self, text: String, timing: Timing) -> Result<Option<Data>> {
+        let answer = self.retrying(0, move |ruler, query| {
+            let text = text.clone();
+            async move {
+                Ok(treering_promql::evaluate(&*ruler.config.backend, &query, &text, timing)
+                    .await?
+                    .data)
+            }
+        });
+        let group = &self.stored.key.name;
+        let warn =
+            |error: &_| tracing::warn!(%error, group, "cannot read what rules have recorded");
+        Ok(answer.await?.inspect_err(warn).ok())
+    }
+}

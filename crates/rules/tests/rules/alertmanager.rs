@@ -1,0 +1,74 @@
+//! Stands for an Alertmanager, where the last word on a set of labels decides its state.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use axum::{Json, Router, extract::DefaultBodyLimit, http::StatusCode, routing::post};
+use parking_lot::Mutex;
+use serde_json::Value;
+use tokio::{net::TcpListener, time::sleep};
+use treering_rules::Host;
+
+#[derive(Default)]
+pub struct State {
+    pub is_down: bool,
+    pub delay: Duration,
+    /// When each alert ends, by its labels as JSON.
+    ends: BTreeMap<String, i64>,
+    /// The alerts that have been heard as resolved, or had lapsed when they were heard again.
+    pub ended: Vec<String>,
+}
+
+pub struct Alertmanager {
+    pub url: reqwest::Url,
+    pub state: Arc<Mutex<State>>,
+    host: Arc<dyn Host>,
+}
+
+impl Alertmanager {
+    pub async fn start(host: Arc<dyn Host>) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
+        let this = Self { url, state: Arc::default(), host: host.clone() };
+        let state = this.state.clone();
+        let hear = async move |Json(alerts): Json<Vec<Value>>| {
+            let delay = state.lock().delay;
+            sleep(delay).await;
+            let (mut state, now) = (state.lock(), host.time().millis());
+            if state.is_down {
+                return StatusCode::SERVICE_UNAVAILABLE;
+            }
+            for alert in alerts {
+                let end: jiff::Timestamp = alert["endsAt"].as_str().unwrap().parse().unwrap();
+                let (labels, end) = (alert["labels"].to_string(), end.as_millisecond());
+                let before = state.ends.insert(labels.clone(), end);
+                if before.unwrap_or(end).min(end) <= now {
+                    state.ended.push(labels);
+                }
+            }
+            StatusCode::OK
+        };
+        let routes =
+            Router::new().route("/api/v2/alerts", post(hear)).layer(DefaultBodyLimit::disable());
+        tokio::spawn(axum::serve(listener, routes).into_future());
+        // Simulated time jumps to the next timer while a request is on its way.
+        tokio::spawn(async {
+            loop {
+                sleep(Duration::from_millis(20)).await;
+            }
+        });
+        this
+    }
+
+    pub fn firing(&self) -> Vec<String> {
+        let (state, now) = (self.state.lock(), self.host.time().millis());
+        state.ends.iter().filter(|alert| *alert.1 > now).map(|alert| alert.0.clone()).collect()
+    }
+
+    pub fn is_firing(&self, name: &str) -> bool {
+        self.firing().iter().any(|labels| labels.contains(&format!(r#""alertname":"{name}""#)))
+    }
+
+    pub fn ended(&self) -> Vec<String> {
+        self.state.lock().ended.clone()
+    }
+}

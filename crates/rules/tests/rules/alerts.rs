@@ -1,0 +1,306 @@
+//! What Alertmanager hears: an alert that holds never ends, and one that has ended is resolved.
+
+use std::{sync::atomic::Ordering::Relaxed, time::Duration};
+
+use serde_json::{Value, json};
+use treering_core::Tenant;
+
+use crate::{between, cluster::Cluster};
+
+const NONE: [String; 0] = [];
+
+fn group(name: &str, interval: &str, rules: Value) -> Value {
+    json!({"name": name, "interval": interval, "rules": rules})
+}
+
+fn file(groups: impl IntoIterator<Item = Value>) -> String {
+    json!({"groups": Vec::from_iter(groups)}).to_string()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_renamed_or_moved_group_ends_only_what_has_ended() {
+    let cluster = Cluster::start(2).await;
+    let groups = |prefix: &str, count| {
+        file((0..count).map(|number: usize| {
+            let labels = json!({"service": number.to_string()});
+            let rules = json!([
+                {"record": "service:up", "expr": "vector(1)", "labels": labels},
+                {"alert": "On", "expr": "vector(1)", "for": "1m", "labels": labels},
+            ]);
+            group(&format!("{prefix}{number}"), "30s", rules)
+        }))
+    };
+    let watch = async |secs, count| {
+        for _ in 0..secs {
+            cluster.wait(1).await;
+            assert_eq!(cluster.now("service:up").await, count);
+            assert_eq!(cluster.now(r#"ALERTS{alertstate="firing"}"#).await, count);
+        }
+    };
+    cluster.store("ns", &groups("old", 6)).await;
+    cluster.wait(110).await;
+    cluster.store("ns", &groups("new", 6)).await;
+    watch(100, 6).await;
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    watch(2, 6).await;
+    cluster.store("other", &groups("moved", 6)).await;
+    watch(300, 6).await;
+    assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (6, vec![]));
+
+    cluster.store("other", &groups("fewer", 4)).await;
+    cluster.wait(70).await;
+    watch(1, 4).await;
+    assert_eq!([cluster.alertmanager.firing().len(), cluster.alertmanager.ended().len()], [4, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_is_deleted_as_its_evaluator_stops_is_ended_by_another() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    let rules = json!([{"record": "one", "expr": "vector(1)"}, {"alert": "On", "expr": "one"}]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    assert!(cluster.alertmanager.is_firing("On"));
+    cluster.kill("a", 0).await;
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.set_members(&["b"]);
+    cluster.wait(30).await;
+    assert_eq!(
+        (cluster.alertmanager.firing(), cluster.now(r#"{__name__=~".+"}"#).await),
+        (vec![], 0)
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_are_sent_and_renewed_while_writes_or_reads_fail() {
+    let cluster = Cluster::start(1).await;
+    let mut rules = vec![
+        json!({"record": "one", "expr": "vector(1)"}),
+        json!({"alert": "New", "expr": between(60, 9999)}),
+    ];
+    rules.extend((0..80).map(|n| json!({"alert": format!("Reads{n}"), "expr": "one > 0"})));
+    cluster.store("ns", &group("g", "10s", rules.into()).to_string()).await;
+    cluster.wait(40).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(35).await;
+    assert!(cluster.alertmanager.is_firing("New"));
+    for fault in [&cluster.faults.writes, &cluster.faults.reads] {
+        fault.store(true, Relaxed);
+        cluster.wait(400).await;
+        fault.store(false, Relaxed);
+        cluster.wait(100).await;
+    }
+    assert_eq!((cluster.alertmanager.firing().len(), cluster.alertmanager.ended()), (81, vec![]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_rule_lets_no_alert_of_its_group_lapse() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "vector(1)"}, {"record": "slow", "expr": "up"}]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.slow_samples.store(true, Relaxed);
+    for _ in 0..100 {
+        cluster.wait(10).await;
+        assert!(cluster.alertmanager.is_firing("On"));
+    }
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_evaluator_delivers_nothing_that_it_had_queued() {
+    let cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    let expr = format!("{} or {}", between(0, 40), between(80, 9999));
+    cluster
+        .store("ns", &group("g", "2s", json!([{"alert": "On", "expr": expr}])).to_string())
+        .await;
+    cluster.wait(30).await;
+    cluster.alertmanager.state.lock().is_down = true;
+    cluster.wait(30).await;
+    cluster.set_members(&["b"]);
+    cluster.wait(40).await;
+    cluster.alertmanager.state.lock().is_down = false;
+    cluster.wait(10).await;
+    assert_eq!(
+        (cluster.alertmanager.is_firing("On"), cluster.alertmanager.ended()),
+        (true, vec![])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_alert_has_its_turn_with_a_slow_alertmanager() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(3000).await;
+    cluster.alertmanager.state.lock().delay = Duration::from_secs(8);
+    let rules = json!([{"alert": "Down", "expr": "up"}, {"alert": "Zone", "expr": "count(up)"}]);
+    cluster.store("ns", &group("g", "30s", rules).to_string()).await;
+    cluster.wait(150).await;
+    assert_eq!(cluster.alertmanager.firing().len(), 3001);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_tenant_can_give_an_alert_the_labels_of_anothers() {
+    let mut cluster = Cluster::start(1).await;
+    for (tenant, to, labels) in [
+        ("shop", 9999, json!({})),
+        ("other", 30, json!({"tenant": "shop"})),
+        ("anonymous", 30, json!({"tenant": "shop"})),
+        ("third", 30, json!({"tenant": "shop", "treering_tenant": "other"})),
+    ] {
+        cluster.tenant = Tenant::new(tenant).unwrap();
+        let rules = json!([{"alert": "Outage", "expr": between(0, to), "labels": labels}]);
+        cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    }
+    cluster.wait(25).await;
+    assert_eq!(cluster.alertmanager.firing().len(), 4);
+    cluster.wait(15).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Outage","tenant":"shop"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_past_its_limit_has_no_alerts_and_renews_none() {
+    let cluster = Cluster::start(1).await;
+    let host =
+        |name, from, to| format!("label_replace({}, 'host', '{name}', '', '')", between(from, to));
+    let expr = [host("a", 0, 30), host("b", 30, 9999), host("c", 30, 9999)].join(" or ");
+    let rules = json!([{"alert": "Down", "expr": expr}]);
+    cluster
+        .store(
+            "ns",
+            &json!({"name": "g", "interval": "2s", "limit": 1, "rules": rules}).to_string(),
+        )
+        .await;
+    cluster.wait(25).await;
+    assert!(cluster.alertmanager.is_firing("Down"));
+    cluster.wait(15).await;
+    assert_eq!((cluster.alerts().await, cluster.now("ALERTS").await), (json!([]), 0));
+    cluster.wait(250).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_group_is_not_evaluated_for_times_before_it_was_stored() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": between(-9999, 0)}]);
+    cluster.store("ns", &file((0..5).map(|n| group(&format!("g{n}"), "1h", rules.clone())))).await;
+    cluster.wait(30).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_templates_query_sees_what_an_earlier_rule_has_just_recorded() {
+    let cluster = Cluster::start(1).await;
+    let annotations = json!({
+        "own": "{{ $value | printf `%.0f` }}",
+        "recorded": "{{ query `clock` | first | value | printf `%.0f` }}",
+    });
+    let rules = json!([
+        {"record": "clock", "expr": "time()"},
+        {"alert": "Quotes", "expr": "vector(time())", "annotations": annotations},
+    ]);
+    cluster.store("ns", &group("g", "3s", rules).to_string()).await;
+    cluster.wait(20).await;
+    let shown = cluster.alerts().await[0]["annotations"].take();
+    assert!(shown["own"].is_string() && shown["own"] == shown["recorded"], "{shown}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_alerts_than_a_query_can_hold_stop_neither_a_successor_nor_the_list_of_rules() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.write_pods(500).await;
+    cluster.faults.little_memory.store(true, Relaxed);
+    let annotations = json!({"text": "long ".repeat(300)});
+    let rule = |n| json!({"alert": format!("A{n}"), "expr": "up", "for": "1h", "annotations": annotations});
+    cluster.store("ns", &group("g", "10s", (0..10).map(rule).collect()).to_string()).await;
+    cluster.wait(40).await;
+    let list = async |cluster: &Cluster| {
+        let (status, reply) = cluster.call("GET", "/api/v1/rules?exclude_alerts=true", "").await;
+        assert_eq!(status, 200, "{reply}");
+        serde_json::from_str::<Value>(&reply).unwrap()["data"]["groups"][0].take()
+    };
+    let before = list(&cluster).await;
+    assert_eq!(before["rules"][9]["state"], "pending");
+    cluster.kill(before["evaluator"].as_str().unwrap(), 5).await;
+    cluster.wait(30).await;
+    assert_ne!(list(&cluster).await["evaluator"], before["evaluator"]);
+    let starts = cluster.samples(r#"ALERTS_FOR_STATE{alertname="A9", pod="7"}"#).await;
+    assert!(starts.len() >= 6 && starts.iter().all(|start| start.1 == starts[0].1), "{starts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn alerts_that_keep_changing_their_labels_are_resolved_and_not_kept() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(400).await;
+    let rules = json!([{
+        "alert": "Full", "expr": "up + time()", "labels": {"value": "{{ $value }}"},
+        "annotations": {"text": "long ".repeat(2000)},
+    }]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(125).await;
+    assert_eq!(cluster.groups().await[0]["rules"][0]["health"], "ok");
+    // A resolved alert that is still kept is sent again after a minute.
+    let ended = cluster.alertmanager.ended();
+    assert_eq!(std::collections::BTreeSet::from_iter(&ended).len(), ended.len());
+    assert!(ended.len() > 8000, "{}", ended.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_storm_past_the_nodes_room_fails_its_own_rule_and_says_why() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(700).await;
+    let rules = json!([
+        {"alert": "Storm", "expr": "up", "annotations": {"text": "x".repeat(100_000)}},
+        {"alert": "On", "expr": "vector(1)"},
+    ]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait(15).await;
+    let (_, reply) = cluster.call("GET", "/api/v1/rules?exclude_alerts=true", "").await;
+    assert!(reply.contains("--memory"), "{reply}");
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"On"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_outage_rules_wait_for_senders_and_end_nothing_that_went_on() {
+    for (is_total, resend_secs) in [(true, 5), (true, 40), (false, 5), (false, 40)] {
+        let cluster = Cluster::start(1).await;
+        let expr = "max_over_time(up[20s])";
+        let rules = json!([{"record": "seen", "expr": expr}, {"alert": "Up", "expr": expr}]);
+        cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+        let mut backlog = Vec::new();
+        for second in 0..300 {
+            let is_out = (40..100).contains(&second);
+            cluster.faults.writes.store(is_out, Relaxed);
+            cluster.faults.reads.store(is_out && is_total, Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(40..100 + resend_secs).contains(&second) {
+                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+            }
+            cluster.wait(1).await;
+        }
+        let seen = cluster.samples("seen").await;
+        assert!(seen.len() > 55 && crate::steps(&seen) == [5000], "{is_total} {resend_secs}");
+        assert_eq!(
+            (cluster.alertmanager.is_firing("Up"), cluster.alertmanager.ended()),
+            (true, vec![])
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn resolved_alerts_wait_for_an_alertmanager_only_within_their_room() {
+    let cluster = Cluster::start(1).await;
+    cluster.write_pods(100).await;
+    cluster.alertmanager.state.lock().is_down = true;
+    let rules = json!([{
+        "alert": "Full", "expr": format!("up + on () group_left {}", between(0, 100)),
+        "labels": {"value": "{{ $value }}"}, "annotations": {"text": "x".repeat(100_000)},
+    }]);
+    cluster.store("ns", &group("g", "10s", rules).to_string()).await;
+    cluster.wait(120).await;
+    cluster.alertmanager.state.lock().is_down = false;
+    cluster.wait(30).await;
+    // Of 1,000 that take 100 MB, half of the node's 64 MiB for alerts holds 333.
+    let delivered = std::collections::BTreeSet::from_iter(cluster.alertmanager.ended()).len();
+    assert!((300..400).contains(&delivered), "{delivered}");
+}
