@@ -29,7 +29,9 @@ A `service.name` or `service.instance.id` of `1` and of `"1"` merged even in one
 **Tests.** In `e2e/translation.rs`: seven kinds of lookalike in three histories through two nodes, a marked pair that still divides, and Loki's
 names. `spellings/stored.rs` races eight gateways, and damages the object.
 
-**Cost.** A metric's first request waits for a GET and a PUT, and is decoded twice. A new gateway makes up to 256 GETs for each tenant, and keeps
+**Cost.** A metric's first request waits for a GET and a PUT, and is decoded twice. With 3,000 new services of ten metrics on three nodes, and a store of 20 to
+200 ms, the first 600 requests took 0.67 s at the median and 1.7 s at p99, against 0.32 and 0.65 s on d01889f, and none failed. The next 600 took the same on both (one run, a debug
+build against a release). A gateway that cannot reach the bucket answers 503 to a metric that it has not met. A new gateway makes up to 256 GETs for each tenant, and keeps
 up to 50 MB of entries. A spelling that comes second is marked even if its series never meet the first's, as when two versions of a service differ. Such
 series change labels at the upgrade, and a resend of them across it counts twice. The objects have no spare: if one is lost while no gateway remembers it, two lookalikes may swap.
 

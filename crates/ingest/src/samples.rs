@@ -18,9 +18,8 @@ use crate::{
     native,
 };
 
-const MAX_LABELS: usize = 128;
-/// All names and values of one series or stream.
-const MAX_LABELS_BYTES: usize = 32 << 10;
+const MAX_LABELS: usize = Labels::MAX_COUNT;
+const MAX_LABELS_BYTES: usize = Labels::MAX_BYTES;
 
 /// What a description takes beside its text: its row, and its hash in two places.
 const METADATA_ENTRY_BYTES: usize = 100;

@@ -17,9 +17,11 @@ use super::entries::Entries;
 const CACHED_ENTRIES: u64 = 2 << 20;
 /// What an object's copy takes when it is empty.
 const EMPTY_WEIGHT: u64 = 16;
-/// It doubles with each time-out, so that a slow store is waited for.
+/// An attempt's time doubles with each time-out, so that a slow store is waited for.
 const FIRST_ATTEMPT_WITHIN: Duration = Duration::from_secs(2);
-const SETTLE_WITHIN: Duration = Duration::from_secs(30);
+const MAX_DOUBLINGS: u32 = 5;
+/// As long as a write waits for the bucket.
+const SETTLE_WITHIN: Duration = Duration::from_millis(4500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -27,7 +29,8 @@ struct Shard {
     known: Mutex<Arc<Entries>>,
     /// What waiting requests have met. Whoever has the turn stores it all.
     waiting: Mutex<Vec<Weak<Entries>>>,
-    turn: tokio::sync::Mutex<()>,
+    /// With the number of attempts in a row that timed out.
+    turn: Arc<tokio::sync::Mutex<u32>>,
 }
 
 /// With its number of entries when it was cached, since a cached weight must not change.
@@ -76,22 +79,30 @@ impl Spellings {
         let path = Path::from(format!("spellings/{:016x}/{number:02x}", key.0));
         shard.waiting.lock().push(Arc::downgrade(&met));
         let settle = async {
-            let (mut patience, mut failures) = (FIRST_ATTEMPT_WITHIN, 0);
-            let _turn = shard.turn.lock().await;
+            let mut failures = 0;
             loop {
+                let mut turn = shard.turn.clone().lock_owned().await;
                 let known = shard.known.lock().clone();
                 if known.settles(&met) {
                     self.shards.insert(key, (shard.clone(), known.len()));
                     return Ok(known);
                 }
-                match timeout(patience, self.add(&path, &shard)).await {
-                    Ok(Ok(())) => {}
-                    Ok(Err(newer @ Error::Newer(_))) => return Err(newer.in_object(&path)),
-                    Ok(Err(_)) => {
+                // An attempt outlives its request, or a store slower than that would never take one.
+                let own = (self.store.clone(), path.clone(), shard.clone(), met.clone());
+                let attempt = tokio::spawn(async move {
+                    let (store, path, shard, _still_waiting) = own;
+                    let patience = FIRST_ATTEMPT_WITHIN * (1 << MAX_DOUBLINGS.min(*turn));
+                    let outcome = timeout(patience, add(&*store, &path, &shard)).await;
+                    *turn = if outcome.is_ok() { 0 } else { *turn + 1 };
+                    outcome
+                });
+                match attempt.await {
+                    Ok(Ok(Ok(()))) => {}
+                    Ok(Ok(Err(newer @ Error::Newer(_)))) => return Err(newer.in_object(&path)),
+                    _ => {
                         failures += 1;
-                        sleep(RETRY_AFTER.mul_f64(rand::random()) * failures.min(10)).await;
+                        sleep(RETRY_AFTER.mul_f64(rand::random()) * failures).await;
                     }
-                    Err(_) => patience *= 2,
                 }
             }
         };
@@ -99,44 +110,44 @@ impl Spellings {
             |_| Error::Unavailable(format!("the object store did not take new names in {path}"));
         timeout(SETTLE_WITHIN, settle).await.map_err(late)?
     }
+}
 
-    /// Reads the object, and adds what is waited for unless another gateway changes it first.
-    async fn add(&self, path: &Path, shard: &Shard) -> Result<()> {
-        shard.waiting.lock().retain(|met| met.strong_count() > 0);
-        let (mut entries, mode) = self.read(path).await?;
-        let stored = entries.len();
-        // This puts back what a lost object had, as far as this gateway knows it.
-        entries.add(&shard.known.lock().clone());
-        if entries.len() == stored {
-            *shard.known.lock() = Arc::new(entries.clone());
-        }
-        let waiting = shard.waiting.lock().clone();
-        waiting.iter().filter_map(Weak::upgrade).for_each(|met| entries.add(&met));
-        if entries.len() > stored {
-            self.store.put_opts(path, entries.encode().into(), mode.into()).await?;
-            *shard.known.lock() = Arc::new(entries);
-        }
-        Ok(())
+/// Reads the object, and adds what is waited for unless another gateway changes it first.
+async fn add(store: &dyn ObjectStore, path: &Path, shard: &Shard) -> Result<()> {
+    shard.waiting.lock().retain(|met| met.strong_count() > 0);
+    let (mut entries, mode) = read(store, path).await?;
+    let stored = entries.len();
+    // This puts back what a lost object had, as far as this gateway knows it.
+    entries.add(&shard.known.lock().clone());
+    if entries.len() == stored {
+        *shard.known.lock() = Arc::new(entries.clone());
     }
+    let waiting = shard.waiting.lock().clone();
+    waiting.iter().filter_map(Weak::upgrade).for_each(|met| entries.add(&met));
+    if entries.len() > stored {
+        store.put_opts(path, entries.encode().into(), mode.into()).await?;
+        *shard.known.lock() = Arc::new(entries);
+    }
+    Ok(())
+}
 
-    /// A damaged object counts as empty, so that the tenant can still write.
-    async fn read(&self, path: &Path) -> Result<(Entries, PutMode)> {
-        let reply = match self.store.get(path).await {
-            Err(object_store::Error::NotFound { .. }) => {
-                return Ok((Entries::default(), PutMode::Create));
-            }
-            reply => reply?,
-        };
-        let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
-        let entries = match Entries::decode(&reply.bytes().await?) {
-            Err(Error::Corrupt(cause)) => {
-                tracing::error!(%path, cause, "an object of spellings is damaged, and is begun anew");
-                Entries::default()
-            }
-            entries => entries?,
-        };
-        Ok((entries, PutMode::Update(UpdateVersion { e_tag, version })))
-    }
+/// A damaged object counts as empty, so that the tenant can still write.
+async fn read(store: &dyn ObjectStore, path: &Path) -> Result<(Entries, PutMode)> {
+    let reply = match store.get(path).await {
+        Err(object_store::Error::NotFound { .. }) => {
+            return Ok((Entries::default(), PutMode::Create));
+        }
+        reply => reply?,
+    };
+    let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
+    let entries = match Entries::decode(&reply.bytes().await?) {
+        Err(Error::Corrupt(cause)) => {
+            tracing::error!(%path, cause, "an object of spellings is damaged, and is begun anew");
+            Entries::default()
+        }
+        entries => entries?,
+    };
+    Ok((entries, PutMode::Update(UpdateVersion { e_tag, version })))
 }
 
 #[cfg(test)]
@@ -172,7 +183,14 @@ mod tests {
         let path = Path::from(format!("spellings/{:016x}/00", tenant.seed()));
         store.put(&path, "junk".into()).await.unwrap();
         store.config_mut(|slow| slow.wait_put_per_call = Duration::from_secs(7));
-        gateways[1].settle(&tenant, 0, met(&[(100, 5)])).await.unwrap();
+        for attempt in 0.. {
+            let start = tokio::time::Instant::now();
+            let settled = gateways[1].settle(&tenant, 0, met(&[(100, 5)])).await;
+            assert!(start.elapsed() < Duration::from_secs(5) && attempt < 5);
+            if settled.is_ok() {
+                break;
+            }
+        }
         let anew = Spellings::new(store).settle(&tenant, 0, met(&[(0, 99)])).await.unwrap();
         assert_eq!([anew.first(0), anew.first(100)], [Some(firsts[0]), Some(5)]);
     }
