@@ -15,6 +15,16 @@ use super::{
 use crate::{Config, Scaling};
 
 impl Cluster {
+    async fn with_records_that_expired_in_a_stop() -> Self {
+        let cluster = Self::start(6, 1, hurried(seconds(3600))).await;
+        cluster.send_aged(seconds(3000)).await;
+        cluster.world.any_host().kill();
+        sleep(seconds(1200)).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        cluster
+    }
+
     pub(super) async fn keep_days(&self, days: u32) {
         let is_shorter = days * DAY < self.world.store.map().unwrap().retention;
         let change = retention(days * DAY, is_shorter.then(|| self.ago(days * DAY)));
@@ -147,5 +157,25 @@ fn the_longest_retention_and_max_future_stop_no_node() {
         cluster.world.boot(0);
         sleep(seconds(60)).await;
         assert_eq!(cluster.audit(0).await, 10);
+    });
+}
+
+/// A known issue: see `journal/bug-expired-records-after-a-stop.md`.
+#[test]
+#[should_panic(expected = "expired records are shown")]
+fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
+    simulate(async {
+        let cluster = Cluster::with_records_that_expired_in_a_stop().await;
+        assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+    });
+}
+
+#[test]
+fn the_same_retention_with_consent_deletes_what_expired_during_a_stop() {
+    simulate(async {
+        let cluster = Cluster::with_records_that_expired_in_a_stop().await;
+        let change = retention(seconds(3600), Some(cluster.ago(seconds(3600))));
+        cluster.node(0).configure(change).await.unwrap();
+        assert_eq!(cluster.audit(0).await, 0);
     });
 }

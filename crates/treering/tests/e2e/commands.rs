@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 use serde_json::{Value, json};
 
 use crate::{
-    harness::{Cluster, TREERING, eventually, now_millis, treering},
-    senders::{deliver, loki_push, nanos, write_all_signals},
+    harness::{Cluster, TREERING, eventually, get_json, now_millis, treering},
+    senders::{count_all_signals, deliver, loki_push, nanos, write_all_signals},
 };
 
 #[test]
@@ -83,4 +83,35 @@ fn the_benchmark_gets_right_answers_beside_the_demo() {
     let cluster = Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--demo"], &[]);
     let flags = "bench --scale 0.0002 --duration 8s --settle 0s --steps send,audit --url";
     treering(&flags.split(' ').chain([cluster.url(0)]).collect::<Vec<_>>());
+}
+
+#[test]
+fn a_shorter_retention_deletes_each_signals_older_records_and_takes_them_again_once_raised() {
+    const DAY_MS: i64 = 86_400_000;
+    let stamp =
+        |days: i64| jiff::Timestamp::from_millisecond(now_millis() - days * DAY_MS).unwrap();
+    let history = format!("{:.0}=1,{:.0}=1", stamp(29), stamp(1));
+    let variables = [("TREERING_QUIET_AFTER", "3s")];
+    let cluster =
+        Cluster::start_with(tempfile::tempdir().unwrap(), 1, &["--history", &history], &variables);
+    let (url, old, new) = (cluster.url(0), stamp(20).as_millisecond(), stamp(2).as_millisecond());
+    let await_stored = |count: u64| {
+        eventually("the ended epoch's files", || {
+            let status = get_json(url, "/admin/status", &[]);
+            let usage = &status["epochs"][0]["databases"][0]["usage"];
+            (usage["records"] == json!([count, count, count])).then_some(())
+        })
+    };
+    write_all_signals(url, 0..20, old);
+    write_all_signals(url, 20..50, new);
+    await_stored(50);
+    assert_eq!(count_all_signals(url, old), [20; 3]);
+
+    treering(&["settings", "--retention", "7d", "--delete-older", "--url", url]);
+    await_stored(30);
+    treering(&["settings", "--retention", "30d", "--url", url]);
+    assert_eq!([old, new].map(|at| count_all_signals(url, at)), [[0; 3], [30; 3]]);
+    write_all_signals(url, 0..20, old);
+    assert_eq!(count_all_signals(url, old), [20; 3]);
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
 }
