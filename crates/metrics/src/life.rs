@@ -35,12 +35,12 @@ impl Tick {
     }
 
     #[inline]
-    pub fn first_ms(self) -> i64 {
-        i64::from(self.0) << TICK_BITS
+    pub const fn first_ms(self) -> i64 {
+        (self.0 as i64) << TICK_BITS
     }
 
     #[inline]
-    pub fn last_ms(self) -> i64 {
+    pub const fn last_ms(self) -> i64 {
         self.first_ms() | ((1 << TICK_BITS) - 1)
     }
 }

@@ -230,3 +230,43 @@ fn after(id: Id) -> Option<Id> {
         None => Some(Id::with_prefix(id.prefix().checked_add(1)?, 0)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use treering_core::Cache;
+
+    use super::*;
+    use crate::{codec::Effort, segment::write::SegmentWriter};
+
+    /// Format 2 was first written with a long series whole, in one slab with its neighbours.
+    #[tokio::test]
+    async fn a_slab_with_a_long_series_among_others_is_merged_in_pieces() {
+        let files = Files::new(Arc::new(InMemory::new()), Cache::new(0), "db".into());
+        let id = |ordinal| Id { family: 1, group: 1, ordinal };
+        let (mut list, long) = (Vec::new(), MAX_OPEN_WEIGHT as i64 + 9);
+        // The newer file repeats every third time of the older, with another value.
+        for (sequence, step, value) in [(1, 1, 1.0), (2, 3, 2.0)] {
+            let (out, template) =
+                (files.writer(sequence.to_string()), FileMeta { sequence, ..FileMeta::default() });
+            let mut writer = SegmentWriter::new(&out, &template, Effort::Quick, 0);
+            for (ordinal, count) in [(1, 5), (2, 5), (3, long), (4, 5)] {
+                let times = Vec::from_iter((0..count).step_by(step));
+                writer.push(id(ordinal), &times, &vec![value; times.len()]);
+            }
+            list.extend(writer.finish().await.unwrap());
+        }
+        let (mut merge, mut ends) = (Merge::<f64>::open(&files, &list).await.unwrap(), [0; 5]);
+        let mut last = Id::MIN;
+        while let Some(Run { id, times, values }) = merge.next().await.unwrap() {
+            let end = &mut ends[id.ordinal as usize];
+            assert!(std::mem::replace(&mut last, id) <= id && times.len() <= 2 * PIECE_WEIGHT);
+            assert!(times.iter().copied().eq(*end..*end + times.len() as i64));
+            assert!(values.iter().all(|&value| value == 1.0));
+            *end += times.len() as i64;
+        }
+        assert_eq!(ends, [0, 5, 5, long, 5]);
+    }
+}

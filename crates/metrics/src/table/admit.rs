@@ -18,6 +18,7 @@ use crate::{
     life::Tick,
     part::{Labelled, ParsedPart, Row},
     row::{Sample, take_histogram},
+    samples::Millis,
 };
 
 /// A part's effect on the table.
@@ -29,11 +30,11 @@ pub struct Admission {
     pub met_unflushed: bool,
     /// Each series' slot, unless it was refused.
     pub slots: Vec<Option<u32>>,
-    /// The life that was last asked about, how many more series that meet it the tenant may have,
+    /// The life that was last asked about, how many more such series the tenant may have,
     /// and how many it has.
-    room: Option<(Life, usize, usize)>,
-    /// The time of each series' latest row, once one has been new.
-    last_ms: Vec<i64>,
+    room: Option<(Option<Life>, usize, usize)>,
+    /// Once a series has been new: the time of each one's rows, until it has been refused.
+    times: Vec<Option<Millis>>,
     stored: String,
 }
 
@@ -86,7 +87,7 @@ impl State {
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
             room: None,
-            last_ms: Vec::new(),
+            times: Vec::new(),
             stored: String::new(),
         };
         self.active.cover(part.time);
@@ -166,7 +167,7 @@ impl State {
         let before_ms = start_ms.saturating_sub(1);
         for new in &part.labelled {
             if self.series.find(new.hash).is_none()
-                && let Some(slot) = self.add(part, new, (before_ms, Life::ALL), out)
+                && let Some(slot) = self.add(part, new, (before_ms, None), out)
             {
                 self.series.hot_mut(slot).set_newest_ms(before_ms);
             }
@@ -179,15 +180,16 @@ impl State {
         let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
         // The part may name it twice.
         let slot = self.series.find(new.hash).or_else(|| {
-            if out.last_ms.is_empty() {
-                out.last_ms = vec![i64::MIN; part.series.len()];
+            if out.times.is_empty() {
+                out.times = vec![None; part.series.len()];
                 for row in &part.rows {
-                    let last_ms = &mut out.last_ms[row.series as usize];
-                    *last_ms = row.time_ms.max(*last_ms);
+                    let time = &mut out.times[row.series as usize];
+                    *time = Some(time.unwrap_or(Millis::EMPTY).include(row.time_ms));
                 }
             }
-            let life = Life::around(time_ms, out.last_ms[series as usize]);
-            let slot = self.add(part, new, (time_ms, life), out)?;
+            let Millis { first, last } = out.times[series as usize].take()?;
+            let life = Life { first: Tick::of(first), newest: Tick::of(last) };
+            let slot = self.add(part, new, (time_ms, Some(life)), out)?;
             self.series.hot_mut(slot).set(Hot::SAMPLED, true);
             Some(slot)
         });
@@ -202,7 +204,7 @@ impl State {
         &mut self,
         part: &ParsedPart<'_>,
         new: &Labelled<'_>,
-        (first_ms, life): (i64, Life),
+        (first_ms, life): (i64, Option<Life>),
         out: &mut Admission,
     ) -> Option<u32> {
         let (tenant, is_awaited) = (part.tenant, part.rows.is_empty());

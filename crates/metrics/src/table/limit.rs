@@ -5,7 +5,7 @@
 //! when idle ones are forgotten, nor in which order history comes. The count is kept for each epoch,
 //! or a cutover would count every series twice.
 
-use std::{collections::BTreeMap, ops::Bound, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -43,16 +43,8 @@ pub struct Life {
     pub newest: Tick,
 }
 
-impl Life {
-    pub const ALL: Self = Self { first: Tick(i32::MIN), newest: Tick(i32::MAX) };
-
-    /// What the life of another series meets, if both are active together. It is rounded in favour of
-    /// the new one.
-    pub fn around(first_ms: i64, last_ms: i64) -> Self {
-        let first = Tick(Tick::of(first_ms - ACTIVE_MS).0 + 1);
-        Self { first, newest: Tick(Tick::of(last_ms + ACTIVE_MS).0 - 1) }
-    }
-}
+/// A series counts for this many ticks after that of its newest sample, all within the hour.
+const IDLE_TICKS: i32 = (ACTIVE_MS / (Tick(0).last_ms() + 1)) as i32 - 1;
 
 /// Some series by the ends of their lives, or a change in that.
 #[derive(Debug, Default)]
@@ -81,11 +73,21 @@ impl Census {
         self.by_first.is_empty() && self.by_newest.is_empty()
     }
 
-    /// How many lives meet this one.
-    fn meeting(&self, life: Life) -> usize {
-        let earlier = self.by_newest.range(..life.first);
-        let later = self.by_first.range((Bound::Excluded(life.newest), Bound::Unbounded));
-        (self.series - earlier.chain(later).map(|own| own.1).sum::<i64>()) as usize
+    /// The most that count at once while a series with this life does, or else all that are held.
+    fn peak(&self, life: Option<Life>) -> usize {
+        let Some(Life { first, newest }) = life else { return self.series as usize };
+        let later = self.by_first.range(Tick(first.0 + 1)..);
+        let mut active = self.series - later.map(|own| own.1).sum::<i64>();
+        let starts = self.by_first.range(Tick(first.0 + 1)..=Tick(newest.0 + IDLE_TICKS));
+        let (mut ends, mut most) = (self.by_newest.iter().peekable(), 0);
+        for (now, began) in [(&first, &0)].into_iter().chain(starts) {
+            while let Some((_, ended)) = ends.next_if(|own| own.0.0 + IDLE_TICKS < now.0) {
+                active -= ended;
+            }
+            active += began;
+            most = most.max(active);
+        }
+        most as usize
     }
 }
 
@@ -114,8 +116,8 @@ impl SeriesLimit {
     pub fn counts(&self) -> HashMap<Arc<str>, usize> {
         let mut most = HashMap::default();
         for (tenant, census) in self.counts.lock().values().flat_map(|counts| &counts.by_tenant) {
-            let newest_ms = census.by_newest.keys().next_back().map_or(0, |own| own.first_ms());
-            let series = census.meeting(Life::around(newest_ms, newest_ms));
+            let newest = census.by_newest.keys().next_back();
+            let series = census.peak(newest.map(|&newest| Life { first: newest, newest }));
             most.entry(tenant.clone())
                 .and_modify(|most| *most = series.max(*most))
                 .or_insert(series);
@@ -125,14 +127,14 @@ impl SeriesLimit {
 
     /// All tenants together stay under 1.5 times what is affordable, and each under twice what is
     /// left of that. So the largest are refused first, and there is always room for a small one.
-    fn room(&self, pool: Pool, tenant: &str, life: Life) -> (usize, usize) {
+    fn room(&self, pool: Pool, tenant: &str, life: Option<Life>) -> (usize, usize) {
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant);
         let counts = self.counts.lock();
         let counts = counts.get(&pool);
         let own = counts.and_then(|counts| counts.by_tenant.get(tenant));
-        let own = own.map_or(0, |own| own.meeting(life));
-        let taken = 2 * counts.map_or(0, |counts| counts.total.meeting(life)) + own;
+        let own = own.map_or(0, |own| own.peak(life));
+        let taken = 2 * counts.map_or(0, |counts| counts.total.peak(life)) + own;
         let shared = self.affordable.saturating_sub(taken.div_ceil(3));
         (shared.min(limit.saturating_sub(own)), own)
     }
@@ -191,8 +193,9 @@ impl Tenants {
         }
     }
 
-    /// How many more series a tenant may have that meet `life`, and how many it has on this writer.
-    pub fn room(&mut self, tenant: &str, is_awaited: bool, life: Life) -> (usize, usize) {
+    /// How many more series a tenant may have with this life, and how many it has on this writer.
+    /// With no life, idle series count too.
+    pub fn room(&mut self, tenant: &str, is_awaited: bool, life: Option<Life>) -> (usize, usize) {
         self.tell(tenant);
         self.limit.room(Pool { epoch: self.epoch.unwrap_or_default(), is_awaited }, tenant, life)
     }
@@ -239,9 +242,11 @@ mod tests {
         let flood = |name: &str, epoch| {
             let mut table = Tenants::new(limit.clone());
             table.epoch = Some(epoch);
-            let (number, room) = (table.number(name), table.room(name, false, Life::ALL).0);
-            (0..room).for_each(|_| table.count(number, false, Life::ALL, 1));
-            assert_eq!(table.room(name, false, Life::ALL), (0, room));
+            let (number, room) = (table.number(name), table.room(name, false, None).0);
+            (0..room).for_each(|_| {
+                table.count(number, false, Life { first: Tick(0), newest: Tick(0) }, 1)
+            });
+            assert_eq!(table.room(name, false, None), (0, room));
             (table, room)
         };
         let floods = ["a", "b", "c", "d"].map(|name| flood(name, 0));

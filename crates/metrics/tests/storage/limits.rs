@@ -69,7 +69,7 @@ async fn series_that_ended_in_a_range_without_writes_leave_room_in_the_others() 
         local.scale(Timestamp::MIN, 64).await.unwrap();
         assert!(write(&local, &history("exploded", 0..100, 0..1)).await.is_empty());
         local.flush().await.unwrap();
-        assert_eq!(write(&local, &history("load", 0..10, 1..2)).await.count(), 10 * 5);
+        assert_eq!(write(&local, &history("load", 0..10, 1..2)).await.count(), 10 * 6);
         assert_eq!(write(&local, &history("load", 0..90, 3..4)).await.count(), 0);
         assert_eq!(engine.active_series()[0].1, 90);
     }
@@ -93,4 +93,18 @@ async fn the_ranges_of_an_epoch_share_one_count_while_the_floor_moves() {
     }
     assert_eq!([tables[0].1, tables[1].1], [0, 40 * 6]);
     assert_eq!(engine.active_series()[0].1, LIMIT);
+}
+
+#[tokio::test]
+async fn a_long_series_is_weighed_against_the_most_that_are_active_at_once() {
+    for engine in engines() {
+        let local = Local::new(Arc::new(engine)).await.unwrap();
+        // An import takes one metric after the other. The first has 20 new pods each hour.
+        for hour in 0..10 {
+            let rows = history("churning", hour * 20..(hour + 1) * 20, hour..hour + 1);
+            assert!(write(&local, &rows).await.is_empty());
+        }
+        assert_eq!(write(&local, &history("steady", 0..60, 0..10)).await.count(), 0);
+        assert_ne!(write(&local, &history("steady", 60..61, 0..10)).await.count(), 0);
+    }
 }

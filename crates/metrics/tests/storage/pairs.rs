@@ -43,8 +43,12 @@ impl Target {
     }
 }
 
-fn rows(name: &str, scrapes: [Vec<(i64, f64)>; 2], as_histograms: bool) -> Vec<Row> {
-    let replicas = ["a", "b"].into_iter().zip(scrapes);
+fn rows<const N: usize>(
+    name: &str,
+    scrapes: [Vec<(i64, f64)>; N],
+    as_histograms: bool,
+) -> Vec<Row> {
+    let replicas = ["a", "b", "c"].into_iter().zip(scrapes);
     let row = |replica, (secs, value): (i64, f64)| {
         let is_histogram = as_histograms && !value.is_nan();
         let value = if is_histogram { histogram(1.0, &[value]) } else { float(value) };
@@ -81,8 +85,8 @@ fn outages(random: &mut StdRng, most: usize) -> Vec<Range<i64>> {
     (0..random.random_range(0..=most)).map(|_| outage(random)).collect()
 }
 
-/// The second replica has outages of its own only if it `is_flaky`.
-fn generate(random: &mut StdRng, is_flaky: bool) -> (Target, [Vec<(i64, f64)>; 2], i64) {
+/// The scrapes of replicas that each have at most so many outages of their own.
+fn generate<const N: usize>(random: &mut StdRng, most_outages: [usize; N]) -> [Vec<(i64, f64)>; N] {
     let mut target = Target { restarts: Vec::new(), outages: outages(random, 3) };
     let mut at = random.random_range(300..2000);
     while at < END_SECS {
@@ -92,19 +96,23 @@ fn generate(random: &mut StdRng, is_flaky: bool) -> (Target, [Vec<(i64, f64)>; 2
         at += random.random_range(900..2500);
     }
     let interval = *[5, 15, 30, 60].choose(random).unwrap();
-    let scrapes = [5, 3 * usize::from(is_flaky)].map(|most| {
+    most_outages.map(|most| {
         let (phase, skew) = (random.random_range(0..interval), random.random_range(-100..=100));
         target.scrapes(&Replica { phase, skew, outages: outages(random, most) }, interval as usize)
-    });
-    (target, scrapes, interval)
+    })
 }
 
 #[tokio::test]
 async fn no_skew_outage_or_restart_shows_a_reading_after_a_newer_one() {
     let mut wrong = Vec::new();
     for seed in 0..6000 {
-        let (_, scrapes, _) = generate(&mut StdRng::seed_from_u64(seed), seed % 2 == 0);
-        let shown = shown(&local().await, &rows("requests", scrapes, seed % 5 == 0)).await;
+        let (random, as_histograms) = (&mut StdRng::seed_from_u64(seed), seed % 5 == 0);
+        let rows = match seed % 3 {
+            0 => rows("requests", generate(random, [5, 0]), as_histograms),
+            1 => rows("requests", generate(random, [5, 3]), as_histograms),
+            _ => rows("requests", generate(random, [8, 5, 2]), as_histograms),
+        };
+        let shown = shown(&local().await, &rows).await;
         if !shown.is_sorted_by_key(|own| own.1 as i64 % 100_000) {
             wrong.push(seed);
         }
@@ -131,7 +139,7 @@ async fn a_counter_that_never_resets_has_its_gaps_filled_but_for_the_skew() {
 async fn every_range_shows_the_same_readings_of_a_skewed_pair() {
     for seed in 0..150 {
         let (local, random) = (local().await, &mut StdRng::seed_from_u64(seed));
-        write(&local, &rows("requests", generate(random, true).1, false)).await;
+        write(&local, &rows("requests", generate(random, [5, 3]), false)).await;
         let whole = read_all(&local).await.into_values().next().unwrap();
         for first in (0..END_SECS * 1000).step_by(20_000) {
             let (shard, last) = (shard(&local, &Tenant::default()), first + 19_999);
