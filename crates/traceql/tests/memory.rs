@@ -204,3 +204,20 @@ async fn a_value_that_many_spans_share_is_counted_before_it_is_copied_for_each()
     }
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[tokio::test]
+async fn a_key_that_a_resource_repeats_is_not_read_that_often_for_each_span() {
+    let (_alone, server) = (ONE_AT_A_TIME.lock().await, Server::new().await);
+    let resource = attribute(1, "service.name", "cart").repeat(20_000);
+    let spans = (1..=10_000).map(|n| encoded_span(n, 1, &[]));
+    server.write_encoded(request(&resource, &[], spans)).await;
+    for stage in 0..3 {
+        let query = "{ resource.service.name = `cart` } | count_over_time()";
+        let (count, mib) = measured(server.instant(query)).await;
+        assert!(count == 10_000.0 && mib < 50, "{count} with {mib} MiB at stage {stage}");
+        match stage {
+            0 => server.local.flush().await.unwrap(),
+            _ => server.local.compact(Phase::Closed).await.unwrap(),
+        }
+    }
+}

@@ -8,6 +8,9 @@ use crate::{Test, Value, Values};
 /// The code of a row without a value, in a column that has one code a row.
 pub(crate) const NO_VALUE: u32 = u32::MAX;
 
+/// Each span would repeat all that its resource or scope has under one key. Queries read the first.
+pub(crate) const MAX_ORIGIN_VALUES: usize = 16;
+
 /// One field of each row: no value, one, or (for events and links) several.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Column {

@@ -41,6 +41,15 @@ pub enum Test {
 }
 
 impl Filter {
+    /// How many tests it has.
+    pub fn size(&self) -> usize {
+        match self {
+            Self::And(each) | Self::Or(each) => each.iter().map(Self::size).sum(),
+            Self::All => 0,
+            _ => 1,
+        }
+    }
+
     /// Adds each test of a field.
     pub(crate) fn tests<'a>(&'a self, out: &mut Vec<(&'a Field, &'a Test)>) {
         match self {

@@ -122,7 +122,7 @@ impl Reader {
             order = Order::of(self.query(), &all, Grouping::ByTrace)?;
         }
         tokio::task::yield_now().await;
-        Spans::arrange(self.query(), &all, order, fields)
+        Spans::arrange(self.query(), &all, order, fields).await
     }
 
     fn query(&self) -> &Query {

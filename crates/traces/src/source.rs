@@ -8,7 +8,7 @@ use treering_core::{Charge, Error, Key, Result, TimeRange, Timestamp};
 
 use crate::{
     Field, Filter, Place, TraceId,
-    column::{Column, keep},
+    column::{Column, MAX_ORIGIN_VALUES, keep},
     record::{Items, slots},
     rows::{HEADER_BYTES, Header, PREFETCH_ROWS, Rows},
     segment::trace_table::SpanIds,
@@ -296,7 +296,8 @@ impl RowSource {
                 );
                 is_wanted.then_some((position, slot.kind, item))
             });
-            found.collect::<Vec<(usize, Type, u32)>>()
+            let most = if place.in_origin() { MAX_ORIGIN_VALUES } else { usize::MAX };
+            found.take(most).collect::<Vec<(usize, Type, u32)>>()
         };
         // For each origin, where its codes first stood.
         let mut of_origin =

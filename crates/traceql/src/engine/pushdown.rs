@@ -10,6 +10,9 @@ use crate::{
     value::{Literal, parse_id},
 };
 
+/// Storage runs all tests on a batch before a query can be stopped. Evaluation has no such limit.
+const MAX_TESTS: usize = 128;
+
 /// A comparison of a field with a literal, written either way round.
 fn field_comparison(expr: &Expr) -> Option<(&Field, Comparison, &Literal)> {
     let Expr::Compare(comparison, left, right) = expr else { return None };
@@ -71,7 +74,10 @@ fn of_stage(stage: &Stage) -> Filter {
 }
 
 fn all(filters: impl Iterator<Item = Filter>) -> Filter {
-    let mut filters: Vec<_> = filters.filter(|filter| !matches!(filter, Filter::All)).collect();
+    let mut room = MAX_TESTS;
+    let fits = |filter: &Filter| room.checked_sub(filter.size()).map(|left| room = left).is_some();
+    let mut filters: Vec<_> =
+        filters.filter(|filter| !matches!(filter, Filter::All)).filter(fits).collect();
     if filters.len() > 1 { Filter::And(filters) } else { filters.pop().unwrap_or_default() }
 }
 
@@ -79,6 +85,7 @@ fn any(filters: impl Iterator<Item = Filter>) -> Filter {
     let mut filters: Vec<_> = filters.collect();
     match filters.iter().position(|filter| filters.len() == 1 || matches!(filter, Filter::All)) {
         Some(decisive) => filters.swap_remove(decisive),
+        None if filters.iter().map(Filter::size).sum::<usize>() > MAX_TESTS => Filter::All,
         None => Filter::Or(filters),
     }
 }
@@ -189,7 +196,10 @@ pub fn exact_filter(expr: &Expr) -> Option<Filter> {
             _ => false,
         }
     }
-    is_exact(expr).then(|| of_expr(expr))
+    // Each comparison of an exact condition is at most one test.
+    let mut tests = 0;
+    expr.fields(&mut |_| tests += 1);
+    (tests <= MAX_TESTS && is_exact(expr)).then(|| of_expr(expr))
 }
 
 /// The keys of the traces that a pipeline can return: few, if it names their ids.

@@ -126,6 +126,29 @@ fn an_abandoned_query_stops_in_the_middle_of_a_batch() {
     assert!(runtime.block_on(request).unwrap_err().is_cancelled());
 }
 
+/// Storage cannot be stopped inside one batch, so given all these patterns it would go on for many minutes.
+#[test]
+fn an_abandoned_query_of_thousands_of_patterns_stops_too() {
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(2).build().unwrap();
+    let server = runtime.block_on(Server::new());
+    let long = |id: u64| Span {
+        attributes: json!({ "a": format!("{id}{}", "xy".repeat(2_000)) }),
+        ..span(1, id, 0, "a", "b")
+    };
+    runtime.block_on(server.write(&(1..=10_000).map(long).collect::<Vec<_>>()));
+    let patterns = (0..1_500).map(|n| format!(".a=~`.*x.*{n}.*z.`"));
+    let query = format!("{{{}}}", itertools::join(patterns, "||"));
+    let request = runtime.spawn(async move { server.span_ids(&query).await });
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    request.abort();
+    let (ended, has_ended) = std::sync::mpsc::channel();
+    std::thread::spawn(move || {
+        drop(runtime);
+        ended.send(())
+    });
+    has_ended.recv_timeout(std::time::Duration::from_secs(20)).unwrap();
+}
+
 /// The newest spans pass the prefilter but not the query, so the search must go on past them.
 #[tokio::test]
 async fn a_search_finds_the_newest_matches_behind_thousands_of_near_misses() {

@@ -145,7 +145,7 @@ impl Reading<'_> {
                     }
                 }
                 found.iter_mut().for_each(|hits| newest.keep(hits.source.frame(), &mut hits.rows));
-                answer.matches = Spans::collect(self.query, &found, fields)?;
+                answer.matches = Spans::collect(self.query, &found, fields).await?;
                 answer.complete_from = Some(newest.cut);
             }
             Wanted::Listing { subject, filter, limit } => {

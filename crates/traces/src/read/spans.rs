@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
-use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh};
+use treering_core::{Charge, Key, Query, Result, Timestamp, Weigh, budget};
 
 use super::{Hits, hits::Keys};
 use crate::{
@@ -51,11 +51,11 @@ type Traces = Vec<(TraceId, Range<usize>)>;
 
 impl Spans {
     /// The spans of sources that are whole.
-    pub(crate) fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
-        Self::arrange(query, all, Order::of(query, all, Grouping::Loose)?, fields)
+    pub(crate) async fn collect(query: &Query, all: &[Hits], fields: &[Field]) -> Result<Self> {
+        Self::arrange(query, all, Order::of(query, all, Grouping::Loose)?, fields).await
     }
 
-    pub(super) fn arrange(
+    pub(super) async fn arrange(
         query: &Query,
         all: &[Hits],
         order: Order,
@@ -88,6 +88,7 @@ impl Spans {
         }
         for field in fields {
             spans.columns.push(project(all, &moves, picks.len(), field, &mut spans.charge)?);
+            budget::give_way().await;
         }
         Ok(spans)
     }

@@ -261,6 +261,6 @@ impl Unit {
             order = Order::of(reader.query(), &matches, Grouping::Loose)?;
         }
         tokio::task::yield_now().await;
-        Spans::arrange(reader.query(), &matches, order, &search.fields)
+        Spans::arrange(reader.query(), &matches, order, &search.fields).await
     }
 }

@@ -12,7 +12,7 @@ use super::{
     tree::Trees,
 };
 use crate::{
-    column::{Column, NO_VALUE},
+    column::{Column, MAX_ORIGIN_VALUES, NO_VALUE},
     rows::{Catalog, Rows, Shared},
     source::Frame,
     values::{Stream, Values, position},
@@ -272,7 +272,7 @@ impl BlockSource {
                 NO_SHORTCUT if in_origin => {
                     let origin = &dictionary.origins[owner as usize];
                     let values = &dictionary.origin_values[origin.first_value as usize..];
-                    let uses = by_layout[origin.layout as usize].iter();
+                    let uses = by_layout[origin.layout as usize].iter().take(MAX_ORIGIN_VALUES);
                     codes.extend(uses.map(|used| values[used.slot as usize]));
                 }
                 NO_SHORTCUT => {
