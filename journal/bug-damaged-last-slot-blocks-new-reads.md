@@ -15,3 +15,6 @@ copy](bug-last-slot-lost-unnoticed.md), which gives the slot's signals and times
 
 **Cost.** One GET of the map in an opening that finds a gap. New records below that horizon are still hidden behind the error, as the
 slot may have had such times.
+
+**What is left.** A read of whole traces still fails by name, even of a new one, since the slot may have had one of its spans. [No fix
+is possible](bug-lost-span-file-blocks-new-traces.md) for that, so the script that found this still fails on its search.

@@ -35,4 +35,4 @@ crash under load, and must open without an error. To tell them apart, something 
 | Heartbeats carry the end into the map | No request, but a new layout of the map, which would stop a rolling upgrade, and the same window |
 
 The first attempt noted the end even while the store was refusing writes. It took slots' turns, and the throttling test's uploads rose from
-under 2 to 2.00 times the usual bytes. It now waits for the store to recover, and they are 1.81.
+under 2 to 2.00 times the usual bytes. It now waits for the store to recover, which brought them to 1.81.

@@ -92,3 +92,17 @@ database that has lost both its manifests.
 
 A gap in samples takes in the rest of its log, because later records name series by number. The table skips as many numbers as the gap
 has bytes, so that a restored slot cannot collide with a new series.
+
+## Damage at random
+
+The named cases each lose one chosen object. Two checks now lose, cut short or roll back one or two at random, under load, while a node
+is killed, paused or stopped, and then restore them. Neither touches a log's last slots, for which
+[nothing may vouch](bug-last-slot-lost-unnoticed.md), nor runs `accept-loss`.
+
+| Check | Ran | Found |
+| --- | --- | --- |
+| `sim::vandal` | 820 seeds of four rounds | No wrong answer, and a clean `fsck` at the end |
+| `treering-faults run --scenario damage` | Two seeds of 150 s on three nodes, with 24 objects damaged | No wrong answer. 2,127 requests failed, each naming a damaged object |
+
+The second also passed on 0.2 with the one seed that was tried, so it guards the rule and shows none of the bugs. Its first run failed
+for a fault of its own: it dropped the body of the 500 that refused a live tail, and so could not see the object's name.

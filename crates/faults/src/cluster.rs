@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
+use object_store::{ObjectStore, aws::AmazonS3Builder, prefix::PrefixStore};
 use parking_lot::Mutex;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
@@ -21,6 +22,7 @@ use crate::network::{Callee, Network};
 pub const MAX_NODES: usize = 10;
 const PORTS: u16 = 2 + 3 * MAX_NODES as u16;
 const BUCKET: &str = "s3://treering/faults";
+const SECRET: &str = "treering-dev-secret";
 /// As long as Kubernetes waits between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(30);
 
@@ -190,7 +192,7 @@ impl Cluster {
             .env("AWS_ENDPOINT", url(store_port))
             .env("AWS_ALLOW_HTTP", "true")
             .env("AWS_ACCESS_KEY_ID", key_id);
-        command.env("AWS_SECRET_ACCESS_KEY", "treering-dev-secret");
+        command.env("AWS_SECRET_ACCESS_KEY", SECRET);
         command
     }
 
@@ -234,6 +236,14 @@ impl Cluster {
         if !until(PATIENCE, || attempt(urls.next().unwrap_or_default())).await {
             self.client.history.note(None, Event::Stuck("the retention was never changed".into()));
         }
+    }
+
+    /// The cluster's prefix, as an operator reaches it.
+    pub fn bucket(&self) -> Result<impl ObjectStore + use<>> {
+        let store = AmazonS3Builder::new().with_url(BUCKET).with_endpoint(url(self.store_port));
+        let store = store.with_allow_http(true).with_access_key_id("operator");
+        let prefix = BUCKET.rsplit('/').next().unwrap_or_default();
+        Ok(PrefixStore::new(store.with_secret_access_key(SECRET).build()?, prefix))
     }
 
     pub async fn fsck(&self) -> Result<()> {

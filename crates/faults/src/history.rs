@@ -258,6 +258,8 @@ pub enum Event {
         reused_results: u64,
     },
     Fault(String),
+    /// This object was lost, cut short or rolled back, and then restored.
+    Damage(String),
     Trial(Trial),
     /// From now on, an operator asks for this shorter retention, in milliseconds.
     Retention(i64),

@@ -6,6 +6,7 @@ mod check;
 mod client;
 mod cluster;
 mod crowd;
+mod damage;
 mod frozen_clock;
 mod history;
 mod loki;

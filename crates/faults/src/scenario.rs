@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::history::{Event, Trial};
 use crate::nemesis::{Fault, Moment, Nemesis, Strike};
 use crate::network::{Callee, Cut, Direction};
-use crate::{Run, trials};
+use crate::{Run, damage, trials};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Scenario {
@@ -41,6 +41,8 @@ pub enum Scenario {
     Minority,
     /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
     Deletion,
+    /// Slots, files and manifests are deleted, cut short or rolled back while a node fails, and then restored
+    Damage,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
     /// Times how leases move from a paused node, one that cannot PUT and ones that leave, and to ones that join
@@ -86,6 +88,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
             };
             tokio::join!(mixed(run, nemesis, end, 5), shortening).0
         }
+        Scenario::Damage => damage::play(nemesis, end).await,
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,

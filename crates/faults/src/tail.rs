@@ -24,6 +24,18 @@ const AFTER_MS: i64 = 180_000;
 /// A frame this full may be followed by more of the same look.
 const FULL_FRAME: usize = 1000;
 
+/// The status and body of a reply that opens no tail.
+#[derive(Debug, thiserror::Error)]
+#[error("{0} {1}")]
+struct Refused(u16, String);
+
+pub fn failure(error: anyhow::Error) -> Failure {
+    match error.downcast() {
+        Ok(Refused(status, body)) => Failure::Status(status, body),
+        Err(error) => Failure::Garbled(format!("{error:#}")),
+    }
+}
+
 /// Ends once the tail has shown that it still works after `LIFE_MS`, or when the socket closes.
 pub async fn follow(client: &Client, node: usize, service: u32, stop: &CancellationToken) {
     let (start_us, start_ms) = (client.history.now_us(), client.history.now_ms());
@@ -37,7 +49,7 @@ pub async fn follow(client: &Client, node: usize, service: u32, stop: &Cancellat
     let mut looks = Vec::new();
     let listening = listen(client, node, service, selection, &mut looks);
     if let Some(Err(error)) = stop.run_until_cancelled(listening).await {
-        let reply = Err(Failure::Garbled(format!("{error:#}")));
+        let reply = Err(failure(error));
         client.history.note(Some(node), Event::Read { selection, query: "tail".into(), reply });
     }
     looks.iter_mut().for_each(|look| look.retain(|line| line.time_ms <= selection.until_ms));
@@ -108,7 +120,9 @@ pub async fn open(
         Ok(Ok(reply)) if reply.status() != 503 => reply,
         _ => return Ok(None),
     };
-    anyhow::ensure!(reply.status() == 101, "{reply:?}");
+    if reply.status() != 101 {
+        return Err(Refused(reply.status().as_u16(), reply.text().await.unwrap_or_default()).into());
+    }
     let Ok(connection) = reply.upgrade().await else { return Ok(None) };
     Ok(Some(Socket::from_raw_socket(connection, Role::Client, None).await))
 }

@@ -9,6 +9,8 @@ use crate::history::{Entry, Event, Failure, Question, Settings};
 const REROUTES_PER_REQUEST: u64 = 200;
 /// A request that its client gave up on may go on for this long.
 const REQUEST_LIFE_US: i64 = 12_000_000;
+/// An object that is restored is noticed within this.
+const RESTORED_WITHIN_US: i64 = 160_000_000;
 
 /// Whether the entry is a client's request, and if so whether it failed.
 pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
@@ -29,11 +31,22 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
     let (mut unavailable, mut unanswered, mut faults, mut peak_bytes, mut peak_reroutes) =
         (0, 0, 0, 0, 0);
     let (mut last_gauges, mut last_reused, mut reused) = (BTreeMap::new(), BTreeMap::new(), 0);
+    let damage = Vec::from_iter(history.iter().filter_map(|entry| match &entry.event {
+        Event::Damage(object) => Some((object, entry.start_us..entry.end_us + RESTORED_WITHIN_US)),
+        _ => None,
+    }));
+    let names_damage = |text: &str, entry: &Entry| {
+        damage
+            .iter()
+            .any(|(object, during)| during.contains(&entry.end_us) && text.contains(*object))
+    };
+    let mut named = 0;
     for entry in history {
         match outcome(entry).flatten() {
             Some(Failure::Status(503, _)) => unavailable += 1,
             Some(Failure::Unreachable | Failure::NoReply(_)) => unanswered += 1,
             Some(Failure::Status(422, _)) if is_heavy(entry) => {}
+            Some(Failure::Status(500, text)) if names_damage(text, entry) => named += 1,
             Some(failure) => {
                 let request = match &entry.event {
                     Event::Read { query, .. } | Event::Probe { request: query, .. } => query,
@@ -99,6 +112,12 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
     report.figures.push(format!(
         "{faults} faults and scalings; {unavailable} requests got 503 and {unanswered} no reply"
     ));
+    if !damage.is_empty() {
+        report.figures.push(format!(
+            "{} objects were damaged; {named} requests failed by name",
+            damage.len()
+        ));
+    }
     report.figures.push(format!("{reused} kept results were used again"));
     report.figures.push(format!(
         "peaks: {} MiB a node, {peak_reroutes} reroutes a request",

@@ -311,6 +311,17 @@ fn the_only_transient_status_is_503() {
 }
 
 #[test]
+fn a_500_must_name_an_object_that_has_been_damaged() {
+    let damage = || Event::Damage("db/0-0/manifest".into());
+    let fails =
+        |story: Story, text: &str| story.write(&[A], Err(Failure::Status(500, text.into())));
+    let damaged = || Story::new(Signal::Logs).then(damage());
+    fails(damaged(), "db/0-0/manifest is missing").breaks(&[]);
+    fails(damaged(), "db/0-1/manifest is missing").breaks(&[WrongStatus]);
+    fails(Story::new(Signal::Logs), "db/0-0/manifest").then(damage()).breaks(&[WrongStatus]);
+}
+
+#[test]
 fn the_map_only_moves_forward() {
     let story = || Story::new(Signal::Logs).shows(5, 120, &[(0, 0)]);
     story().shows(6, 135, &[(0, 0), (120, 0)]).breaks(&[]);

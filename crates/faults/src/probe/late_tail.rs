@@ -12,7 +12,7 @@ use tokio_tungstenite::tungstenite::Message;
 
 use super::{Prober, Setting, text};
 use crate::client::PATIENCE;
-use crate::history::{Failure, Probe};
+use crate::history::Probe;
 use crate::query::items;
 use crate::tail;
 
@@ -68,7 +68,7 @@ pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
     if !matches!(stayed_open, Ok(true)) || stored.contains(&false) {
         ask.owed.retain(|line| heard.contains(line));
     }
-    let reply = stayed_open.map(|_| heard).map_err(|error| Failure::Garbled(format!("{error:#}")));
+    let reply = stayed_open.map(|_| heard).map_err(tail::failure);
     prober.record(start_us, node, &ask, reply);
 }
 
