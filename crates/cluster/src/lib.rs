@@ -46,4 +46,4 @@ pub use protocol::report::{
 pub use protocol::settings::{
     DEFAULT_RANGES_PER_WRITER, MAX_RANGES, Settings, SettingsChange, ranges_for,
 };
-pub use store::{Bucket, Object, Swap};
+pub use store::{Bucket, Direction, Object, Progress, Swap};

@@ -85,7 +85,10 @@ pub(super) async fn fill(
 ) -> Result<Replayed> {
     let table = loop {
         match cx.engine(signal).open(cx.files(id), list.clone()).await {
-            Err(Error::Unavailable(_)) => tokio::time::sleep(REOPEN_AFTER).await,
+            Err(Error::Unavailable(cause)) => {
+                tracing::warn!(database = %id, %cause, "cannot load a table's files yet");
+                tokio::time::sleep(REOPEN_AFTER).await;
+            }
             Err(error @ (Error::Corrupt(_) | Error::Stale(_))) => {
                 return Ok(Replayed::closed(error, cx.now()));
             }

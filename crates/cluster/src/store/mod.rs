@@ -4,7 +4,10 @@ mod congestion;
 mod errors;
 mod files;
 mod hedge;
+mod progress;
 mod retry;
+#[cfg(test)]
+mod slow_link;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
@@ -18,6 +21,7 @@ use object_store::{
     Error as StoreError, GetOptions, ObjectMeta, ObjectStore, PutMode, PutPayload, UpdateVersion,
     path::Path,
 };
+pub use progress::{Direction, Progress};
 use retry::{Effort, Transfer};
 use tokio::time::timeout;
 use treering_core::{Error, Result, Timestamp};
@@ -46,6 +50,7 @@ pub struct Bucket {
     reads: Arc<Hedger>,
     writes: Arc<Hedger>,
     retries: Arc<RetryBudget>,
+    /// How long an attempt may be silent.
     attempt_timeout: Duration,
     /// How long to keep retrying.
     patience: Duration,

@@ -12,10 +12,14 @@ use std::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 use treering_core::{Error, Result};
 
-use super::{Bucket, congestion::Congestion};
+use super::{
+    Bucket,
+    congestion::Congestion,
+    progress::{Cut, Direction, Link, Race},
+};
 
 /// Listings take several pages, and a whole object's size is not known beforehand.
 const HEDGE_LONG_AFTER: Duration = Duration::from_secs(1);
@@ -24,6 +28,8 @@ const MAX_ATTEMPTS_IN_FLIGHT: usize = 3;
 const IMMEDIATE_RETRIES: u32 = 2;
 const FIRST_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// Of an upload whose progress a proxy hides, with the attempts that are lost on finding that out.
+const SLOWEST_BYTES_PER_SECOND: u64 = 50_000;
 const WARN_AFTER_FAILURES: u32 = 8;
 
 #[derive(Clone, Copy)]
@@ -43,6 +49,7 @@ pub(crate) struct Effort {
     pub hedges: AtomicU64,
     pub retries: AtomicU64,
     congestion: Congestion,
+    link: Arc<Link>,
     /// When each conditional write that is under way began.
     swaps: Mutex<VecDeque<Weak<Instant>>>,
     /// The state of a generator for jitter, which a simulation must be able to replay.
@@ -75,6 +82,12 @@ impl Bucket {
         self.slowdown() > 1
     }
 
+    /// Whether the link to the store would need over `time` for an upload of so many bytes.
+    pub fn upload_outlasts(&self, bytes: usize, time: Duration) -> bool {
+        let pace = self.effort.link.pace(Direction::Up);
+        pace.is_some_and(|pace| bytes as f64 > pace * time.as_secs_f64())
+    }
+
     /// The age of the oldest conditional write that is under way, and at least a second while writes
     /// are being refused, however few are then sent.
     pub fn write_latency(&self) -> Duration {
@@ -95,11 +108,11 @@ impl Bucket {
         usual.mul_f64(StdRng::seed_from_u64(seed).random_range(0.5..1.5))
     }
 
-    /// Makes attempts, several at once if they are slow, until one gives anything but
-    /// [`Error::Unavailable`].
+    /// Makes attempts, several at once if they are silent, until one gives anything but
+    /// [`Error::Unavailable`]. One that moves is neither copied nor cut off, however slow it is.
     ///
-    /// One attempt at a time is given twice as long as the last such had, so that a transfer or
-    /// listing that is merely long gets to finish, while the others keep probing for a recovery.
+    /// One attempt at a time may be silent for twice as long as the last such, so that it gets to
+    /// finish behind a proxy that hides its progress, while the others keep probing for a recovery.
     pub(super) async fn persist<T, F>(
         &self,
         transfer: Transfer,
@@ -117,33 +130,46 @@ impl Bucket {
             }
         };
         let (started, congestion) = (Instant::now(), &self.effort.congestion);
+        let race = Race::new(self.effort.link.clone());
         let mut running = FuturesUnordered::new();
-        let (mut failures, mut turn_to_hedge) = (0, None);
+        let (mut failures, mut turn_to_hedge, mut troubled_since) = (0, None, started);
         let usual_limit = self.attempt_timeout.max(hedge_after * 4);
-        let mut idle_long_limit = Some(usual_limit);
+        let (mut idle_long_limit, mut number) = (Some(usual_limit), 0);
         loop {
+            number += 1;
             let long_limit = idle_long_limit.take();
-            let limited = timeout(long_limit.unwrap_or(usual_limit), attempt());
+            let limited = race.run(number, long_limit.unwrap_or(usual_limit), attempt());
             running.push(limited.map(move |finished| (finished, long_limit)));
             let mut next_at = Instant::now() + hedge_after * running.len() as u32;
             loop {
                 let has_room = running.len() < MAX_ATTEMPTS_IN_FLIGHT;
-                let needs_turn = !running.is_empty() && turn_to_hedge.is_none();
+                let is_copy = !running.is_empty();
                 let due = async {
                     sleep_until(next_at).await;
-                    if needs_turn {
-                        turn_to_hedge = hedger.turns.acquire().await.ok();
-                    }
-                    if let Some(bytes) = upload {
-                        self.retries.spend(bytes, congestion).await;
+                    loop {
+                        while let Some(until) = race.is_well_until(hedge_after) {
+                            turn_to_hedge = None;
+                            // It may be found to straggle meanwhile.
+                            sleep_until(until.min(Instant::now() + hedge_after)).await;
+                        }
+                        if is_copy && turn_to_hedge.is_none() {
+                            turn_to_hedge = hedger.turns.acquire().await.ok();
+                        }
+                        if let Some(bytes) = upload {
+                            self.retries.spend(bytes, congestion).await;
+                        }
+                        if race.is_well_until(hedge_after).is_none() {
+                            break;
+                        }
                     }
                 };
-                let (finished, long_limit) = tokio::select! {
+                let ((finished, moved_at), long_limit) = tokio::select! {
                     biased;
                     Some(finished) = running.next() => finished,
                     () = due, if has_room => break,
                 };
-                let growth = if finished.is_err() { 2 } else { 1 };
+                let is_silent = matches!(finished, Err(Cut::Silent));
+                let growth = if is_silent { 2 } else { 1 };
                 idle_long_limit = idle_long_limit.or(long_limit.map(|limit| limit * growth));
                 let cause = match finished {
                     Ok(Err(Error::Unavailable(cause))) => cause,
@@ -151,14 +177,26 @@ impl Bucket {
                         self.note_outcome(transfer, (failures == 0).then(|| started.elapsed()));
                         return outcome;
                     }
-                    Err(_) => "the object store did not answer".into(),
+                    Err(Cut::Outrun) => continue,
+                    Err(Cut::Silent) => "the object store did not answer".into(),
                 };
                 upload.inspect(|_| congestion.note_failure());
                 failures += 1;
+                if failures == 1 {
+                    troubled_since = moved_at.unwrap_or(started);
+                }
                 if failures == WARN_AFTER_FAILURES {
                     tracing::warn!(%cause, "a store request keeps failing");
                 }
-                if started.elapsed() >= self.patience {
+                // A file that is computed again would be as slow, and get the first limits again.
+                let unseen_for = match transfer {
+                    Transfer::Upload(bytes) if is_silent => bytes / SLOWEST_BYTES_PER_SECOND,
+                    _ => 0,
+                };
+                if troubled_since.elapsed()
+                    >= self.patience.saturating_add(Duration::from_secs(unseen_for))
+                    && !race.has_moved_within(self.patience.min(self.attempt_timeout))
+                {
                     return Err(Error::Unavailable(cause));
                 }
                 next_at = Instant::now() + self.backoff(failures, upload.is_some());

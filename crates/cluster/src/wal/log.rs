@@ -33,6 +33,8 @@ use crate::{
 pub(super) const MAX_SLOTS_IN_FLIGHT: usize = 8;
 /// Between slots that do not wait for a tick.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(40);
+/// No slot joins those in flight if the link needs longer for them.
+const LONGEST_QUEUE: Duration = Duration::from_secs(2);
 const TRIM_EVERY: Duration = Duration::from_secs(2);
 
 pub(super) struct Log {
@@ -114,15 +116,20 @@ impl Log {
         let _ = timeout(Duration::from_nanos(wait), early).await;
     }
 
+    /// Nothing can be acknowledged before the oldest slot, so in a store that fails or on a link that
+    /// is full, others would only compete with it.
+    fn has_room(&self, queue: &Queue) -> bool {
+        let (bytes, data) = (queue.in_flight.iter().map(|slot| slot.1).sum(), &self.cx.data);
+        let is_full = bytes >= FULL_SLOT_BYTES && data.upload_outlasts(bytes, LONGEST_QUEUE);
+        queue.in_flight.is_empty() || !(is_full || data.is_failing())
+    }
+
     async fn send_slots(&self, flights: mpsc::Sender<Flight>) {
         let mut past = Past { directories: Vec::new(), newest: Timestamp::MIN };
         loop {
             self.queue.until(Queue::has_work).await;
             self.tick().await;
-            // Nothing can be acknowledged before the oldest, so others would only compete with it.
-            self.queue
-                .until(|queue| queue.in_flight.is_empty() || !self.cx.data.is_failing())
-                .await;
+            self.queue.until(|queue| self.has_room(queue)).await;
             let Ok(place) = flights.reserve().await else { return };
             let ((slot, landings), stored_below, needed_from) = self.queue.update(|queue| {
                 (queue.take_slot(self.cx.now()), queue.stored_below, queue.needed_from)

@@ -8,8 +8,7 @@ use metrics::counter;
 use object_store::{
     ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
-        HttpService, SpawnedReqwestConnector,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
     },
 };
 use parking_lot::Mutex;
@@ -40,7 +39,7 @@ impl Metered {
         if let Some(client) = self.clients.lock().get(&runtime.id()) {
             return Ok(client.clone());
         }
-        let client = SpawnedReqwestConnector::new(runtime.clone()).connect(&self.options)?;
+        let client = super::connection::connect(&self.options, runtime.clone())?;
         Ok(self.clients.lock().entry(runtime.id()).or_insert(client).clone())
     }
 }

@@ -1,9 +1,12 @@
 //! Clients for the bucket that a URL names.
 
+mod bulk_delete;
+mod connection;
 mod credentials;
 mod metered;
 mod probe;
 mod spread;
+mod watched;
 
 use std::{fmt, str::FromStr, sync::Arc, time::Duration};
 
@@ -75,7 +78,7 @@ impl Bucket {
 
     /// A client with connections of its own.
     pub fn connect(&self, traffic: Traffic) -> Result<Arc<dyn ObjectStore>> {
-        // The cluster retries for itself. It sets shorter limits too, and lengthens them at need.
+        // The cluster retries for itself. It also watches most requests, and those have no time limit.
         let (max_retries, timeout) = match traffic {
             Traffic::Control => (0, "10s"),
             Traffic::Data => (0, "300s"),
