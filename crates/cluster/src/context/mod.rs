@@ -80,10 +80,15 @@ impl Context {
 
     /// Tries once to delete garbage, and returns whether all of it went.
     pub async fn delete(&self, paths: Vec<Path>) -> bool {
+        self.delete_some(paths).await.is_empty()
+    }
+
+    /// Tries once to delete garbage, and returns what may be left.
+    pub async fn delete_some(&self, paths: Vec<Path>) -> Vec<Path> {
         let wanted = paths.len();
-        let deleted = self.data.delete(paths).await;
-        self.count(|counters| counters.objects_deleted += deleted as u64);
-        deleted == wanted
+        let left = self.data.delete(paths).await;
+        self.count(|counters| counters.objects_deleted += (wanted - left.len()) as u64);
+        left
     }
 
     pub fn spawn(&self, lane: Lane, task: impl Future<Output = ()> + Send + 'static) {

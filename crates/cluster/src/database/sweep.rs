@@ -94,10 +94,10 @@ impl Database {
         }
         self.spare.lock().await.manifest.needed_files().for_each(|name| _ = due.remove(name));
         let folder = layout::segments(self.target.database);
-        if self.cx.delete(due.iter().map(|name| folder.clone().join(name.as_str())).collect()).await
-        {
-            self.state.update(|state| state.dead.retain(|name, _| !due.contains(name)));
-        }
+        let paths = due.iter().map(|name| folder.clone().join(name.as_str())).collect();
+        let left = self.cx.delete_some(paths).await;
+        left.iter().filter_map(|path| path.filename()).for_each(|name| _ = due.remove(name));
+        self.state.update(|state| state.dead.retain(|name, _| !due.contains(name)));
     }
 
     /// Notes the files that nothing lists, and deletes the logs of format 1 once they are flushed.

@@ -47,6 +47,10 @@ pub struct Faults {
     pub puts_per_second: Option<f64>,
     /// Added to every read of a slot, as on a slow link.
     pub slot_transfer: Duration,
+    /// There is no bulk deletion: each object takes a request, 20 at a time.
+    pub deletes_singly: bool,
+    /// Objects whose paths hold this cannot be deleted singly.
+    pub undeletable: Option<String>,
     /// Told of the next node to write or delete a path that holds the text.
     pub trap: Option<(&'static str, oneshot::Sender<Arc<Host>>)>,
 }
@@ -336,6 +340,21 @@ impl ObjectStore for Client {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         let client = self.clone();
+        if self.world.store.faults.lock().deletes_singly {
+            let delete = move |path: Path| {
+                let (client, at) = (client.clone(), path.clone());
+                let remove = move |world: &World| {
+                    let undeletable = world.store.faults.lock().undeletable.clone();
+                    if undeletable.is_some_and(|text| at.as_ref().contains(&text)) {
+                        return Err(Error::Generic { store: "simulated", source: "500".into() });
+                    }
+                    world.store.objects.lock().remove(&at);
+                    Ok(at)
+                };
+                async move { client.request(Some(&path), remove).await }
+            };
+            return paths.map_ok(delete).try_buffered(20).boxed();
+        }
         let delete = async move {
             let paths: Vec<Path> = paths.try_collect().await?;
             let last = paths.last().cloned();

@@ -9,7 +9,7 @@ mod retry;
 #[cfg(test)]
 mod slow_link;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, iter::once, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use congestion::RetryBudget;
@@ -190,27 +190,36 @@ impl Bucket {
         self.persist(Transfer::Long, attempt).await
     }
 
-    /// Tries once, and returns how many went. Callers list again later and find what is left.
-    pub async fn delete(&self, paths: Vec<Path>) -> usize {
+    /// Tries once, for a minute at most, and returns those that may be left.
+    pub async fn delete(&self, mut paths: Vec<Path>) -> Vec<Path> {
         if paths.is_empty() {
-            return 0;
+            return paths;
         }
-        let mut results = self.store.delete_stream(stream::iter(paths).map(Ok).boxed());
-        let (mut deleted, mut failure) = (0, None);
-        let count = async {
+        let mut results = self.store.delete_stream(stream::iter(paths.clone()).map(Ok).boxed());
+        let mut left = BTreeSet::from_iter(paths.iter().map(Path::to_string));
+        let mut failure = None;
+        let strike_off = async {
             while let Some(result) = results.next().await {
-                match result {
-                    // S3 answers that it deleted an absent object, and GCS and Azure that they did not.
-                    Err(error) if !is_absent(&error) => failure = Some(error),
-                    _ => deleted += 1,
+                match &result {
+                    Ok(path) => _ = left.remove(path.as_ref()),
+                    // S3 answers that it deleted an absent object, and GCS and Azure that they did
+                    // not. Their name for it begins with the bucket's prefix.
+                    Err(error @ StoreError::NotFound { path, .. }) if is_absent(error) => {
+                        let ends = path.match_indices('/').map(|(at, _)| &path[at + 1..]);
+                        once(path.as_str()).chain(ends).any(|end| left.remove(end));
+                    }
+                    Err(error) => failure = Some(error.to_string()),
                 }
             }
         };
-        let _ = timeout(self.attempt_timeout * 6, count).await;
+        if timeout(self.attempt_timeout * 6, strike_off).await.is_err() {
+            failure.get_or_insert_with(|| "the object store is too slow".into());
+        }
         if let Some(error) = failure {
             tracing::warn!(%error, "cannot delete garbage: if this lasts, the bucket will only grow");
         }
-        deleted
+        paths.retain(|path| left.contains(path.as_ref()));
+        paths
     }
 }
 

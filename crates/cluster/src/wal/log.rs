@@ -161,7 +161,7 @@ impl Log {
     /// Deletes the slots that a stored one says are not needed. An heir of an idle database learns
     /// only from that slot that they were not lost. Returns once no manifest lists the log.
     async fn keep_trimming(&self) {
-        let (folder, mut trimmed_below) = (self.id.folder(), 0);
+        let (folder, mut due_below, mut due) = (self.id.folder(), 0, Vec::new());
         loop {
             sleep(TRIM_EVERY).await;
             let (trim_below, is_finished) = self.queue.update(|queue| {
@@ -172,13 +172,12 @@ impl Log {
                 queue.has_news |= queue.first_needed() > queue.needed_from + 1;
                 (queue.trim_below, false)
             });
-            let paths = (trimmed_below..trim_below).map(|slot| layout::slot(&folder, slot));
-            let end = is_finished.then(|| self.id.end());
-            if self.cx.delete(end.into_iter().chain(paths).collect()).await {
-                trimmed_below = trim_below;
-                if is_finished {
-                    return;
-                }
+            due.extend((due_below..trim_below).map(|slot| layout::slot(&folder, slot)));
+            due_below = due_below.max(trim_below);
+            let end = Some(self.id.end()).filter(|end| is_finished && !due.contains(end));
+            due = self.cx.delete_some(end.into_iter().chain(due).collect()).await;
+            if is_finished && due.is_empty() {
+                return;
             }
         }
     }
