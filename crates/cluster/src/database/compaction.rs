@@ -2,19 +2,23 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use tokio::{sync::Semaphore, time::sleep};
-use treering_core::{Engine, Error, FileMeta, Job, Phase, Result, Signal};
+use treering_core::{DatabaseId, Engine, Error, FileMeta, Job, Phase, Result, Signal};
 
 use super::{Database, Manifest, State};
 use crate::{
     Lane, Map, MemberId,
     context::Context,
-    protocol::message::{Compaction, Request},
+    protocol::{
+        message::{Compaction, Request},
+        timers::CALL_TIMEOUT,
+    },
 };
 
 const JOBS_PER_TABLE: usize = 2;
@@ -22,8 +26,10 @@ const RETRY_AFTER: Duration = Duration::from_secs(2);
 /// A damaged file is left out of plans for this long, and then twice as long each time.
 const WITHHOLD_FOR: Duration = Duration::from_secs(300);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
-/// Only a lost reply takes this long: a compactor that dies is noticed through the map.
-const REMOTE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A job is given up when its compactor has not owned to it for this long, as after a lost reply. One
+/// that dies is noticed sooner, through the map.
+const REMOTE_SILENCE: Duration = Duration::from_secs(300);
+const ASK_COMPACTOR_EVERY: Duration = Duration::from_secs(30);
 /// About the most that an engine holds during one job.
 const JOB_BYTES: u64 = 256 << 20;
 
@@ -31,11 +37,13 @@ const JOB_BYTES: u64 = 256 << 20;
 pub(crate) struct Compactor {
     cx: Arc<Context>,
     permits: Semaphore,
+    /// The database and stem of each job that is under way here.
+    jobs: Mutex<Vec<Weak<(DatabaseId, String)>>>,
 }
 
 impl Compactor {
     pub fn new(cx: Arc<Context>) -> Self {
-        Self { permits: Semaphore::new(cx.config.compactions.max(1)), cx }
+        Self { permits: Semaphore::new(cx.config.compactions.max(1)), jobs: Mutex::default(), cx }
     }
 
     /// Computes a compaction here, or gives `None` if there is no room for one.
@@ -53,7 +61,15 @@ impl Compactor {
         config.headroom.bytes() >= JOB_BYTES.min(config.memory_bytes)
     }
 
+    pub fn is_computing(&self, database: DatabaseId, stem: String) -> bool {
+        let wanted = (database, stem);
+        self.jobs.lock().iter().filter_map(Weak::upgrade).any(|job| *job == wanted)
+    }
+
     async fn compute(&self, work: Compaction) -> Result<Vec<FileMeta>> {
+        let job = Arc::new((work.database, work.stem.clone()));
+        self.jobs.lock().retain(|other| other.strong_count() > 0);
+        self.jobs.lock().push(Arc::downgrade(&job));
         let engine = self.cx.engine(work.signal).clone();
         let files = self.cx.files(work.database);
         let task = async move {
@@ -113,9 +129,23 @@ impl Compactor {
         let address = &map.members[&member].address;
         tokio::select! {
             biased;
-            reply = self.cx.call(address, &request, REMOTE_TIMEOUT) => reply,
+            reply = self.cx.exchange(address, &request, None) => Ok(reply?.0),
+            () = self.until_silent(address, work) => {
+                Err(Error::Unavailable(format!("compactor {address} gives no sign of the job")))
+            }
             _ = self.cx.view.until(|map| !map.members.contains_key(&member)) => {
                 Err(Error::Unavailable(format!("compactor {address} has left")))
+            }
+        }
+    }
+
+    async fn until_silent(&self, address: &str, work: &Compaction) {
+        let question = Request::IsCompacting { database: work.database, stem: work.stem.clone() };
+        let mut heard_at = self.cx.now();
+        while self.cx.now() < heard_at + REMOTE_SILENCE {
+            sleep(ASK_COMPACTOR_EVERY).await;
+            if matches!(self.cx.call(address, &question, CALL_TIMEOUT).await, Ok(true)) {
+                heard_at = self.cx.now();
             }
         }
     }

@@ -243,6 +243,9 @@ impl Parts {
             }
             Request::Compact(_) if self.membership.is_leaving() => reply(Ok(None::<()>)),
             Request::Compact(work) => reply(writer.shared.compactor.try_here(work).await),
+            Request::IsCompacting { database, stem } => {
+                reply(Ok(writer.shared.compactor.is_computing(database, stem)))
+            }
             Request::Heartbeat(heartbeat) => reply(self.coordinator.hear(*heartbeat)),
             Request::Canvass { rank } => reply(Ok(self.coordinator.vote(rank))),
             Request::Hint(hint) => {

@@ -71,6 +71,8 @@ pub(crate) enum Request {
     FindProbe(u64),
     /// To the coordinator: this epoch has a damaged database. Gives `()`.
     EndEpoch(u32),
+    /// Gives whether this node is still computing the compaction with that stem.
+    IsCompacting { database: DatabaseId, stem: String },
 }
 
 impl Request {

@@ -14,6 +14,7 @@ mod damage;
 mod failover;
 mod freshness;
 mod gaps;
+mod housekeeping;
 mod lifecycle;
 mod links;
 mod log;

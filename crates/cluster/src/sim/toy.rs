@@ -21,6 +21,8 @@ const FILES_PER_LEVEL: usize = 3;
 thread_local! {
     /// How long a table of metrics takes to load its files, if it has its node's link to itself.
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// How long a compaction computes.
+    pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a reader waits for a core at the owner.
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
@@ -168,6 +170,9 @@ impl Engine for ToyEngine {
     }
 
     async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        if COMPACT_SECONDS.get() > 0 {
+            tokio::time::sleep(Duration::from_secs(COMPACT_SECONDS.get())).await;
+        }
         let meta = FileMeta { level: job.inputs[0].level + 1, ..job.inputs[0].clone() };
         let mut records = read_files(files, &job.inputs).await?;
         let floor = wire::decode(&job.detail).unwrap_or(Timestamp::MIN);
