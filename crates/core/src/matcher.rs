@@ -1,14 +1,13 @@
 //! Label matchers, as PromQL and LogQL selectors write them.
 
-use std::{
-    fmt,
-    sync::{Arc, LazyLock},
-};
+use std::fmt;
 
-use regex::Regex;
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, LabelsRef, Result, re2};
+use crate::{
+    Error, LabelsRef, Result,
+    re2::{self, Regex},
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MatchOp {
@@ -46,22 +45,7 @@ enum Test {
     OneOf(Vec<String>),
     Prefix(String),
     NotEmpty,
-    Regex(Arc<Regex>),
-}
-
-/// Rules use the same few patterns over and over, and each node that a query reaches compiles them.
-fn compiled(pattern: &str) -> Result<Arc<Regex>> {
-    const MAX_KEPT_BYTES: usize = 128;
-    static KEPT: LazyLock<quick_cache::sync::Cache<String, Arc<Regex>>> =
-        LazyLock::new(|| quick_cache::sync::Cache::new(64));
-    if let Some(regex) = KEPT.get(pattern) {
-        return Ok(regex);
-    }
-    let regex = Arc::new(re2::compile_anchored(pattern)?);
-    if pattern.len() <= MAX_KEPT_BYTES && !re2::is_costly(pattern) {
-        KEPT.insert(pattern.to_owned(), regex.clone());
-    }
-    Ok(regex)
+    Regex(Regex),
 }
 
 impl Test {
@@ -75,7 +59,7 @@ impl Test {
             }
             (_, Some(mut prefix)) if prefix.len() == 1 => Self::Prefix(prefix.remove(0)),
             _ if pattern == ".+" => Self::NotEmpty,
-            _ => Self::Regex(compiled(pattern)?),
+            _ => Self::Regex(re2::compile_test(pattern)?),
         })
     }
 }
@@ -132,9 +116,14 @@ impl Matcher {
         }
     }
 
-    /// See [`re2::is_costly`].
-    pub fn is_costly(&self) -> bool {
-        matches!(self.test, Test::Regex(_)) && re2::is_costly(&self.value)
+    /// See [`Regex::width`].
+    pub fn width(&self) -> usize {
+        if let Test::Regex(regex) = &self.test { regex.width() } else { 1 }
+    }
+
+    /// Counts its pattern, if that had to be compiled.
+    pub fn count_in(&self, tally: &mut re2::Tally) -> Result<(), String> {
+        if matches!(self.test, Test::Regex(_)) { tally.add(&self.value) } else { Ok(()) }
     }
 }
 

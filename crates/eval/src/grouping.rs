@@ -13,6 +13,8 @@ pub enum Grouping {
     By(Vec<String>),
     /// All labels but these and the metric name.
     Without(Vec<String>),
+    /// All labels but these. See [`Self::keeping_name`].
+    Except(Vec<String>),
 }
 
 impl Default for Grouping {
@@ -27,7 +29,24 @@ impl Grouping {
         match self {
             Self::By(names) => names.iter().any(|kept| kept == name),
             Self::Without(names) => name != METRIC_NAME && names.iter().all(|gone| gone != name),
+            Self::Except(names) => names.iter().all(|gone| gone != name),
         }
+    }
+
+    /// The same with `__name__` as a label like any other, which it is to lines. A task is sent
+    /// without this, in the form that every release reads.
+    #[must_use]
+    pub fn keeping_name(self) -> Self {
+        match self {
+            Self::Without(names) => Self::Except(names),
+            other => other,
+        }
+    }
+
+    /// The labels that it lists.
+    pub fn names(&self) -> &[String] {
+        let (Self::By(names) | Self::Without(names) | Self::Except(names)) = self;
+        names
     }
 
     /// The labels of the group that a series belongs to.
@@ -39,7 +58,7 @@ impl Grouping {
         packed.clear();
         let most = match self {
             Self::By(names) => names.len(),
-            Self::Without(_) => usize::MAX,
+            Self::Without(_) | Self::Except(_) => usize::MAX,
         };
         for (name, value) in labels.filter(|(name, _)| self.keeps(name)).take(most) {
             Labels::pack(packed, name, value);

@@ -155,7 +155,7 @@ impl Matching {
             (Cardinality::OneToOne, Grouping::By(on)) => {
                 many.retain(|name| keeps(name) && on.iter().any(|kept| kept == name))
             }
-            (Cardinality::OneToOne, Grouping::Without(ignored)) => {
+            (Cardinality::OneToOne, Grouping::Without(ignored) | Grouping::Except(ignored)) => {
                 many.retain(|name| keeps(name) && ignored.iter().all(|gone| gone != name))
             }
             (Cardinality::ManyToOne(copied) | Cardinality::OneToMany(copied), _) => {

@@ -1,7 +1,9 @@
 //! `label_replace`.
 
-use regex::Regex;
-use treering_core::{Error, Labels, Result, re2};
+use treering_core::{
+    Error, Labels, Result,
+    re2::{self, Regex},
+};
 
 #[derive(Clone, Debug)]
 pub struct LabelReplace {
@@ -28,9 +30,8 @@ impl LabelReplace {
     /// The new labels, if the source label matches. They may now equal another series' labels:
     /// see [`crate::merge_duplicates`].
     pub fn apply(&self, labels: &Labels) -> Option<Labels> {
-        let captures = self.regex.captures(labels.get(&self.source).unwrap_or_default())?;
-        let mut value = String::new();
-        captures.expand(&self.replacement, &mut value);
+        let text = labels.get(&self.source).unwrap_or_default();
+        let value = self.regex.captures(text)?.interpolate_string(text, &self.replacement);
         Some(labels.with(&self.target, &value))
     }
 }

@@ -39,6 +39,12 @@ pub trait Column: Clone {
     fn has_any(&self) -> bool {
         (0..self.steps()).any(|step| self.has(step))
     }
+
+    /// Whether some of its series' labels are only kept until the query ends. It is then another
+    /// series than one that has the same labels for good.
+    fn loses_any(&self, _labels: &Labels) -> bool {
+        false
+    }
 }
 
 impl Column for Vec<f64> {
@@ -74,9 +80,9 @@ impl Column for Vec<f64> {
 
 /// Drops empty series and joins those with equal labels, which must not share a step.
 pub fn merge_duplicates<C: Column>(series: Vec<Series<C>>) -> Result<Vec<Series<C>>> {
-    let mut merged = Groups::<Option<C>>::default();
+    let mut merged = Groups::<[Option<C>; 2]>::default();
     for Series { labels, values } in series.into_iter().filter(|series| series.values.has_any()) {
-        match merged.entry(&labels, || None) {
+        match &mut merged.entry(&labels, || [None, None])[usize::from(values.loses_any(&labels))] {
             Some(kept) => {
                 for step in (0..values.steps()).filter(|&step| values.has(step)) {
                     if kept.has(step) {
@@ -89,5 +95,8 @@ pub fn merge_duplicates<C: Column>(series: Vec<Series<C>>) -> Result<Vec<Series<
             vacant => *vacant = Some(values),
         }
     }
-    Ok(merged.into_iter().filter_map(|(labels, c)| Some(Series { labels, values: c? })).collect())
+    let each = merged.into_iter().flat_map(|(labels, columns)| {
+        columns.into_iter().flatten().map(move |values| Series { labels: labels.clone(), values })
+    });
+    Ok(each.collect())
 }

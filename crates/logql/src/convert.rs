@@ -2,10 +2,9 @@
 //!
 //! The messages follow Go's too, because they reach users as `__error_details__`.
 
-use regex::Regex;
 use serde::{Deserialize, Serialize};
 use treering_core::literal::quoted;
-use treering_core::re2;
+use treering_core::re2::{self, Regex};
 use treering_eval::text::parse_duration;
 
 pub const SECOND: i64 = 1_000_000_000;
@@ -35,13 +34,39 @@ pub fn seconds(nanos: i64) -> f64 {
 
 pub fn float(text: &str) -> Result<f64, String> {
     let failure = |cause| format!("strconv.ParseFloat: parsing {text:?}: {cause}");
-    match text.parse::<f64>().ok().or_else(|| hexf_parse::parse_hexf64(text, false).ok()) {
+    let parse = |text: &str| {
+        text.parse::<f64>().ok().or_else(|| hexf_parse::parse_hexf64(text, false).ok())
+    };
+    match parse(text).or_else(|| parse(&without_separators(text, 10)?)) {
         Some(value) if value.is_infinite() && text.ends_with(|c: char| c.is_ascii_digit()) => {
             Err(failure("value out of range"))
         }
         Some(value) => Ok(value),
         None => Err(failure("invalid syntax")),
     }
+}
+
+/// An integer as Go writes one, so `0x10` is 16 and `010` is 8.
+pub fn integer(text: &str) -> Option<i64> {
+    let (sign, digits) = text.split_at(usize::from(text.starts_with(['-', '+'])));
+    let (radix, prefix) = match digits.as_bytes() {
+        [b'0', b'x' | b'X', ..] => (16, 2),
+        [b'0', b'o' | b'O', ..] => (8, 2),
+        [b'0', b'b' | b'B', ..] => (2, 2),
+        [b'0', _, ..] => (8, 1),
+        [b'1'..=b'9', ..] | [b'0'] => (10, 0),
+        _ => return None,
+    };
+    // An underscore may follow a prefix as it may a digit.
+    let digits = Some(&digits[prefix..]).filter(|digits| !digits.is_empty())?;
+    i64::from_str_radix(&without_separators(&format!("{sign}0{digits}"), radix)?, radix).ok()
+}
+
+/// A number without its underscores, each of which must stand between two digits.
+fn without_separators(text: &str, radix: u32) -> Option<String> {
+    let is_digit = |character: char| character.is_digit(radix);
+    let is_sound = |(at, _)| text[..at].ends_with(is_digit) && text[at + 1..].starts_with(is_digit);
+    text.match_indices('_').all(is_sound).then(|| text.replace('_', ""))
 }
 
 /// A label's duration, such as `1h2.5m`, in nanoseconds. Unlike a query's, it has no days.

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use futures::{FutureExt, future::BoxFuture};
 use itertools::Itertools;
-use treering_core::{Error, Labels, MatchOp, Matcher, Result, budget::give_way};
+use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, budget::give_way};
 use treering_eval::{
-    ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Order,
-    OverTime, Series, merge_duplicates, sort_by_value, top_k_paced,
+    ABSENT, Aggregation, Aggregator, Cardinality, Column, Grid, Grouping, LabelReplace, Matching,
+    Order, OverTime, Series, merge_duplicates, sort_by_value, top_k_paced,
 };
 
 use crate::{
@@ -57,6 +57,8 @@ pub fn evaluate<'a>(
         &Metric::Binary { op, return_bool, ref matching, ref operands } => Box::pin(async move {
             let [left_side, right_side] = &**operands;
             let (left, right) = futures::try_join!(operand(left_side), operand(right_side))?;
+            let matching =
+                Matching { labels: matching.labels.clone().keeping_name(), ..matching.clone() };
             let op = match op {
                 Operator::Set(op) => return Ok(matching.set(op, left, right).await),
                 Operator::Value(op) => op,
@@ -151,7 +153,13 @@ fn merged_grouping(fold: Aggregation, grouping: &Grouping, range: &RangeQuery) -
     match (fold, range.op, grouping) {
         _ if range.grouping.is_some() => None,
         (Aggregation::Sum, Count | Rate | Bytes | BytesRate | Values(OverTime::Sum), _) => {
-            Some(grouping.clone())
+            Some(match grouping {
+                // Unlike a range's, this `without` drops the name.
+                Grouping::Without(names) => {
+                    Grouping::Without([names, &[METRIC_NAME.into()][..]].concat())
+                }
+                other => other.clone(),
+            })
         }
         (Aggregation::Min, Values(OverTime::Min), Grouping::By(names))
         | (Aggregation::Max, Values(OverTime::Max), Grouping::By(names)) => {
@@ -171,7 +179,9 @@ async fn range_aggregation(
     let mut grouping = grouping.unwrap_or(Grouping::Without(Vec::new()));
     match &mut grouping {
         all if range.op == RangeOp::Absent => *all = Grouping::default(),
-        Grouping::Without(names) => names.extend(range.unwrapped().map(str::to_owned)),
+        Grouping::Without(names) | Grouping::Except(names) => {
+            names.extend(range.unwrapped().map(str::to_owned))
+        }
         Grouping::By(_) => {}
     }
     let samples = Samples { range: range.clone(), grouping, grid, focus: None };

@@ -124,6 +124,10 @@ impl Column for Values {
     fn has(&self, step: usize) -> bool {
         self.float(step).is_some() || self.histogram(step).is_some()
     }
+
+    fn loses_any(&self, labels: &Labels) -> bool {
+        self.drops_name && labels.iter().any(|(label, _)| describes_metric(label))
+    }
 }
 
 /// What labels take on the heap, with their counts of references and the allocator's rounding.

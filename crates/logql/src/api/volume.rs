@@ -102,7 +102,7 @@ impl Breakdown {
         streams: impl Iterator<Item = Series>,
         steps: usize,
     ) -> Result<Vec<Series>> {
-        let grouping = self.names.map_or(Grouping::Without(Vec::new()), Grouping::By);
+        let grouping = self.names.map_or(Grouping::Except(Vec::new()), Grouping::By);
         let mut sums = Aggregator::new(Aggregation::Sum, grouping.clone(), steps);
         for stream in streams {
             if !self.by_name {

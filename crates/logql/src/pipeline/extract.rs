@@ -3,7 +3,7 @@
 use bumpalo::{Bump, collections::String as ArenaString};
 use itertools::Itertools;
 
-use super::record::{CLASH_SUFFIX, Origin, Record};
+use super::record::{CLASH_SUFFIX, ERROR, ERROR_DETAILS, Origin, Record};
 
 /// A line with more labels than this fails to parse, which bounds the search for repeated names.
 const MAX_LABELS: usize = 4096;
@@ -45,9 +45,13 @@ impl Wanted {
         Some(own.chain(clashing).sorted().dedup().map(str::to_owned).collect())
     }
 
-    /// Whether a parser has nothing left to find.
+    /// Whether a parser has nothing left to find. A failure may come at the line's very end, even
+    /// after a field of its name.
     pub fn is_met(&self, record: &Record<'_>) -> bool {
-        matches!(self, Self::Only(names) if names.iter().all(|n| record.has(n, Origin::Parsed)))
+        let is_found = |name: &String| {
+            record.has(name, Origin::Parsed) && !matches!(&**name, ERROR | ERROR_DETAILS)
+        };
+        matches!(self, Self::Only(names) if names.iter().all(is_found))
     }
 
     fn any(&self, test: impl Fn(&str) -> bool) -> bool {

@@ -61,6 +61,15 @@ impl LabelTest {
         }
     }
 
+    /// See [`Matcher::width`].
+    pub fn width(&self) -> usize {
+        match self {
+            Self::Text(matcher) => matcher.width(),
+            Self::Number { .. } | Self::Ip { .. } => 1,
+            Self::And(tests) | Self::Or(tests) => tests.iter().map(Self::width).sum(),
+        }
+    }
+
     pub fn labels_read<'t>(&'t self, names: &mut Vec<&'t str>) {
         match self {
             Self::Text(matcher) => names.push(matcher.name()),

@@ -1,7 +1,7 @@
 //! The filters on a line's text: `|=`, `|~`, `|>`, their negations, `or` and `ip`.
 
 use memchr::memmem::Finder;
-use regex::Regex;
+use treering_core::re2::Regex;
 use treering_logs::Prefilter;
 
 use super::{
@@ -54,11 +54,17 @@ impl LineTest {
         found != self.negated
     }
 
+    /// See [`Regex::width`].
+    pub fn width(&self) -> usize {
+        let width = |test: &Test| if let Test::Regex(regex) = test { regex.width() } else { 1 };
+        self.any.iter().map(width).sum()
+    }
+
     /// Whether every line passes, as with the `|= ""` that Grafana's query builder starts from.
     pub fn is_trivial(&self) -> bool {
         let always = |test: &Test| match test {
             Test::Contains(finder) => finder.needle().is_empty(),
-            Test::Regex(regex) => matches!(regex.as_str(), "" | ".*" | "(?i)"),
+            Test::Regex(regex) => matches!(regex.translated(), "" | ".*" | "(?i)"),
             Test::Pattern(_) | Test::Ip(_) => false,
         };
         !self.negated && self.any.iter().any(always)
@@ -69,7 +75,7 @@ impl LineTest {
         let (each, exact): (Vec<_>, Vec<_>) = (self.any.iter())
             .map(|test| match test {
                 Test::Contains(finder) => (contains(finder.needle()), true),
-                Test::Regex(regex) => match regex_syntax::parse(regex.as_str()) {
+                Test::Regex(regex) => match regex_syntax::parse(regex.translated()) {
                     Ok(hir) => required(&hir),
                     Err(_) => (Prefilter::All, false),
                 },

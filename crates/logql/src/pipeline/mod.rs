@@ -12,6 +12,7 @@ mod prefilter;
 mod record;
 mod scanner;
 mod step;
+mod work;
 
 use itertools::Itertools;
 use treering_core::{Error, Result};
@@ -26,6 +27,11 @@ pub use self::{
 };
 use crate::syntax::Stage;
 
+/// A task looks whether it should give way, and so can be cancelled, after this many lines.
+const LINES_PER_TURN: usize = 8;
+/// Storage makes each of its searches for a whole block at once, and holds all their results.
+const MAX_STORAGE_SEARCHES: usize = 256;
+
 #[derive(Clone, Debug)]
 pub struct Pipeline {
     /// The part that storage runs. The rest is right only for lines that passed it.
@@ -34,20 +40,25 @@ pub struct Pipeline {
     line_tests: Vec<LineTest>,
     steps: Vec<Step>,
     wanted: Wanted,
+    has_templates: bool,
 }
 
 impl Pipeline {
     /// `output` names the labels that the caller will read of each line that passes.
     pub fn new(stages: &[Stage], output: Wanted) -> Result<Self> {
         let (mut prefilters, mut line_tests, mut steps) = (Vec::new(), Vec::new(), Vec::new());
-        let mut line_is_stored = true;
+        let (mut line_is_stored, mut room) = (true, MAX_STORAGE_SEARCHES);
+        let mut give_to_storage = |test: Prefilter| {
+            let left = room.checked_sub(prefilter::searches(&test));
+            prefilters.extend(left.map(|_| test));
+            left.map(|left| room = left).is_some()
+        };
         for stage in stages {
             match Step::new(stage).map_err(Error::Invalid)? {
                 Step::Line(test) if test.is_trivial() => {}
                 Step::Line(test) if line_is_stored => {
                     let (prefilter, exact) = test.prefilter();
-                    prefilters.push(prefilter);
-                    line_tests.extend((!exact).then_some(test));
+                    line_tests.extend((!(give_to_storage(prefilter) && exact)).then_some(test));
                 }
                 step => {
                     line_is_stored &= !step.changes_line();
@@ -55,12 +66,25 @@ impl Pipeline {
                 }
             }
         }
-        prefilters.push(prefilter::for_labels(&steps));
+        give_to_storage(prefilter::for_labels(&steps));
         let wanted = wanted(&steps, output);
         if wanted == Wanted::Only(Vec::new()) {
             steps.retain(|step| !step.only_extracts());
         }
-        Ok(Self { prefilter: prefilter::all_of(prefilters), line_tests, steps, wanted })
+        let has_templates = steps.iter().any(|step| !step.templates().is_empty());
+        Ok(Self {
+            prefilter: prefilter::all_of(prefilters),
+            line_tests,
+            steps,
+            wanted,
+            has_templates,
+        })
+    }
+
+    /// Whether a task should give way after its line number `count`. A template may take long.
+    #[inline]
+    pub fn ends_turn(&self, count: usize) -> bool {
+        self.has_templates || count.is_multiple_of(LINES_PER_TURN)
     }
 
     pub fn prefilter(&self) -> Prefilter {
@@ -124,4 +148,21 @@ fn wanted(steps: &[Step], output: Wanted) -> Wanted {
         return Wanted::All;
     }
     Wanted::Only(names.into_iter().unique().map(str::to_owned).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::syntax::parse_selector;
+
+    #[test]
+    fn storage_is_given_few_of_very_many_filters() {
+        for filter in [" != `N`", " or `N`", " | logfmt | a=`N`"] {
+            let filters = (0..3000).map(|n| filter.replace('N', &n.to_string())).join("");
+            let query = parse_selector(&format!("{{}} |= `a`{filters}"), &Default::default());
+            let pipeline = Pipeline::new(&query.unwrap().stages, Wanted::All).unwrap();
+            let searches = format!("{:?}", pipeline.prefilter()).matches("Contains").count();
+            assert!(searches <= 256, "{filter}: {searches}");
+        }
+    }
 }

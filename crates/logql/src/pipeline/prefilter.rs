@@ -32,6 +32,16 @@ pub fn any_of(tests: impl IntoIterator<Item = Prefilter>) -> Prefilter {
     }
 }
 
+/// How many texts a test looks for.
+pub fn searches(test: &Prefilter) -> usize {
+    match test {
+        Prefilter::All => 0,
+        Prefilter::Not(inner) => searches(inner),
+        Prefilter::And(tests) | Prefilter::Or(tests) => tests.iter().map(searches).sum(),
+        _ => 1,
+    }
+}
+
 /// What every match of an expression contains, and whether that is enough for a match. Its parser
 /// bounds the depth.
 pub fn required(expression: &Hir) -> (Prefilter, bool) {

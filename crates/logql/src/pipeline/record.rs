@@ -6,6 +6,8 @@
 use bumpalo::{Bump, collections::Vec};
 use treering_core::{Error, LabelsRef, Result, Timestamp};
 
+use super::work::Work;
+
 pub const ERROR: &str = "__error__";
 pub const ERROR_DETAILS: &str = "__error_details__";
 /// Added to a name that the stream or its metadata already has.
@@ -43,6 +45,7 @@ pub struct Record<'a> {
     /// The kind of the failure that marks this line, or empty.
     pub error: &'a str,
     pub error_details: &'a str,
+    pub work: Work,
     stream: &'a StreamLabels<'a>,
     /// Names of stream labels that were dropped or overwritten.
     hidden: Vec<'a, &'a str>,
@@ -65,6 +68,7 @@ impl<'a> Record<'a> {
             value: 0.0,
             error: "",
             error_details: "",
+            work: Work::default(),
             stream,
             hidden: Vec::new_in(arena),
             added: Vec::with_capacity_in(USUAL_LABELS, arena),

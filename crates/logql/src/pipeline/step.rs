@@ -4,8 +4,7 @@ use std::{borrow::Cow, sync::LazyLock};
 
 use bumpalo::collections::Vec as ArenaVec;
 use itertools::Itertools;
-use regex::Regex;
-use treering_core::Result;
+use treering_core::{Matcher, Result, re2::Regex};
 
 use super::{
     extract::{Stop, Wanted, finish, label_name, store},
@@ -24,8 +23,8 @@ use crate::{
 };
 
 /// Terminal control sequences: CSI, and OSC up to its bell.
-static ESCAPE_CODES: LazyLock<Regex> = LazyLock::new(|| {
-    Regex::new(r"(?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()#][0-9A-Za-z]")
+static ESCAPE_CODES: LazyLock<regex::Regex> = LazyLock::new(|| {
+    regex::Regex::new(r"(?:\x1b\[|\x{9b})[0-?]*[ -/]*[@-~]|\x1b\][^\x07]*\x07|\x1b[()#][0-9A-Za-z]")
         .expect("the expression is valid")
 });
 
@@ -89,6 +88,10 @@ impl Step {
     /// Runs the stage, and tells whether the line goes on.
     #[inline]
     pub fn apply<'a>(&'a self, record: &mut Record<'a>, wanted: &Wanted) -> Result<bool> {
+        if record.work.has_begun() {
+            // A template's text may be far longer than any stored line.
+            record.work.may_search(self.text_bytes(record), self.width())?;
+        }
         match self {
             Self::Line(test) => return Ok(test.passes(record.line)),
             Self::Filter(test) => return Ok(test.passes(record)),
@@ -140,6 +143,25 @@ impl Step {
         record.room_for(record.added_bytes()).map(|()| true)
     }
 
+    /// The longest text that it may search.
+    fn text_bytes(&self, record: &Record<'_>) -> usize {
+        if self.uses_line() { record.line.len() } else { record.added_bytes() }
+    }
+
+    /// See [`Regex::width`].
+    fn width(&self) -> usize {
+        match self {
+            Self::Line(test) => test.width(),
+            Self::Filter(test) => test.width(),
+            Self::Regexp(regex) => regex.width(),
+            Self::JsonPaths(fields) => fields.len(),
+            Self::Drop(choices) | Self::Keep(choices) => {
+                choices.iter().filter_map(|own| own.condition.as_ref()).map(Matcher::width).sum()
+            }
+            _ => 1,
+        }
+    }
+
     /// Whether all that it does is to make labels of parts of the line.
     pub fn only_extracts(&self) -> bool {
         use Step::{Json, JsonPaths, Logfmt, Pattern, Regexp};
@@ -188,7 +210,7 @@ impl Step {
         Some(())
     }
 
-    fn templates(&self) -> Vec<&Template> {
+    pub fn templates(&self) -> Vec<&Template> {
         match self {
             Self::LineFormat(template) => vec![template],
             Self::LabelFormat(assignments) => (assignments.iter())
@@ -212,10 +234,11 @@ fn capturing(pattern: &str) -> Result<Regex, String> {
 }
 
 fn capture<'a>(regex: &'a Regex, record: &mut Record<'a>, wanted: &Wanted) -> Result<(), Stop<'a>> {
-    let Some(found) = regex.captures(record.line) else { return Ok(()) };
+    let line = record.line;
+    let Some(found) = regex.captures(line) else { return Ok(()) };
     for (name, group) in regex.capture_names().zip(found.iter()) {
         let name = label_name(record.arena, "", name.unwrap_or_default());
-        store(record, wanted, (name, name), || group.map_or("", |group| group.as_str()))?;
+        store(record, wanted, (name, name), || group.map_or("", |group| &line[group.range()]))?;
     }
     Ok(())
 }

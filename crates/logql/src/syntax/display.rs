@@ -30,7 +30,7 @@ fn duration(nanos: i64) -> String {
 fn grouping(grouping: &Grouping, [only, except]: [&str; 2]) -> String {
     match grouping {
         Grouping::By(names) => format!(" {only} ({})", names.join(", ")),
-        Grouping::Without(names) => format!(" {except} ({})", names.join(", ")),
+        other => format!(" {except} ({})", other.names().join(", ")),
     }
 }
 

@@ -100,7 +100,7 @@ impl<'s> Parser<'s> {
         let operand = Box::new(self.metric()?);
         let mut next = || self.expect(",").and_then(|()| self.string());
         let arguments = [next()?, next()?, next()?, next()?];
-        self.count_regexes(1, &arguments[3])?;
+        self.count_regex(&arguments[3])?;
         re2::compile_anchored(&arguments[3]).map_err(|error| self.error(self.peek(), error))?;
         Ok(Metric::LabelReplace(operand, arguments))
     }

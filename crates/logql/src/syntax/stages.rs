@@ -90,7 +90,7 @@ impl Parser<'_> {
             (_, "!=" | "!~") => return self.filter_stage(),
             ("regexp", _) => |parser| parser.string_or_regex(true).map(Stage::Regexp),
             ("pattern", _) => |parser| parser.string().map(Stage::Pattern),
-            ("line_format", _) => |parser| parser.template().map(Stage::LineFormat),
+            ("line_format", _) => |parser| parser.string().map(Stage::LineFormat),
             ("label_format", _) => |parser| parser.list(Self::assignment).map(Stage::LabelFormat),
             ("drop", _) => |parser| parser.list(Self::choice).map(Stage::Drop),
             ("keep", _) => |parser| parser.list(Self::choice).map(Stage::Keep),
@@ -132,15 +132,9 @@ impl Parser<'_> {
 
     fn string_or_regex(&mut self, is_regex: bool) -> Result<String> {
         let text = self.string()?;
-        self.count_regexes(is_regex.into(), &text).map(|()| text)
-    }
-
-    fn template(&mut self) -> Result<String> {
-        let text = self.string()?;
-        self.count_regexes(
-            text.matches("regexReplaceAll").chain(text.matches("count")).count(),
-            &text,
-        )?;
+        if is_regex {
+            self.count_regex(&text)?;
+        }
         Ok(text)
     }
 
@@ -149,7 +143,7 @@ impl Parser<'_> {
         self.expect("=")?;
         Ok(match self.peek().kind {
             Kind::Word => (name, LabelSource::Label(self.name()?)),
-            _ => (name, LabelSource::Template(self.template()?)),
+            _ => (name, LabelSource::Template(self.string()?)),
         })
     }
 

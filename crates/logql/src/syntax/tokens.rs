@@ -9,8 +9,6 @@ use treering_eval::text::parse_duration;
 use crate::convert::{self, Unit};
 
 const MAX_REGEXES: usize = 256;
-/// Each may take a megabyte once compiled.
-const MAX_COSTLY_REGEXES: usize = re2::MAX_COSTLY_PATTERNS;
 
 #[derive(Logos, Clone, Copy, Debug, PartialEq, Eq)]
 #[logos(skip r"[ \t\r\n]+|#[^\n]*")]
@@ -50,8 +48,7 @@ pub struct Parser<'s> {
     next: usize,
     depth: usize,
     max_depth: usize,
-    regexes: usize,
-    costly_regexes: usize,
+    regexes: re2::Tally,
     pub allows_any_stream: bool,
 }
 
@@ -70,8 +67,7 @@ impl<'s> Parser<'s> {
             next: 0,
             depth: 0,
             max_depth,
-            regexes: 0,
-            costly_regexes: 0,
+            regexes: re2::Tally::up_to(MAX_REGEXES),
             allows_any_stream: false,
         };
         for (kind, span) in Kind::lexer(source).spanned() {
@@ -217,22 +213,8 @@ impl<'s> Parser<'s> {
         Ok(())
     }
 
-    /// Counts expressions that are written in `text`.
-    pub fn count_regexes(&mut self, count: usize, text: &str) -> Result<()> {
-        self.costly_regexes += if re2::is_costly(text) { count } else { 0 };
-        if self.costly_regexes > MAX_COSTLY_REGEXES {
-            let cause = format!(
-                "the query has more than {MAX_COSTLY_REGEXES} regular expressions with counted \
-                 repeats or Unicode classes"
-            );
-            return Err(self.error(self.peek(), cause));
-        }
-        self.regexes += count;
-        if self.regexes > MAX_REGEXES {
-            let cause = format!("the query has more than {MAX_REGEXES} regular expressions");
-            return Err(self.error(self.peek(), cause));
-        }
-        Ok(())
+    pub fn count_regex(&mut self, pattern: &str) -> Result<()> {
+        self.regexes.add(pattern).map_err(|cause| self.error(self.peek(), cause))
     }
 
     pub fn unexpected(&self, expected: &str) -> Error {

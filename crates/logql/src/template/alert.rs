@@ -107,9 +107,9 @@ static FUNCTIONS: &[Function] = &[
     Function("tableLink", 1..=1, link),
     Function("safeHtml", 1..=1, |c| Ok(Text(c.text(0)?))),
     Function("urlQueryEscape", 1..=1, text::url_encode),
-    Function("toUpper", 1..=1, |c| c.keep(&c.text(0)?.to_uppercase())),
-    Function("toLower", 1..=1, |c| c.keep(&c.text(0)?.to_lowercase())),
-    Function("match", 2..=2, |c| Ok(Bool(c.regex(0)?.is_match(c.text(1)?)))),
+    Function("toUpper", 1..=1, text::upper),
+    Function("toLower", 1..=1, text::lower),
+    Function("match", 2..=2, |c| c.search().map(|(regex, text)| Bool(regex.is_match(text)))),
     Function("reReplaceAll", 3..=3, |c| {
         let arguments = c.record.arena.alloc_slice_copy(&[0, 2, 1].map(|at| c.arguments[at]));
         text::replace_matches(&Call { arguments, ..*c }, true)

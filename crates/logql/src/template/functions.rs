@@ -1,8 +1,9 @@
 //! The functions that templates can call: Go's own, and those that Loki adds.
 
-use std::{borrow::Cow, cmp::Ordering, fmt, ops::RangeInclusive};
+use std::{cmp::Ordering, fmt, ops::RangeInclusive};
 
-use regex::Regex;
+use bigdecimal::{BigDecimal, RoundingMode, Zero};
+use treering_core::re2::Regex;
 
 use super::{
     Failure, Outcome, print, text,
@@ -19,6 +20,9 @@ pub type Body = for<'a> fn(&Call<'_, 'a>) -> Outcome<Value<'a>>;
 pub struct Function(pub &'static str, pub RangeInclusive<usize>, pub Body);
 
 const ANY: usize = usize::MAX;
+/// Far past what a float holds.
+const MAX_DECIMAL_DIGITS: u64 = 2000;
+const QUOTIENT_DECIMALS: i64 = 16;
 
 /// Each with the number of arguments that it takes.
 static FUNCTIONS: &[Function] = &[
@@ -30,8 +34,9 @@ static FUNCTIONS: &[Function] = &[
     Function("ne", 2..=2, |c| Ok(Bool(!equals_any(c)?.is_true()))),
     Function("lt", 2..=2, |c| ordered(c, Ordering::is_lt)),
     Function("le", 2..=2, |c| ordered(c, Ordering::is_le)),
-    Function("gt", 2..=2, |c| ordered(c, Ordering::is_gt)),
-    Function("ge", 2..=2, |c| ordered(c, Ordering::is_ge)),
+    // As in Go, these hold for NaN.
+    Function("gt", 2..=2, |c| Ok(Bool(!ordered(c, Ordering::is_le)?.is_true()))),
+    Function("ge", 2..=2, |c| Ok(Bool(!ordered(c, Ordering::is_lt)?.is_true()))),
     Function("default", 1..=2, |c| {
         Ok(*c.arguments.iter().rfind(|v| v.is_true()).unwrap_or(&c.arguments[0]))
     }),
@@ -40,11 +45,11 @@ static FUNCTIONS: &[Function] = &[
     Function("slice", 1..=3, slice),
     Function("fromJson", 1..=1, from_json),
     // Text.
-    Function("print", 0..=ANY, |c| print::print(c, false)),
-    Function("println", 0..=ANY, |c| print::print(c, true)),
+    Function("print", 0..=ANY, |c| print::print(c, false).map(Text)),
+    Function("println", 0..=ANY, |c| print::print(c, true).map(Text)),
     Function("printf", 1..=ANY, print::printf),
-    Function("lower", 1..=1, |c| c.keep(&c.text(0)?.to_lowercase())),
-    Function("upper", 1..=1, |c| c.keep(&c.text(0)?.to_uppercase())),
+    Function("lower", 1..=1, text::lower),
+    Function("upper", 1..=1, text::upper),
     Function("title", 1..=1, text::title),
     Function("trunc", 2..=2, text::truncate),
     Function("substr", 3..=3, text::substring),
@@ -67,12 +72,14 @@ static FUNCTIONS: &[Function] = &[
     Function("TrimPrefix", 2..=2, |c| text::without_prefix(c.text(0)?, c.text(1)?)),
     Function("trimSuffix", 2..=2, |c| text::without_suffix(c.text(1)?, c.text(0)?)),
     Function("TrimSuffix", 2..=2, |c| text::without_suffix(c.text(0)?, c.text(1)?)),
-    Function("count", 2..=2, |c| Ok(Int(c.regex(0)?.find_iter(c.text(1)?).count() as i64))),
+    Function("count", 2..=2, text::count_matches),
     Function("regexReplaceAll", 3..=3, |c| text::replace_matches(c, true)),
     Function("regexReplaceAllLiteral", 3..=3, |c| text::replace_matches(c, false)),
     Function("b64enc", 1..=1, text::to_base64),
     Function("b64dec", 1..=1, text::from_base64),
     Function("urlencode", 1..=1, text::url_encode),
+    Function("urlquery", 0..=ANY, |c| c.keep(&text::query_escaped(print::print(c, false)?))),
+    Function("html", 0..=ANY, text::html),
     Function("urldecode", 1..=1, text::url_decode),
     // Numbers.
     Function("int", 1..=1, |c| Ok(Int(c.arguments[0].to_int()))),
@@ -86,12 +93,12 @@ static FUNCTIONS: &[Function] = &[
     Function("mod", 2..=2, |c| integers(c, i64::checked_rem)),
     Function("max", 1..=ANY, |c| integers(c, |a, b| Some(a.max(b)))),
     Function("min", 1..=ANY, |c| integers(c, |a, b| Some(a.min(b)))),
-    Function("addf", 1..=ANY, |c| decimals(c, |a, b| a + b)),
-    Function("subf", 1..=ANY, |c| decimals(c, |a, b| a - b)),
-    Function("mulf", 1..=ANY, |c| decimals(c, |a, b| a * b)),
-    Function("divf", 1..=ANY, |c| decimals(c, |a, b| a / b)),
-    Function("maxf", 1..=ANY, |c| Ok(Float(c.floats().fold(f64::NAN, f64::max)))),
-    Function("minf", 1..=ANY, |c| Ok(Float(c.floats().fold(f64::NAN, f64::min)))),
+    Function("addf", 1..=ANY, |c| decimals(c, |a, b| Some(a + b))),
+    Function("subf", 1..=ANY, |c| decimals(c, |a, b| Some(a - b))),
+    Function("mulf", 1..=ANY, |c| decimals(c, |a, b| Some(a * b))),
+    Function("divf", 1..=ANY, |c| decimals(c, quotient)),
+    Function("maxf", 1..=ANY, |c| extreme(c, f64::INFINITY, f64::max)),
+    Function("minf", 1..=ANY, |c| extreme(c, f64::NEG_INFINITY, f64::min)),
     Function("ceil", 1..=1, |c| Ok(Float(c.arguments[0].to_float().ceil()))),
     Function("floor", 1..=1, |c| Ok(Float(c.arguments[0].to_float().floor()))),
     Function("round", 2..=3, round),
@@ -112,7 +119,6 @@ pub fn named(name: &str) -> Option<&'static Function> {
         "ToUpper" => "upper",
         "TrimSpace" => "trim",
         "duration_seconds" => "duration",
-        "urlquery" => "urlencode",
         other => other,
     };
     FUNCTIONS.iter().find(|function| function.0 == name)
@@ -122,6 +128,9 @@ impl Function {
     pub fn call<'a>(&self, call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
         let Self(name, arity, body) = self;
         let count = call.arguments.len();
+        // Thousands of arguments can name one long text.
+        let length = |value: &Value<'_>| if let Text(text) = value { text.len() } else { 0 };
+        call.record.work.may_search(call.arguments.iter().map(length).sum(), 1)?;
         if !arity.contains(&count) {
             Err(format!("wrong number of args for {name}: want {} got {count}", arity.start()))?;
         }
@@ -161,11 +170,11 @@ impl<'a> Call<'_, 'a> {
         }
     }
 
-    pub fn regex(&self, index: usize) -> Result<Cow<'a, Regex>, String> {
-        match self.arguments[index] {
-            Value::Regex(regex) => Ok(Cow::Borrowed(regex)),
-            _ => convert::regex(self.text(index)?).map(Cow::Owned),
-        }
+    /// The first argument, as a pattern to search the second with.
+    pub fn search(&self) -> Outcome<(Regex, &'a str)> {
+        let (regex, text) = (convert::regex(self.text(0)?)?, self.text(1)?);
+        self.record.work.may_search(text.len(), regex.width())?;
+        Ok((regex, text))
     }
 
     pub fn mismatch(&self, index: usize, expected: &str) -> String {
@@ -185,8 +194,9 @@ impl<'a> Call<'_, 'a> {
         Ok(if text.is_empty() { String::new() } else { text.repeat(count) })
     }
 
-    fn any_of(&self, index: usize) -> Result<impl Fn(char) -> bool + use<'a>, String> {
-        self.text(index).map(|set| move |character| set.contains(character))
+    fn any_of(&self, index: usize) -> Result<impl Fn(char) -> bool + use<>, String> {
+        let set: foldhash::HashSet<char> = self.text(index)?.chars().collect();
+        Ok(move |character| set.contains(&character))
     }
 
     fn floats(&self) -> impl Iterator<Item = f64> {
@@ -260,14 +270,28 @@ fn integers<'a>(call: &Call<'_, 'a>, fold: fn(i64, i64) -> Option<i64>) -> Outco
     Ok(Int(result.ok_or_else(|| "integer divide by zero".to_owned())?))
 }
 
-/// Loki computes these in decimal, so 0.1 + 0.2 is 0.3. A result that is one rounding error
-/// from a number of 15 digits becomes that number.
-fn decimals<'a>(call: &Call<'_, 'a>, fold: fn(f64, f64) -> f64) -> Outcome<Value<'a>> {
-    let result = call.floats().reduce(fold).filter(|result| result.is_finite());
-    let result = result.ok_or_else(|| "the result is not a finite number".to_owned())?;
-    let short: f64 = format!("{result:.14e}").parse().unwrap_or(result);
-    let near = result.fract() != 0.0 && (short - result).abs() <= result.abs() * f64::EPSILON;
-    Ok(Float(if near { short } else { result }))
+/// Loki computes these in decimal, so 0.1 + 0.2 is 0.3.
+fn decimals<'a>(
+    call: &Call<'_, 'a>,
+    fold: fn(BigDecimal, BigDecimal) -> Option<BigDecimal>,
+) -> Outcome<Value<'a>> {
+    let is_small = |own: &BigDecimal| {
+        own.digits() + own.fractional_digit_count().unsigned_abs() <= MAX_DECIMAL_DIGITS
+    };
+    let each = call.floats().map(|number| format!("{number:e}").parse().ok());
+    let result = each.reduce(|a, b| fold(a?, b?).filter(is_small)).flatten();
+    let result = result.and_then(|result| result.to_scientific_notation().parse().ok());
+    Ok(Float(result.ok_or_else(|| "the result is not a finite number".to_owned())?))
+}
+
+fn quotient(a: BigDecimal, b: BigDecimal) -> Option<BigDecimal> {
+    (!b.is_zero()).then(|| (a / b).with_scale_round(QUOTIENT_DECIMALS, RoundingMode::HalfUp))
+}
+
+/// In Go, NaN wins over all but the infinity that is `utmost`.
+fn extreme<'a>(call: &Call<'_, 'a>, utmost: f64, fold: fn(f64, f64) -> f64) -> Outcome<Value<'a>> {
+    let found = call.floats().fold(f64::NAN, fold);
+    Ok(Float(if found != utmost && call.floats().any(f64::is_nan) { f64::NAN } else { found }))
 }
 
 fn round<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {

@@ -9,7 +9,6 @@ mod text;
 mod time;
 mod value;
 
-use regex::Regex;
 use treering_core::{Error, Result};
 
 use self::{functions::Function, value::Constant};
@@ -49,8 +48,6 @@ enum Node {
 #[derive(Clone, Debug)]
 enum Term {
     Constant(Constant),
-    /// A constant that a function takes as a regular expression, compiled once.
-    Regex(Regex),
     Dot,
     Root,
     Variable(usize),

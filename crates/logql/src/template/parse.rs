@@ -27,7 +27,8 @@ enum Token {
     String,
     #[regex(r"'([^'\\]|\\.)+'")]
     Character,
-    #[regex(r"[+-]?([0-9]+\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")]
+    #[regex(r"[+-]?([0-9][0-9_]*\.?[0-9]*|\.[0-9]+)([eE][+-]?[0-9]+)?")]
+    #[regex(r"[+-]?0[xXoObB][0-9a-fA-F_]+")]
     Number,
     #[regex(r"[.|(),=]|:=")]
     Symbol,
@@ -226,9 +227,9 @@ impl<'s> Parser<'s> {
             (Token::Character, _) => {
                 Term::Constant(Constant::Int(unquoted()?.chars().next().map_or(0, |c| c as i64)))
             }
-            (Token::Number, text) => Term::Constant(match text.parse() {
-                Ok(integer) => Constant::Int(integer),
-                Err(_) => Constant::Float(convert::float(text)?),
+            (Token::Number, text) => Term::Constant(match convert::integer(text) {
+                Some(integer) => Constant::Int(integer),
+                None => Constant::Float(convert::float(text)?),
             }),
             (_, "true" | "false") => Term::Constant(Constant::Bool(item.text == "true")),
             (_, "nil") => Term::Constant(Constant::Nil),
@@ -261,18 +262,12 @@ impl<'s> Parser<'s> {
         Term::Field(Box::new(subject), name, Vec::new())
     }
 
-    fn call(&mut self, name: &str, mut arguments: Vec<Term>) -> Parsed<Term> {
+    fn call(&mut self, name: &str, arguments: Vec<Term>) -> Parsed<Term> {
         if matches!(name, "and" | "or") {
             return Ok(Term::Logic { stops_at: name == "or", operands: arguments });
         }
         let function = (self.functions)(name).ok_or(format!("function {name:?} not defined"))?;
         self.template.reads_record |= matches!(name, "__line__" | "__timestamp__");
-        if matches!(name, "count" | "regexReplaceAll" | "regexReplaceAllLiteral")
-            && let Some(Term::Constant(Constant::Text(pattern))) = arguments.first()
-            && let Ok(regex) = convert::regex(pattern)
-        {
-            arguments[0] = Term::Regex(regex);
-        }
         Ok(Term::Call(function, arguments))
     }
 

@@ -8,15 +8,11 @@ use treering_core::Error;
 use super::{Node, Outcome, Template, Term, functions::Call, value::Value};
 use crate::pipeline::Record;
 
-/// Loops can nest, so the work for one line needs a bound of its own.
-const MAX_STEPS: usize = 100_000;
-
 struct Run<'r, 'a> {
     record: &'r Record<'a>,
     root: Value<'a>,
     variables: &'a mut [Value<'a>],
     out: ArenaString<'a>,
-    steps: usize,
 }
 
 #[derive(PartialEq)]
@@ -32,7 +28,7 @@ pub fn template<'a>(
     root: Value<'a>,
 ) -> Outcome<&'a str> {
     let variables = record.arena.alloc_slice_fill_copy(template.variables, Value::Nil);
-    let mut run = Run { record, root, variables, out: ArenaString::new_in(record.arena), steps: 0 };
+    let mut run = Run { record, root, variables, out: ArenaString::new_in(record.arena) };
     run.nodes(&template.nodes, root)?;
     Ok(run.out.into_bump_str())
 }
@@ -91,25 +87,10 @@ impl<'a> Run<'_, 'a> {
         self.count_step()?;
         Ok(match term {
             Term::Constant(constant) => constant.value(),
-            Term::Regex(regex) => Value::Regex(regex),
             Term::Dot => dot,
             Term::Root => self.root,
             Term::Variable(slot) => self.variables[*slot],
-            Term::Field(subject, name, arguments) => match self.term(subject, dot)? {
-                Value::Time(time) => {
-                    let arguments = self.arguments(arguments, dot)?;
-                    time.method(name, &Call { record: self.record, arguments, root: self.root })?
-                }
-                _ if !arguments.is_empty() => Err(format!("{name} is not a method"))?,
-                Value::Labels => Value::Text(self.record.get_or_failure(name).unwrap_or_default()),
-                Value::Map(fields) => {
-                    // An alert's maps are of strings, and give the empty one for a missing key.
-                    let is_alert = !matches!(self.root, Value::Labels);
-                    let missing = if is_alert { Value::Text("") } else { Value::Nil };
-                    fields.iter().find(|f| f.0 == name).map_or(missing, |f| f.1)
-                }
-                other => Err(format!("can't evaluate field {name} in type {}", other.kind()))?,
-            },
+            Term::Field(..) => self.field(term, dot)?.unwrap_or(Value::Nil),
             Term::Call(function, arguments) => {
                 let arguments = self.arguments(arguments, dot)?;
                 function.call(&Call { record: self.record, arguments, root: self.root })?
@@ -125,6 +106,30 @@ impl<'a> Run<'_, 'a> {
                 value
             }
         })
+    }
+
+    /// A chain of fields. `None` if it starts from nothing, which in Go has every field, whereas
+    /// a map's missing value has none.
+    fn field(&mut self, term: &'a Term, dot: Value<'a>) -> Outcome<Option<Value<'a>>> {
+        let Term::Field(subject, name, arguments) = term else {
+            return Ok(Some(self.term(term, dot)?).filter(|value| !matches!(value, Value::Nil)));
+        };
+        let Some(subject) = self.field(subject, dot)? else { return Ok(None) };
+        Ok(Some(match subject {
+            Value::Time(time) => {
+                let arguments = self.arguments(arguments, dot)?;
+                time.method(name, &Call { record: self.record, arguments, root: self.root })?
+            }
+            _ if !arguments.is_empty() => Err(format!("{name} is not a method"))?,
+            Value::Labels => Value::Text(self.record.get_or_failure(name).unwrap_or_default()),
+            Value::Map(fields) => {
+                // An alert's maps are of strings, and give the empty one for a missing key.
+                let is_alert = !matches!(self.root, Value::Labels);
+                let missing = if is_alert { Value::Text("") } else { Value::Nil };
+                fields.iter().find(|f| f.0 == name).map_or(missing, |f| f.1)
+            }
+            other => Err(format!("can't evaluate field {name} in type {}", other.kind()))?,
+        }))
     }
 
     /// A term's value, with the line's labels as an ordinary map.
@@ -153,13 +158,8 @@ impl<'a> Run<'_, 'a> {
         }
     }
 
-    fn count_step(&mut self) -> Result<(), Error> {
-        self.steps += 1;
-        if self.steps > MAX_STEPS {
-            return Err(Error::Limit(format!(
-                "a template takes over {MAX_STEPS} steps for a line"
-            )));
-        }
+    fn count_step(&self) -> Result<(), Error> {
+        self.record.work.step()?;
         self.record.room_for(0)
     }
 }

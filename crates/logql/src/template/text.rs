@@ -1,22 +1,36 @@
 //! The template functions that cut, pad, replace and encode text.
 
 use base64::{Engine, engine::general_purpose};
+use itertools::Itertools;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use super::{Outcome, functions::Call, value::Value};
+use super::{Outcome, functions::Call, print::print, value::Value};
 
 const QUERY_ESCAPES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b'~').remove(b' ');
 
+/// Go changes the case of each character alone, and into one character.
+fn capital(character: char) -> char {
+    character.to_uppercase().exactly_one().unwrap_or(character)
+}
+
+pub fn upper<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
+    call.keep(&call.text(0)?.chars().map(capital).collect::<String>())
+}
+
+pub fn lower<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
+    let small = call.text(0)?.chars().filter_map(|character| character.to_lowercase().next());
+    call.keep(&small.collect::<String>())
+}
+
 pub fn title<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
     let (mut out, mut in_word) = (String::new(), false);
     for character in call.text(0)?.chars() {
-        if in_word {
-            out.push(character)
-        } else {
-            out.extend(character.to_uppercase())
-        }
-        in_word = character.is_alphanumeric() || character == '_';
+        out.push(if in_word { character } else { capital(character) });
+        in_word = match character.is_ascii() {
+            true => character.is_alphanumeric() || character == '_',
+            false => !character.is_whitespace(),
+        };
     }
     call.keep(&out)
 }
@@ -75,16 +89,27 @@ pub fn replace<'a>(call: &Call<'_, 'a>, order: [usize; 3], limit: i64) -> Outcom
     call.keep(&text.replacen(old, new, count))
 }
 
+pub fn count_matches<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
+    let ((regex, text), mut count) = (call.search()?, 0);
+    for _ in regex.captures_iter(text) {
+        // Each search may read all the rest of the text.
+        call.record.work.check_time()?;
+        count += 1;
+    }
+    Ok(Value::Int(count))
+}
+
 pub fn replace_matches<'a>(call: &Call<'_, 'a>, expands: bool) -> Outcome<Value<'a>> {
-    let (regex, text, new) = (call.regex(0)?, call.text(1)?, call.text(2)?);
+    let ((regex, text), new) = (call.search()?, call.text(2)?);
     let references = new.matches('$').count();
     let (mut out, mut copied) = (String::new(), 0);
     for captures in regex.captures_iter(text) {
-        let whole = captures.get_match();
+        let whole = captures.get_match().expect("it matched");
+        call.record.work.check_time()?;
         call.record.room_for(out.len() + references * whole.len())?;
         out.push_str(&text[copied..whole.start()]);
         if expands {
-            captures.expand(new, &mut out)
+            captures.interpolate_string_into(text, new, &mut out)
         } else {
             out.push_str(new)
         }
@@ -106,7 +131,27 @@ pub fn from_base64<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
 }
 
 pub fn url_encode<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
-    call.keep(&utf8_percent_encode(call.text(0)?, QUERY_ESCAPES).to_string().replace(' ', "+"))
+    call.keep(&query_escaped(call.text(0)?))
+}
+
+pub fn query_escaped(text: &str) -> String {
+    utf8_percent_encode(text, QUERY_ESCAPES).to_string().replace(' ', "+")
+}
+
+pub fn html<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
+    let mut out = String::new();
+    for character in print(call, false)?.chars() {
+        match character {
+            '\0' => out.push('\u{fffd}'),
+            '"' => out.push_str("&#34;"),
+            '\'' => out.push_str("&#39;"),
+            '&' => out.push_str("&amp;"),
+            '<' => out.push_str("&lt;"),
+            '>' => out.push_str("&gt;"),
+            other => out.push(other),
+        }
+    }
+    call.keep(&out)
 }
 
 pub fn url_decode<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {

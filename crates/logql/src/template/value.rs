@@ -4,7 +4,6 @@ use std::{cmp::Ordering, fmt};
 
 use bumpalo::Bump;
 use itertools::Itertools;
-use regex::Regex;
 
 use super::time::Time;
 use crate::convert;
@@ -26,7 +25,6 @@ pub enum Value<'a> {
     Float(f64),
     Text(&'a str),
     Time(Time<'a>),
-    Regex(&'a Regex),
     List(&'a [Value<'a>]),
     /// In key order.
     Map(&'a [(&'a str, Value<'a>)]),
@@ -80,7 +78,7 @@ impl<'a> Value<'a> {
             Self::Text(text) => !text.is_empty(),
             Self::List(items) => !items.is_empty(),
             Self::Map(fields) => !fields.is_empty(),
-            Self::Time(_) | Self::Regex(_) | Self::Labels => true,
+            Self::Time(_) | Self::Labels => true,
         }
     }
 
@@ -91,7 +89,7 @@ impl<'a> Value<'a> {
             Self::Bool(_) => "bool",
             Self::Int(_) => "int",
             Self::Float(_) => "float64",
-            Self::Text(_) | Self::Regex(_) => "string",
+            Self::Text(_) => "string",
             Self::Time(_) => "time.Time",
             Self::List(_) => "[]interface {}",
             Self::Map(_) | Self::Labels => "map[string]interface {}",
@@ -112,7 +110,14 @@ impl<'a> Value<'a> {
             Self::Bool(value) => value.into(),
             Self::Int(value) => value,
             Self::Float(value) => value as i64,
-            Self::Text(text) => text.split('.').next().and_then(|n| n.parse().ok()).unwrap_or(0),
+            Self::Text(text) => {
+                let digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+                let is_decimal = |(whole, fraction): &(&str, &str)| {
+                    digits(whole.trim_start_matches(['-', '+'])) && digits(fraction)
+                };
+                let whole = text.split_once('.').filter(is_decimal).map_or(text, |parts| parts.0);
+                convert::integer(whole).unwrap_or(0)
+            }
             _ => 0,
         }
     }
@@ -143,7 +148,6 @@ impl fmt::Display for Value<'_> {
             Self::Time(time) => {
                 f.write_str(&time.format("2006-01-02 15:04:05.999999999 -0700 MST"))
             }
-            Self::Regex(regex) => f.write_str(regex.as_str()),
             Self::List(items) => write!(f, "[{}]", items.iter().format(" ")),
             Self::Map(fields) => {
                 let each = fields.iter().format_with(" ", |(k, v), f| f(&format_args!("{k}:{v}")));

@@ -18,7 +18,7 @@ use treering_core::{Labels, Query, Result, Shard, TimeRange, Timestamp, budget::
 use treering_logs::{Block, Order, Run, Select, Unit, scan, selector_keys};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::{LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, each_unit};
+use super::{MAX_PARALLEL_UNITS, Source, Task, each_unit};
 use crate::{
     convert::SECOND,
     pipeline::{Origin, Pipeline, Record, Wanted},
@@ -237,7 +237,7 @@ impl Search {
                     self.offer(Entry::new(&record, stored, parts.iter().fold(0, hash)))?;
                 }
             }
-            if count % LINES_PER_TURN == 0 {
+            if self.pipeline.ends_turn(count) {
                 give_way().await;
             }
         }

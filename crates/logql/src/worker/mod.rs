@@ -26,8 +26,6 @@ pub use self::{
 
 /// Enough to hide the store's latency behind the work on units that have arrived.
 const MAX_PARALLEL_UNITS: usize = 32;
-/// A task looks whether it should give way, and so can be cancelled, after this many lines.
-const LINES_PER_TURN: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 enum Task {

@@ -22,7 +22,7 @@ impl Partials {
     #[inline]
     pub fn update(&mut self, labels: LabelsRef<'_>, change: impl FnOnce(&mut Panes)) {
         let held = &mut self.bytes[0];
-        let panes = self.groups.group(&Grouping::Without(Vec::new()), labels.clone(), || {
+        let panes = self.groups.group(&Grouping::Except(Vec::new()), labels.clone(), || {
             *held += GROUP_OVERHEAD_BYTES + labels.packed().len();
             Panes::default()
         });

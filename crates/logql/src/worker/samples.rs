@@ -13,10 +13,7 @@ use treering_core::{Error, Labels, LabelsRef, Query, Result, Shard, Timestamp, b
 use treering_eval::{Grid, Grouping, OverTime};
 use treering_logs::{Block, Order, Run, Scan, Select, Tally, Unit, scan, selector_keys};
 
-use super::{
-    LINES_PER_TURN, MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit,
-    partials::Partials,
-};
+use super::{MAX_PARALLEL_UNITS, Source, Task, counter::Counter, each_unit, partials::Partials};
 use crate::{
     distribution::Bracket,
     panes::{Pane, Windows},
@@ -47,14 +44,15 @@ impl Samples {
     }
 
     pub(super) async fn run(self, shard: &Shard) -> Result<Partials> {
-        let Self { range, mut grouping, grid, focus } = self;
+        let Self { range, grouping, grid, focus } = self;
+        let mut grouping = grouping.keeping_name();
         let output = match &mut grouping {
             Grouping::By(names) => {
                 names.sort();
                 names.dedup();
                 Wanted::Only(names.clone())
             }
-            Grouping::Without(_) => Wanted::All,
+            Grouping::Without(_) | Grouping::Except(_) => Wanted::All,
         };
         let pipeline = Pipeline::new(&range.logs.stages, output)?;
         let measure = match range.op {
@@ -101,7 +99,7 @@ impl Samples {
             room_bytes,
             unit_room_bytes,
         };
-        (plan.settled, plan.groups) = plan.settle();
+        (plan.settled, plan.groups) = plan.settle().await;
         let plan = Arc::new(plan);
         let mut total = Partials::default();
         let start = |unit| Some(plan.clone().read(unit));
@@ -177,23 +175,24 @@ struct Scratch {
 
 impl Scratch {
     #[inline]
-    async fn take_turn(&mut self) {
+    async fn take_turn(&mut self, pipeline: &Pipeline) {
         self.lines_since_turn += 1;
-        if self.lines_since_turn.is_multiple_of(LINES_PER_TURN) {
+        if pipeline.ends_turn(self.lines_since_turn) {
             give_way().await;
         }
     }
 }
 
 impl Plan {
-    fn settle(&self) -> (Vec<Settled>, String) {
+    async fn settle(&self) -> (Vec<Settled>, String) {
         let (Scratch { mut arena, mut group, .. }, mut groups) =
             (Scratch::default(), String::with_capacity(1024));
         let wanted = self.pipeline.wanted();
         let can_settle = self.by_labels && wanted.metadata(|_| true).is_some_and(|n| n.is_empty());
         let read = wanted.metadata(|_| false);
         let (mut stream, mut first_alike) = (Vec::new(), foldhash::HashMap::default());
-        let settled = self.streams.iter().enumerate().map(|(number, labels)| {
+        let mut settle = |number: usize| {
+            let labels = &self.streams[number];
             let Some(read) = &read else { return Settled::Open(number) };
             stream.clear();
             stream.extend(labels.iter().filter(|(name, _)| read.iter().any(|own| own == name)));
@@ -212,8 +211,15 @@ impl Plan {
                 // It is a failure only if the stream has a line in some window.
                 Err(_) => Settled::Open(number),
             }
-        });
-        (settled.collect(), groups)
+        };
+        let mut settled = Vec::with_capacity(self.streams.len());
+        for number in 0..self.streams.len() {
+            settled.push(settle(number));
+            if self.pipeline.ends_turn(settled.len()) {
+                give_way().await;
+            }
+        }
+        (settled, groups)
     }
 
     async fn read(self: Arc<Self>, mut unit: Unit) -> Result<Partials> {
@@ -294,7 +300,7 @@ impl Plan {
             }
             for row in rows {
                 if tests_line {
-                    scratch.take_turn().await;
+                    scratch.take_turn(&self.pipeline).await;
                     if !self.pipeline.admits(block.line(row)) {
                         continue;
                     }
@@ -307,7 +313,7 @@ impl Plan {
                     let passes = self.sample_row((block, row), &stream, scratch)?.is_some();
                     scratch.kinds[kind] = (likeness, passes.then(|| counter.group(&scratch.group)));
                     counter.charge()?;
-                    scratch.take_turn().await;
+                    scratch.take_turn(&self.pipeline).await;
                 }
                 if let Some(group) = settled.or(scratch.kinds[kind].1) {
                     let is_count = self.measure == Measure::One;
@@ -353,7 +359,7 @@ impl Plan {
                     counter.charge()?;
                 }
             }
-            scratch.take_turn().await;
+            scratch.take_turn(&self.pipeline).await;
         }
         Ok(())
     }

@@ -104,6 +104,38 @@ async fn work_past_a_limit_is_refused_by_name() {
 }
 
 #[tokio::test]
+async fn the_work_for_one_line_is_bounded_over_all_its_stages() {
+    let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, "x", "")]).await;
+    let format = |template: &str| format!(" | line_format `{template}`");
+    let (wide, long) = (r"[ab]*a[ab]{1000}c", r#"repeat 4000000 "xy""#);
+    let mut faults = Vec::new();
+    for (stages, message) in [
+        (format("{{range 40000}}{{end}}").repeat(3), "steps"),
+        (format(r#"{{range 3000}}{{count (print "\\pL{30}" .) "a"}}{{end}}"#), "CPU"),
+        (format(&format!(r#"{{{{count "{wide}" ({long})}}}}"#)), "too long a text"),
+        (format(&format!("{{{{{long}}}}}")) + &format!(" |~ `{wide}`"), "too long a text"),
+        (format!(" | label_format a=`{{{{{long}}}}}` | a=~`{wide}`"), "too long a text"),
+    ] {
+        match store.range(&format!("{{app=`a`}}{stages}"), &[]).await {
+            Err((422, text)) if text.contains(message) => {}
+            other => faults.push(format!("{stages}: {:?}", other.err())),
+        }
+    }
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[tokio::test]
+async fn thousands_of_line_filters_all_apply() {
+    let line = |n: i64| Line::new(r#"app="a""#, START + n, &format!("id={n}."), "");
+    let store = Store::new(Layout::Flushed, &(0..3002).map(line).collect::<Vec<_>>()).await;
+    let each = |op| (1..=3000).map(|n| format!("{op} `={n}.`")).collect::<String>();
+    for (filters, expected) in [(each(" !="), 2), (format!(" |= `none`{}", each(" or")), 3000)] {
+        let found = store.range(&format!("{{app=`a`}}{filters}"), &[("limit", "5000")]).await;
+        assert_eq!(items(&found.unwrap()[0]["values"]).len(), expected);
+    }
+}
+
+#[tokio::test]
 async fn text_that_multiplies_is_refused_before_it_is_built() {
     let text = format!(r#"{{"a":"{}"}}"#, "x".repeat(200_000));
     let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;

@@ -64,6 +64,55 @@ pub const TEMPLATES: &[(&str, &str)] = &[
         "{{(unixToTime `1699999200`).UTC.Format `2006-1-2`}} {{gt __timestamp__.Unix 0}}",
         "2023-11-14 true",
     ),
+    (
+        r#"{{printf "%[1]s %[1]s|%[2]d %s|%[9]s|%[x]d" .app 5 `z`}}"#,
+        "shop shop|5 z|%!s(BADINDEX)|%!d(BADINDEX)",
+    ),
+    (
+        r#"{{printf "%*d|%-*d|%.*f|%*d|%[2]*[1]d|" 4 -5 3 1 2 1.0 -3 7}}"#,
+        "  -5|1  |1.00|7  |4    |",
+    ),
+    (
+        r#"{{printf "%x %X %o %b %#x %#o %#b %O" -5 -255 -8 -2 255 8 2 8}}"#,
+        "-5 -FF -10 -10 0xff 010 0b10 0o10",
+    ),
+    (
+        r#"{{printf "% d|%+d|%.3d|%06.3d|%06d|%#06x|%.0d|%U|%q" 5 5 -5 5 -5 255 0 233 97}}"#,
+        " 5|+5|-005|   005|-00005|0x0000ff||U+00E9|'a'",
+    ),
+    (
+        r#"{{printf "%.4g %.3g %.8g %g %.0g %G" 12345.678 100.0 12345678.0 12345678.0 25.1 1e-7}}"#,
+        "1.235e+04 100 12345678 1.2345678e+07 3e+01 1E-07",
+    ),
+    (
+        r#"{{$i := float64 `inf`}}{{printf "%+f %06f %E %08.2f" (float64 `nan`) $i $i -1.5}}"#,
+        "+NaN   +Inf +Inf -0001.50",
+    ),
+    (
+        r#"{{printf "%s" `a` 1 `b`}} {{printf "%*d %5d|%s|%s|%" `a` 1 `a` nil}}"#,
+        "a%!(EXTRA int=1, string=b) %!(BADWIDTH)1 %!d(string=    a)|%!s(<nil>)|%!s(MISSING)|%!(NOVERB)",
+    ),
+    (
+        r#"{{printf "%05s|% x|%#x|%#v|%+v|%q|%+q" `ab` `ab` `ab` `ab` 5 "a\x01é\u00a0" `é`}}"#,
+        r#"000ab|61 62|0x6162|"ab"|5|"a\x01é\u00a0"|"\u00e9""#,
+    ),
+    (r#"{{printf "%s" (fromJson `["a",1]`)}}"#, "[a %!s(float64=1)]"),
+    (
+        "{{int `0x10`}} {{int `010`}} {{int `-0b11`}} {{int `1_000`}} {{int `1__0`}} {{int `1.5s`}}",
+        "16 8 -3 1000 0 0",
+    ),
+    ("{{float64 `1_000`}} {{0x10}} {{010}} {{1_000}} {{int `1.2.3`}}", "1000 16 8 1000 0"),
+    (
+        "{{divf 1 7}} {{divf 2 3}} {{divf 1 3e17}} {{subf 100.1 100}} {{mulf 1.1 1.1}}",
+        "0.1428571428571429 0.6666666666666667 0 0.1 1.21",
+    ),
+    (
+        "{{$n := float64 `nan`}}{{minf $n 3.5}} {{gt $n 1.0}} {{ge $n 1.0}} {{le $n 1.0}}",
+        "NaN true true false",
+    ),
+    ("{{title `ßa é-x a’b`}} {{upper `ß`}} {{lower `ΑΣ İ`}}", "ßa É-X A’b ß ασ i"),
+    (r#"{{html `<a b="x">&`}} {{urlquery `a b` 1 2}}"#, "&lt;a b=&#34;x&#34;&gt;&amp; a+b1+2"),
+    ("{{(fromJson `no`).status}} {{$x := fromJson `no`}}{{$x.a.b}}", "<no value> <no value>"),
 ];
 
 pub fn templated_line(time: i64) -> Line {
@@ -78,10 +127,14 @@ pub fn template_query(template: &str) -> String {
 #[tokio::test]
 async fn templates_give_what_they_give_in_go() {
     let store = Store::new(Layout::Head, &[templated_line(START)]).await;
+    let mut faults = Vec::new();
     for (template, expected) in TEMPLATES {
-        let result = store.range(&template_query(template), &[]).await.unwrap();
-        assert_eq!(result[0]["values"][0][1], *expected, "{template}: {result}");
+        match store.range(&template_query(template), &[]).await {
+            Ok(result) if result[0]["values"][0][1] == *expected => {}
+            other => faults.push(format!("{template}: {other:?}")),
+        }
     }
+    assert!(faults.is_empty(), "{}", faults.join("\n"));
 }
 
 #[tokio::test]
@@ -216,4 +269,64 @@ async fn no_value_is_lost_where_two_names_become_one() {
             );
         }
     }
+}
+
+/// The values of an instant query a minute after [`START`], by the value of `label`.
+async fn values_by(store: &Store, label: &str, query: &str) -> Value {
+    let time = (START + 60 * SECOND).to_string();
+    let reply = store.call("query", &[("query", query), ("time", &time)]).await.unwrap();
+    let pair = |series: &Value| {
+        (
+            series["metric"][label].as_str().unwrap_or_default().to_owned(),
+            series["value"][1].clone(),
+        )
+    };
+    items(&reply["data"]["result"]).iter().map(pair).collect()
+}
+
+#[tokio::test]
+async fn a_label_called_name_tells_series_apart_as_any_other() {
+    let line = |n: i64| {
+        let text = format!(r#"{{"__name__":"m{}","size":2}}"#, n % 2);
+        Line::new(r#"app="a""#, START + 1 + n, &text, "")
+    };
+    let count = "count_over_time({app=`a`} | json [1m])";
+    for layout in Layout::ALL {
+        let store = Store::new(layout, &(0..4).map(line).collect::<Vec<_>>()).await;
+        for query in [
+            count.into(),
+            format!("sum by (__name__) ({count})"),
+            format!("{count} * {count} / 2"),
+            "max_over_time({app=`a`} | json | unwrap size [1m]) by (__name__)".into(),
+            "quantile_over_time(1, {app=`a`} | json | unwrap size [1m]) without (app)".into(),
+        ] {
+            let found = values_by(&store, "__name__", &query).await;
+            assert_eq!(found, json!({"m0": "2", "m1": "2"}), "{query}");
+        }
+        // Only here does Loki treat it as Prometheus does.
+        let query = format!("sum without (app) ({count})");
+        assert_eq!(values_by(&store, "__name__", &query).await, json!({"": "4"}));
+    }
+}
+
+async fn counts_only_whole_lines(whole: &str, cut: &str, filter: &str) {
+    let line = |n: i64| Line::new(r#"app="a""#, START + 1 + n, if n < 3 { whole } else { cut }, "");
+    for layout in Layout::ALL {
+        let store = Store::new(layout, &(0..5).map(line).collect::<Vec<_>>()).await;
+        let logs = format!("{{app=`a`}} | json | {filter}");
+        assert_eq!(items(&store.range(&logs, &[]).await.unwrap()[0]["values"]).len(), 3);
+        let count = format!("sum(count_over_time({logs} [1m]))");
+        assert_eq!(values_by(&store, "", &count).await, json!({"": "3"}), "{layout:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_field_of_an_object_that_is_cut_short_is_not_counted() {
+    counts_only_whole_lines(r#"{"a":{"b":1,"c":"x"}}"#, r#"{"a":{"b":1,"c":"x"#, "a_b=`1`").await;
+}
+
+#[tokio::test]
+async fn a_field_called_error_hides_no_failure_from_a_count() {
+    let whole = r#"{"__error__":"none","c":"x"}"#;
+    counts_only_whole_lines(whole, &whole[..whole.len() - 2], "__error__=``").await;
 }

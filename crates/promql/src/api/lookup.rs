@@ -2,7 +2,7 @@
 
 use axum::extract::Path;
 use serde::de::DeserializeOwned;
-use treering_core::{Labels, Result};
+use treering_core::{Labels, Result, re2::Tally};
 use treering_eval::json::{labels_json_bytes, push_labels, push_list, push_string};
 
 use super::{
@@ -11,7 +11,7 @@ use super::{
 };
 use crate::{
     scan::{Lookup, Task, union},
-    syntax::{costly_patterns, parse_selector},
+    syntax::parse_selector,
     values::label_bytes,
 };
 
@@ -85,7 +85,7 @@ impl Call {
 
     pub(super) fn lookup(&self) -> Result<Lookup> {
         let refuse = |cause: &str| Err(invalid("match[]", cause));
-        let mut selectors = Vec::new();
+        let (mut selectors, mut patterns) = (Vec::new(), Tally::default());
         for text in self.params.all("match[]") {
             let matchers =
                 parse_selector(text, self.query.limits()).map_err(|e| invalid("match[]", e))?;
@@ -94,9 +94,10 @@ impl Call {
             } else if selectors.len() == MAX_SELECTORS {
                 return refuse(&format!("the limit is {MAX_SELECTORS} selectors"));
             }
+            for matcher in &matchers {
+                matcher.count_in(&mut patterns).map_err(|cause| invalid("match[]", cause))?;
+            }
             selectors.push(matchers);
-            let costly = selectors.iter().flatten().filter(|matcher| matcher.is_costly());
-            costly_patterns(costly.count()).map_err(|cause| invalid("match[]", cause))?;
         }
         if selectors.is_empty() {
             selectors.push(Vec::new());

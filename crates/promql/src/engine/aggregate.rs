@@ -10,7 +10,7 @@ use crate::{
     notes::{Note, Notes},
     scan::{Fold, Reduce, Top},
     syntax::{Expr, Reduction},
-    values::{Series, Value, Values, metric_name, settle},
+    values::{Series, Value, Values, drop_names, metric_name, settle},
 };
 
 impl Engine<'_> {
@@ -25,7 +25,14 @@ impl Engine<'_> {
         let own =
             if matches!(reduction, Reduction::CountValues) { frame.with_buckets() } else { frame };
         let group = |flow| self.group(reduction, grouping, arguments, flow, frame);
-        let all = group(self.flow(input, own).await?).await?;
+        let mut flow = self.flow(input, own).await?;
+        if let Flow::Vector(all) = &mut flow
+            && grouping.keeps(METRIC_NAME)
+            && !frame.reads_names
+        {
+            drop_names_that_take_turns(all, grouping).await;
+        }
+        let all = group(flow).await?;
         if frame.reads_names || !is_split_by_dropped_names(&all, grouping) {
             return Ok(Flow::Vector(all));
         }
@@ -92,10 +99,11 @@ impl Engine<'_> {
 
     async fn count_values(
         &self,
-        all: Vec<Series>,
+        mut all: Vec<Series>,
         mut grouping: Grouping,
         label: &str,
     ) -> Result<Vec<Series>> {
+        drop_names(&mut all);
         if let Grouping::By(names) = &mut grouping {
             names.push(label.into());
         }
@@ -124,6 +132,25 @@ impl Engine<'_> {
             .into_iter()
             .map(|(labels, counts)| Series { labels, values: counts.into() })
             .collect())
+    }
+}
+
+/// A group loses its name if any member does, which must hold only for the steps at which that
+/// member is there. So where it has members of both kinds at no step, they become two groups.
+async fn drop_names_that_take_turns(all: &mut [Series], grouping: &Grouping) {
+    if all.iter().map(|series| series.values.drops_name).all_equal() {
+        return;
+    }
+    let (mut groups, mut pacer) = (Groups::<Vec<[bool; 2]>>::default(), Pacer::default());
+    for Series { labels, values } in &*all {
+        let kinds = groups.group(grouping, labels.iter(), || vec![[false; 2]; values.steps()]);
+        for (step, kinds) in kinds.iter_mut().enumerate() {
+            kinds[usize::from(values.drops_name)] |= values.has(step);
+        }
+        pacer.series(values.steps()).await;
+    }
+    if groups.iter().all(|(_, kinds)| !kinds.contains(&[true; 2])) {
+        drop_names(all);
     }
 }
 

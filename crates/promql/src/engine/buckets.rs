@@ -18,7 +18,8 @@ const BUCKET_LABEL: &str = "le";
 #[derive(Default)]
 struct Family<'a> {
     buckets: Vec<(f64, &'a Values)>,
-    native: Option<&'a Values>,
+    /// Several take turns if `or` gave them.
+    natives: Vec<&'a Values>,
 }
 
 impl Engine<'_> {
@@ -94,7 +95,7 @@ async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Ve
     let (steps, is_fraction) = (scalars[0].len(), scalars.len() == 2);
     let (mut classic, mut estimates, mut pacer) =
         (Classic::default(), Vec::new(), Pacer::default());
-    for (labels, Family { mut buckets, native }) in families(all, notes).await {
+    for (labels, Family { mut buckets, natives }) in families(all, notes).await {
         let metric = metric_name(&labels.iter());
         buckets.sort_by(|a, b| a.0.total_cmp(&b.0));
         let mut values = Values { drops_name: true, ..Values::absent(steps) };
@@ -104,7 +105,7 @@ async fn estimate(all: &[Series], scalars: &[Vec<f64>], notes: &mut Notes) -> Ve
                 buckets.iter().filter_map(|(bound, values)| Some((*bound, values.float(step)?))),
             );
             let arguments = arguments_at(scalars, step);
-            *out = match (native.and_then(|native| native.histogram(step)), classic.is_empty()) {
+            *out = match (natives.iter().find_map(|own| own.histogram(step)), classic.is_empty()) {
                 (None, true) => continue,
                 (None, false) if is_fraction => classic.fraction(arguments),
                 (None, false) => classic.quantile(arguments[0], metric, notes),
@@ -126,7 +127,7 @@ async fn families<'a>(all: &'a [Series], notes: &mut Notes) -> Groups<Family<'a>
     for Series { labels, values } in all {
         pacer.series(values.steps()).await;
         if values.has_histograms() {
-            families.entry(labels, Family::default).native = Some(values);
+            families.entry(labels, Family::default).natives.push(values);
         }
         if !values.floats.has_any() {
             continue;

@@ -148,7 +148,8 @@ impl Engine<'_> {
                 let (ends, width) =
                     (self.timing.shifted(steps, &subquery.shift), subquery.range.millis);
                 let windows = windows(Extent { ends, width, edges: Edges::Plain, lookback: 0 });
-                self.then(join_alternating(inner), position, Step::Subquery(grid, windows)).await
+                let inner = self.join_alternating(inner).await?;
+                self.then(inner, position, Step::Subquery(grid, windows)).await
             }
             _ => unreachable!("the parser checked the type"),
         }
@@ -189,17 +190,18 @@ impl Engine<'_> {
         let labels = input.selector().map(|selector| implied_labels(&selector.matchers));
         Ok(vec![Series { labels: labels.unwrap_or_default(), values: column.into() }])
     }
-}
 
-/// Series that take turns and differ only in a dropped name, as from `rate(a[5m]) or rate(b[5m])`,
-/// are one series to a range function.
-fn join_alternating(flow: Flow) -> Flow {
-    match &flow {
-        Flow::Vector(all) if all.iter().any(|series| series.values.drops_name) => {
-            let joined = settle(all.clone()).ok().filter(|joined| joined.len() < all.len());
-            joined.map_or(flow, Flow::Vector)
+    /// Series that take turns and differ only in a dropped name, as from
+    /// `rate(a[5m]) or rate(b[5m])`, are one series to a range function.
+    async fn join_alternating(&self, flow: Flow) -> Result<Flow> {
+        let names_metric = |own: &Matcher| own.name() == METRIC_NAME && own.op() == MatchOp::Equal;
+        if matches!(&flow, Flow::Pending(scan) if scan.source.matchers.iter().any(names_metric)) {
+            return Ok(flow);
         }
-        _ => flow,
+        let all = self.reduce(flow, Reduce::default()).await?;
+        let any_dropped = all.iter().any(|series| series.values.drops_name);
+        let joined = any_dropped.then(|| settle(all.clone()).ok()).flatten();
+        Ok(Flow::Vector(joined.filter(|joined| joined.len() < all.len()).unwrap_or(all)))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Binary operators. The vectors that they join are read at the same time.
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use treering_core::Result;
+use treering_core::{METRIC_NAME, Result};
 use treering_eval::merge_duplicates;
 
 use super::{Engine, Flow, Frame};
@@ -64,9 +64,15 @@ impl Engine<'_> {
     async fn link(&self, left: Flow, link: &Link, right: Flow, position: Position) -> Result<Flow> {
         let operation = Operation { operator: link.operator, return_bool: link.return_bool };
         match (left, right) {
-            (Flow::Vector(left), Flow::Vector(right)) => {
+            (Flow::Vector(mut left), Flow::Vector(mut right)) => {
                 let joined = match link.operator {
-                    Operator::Set(op) => link.matching.set(op, left, right).await,
+                    Operator::Set(op) => {
+                        if link.matching.labels.keeps(METRIC_NAME) {
+                            drop_names(&mut left);
+                            drop_names(&mut right);
+                        }
+                        link.matching.set(op, left, right).await
+                    }
                     _ => self.join([left, right], link, operation, position).await?,
                 };
                 merge_duplicates(joined).map(Flow::Vector)

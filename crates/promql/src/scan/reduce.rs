@@ -69,7 +69,7 @@ impl Reduce {
     pub fn labels(&self) -> Option<&[String]> {
         match &self.fold.as_ref()?.grouping {
             Grouping::By(names) => Some(names),
-            Grouping::Without(_) => None,
+            Grouping::Without(_) | Grouping::Except(_) => None,
         }
     }
 

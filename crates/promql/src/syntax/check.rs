@@ -1,6 +1,5 @@
 //! The rules that a query must keep beyond its grammar: types, counts and fitting modifiers.
 
-use treering_core::re2::MAX_COSTLY_PATTERNS;
 use treering_eval::{Cardinality, Grouping};
 
 use super::{
@@ -36,7 +35,7 @@ fn expect(expr: &Expr, wanted: Type, context: std::fmt::Arguments<'_>) -> Parsed
 pub(super) fn link(start: Position, left: Type, at: Position, link: &Link) -> Parsed<Type> {
     let Link { operator, return_bool, matching, operand } = link;
     let scalars = [left, operand.returns].iter().filter(|&&side| side == Type::Scalar).count();
-    let (Grouping::By(matched) | Grouping::Without(matched)) = &matching.labels;
+    let matched = matching.labels.names();
     let fills = matching.fill.iter().any(Option::is_some);
     let is_set = matches!(operator, Operator::Set(_));
     let symbol = operator.symbol();
@@ -161,16 +160,6 @@ pub(super) fn set_edges(expr: &mut Expr, edges: Edges) -> Parsed<()> {
         return fault(expr.position, "anchored and smoothed modifiers cannot be used together");
     }
     Ok(())
-}
-
-/// Bounds the memory that a request's regular expressions take once compiled.
-pub fn costly_patterns(count: usize) -> Result<(), String> {
-    if count <= MAX_COSTLY_PATTERNS {
-        return Ok(());
-    }
-    Err(format!(
-        "more than {MAX_COSTLY_PATTERNS} regular expressions count repeats or name Unicode classes"
-    ))
 }
 
 /// Refuses a selector of every series, except as the labels that `info` asks for.

@@ -6,7 +6,6 @@ mod lexer;
 mod parser;
 mod print;
 
-pub use check::costly_patterns;
 pub use parser::{parse, parse_selector};
 use serde::{Deserialize, Serialize};
 use treering_core::Matcher;

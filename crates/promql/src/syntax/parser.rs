@@ -1,6 +1,6 @@
 //! A recursive-descent parser whose errors give the position and cause, as Prometheus's do.
 
-use treering_core::{Error, METRIC_NAME, MatchOp, Matcher, QueryLimits, Result};
+use treering_core::{Error, METRIC_NAME, MatchOp, Matcher, QueryLimits, Result, re2::Tally};
 use treering_eval::{Aggregation, BinaryOp, Cardinality, Grouping, Matching, Order, SetOp};
 
 use super::{
@@ -75,7 +75,7 @@ fn run<T>(
     }
     let parsed = lexer::tokens(query).and_then(|tokens| {
         let mut parser =
-            Parser { query, tokens, next: 0, depth: 0, costly_patterns: 0, limits, timing };
+            Parser { query, tokens, next: 0, depth: 0, patterns: Tally::default(), limits, timing };
         let parsed = parse(&mut parser)?;
         if parser.peek().class == Class::End { Ok(parsed) } else { parser.unexpected("") }
     });
@@ -89,7 +89,7 @@ pub(super) struct Parser<'a> {
     tokens: Vec<Token<'a>>,
     next: usize,
     depth: usize,
-    costly_patterns: usize,
+    patterns: Tally,
     limits: &'a QueryLimits,
     pub timing: Timing,
 }
@@ -378,9 +378,7 @@ impl<'a> Parser<'a> {
                 let value = self.string(" in label matching, expected string")?;
                 let matcher = Matcher::new(name, op, value)
                     .or_else(|error| fault(position, error.to_string()))?;
-                self.costly_patterns += usize::from(matcher.is_costly());
-                check::costly_patterns(self.costly_patterns)
-                    .or_else(|cause| fault(position, cause))?;
+                matcher.count_in(&mut self.patterns).or_else(|cause| fault(position, cause))?;
                 Ok(matcher)
             }
             None if quoted => Ok(Matcher::equal(METRIC_NAME, name)),

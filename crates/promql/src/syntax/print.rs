@@ -96,7 +96,7 @@ fn aggregate_head(name: &str, grouping: &Grouping) -> String {
     match grouping {
         Grouping::By(names) if names.is_empty() => name.into(),
         Grouping::By(names) => format!("{name} by {} ", label_list(names)),
-        Grouping::Without(names) => format!("{name} without {} ", label_list(names)),
+        other => format!("{name} without {} ", label_list(other.names())),
     }
 }
 
@@ -132,8 +132,8 @@ impl Display for Link {
         write!(f, "{}{}", self.operator.symbol(), if self.return_bool { " bool" } else { "" })?;
         match (&self.matching.labels, &self.matching.cardinality) {
             (Grouping::Without(names), Cardinality::OneToOne) if names.is_empty() => {}
-            (Grouping::Without(names), _) => write!(f, " ignoring {}", label_list(names))?,
             (Grouping::By(names), _) => write!(f, " on {}", label_list(names))?,
+            (other, _) => write!(f, " ignoring {}", label_list(other.names()))?,
         }
         match &self.matching.cardinality {
             Cardinality::OneToOne => {}

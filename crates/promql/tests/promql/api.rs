@@ -296,6 +296,11 @@ async fn limits_refuse_what_is_past_them_and_nothing_short_of_them() {
     assert!(client.refusal("max_over_time(up[10y:1ms])").await.contains("raise its step"));
     let patterns = format!("up{{{}}}", "job=~'.{1,9}',".repeat(65));
     assert!(client.refusal(&patterns).await.contains("more than 64 regular expressions"));
+    let patterns = |count| format!("up{{{}}}", "job=~'a.i',".repeat(count));
+    assert_eq!(client.post("query", &[("query", &patterns(1024))]).await.0, 200);
+    assert!(client.refusal(&patterns(1025)).await.contains("more than 1024 regular expressions"));
+    let classes = format!("up{{{}}}", format!("job=~'[{}]',", r"\\pL".repeat(100)).repeat(3));
+    assert!(client.refusal(&classes).await.contains("more than 256 Unicode classes"));
     let squaring =
         nest("label_replace(", &format!(", 'job', '{}', 'job', '(.*)')", "$1".repeat(100)), 9);
     client.2.memory_bytes = 16 << 20;

@@ -3,15 +3,20 @@
 //! Rust's syntax is close, but reads some of the same text differently: `\d`, `\w`, `\s` and `\b`
 //! are Unicode, a stray brace is an error, classes nest, and `\Q..\E` and octal are missing.
 
+mod compiled;
+mod tally;
+
 use std::fmt::Write;
 
-use regex::{Regex, RegexBuilder};
-
+use self::compiled::Form;
+pub use self::{compiled::Regex, tally::Tally};
 use crate::{Error, Result};
 
-/// What a compiled pattern may take: enough for `.{1000}`, and for a list of any length.
-const BASE_SIZE_BYTES: usize = 2 << 20;
-const SIZE_BYTES_PER_BYTE: usize = 256;
+/// How many Unicode classes and wide ranges one query may have. Each takes kilobytes before any
+/// limit on size applies, and milliseconds if case is ignored.
+const MAX_WIDE_CLASSES: usize = 256;
+/// A range is wide if it ends past the alphabets.
+const FIRST_WIDE_END: u32 = 0x3000;
 /// How many [`is_costly`] patterns one query may have.
 pub const MAX_COSTLY_PATTERNS: usize = 64;
 
@@ -41,43 +46,46 @@ pub fn alternatives(pattern: &str) -> Option<Vec<String>> {
 
 /// Compiles a pattern that may match anywhere in a text.
 pub fn compile(pattern: &str) -> Result<Regex> {
-    build(pattern, &translate(pattern)?)
+    Regex::of(Form::Anywhere, pattern)
 }
 
 /// Compiles a pattern that must match a whole text, and whose `.` matches newlines.
 pub fn compile_anchored(pattern: &str) -> Result<Regex> {
-    build(pattern, &format!("^(?s:{})$", translate(pattern)?))
+    Regex::of(Form::Whole, pattern)
 }
 
-fn build(pattern: &str, translated: &str) -> Result<Regex> {
-    let size_limit = BASE_SIZE_BYTES + SIZE_BYTES_PER_BYTE * pattern.len();
-    RegexBuilder::new(translated).size_limit(size_limit).build().map_err(|error| {
-        // The lines before the last quote the translation, which the user never wrote.
-        let text = error.to_string();
-        let cause = text.lines().last().unwrap_or_default();
-        invalid(cause.trim_start_matches("error: "), pattern)
-    })
+/// The same for a caller that reads no groups.
+pub(crate) fn compile_test(pattern: &str) -> Result<Regex> {
+    Regex::of(Form::WholeWithoutGroups, pattern)
 }
 
 fn invalid(cause: &str, pattern: &str) -> Error {
     Error::Invalid(format!("error parsing regexp: {cause}: `{pattern}`"))
 }
 
-/// Rewrites a pattern in the syntax of the `regex` crate.
-pub fn translate(pattern: &str) -> Result<String> {
-    let mut translator = Translator { rest: pattern, out: String::new() };
-    translator.pattern().map_err(|cause| invalid(cause, pattern))?;
-    Ok(translator.out)
+/// Rewrites a pattern in the syntax of `regex_syntax`.
+fn translate(pattern: &str) -> Result<String> {
+    let done = Translator::run(pattern).map_err(|cause| invalid(cause, pattern))?;
+    if done.wide_classes > MAX_WIDE_CLASSES {
+        return Err(invalid(&format!("more than {MAX_WIDE_CLASSES} Unicode classes"), pattern));
+    }
+    Ok(done.out)
 }
 
 struct Translator<'a> {
     rest: &'a str,
     out: String,
+    wide_classes: usize,
 }
 
 type Step<T = ()> = Result<T, &'static str>;
 
-impl Translator<'_> {
+impl<'a> Translator<'a> {
+    fn run(pattern: &'a str) -> Step<Self> {
+        let mut translator = Self { rest: pattern, out: String::new(), wide_classes: 0 };
+        translator.pattern().map(|()| translator)
+    }
+
     fn next(&mut self) -> Option<char> {
         let next = self.rest.chars().next()?;
         self.rest = &self.rest[next.len_utf8()..];
@@ -99,7 +107,7 @@ impl Translator<'_> {
             match next {
                 '\\' if self.eat("Q") => {
                     let (quoted, rest) = self.rest.split_once("\\E").unwrap_or((self.rest, ""));
-                    self.out.push_str(&regex::escape(quoted));
+                    self.out.push_str(&regex_syntax::escape(quoted));
                     self.rest = rest;
                 }
                 '\\' if self.eat("b") => self.out.push_str(r"(?-u:\b)"),
@@ -146,6 +154,7 @@ impl Translator<'_> {
                 self.rest = rest;
             }
             'p' | 'P' | 'x' => {
+                self.wide_classes += usize::from(next != 'x');
                 let negated = next != 'x' && self.eat("{^");
                 let letter = if negated { char::from(next as u8 ^ 0x20) } else { next };
                 self.out.extend(['\\', letter].into_iter().chain(negated.then_some('{')));
@@ -166,7 +175,7 @@ impl Translator<'_> {
     }
 
     fn literal(&mut self, character: char) {
-        self.out.push_str(&regex::escape(character.encode_utf8(&mut [0; 4])));
+        self.out.push_str(&regex_syntax::escape(character.encode_utf8(&mut [0; 4])));
     }
 
     fn class(&mut self) -> Step {
@@ -175,6 +184,7 @@ impl Translator<'_> {
         loop {
             if self.member()? && !self.rest.starts_with("-]") && self.eat("-") {
                 self.out.push('-');
+                self.wide_classes += usize::from(first_code(self.rest) >= FIRST_WIDE_END);
                 self.member()?;
             }
             if self.eat("]") {
@@ -199,6 +209,14 @@ impl Translator<'_> {
             other => self.literal(other),
         }
         Ok(true)
+    }
+}
+
+/// The code of the character that a text starts with, as itself or as `\x{..}`.
+fn first_code(text: &str) -> u32 {
+    match text.strip_prefix(r"\x{").and_then(|rest| rest.split_once('}')) {
+        Some((digits, _)) => u32::from_str_radix(digits, 16).unwrap_or(u32::MAX),
+        None => text.chars().next().map_or(0, u32::from),
     }
 }
 

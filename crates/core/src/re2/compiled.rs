@@ -1,0 +1,194 @@
+//! Compiled patterns, and the memory that searches with them take.
+//!
+//! A search builds its automaton as it goes, up to a few MiB for each pattern and thread. That
+//! memory is the thread's here, and has one bound however many patterns and queries there are.
+
+use std::{
+    cell::RefCell,
+    collections::BTreeMap,
+    sync::{
+        Arc, LazyLock,
+        atomic::{AtomicU64, Ordering},
+    },
+};
+
+use quick_cache::Weighter;
+use regex_automata::{
+    Input, meta,
+    nfa::thompson::WhichCaptures,
+    util::{captures::Captures, iter::Searcher},
+};
+use regex_syntax::hir::{Hir, HirKind};
+
+use super::{invalid, translate};
+use crate::Result;
+
+/// What a compiled pattern may take: enough for `.{1000}`, and for a list of any length.
+const BASE_SIZE_BYTES: usize = 2 << 20;
+const SIZE_BYTES_PER_BYTE: usize = 256;
+/// No query is longer, but a template can compute a pattern.
+const MAX_PATTERN_BYTES: usize = 1 << 20;
+/// A search keeps each group's place for each state, so about this product of the two.
+const MAX_GROUPS_TIMES_BYTES: usize = 64 << 20;
+const KEPT_BYTES: u64 = 32 << 20;
+const THREAD_SCRATCH_BYTES: usize = 8 << 20;
+/// What a pattern and its scratch each take beyond what they report.
+const OVERHEAD_BYTES: usize = 4096;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Form {
+    Anywhere,
+    Whole,
+    WholeWithoutGroups,
+}
+
+#[derive(Clone, Debug)]
+pub struct Regex(Arc<Compiled>);
+
+#[derive(Debug)]
+struct Compiled {
+    id: u64,
+    translated: String,
+    engine: meta::Regex,
+    width: usize,
+}
+
+#[derive(Clone)]
+struct ByMemory;
+
+impl Weighter<(Form, String), Regex> for ByMemory {
+    fn weight(&self, (_, pattern): &(Form, String), regex: &Regex) -> u64 {
+        (OVERHEAD_BYTES + 2 * pattern.len() + regex.0.engine.memory_usage()) as u64
+    }
+}
+
+impl Regex {
+    /// Rules, a query's tasks and a template's lines all ask for the same patterns over and over.
+    pub(super) fn of(form: Form, pattern: &str) -> Result<Self> {
+        type Kept = quick_cache::sync::Cache<(Form, String), Regex, ByMemory>;
+        // Few expected items make few shards, each with room for a large pattern.
+        static KEPT: LazyLock<Kept> =
+            LazyLock::new(|| Kept::with_weighter(64, KEPT_BYTES, ByMemory));
+        if pattern.len() > MAX_PATTERN_BYTES {
+            return Err(invalid("it is over 1 MiB long", "..."));
+        }
+        let key = (form, pattern.to_owned());
+        if let Some(regex) = KEPT.get(&key) {
+            return Ok(regex);
+        }
+        let regex = Self::compile(form, pattern)?;
+        KEPT.insert(key, regex.clone());
+        Ok(regex)
+    }
+
+    fn compile(form: Form, pattern: &str) -> Result<Self> {
+        static COUNT: AtomicU64 = AtomicU64::new(0);
+        let translated = match form {
+            Form::Anywhere => translate(pattern)?,
+            _ => format!("^(?s:{})$", translate(pattern)?),
+        };
+        let hir = regex_syntax::parse(&translated).map_err(|error| {
+            // The lines before the last quote the translation, which the user never wrote.
+            let text = error.to_string();
+            invalid(text.lines().last().unwrap_or_default().trim_start_matches("error: "), pattern)
+        })?;
+        let groups = match form {
+            Form::WholeWithoutGroups => WhichCaptures::Implicit,
+            _ => WhichCaptures::All,
+        };
+        let size_limit = BASE_SIZE_BYTES + SIZE_BYTES_PER_BYTE * pattern.len();
+        let config = meta::Config::new().nfa_size_limit(Some(size_limit)).which_captures(groups);
+        let engine = meta::Builder::new().configure(config).build_from_hir(&hir);
+        let engine = engine.map_err(|error| match error.size_limit() {
+            Some(_) => invalid(&format!("it compiles to over {size_limit} bytes"), pattern),
+            None => invalid(&error.to_string(), pattern),
+        })?;
+        if engine.captures_len() * engine.memory_usage() > MAX_GROUPS_TIMES_BYTES {
+            return Err(invalid(
+                "it has too many groups for its size: write (?:a) for (a)",
+                pattern,
+            ));
+        }
+        let id = COUNT.fetch_add(1, Ordering::Relaxed);
+        Ok(Self(Arc::new(Compiled { id, translated, engine, width: width(&hir) })))
+    }
+
+    /// The pattern in the syntax of `regex_syntax`.
+    pub fn translated(&self) -> &str {
+        &self.0.translated
+    }
+
+    /// About how many comparisons a search may make for each byte of its text.
+    pub fn width(&self) -> usize {
+        self.0.width
+    }
+
+    #[inline]
+    pub fn is_match(&self, text: &str) -> bool {
+        let input = Input::new(text).earliest(true);
+        self.search(|engine, cache| engine.search_half_with(cache, &input).is_some())
+    }
+
+    /// The groups of the first match.
+    pub fn captures(&self, text: &str) -> Option<Captures> {
+        self.captures_iter(text).next()
+    }
+
+    pub fn captures_iter(&self, text: &str) -> impl Iterator<Item = Captures> {
+        let mut searcher = Searcher::new(Input::new(text));
+        std::iter::from_fn(move || {
+            let mut captures = self.0.engine.create_captures();
+            searcher.advance(|input| {
+                self.search(|engine, cache| {
+                    engine.search_captures_with(cache, input, &mut captures)
+                });
+                Ok(captures.get_match())
+            })?;
+            Some(captures)
+        })
+    }
+
+    /// Each group's name, from that of the whole match, which has none.
+    pub fn capture_names(&self) -> impl Iterator<Item = Option<&str>> {
+        self.0.engine.group_info().all_names().map(|(_, _, name)| name)
+    }
+
+    #[inline]
+    fn search<T>(&self, search: impl FnOnce(&meta::Regex, &mut meta::Cache) -> T) -> T {
+        let Compiled { id, engine, .. } = &*self.0;
+        SCRATCH.with_borrow_mut(|Scratch { caches, bytes }| {
+            let (cache, own_bytes) =
+                &mut **caches.entry(*id).or_insert_with(|| Box::new((engine.create_cache(), 0)));
+            let found = search(engine, cache);
+            let now = OVERHEAD_BYTES + cache.memory_usage();
+            *bytes = *bytes + now - std::mem::replace(own_bytes, now);
+            if *bytes - now > THREAD_SCRATCH_BYTES {
+                caches.retain(|other, _| other == id);
+                *bytes = now;
+            }
+            found
+        })
+    }
+}
+
+/// By pattern, what searches have built, with its size.
+#[derive(Default)]
+struct Scratch {
+    caches: BTreeMap<u64, Box<(meta::Cache, usize)>>,
+    bytes: usize,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::default();
+}
+
+/// Its parser bounds the depth.
+fn width(hir: &Hir) -> usize {
+    let parts = hir.kind().subs().iter().map(width).fold(0, usize::saturating_add).max(1);
+    match hir.kind() {
+        HirKind::Repetition(repeat) => {
+            parts.saturating_mul(repeat.max.unwrap_or(repeat.min).max(1) as usize)
+        }
+        _ => parts,
+    }
+}

@@ -1,0 +1,29 @@
+# A template's loop blocked every tenant's queries
+
+**Found by.** The outside test of limits and rights.
+
+**How it showed.** Eight queries of 90 bytes compiled a computed pattern 15,000 times for one line. They got 503 at their time-out, and
+went on for minutes, on all the threads that queries have.
+
+**Cause.** A query can be stopped only between lines. The limit was 100,000 steps for each template, but a line may have thousands of
+templates, and one step may take milliseconds or, with a long text, hours.
+
+**Fix.** `pipeline/work.rs` bounds one line, from its first template to its last stage:
+
+- The 100,000 steps are for all templates together.
+- They may take 1 s of the thread's CPU time. The wall clock would have made a pause or a busy machine into a final 422.
+- One search cannot be stopped, so its worst case is judged first: the text's bytes times the pattern's parts.
+- `trimAll` and its kin were quadratic within one step, and now use a set.
+
+A pipeline with templates gives way after each line, not each eighth. The pass that settles streams by their labels ran templates too, and never
+gave way. Computed patterns come from the [shared cache](bug-matcher-regex-caches-memory.md).
+
+Pricing each function by its input was considered, since it would give the same verdict on every machine. It fails on `count`: each of its
+searches may read the rest of the text, and charging for that would refuse ordinary lines.
+
+**Left.** Line filters on a stored line have no such bound. Many patterns like `[ab]*a[ab]{1000}c` on long lines made to suit them should hold a
+thread for seconds a line. That was not tried.
+
+**Test.** `the_work_for_one_line_is_bounded_over_all_its_stages`. All five of its queries ran to their end without the fix.
+
+**Cost.** A look at the clock for each function call, and each stage after a template. Not timed. A line near 1 s may pass on one machine and not on another.
