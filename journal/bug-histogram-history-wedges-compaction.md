@@ -15,6 +15,7 @@ A query is charged block by block.
 **Rejected.** Running the whole job in slices of time would read every other series' blocks again for each slice, and leave a file for each.
 
 **Test.** `a_long_history_of_one_histogram_is_flushed_merged_and_read_in_pieces`, in `tests/memory.rs`, allows 80 MiB each to flushes, the merge and a
-query. Before the fix its first flush asked for 542 MiB.
+query. Before the fix its first flush asked for 542 MiB. The case that was found now peaks at 439 MiB. On real nodes, 80,000 histograms of
+one series, half written by d01889f, were merged by this version and then counted exactly by both.
 
 **Cost.** A long series' first blocks are decoded twice.
