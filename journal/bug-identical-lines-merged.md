@@ -9,6 +9,10 @@ millisecond, each alone in two requests.
 
 - A line at a whole second that is its stream's only one is now known by its request, so any difference between the two requests keeps
   both. A copy that comes beside finer times of its stream is still its repeat.
+- That alone doubled a fine clock's lines: an outside checker puts lines on the cutovers' whole seconds and resends them in new company, and
+  it reported 98 doubles in its answers within five minutes. So a gateway remembers the streams that it has seen with finer times (`logs/fine_clocks.rs`), and
+  their lone lines are known by content. Memory had been rejected because it differs between a request and its resend. With aliases that does no harm:
+  either origin is a repeat of the other.
 - A storm with a clock of milliseconds lost lines at every batch's edge. Where a request has one text twice in a millisecond and again in
   another, the recurring lines at that stream's edges are known by their request.
 
@@ -27,13 +31,14 @@ It is the case of the script, which still fails.
 **Left open by choice.** With a finer clock, `[a, x]` then `[x, b]` counts `x` once. A sender that logged `x` twice in a millisecond sends
 those bytes. So does one that logged it once, lost the reply to `[a, x]`, and resent it as `[x, b]` and `[a]`. Keeping both would mean
 knowing every line by its request, and then every re-batched retry of any log would double. The same holds for a whole second's line
-that comes twice beside finer times of its stream. Waiting to see whether `a` comes again would tell most such histories apart, but a line's
+that comes twice in a stream that also has finer times. Waiting to see whether `a` comes again would tell most such histories apart, but a line's
 count would then rest on other lines, in other files and epochs, and change after it was shown. That was weighed on paper only.
 
 **Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and
 `a_storm_of_identical_lines_with_milliseconds_counts_exactly`. The two cases above are there as tests that are expected to fail.
 
-**Cost.** A fine clock's line that falls on `.000`, and is its stream's only line in two different requests, now counts twice. The outside
+**Cost.** A fine clock's line that falls on `.000`, and is its stream's only line in two different requests, now counts twice if neither's gateway has yet seen
+that stream's finer times. Each gateway has 4 MiB for that. The outside
 check demanded once for those bytes, so its allowance grew by exactly that case, and by a request whose lines change their order within a stream. In
 return its probe sends a quiet stream's twin lines, and no longer avoids whole seconds before an upgrade. Streams of milliseconds that have ties pay
 one more hash of each line.

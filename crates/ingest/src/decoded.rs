@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use treering_core::{Batch, Refusals, Tenant, Timestamp};
+use treering_logs::FineClocks;
 
 use crate::{
     counts::Origins,
@@ -19,6 +20,7 @@ pub(crate) struct Context<'a> {
     /// Dates metric metadata, which has no time of its own. No record is ever given it.
     pub now: Timestamp,
     pub seen_metadata: &'a SeenMetadata,
+    pub fine_clocks: &'a FineClocks,
     pub otlp_suffixes: bool,
     pub otlp_promoted: &'a [String],
     /// What came of the claims of an earlier decoding.

@@ -125,7 +125,11 @@ impl<'a> Lines<'a> {
     }
 
     pub fn finish(self) -> Decoded {
-        Decoded::new(self.batch.finish_request(), self.refusals, self.expanded_bytes)
+        Decoded::new(
+            self.batch.finish_request(self.context.fine_clocks),
+            self.refusals,
+            self.expanded_bytes,
+        )
     }
 }
 

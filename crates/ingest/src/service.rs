@@ -14,6 +14,7 @@ use tokio::{
 use treering_core::{
     Batch, Error, Headroom, Overrides, Refusals, Result, Signal, Sink, Tenant, Timestamp,
 };
+use treering_logs::FineClocks;
 
 use crate::{
     admission::{Admission, Permit},
@@ -69,6 +70,7 @@ pub struct Ingest {
     admission: Arc<Admission>,
     seen_metadata: SeenMetadata,
     spellings: Spellings,
+    fine_clocks: FineClocks,
     /// By signal, since looking them up would show in the cost of a small request.
     meters: [(Counter, Histogram); 3],
 }
@@ -104,8 +106,17 @@ impl Ingest {
             let records = counter!("treering_records_total", "signal" => signal);
             (records, histogram!("treering_write_duration_seconds", "signal" => signal))
         });
-        let spellings = Spellings::new(config.store.clone());
-        let ingest = Arc::new(Self { sink, config, admission, seen_metadata, spellings, meters });
+        let (spellings, fine_clocks) =
+            (Spellings::new(config.store.clone()), FineClocks::default());
+        let ingest = Arc::new(Self {
+            sink,
+            config,
+            admission,
+            seen_metadata,
+            spellings,
+            fine_clocks,
+            meters,
+        });
         http::routes().merge(grpc::routes()).with_state(ingest)
     }
 
@@ -264,6 +275,7 @@ impl Ingest {
             memory: Memory::new(&take_memory),
             now: (self.config.now)(),
             seen_metadata: &self.seen_metadata,
+            fine_clocks: &self.fine_clocks,
             otlp_suffixes: self.config.otlp_suffixes,
             otlp_promoted: &self.config.otlp_promoted,
             moves,

@@ -7,6 +7,7 @@ use hashbrown::HashMap;
 use treering_core::{Batch, Key, LabelsRef, Signal, Tenant, Timestamp};
 
 use crate::{
+    FineClocks,
     entry::put_text,
     ordinal, origin,
     part::{EntryWriter, PartWriter},
@@ -79,10 +80,10 @@ impl LogBatchBuilder {
     }
 
     /// Ends a request of log lines, whose clocks may have only whole seconds.
-    pub fn finish_request(mut self) -> LogBatch {
+    pub fn finish_request(mut self, fine_clocks: &FineClocks) -> LogBatch {
         let LogBatch { rows, texts, streams, .. } = &mut self.batch;
         rows.sort_by_key(|row| row.stream);
-        origin::set_origins(rows, texts, |stream| streams[stream as usize].0.0);
+        origin::set_origins(rows, texts, fine_clocks, |stream| streams[stream as usize].0.0);
         self.finish()
     }
 

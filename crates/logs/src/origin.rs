@@ -10,6 +10,7 @@ use treering_core::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
+    FineClocks,
     batch::Row,
     entry::{labels_of, line_of},
     ordinal::{Origin, Place, Request, SECOND_NANOS},
@@ -28,14 +29,23 @@ fn by_stream(rows: &[Row]) -> impl Iterator<Item = &[Row]> {
 }
 
 /// `rows` are by stream, and then in the order sent. `stream_hash` names a stream in any request.
-pub(crate) fn set_origins(rows: &mut [Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) {
+pub(crate) fn set_origins(
+    rows: &mut [Row],
+    texts: &[u8],
+    fine_clocks: &FineClocks,
+    stream_hash: impl Fn(u32) -> u64,
+) {
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
     let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
         let first_until = is_coarse.then(|| edges(stream.iter().filter(|row| is_whole(row))).0);
-        let (storm, is_alone) = (Storm::of(stream, texts), stream.len() == 1);
+        let (storm, own_hash) = (Storm::of(stream, texts), stream_hash(stream[0].stream));
+        if !is_coarse && !stream.iter().all(is_whole) {
+            fine_clocks.insert(own_hash);
+        }
+        let has_unknown_clock = stream.len() == 1 && !fine_clocks.contains(own_hash);
         for (at, row) in (start..).zip(stream) {
             let (text, is_whole) = (&texts[row.text.clone()], is_whole(row));
             let mut of = |place| {
@@ -45,7 +55,7 @@ pub(crate) fn set_origins(rows: &mut [Row], texts: &[u8], stream_hash: impl Fn(u
                 _ if is_whole && is_finely_observed(text) => Origin::OBSERVED,
                 Some(until) if row.time <= until => of(Place::First),
                 Some(_) => of(Place::Later),
-                None if is_whole && is_alone => of(Place::Unsure),
+                None if is_whole && has_unknown_clock => of(Place::Unsure),
                 None if storm.as_ref().is_some_and(|storm| storm.may_go_on(row.time, text)) => {
                     of(Place::Unsure)
                 }

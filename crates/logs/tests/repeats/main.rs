@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{
     Batch, Labels, Phase, Query, SERVICE_NAME, Sink, Tenant, TimeRange, Timestamp, local::Local,
 };
-use treering_logs::{LogBatchBuilder, LogEngine, volumes};
+use treering_logs::{FineClocks, LogBatchBuilder, LogEngine, volumes};
 
 const START_MS: i64 = 1_799_151_747_000;
 
@@ -40,12 +40,18 @@ fn builder(request: &[Line]) -> LogBatchBuilder {
     builder
 }
 
+fn through(gateway: &FineClocks, request: &[Line]) -> Arc<dyn Batch> {
+    Arc::new(builder(request).finish_request(gateway))
+}
+
+/// Through a gateway that has just started.
 fn today(request: &[Line]) -> Arc<dyn Batch> {
-    Arc::new(builder(request).finish_request())
+    through(&FineClocks::default(), request)
 }
 
 async fn count<'a>(requests: impl IntoIterator<Item = &'a [Line]>) -> u64 {
-    count_batches(requests.into_iter().map(today), 7).await
+    let gateway = FineClocks::default();
+    count_batches(requests.into_iter().map(|request| through(&gateway, request)), 7).await
 }
 
 /// How many lines these requests leave. Every layout must agree.
@@ -115,13 +121,14 @@ async fn whole_seconds_count_exactly_whatever_their_order_senders_and_unchanged_
     for seed in 0..60 {
         let mut rng = StdRng::seed_from_u64(seed);
         let requests = generated_requests(&mut rng);
-        let mut sent: Vec<_> = requests.iter().map(|request| today(request)).collect();
+        let gateways = [(); 2].map(|()| FineClocks::default());
+        let mut sent: Vec<_> = requests.iter().map(|own| through(&gateways[0], own)).collect();
         for request in &requests {
             let mut again = request.clone();
             // Senders list streams in any order.
             again.sort_by_key(|line| !line.0);
             if rng.random_ratio(1, 3) {
-                sent.insert(rng.random_range(0..=sent.len()), today(&again));
+                sent.insert(rng.random_range(0..=sent.len()), through(&gateways[1], &again));
             }
         }
         let counted = count_batches(sent, rng.random_range(5..200)).await;
@@ -233,15 +240,20 @@ async fn finer_times_count_once_however_they_are_split() {
         let log: Vec<Line> =
             (0..30).map(|n| (n % streams, (n / streams) as i64 * step_ms, 0)).collect();
         for sizes in [[1, 30], [30, 1], [1, 2], [2, 3], [7, 4]] {
-            let requests: Vec<_> = sizes.iter().flat_map(|&size| log.chunks(size)).collect();
-            // A whole second's line that is its stream's only one in two different requests is kept.
-            let alone = |line: &Line| {
-                let own = |all: &[Line]| all.iter().filter(|own| own.0 == line.0).eq([line]);
-                requests.iter().filter(|all| own(all)).collect::<BTreeSet<_>>().len()
-            };
-            let kept = log.iter().filter(|line| line.1 % 1000 == 0 && alone(line) == 2).count();
-            assert_eq!(count(requests).await, 30 + kept as u64, "{streams} {step_ms} {sizes:?}");
+            assert_eq!(count(sizes.iter().flat_map(|&size| log.chunks(size))).await, 30);
         }
+    }
+}
+
+#[tokio::test]
+async fn a_lone_line_of_a_known_fine_clock_counts_once_though_one_gateway_is_new() {
+    let (first, again) = ([(0, 1000, 1), (1, 1, 1)], [(0, 1000, 1), (1, 2, 1)]);
+    for new_one in 0..2 {
+        let gateways = [(); 2].map(|()| FineClocks::default());
+        let earlier = through(&gateways[1 - new_one], &[(0, 5, 0)]);
+        let resends = [(0, first), (1, first), (1, again)];
+        let sent = resends.map(|(gateway, request)| through(&gateways[gateway], &request));
+        assert_eq!(count_batches([earlier].into_iter().chain(sent), 2).await, 4);
     }
 }
 
