@@ -214,13 +214,14 @@ impl Parts {
         match request {
             Request::Write(heads) => reply(writer.write_all(heads, tail).await),
             Request::Await { ticket } => reply(writer.await_ticket(ticket).await),
-            Request::Read { target, selection, known_version } => {
-                let read =
-                    writer.read_for_other(target, selection, known_version, Query::guest()).await;
+            Request::Read { target, selection, known_version, vouched } => {
+                let read = writer
+                    .read_for_other((target, vouched), selection, known_version, Query::guest())
+                    .await;
                 reply_with_tail(read)
             }
-            Request::Changes { target, signal } => {
-                let changes = writer.changes(target, signal).await;
+            Request::Changes { target, signal, vouched } => {
+                let changes = writer.changes((target, vouched), signal).await;
                 reply_with_tail(changes.map(|changes| ((), wire::encode(&changes))))
             }
             Request::Hold { owner, flushes_first } => {

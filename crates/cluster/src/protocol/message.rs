@@ -15,7 +15,10 @@ use treering_core::{
 };
 
 use super::{heartbeat::Heartbeat, settings::SettingsChange};
-use crate::{Counters, Dormant, MemberId, Scaling, Token, Usage};
+use crate::{
+    Counters, Dormant, MemberId, Scaling, Token, Usage,
+    safeguard::{self, Safeguard},
+};
 
 const VERSION: u8 = 2;
 const PREFIX_BYTES: usize = 5;
@@ -27,9 +30,20 @@ pub(crate) enum Request {
     /// Asks for more of a write's outcomes. Gives [`Written`].
     Await { ticket: u64 },
     /// Gives [`Listed`], and the unflushed records after it.
-    Read { target: Target, selection: Selection, known_version: Option<u64> },
+    Read {
+        target: Target,
+        selection: Selection,
+        known_version: Option<u64>,
+        #[serde(default)]
+        vouched: Vouched,
+    },
     /// Gives `()`, and the signal's `Changes` after it.
-    Changes { target: Target, signal: Signal },
+    Changes {
+        target: Target,
+        signal: Signal,
+        #[serde(default)]
+        vouched: Vouched,
+    },
     /// Gives whether the database is open here.
     IsServing(Target),
     /// From a successor: commit nothing more, and keep the next records for it. Gives `()`.
@@ -73,6 +87,21 @@ pub(crate) enum Request {
     EndEpoch(u32),
     /// Gives whether this node is still computing the compaction with that stem.
     IsCompacting { database: DatabaseId, stem: String },
+}
+
+/// Who makes sure that the token which a read names is not out of date.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Vouched {
+    /// By its read lease, since an earlier release's querier does not.
+    #[default]
+    ByOwner,
+    ByQuerier,
+}
+
+impl Vouched {
+    pub fn by_own_querier() -> Self {
+        if safeguard::holds(Safeguard::Confirmation) { Self::ByQuerier } else { Self::ByOwner }
+    }
 }
 
 impl Request {

@@ -19,7 +19,7 @@ use crate::{
     database::manifest::{Delta, Manifest, Stored, TableEntry},
     owners::Attempts,
     protocol::{
-        message::{Listed, Request, Target},
+        message::{Listed, Request, Target, Vouched},
         timers::READ_DEADLINE,
     },
     writer::{Contents, Writer},
@@ -91,10 +91,11 @@ impl Reader {
     pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
         let (signal, time) = (scope.signal, scope.time);
         let owned = move |lease: Lease, target| async move {
+            let vouched = Vouched::by_own_querier();
             if lease.member == self.cx.id {
-                return self.writer.changes(target, signal).await;
+                return self.writer.changes((target, vouched), signal).await;
             }
-            let request = Request::Changes { target, signal };
+            let request = Request::Changes { target, signal, vouched };
             let ((), changes) =
                 self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
             wire::decode::<Changes>(&changes)
@@ -168,7 +169,8 @@ impl Reader {
         }
         let (id, signal, selection) = (target.database, selection.signal, selection.clone());
         let (known_version, known) = self.with_list(id, signal, |list| list.clone()).unzip();
-        let request = Request::Read { target, selection, known_version };
+        let request =
+            Request::Read { target, selection, known_version, vouched: Vouched::by_own_querier() };
         let (Listed { version, is_whole, deltas }, unflushed) =
             self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
         // Another query may have brought it up to date meanwhile.

@@ -14,7 +14,7 @@ use crate::{
     context::stopping,
     database::{Database, manifest::Delta},
     layout,
-    protocol::message::{Listed, Target},
+    protocol::message::{Listed, Target, Vouched},
 };
 
 /// One database's records of one signal.
@@ -29,7 +29,7 @@ impl Writer {
     /// Runs `look` so that it sees every record acknowledged before the call, under any token.
     async fn look<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
-        target: Target,
+        (target, vouched): (Target, Vouched),
         look: impl FnOnce(Arc<Database>) -> F,
     ) -> Result<T> {
         let tenure = self.tenure(target).await?;
@@ -37,7 +37,11 @@ impl Writer {
         database.confirmed().await?;
         let seen = look(database).await;
         // Both checks come after the look, so that a pause at any point is caught.
-        if !self.cx.confirmed_map().await.grants(target.database, target.token) {
+        let map = match vouched {
+            Vouched::ByOwner => self.cx.confirmed_map().await,
+            Vouched::ByQuerier => self.cx.view.map(),
+        };
+        if !map.grants(target.database, target.token) {
             return Err(target.moved());
         }
         tenure.serving().await?;
@@ -74,13 +78,13 @@ impl Writer {
             table.check_whole(selection.time)?;
             Ok(Contents { list: table.files.list().clone(), unflushed, view })
         };
-        self.look(target, read).await
+        self.look((target, Vouched::by_own_querier()), read).await
     }
 
     /// For a reader elsewhere, which may have an earlier version of the list of files.
     pub async fn read_for_other(
         self: &Arc<Self>,
-        target: Target,
+        (target, vouched): (Target, Vouched),
         selection: Selection,
         known_version: Option<u64>,
         query: Query,
@@ -100,11 +104,15 @@ impl Writer {
                 unflushed,
             ))
         };
-        self.look(target, read).await
+        self.look((target, vouched), read).await
     }
 
-    pub async fn changes(self: &Arc<Self>, target: Target, signal: Signal) -> Result<Changes> {
-        self.look(target, |database| async move { Ok(database.changes(signal)) }).await
+    pub async fn changes(
+        self: &Arc<Self>,
+        (target, vouched): (Target, Vouched),
+        signal: Signal,
+    ) -> Result<Changes> {
+        self.look((target, vouched), |database| async move { Ok(database.changes(signal)) }).await
     }
 
     pub fn is_serving(&self, target: Target) -> bool {
