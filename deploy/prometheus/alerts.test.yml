@@ -21,7 +21,7 @@ tests:
         eval_time: 120m
         exp_alerts:
           - exp_labels: {severity: critical, signal: logs}
-            exp_annotations: {summary: "Writes of logs get 503, and senders drop data once they give up."}
+            exp_annotations: {summary: "Writes of logs get 503 or time out, and senders drop data once they give up."}
   - interval: 1m
     input_series:
       - {series: 'treering_map_age_seconds{instance="a"}', values: 1x59 60+60x60}
@@ -85,7 +85,29 @@ tests:
         eval_time: 120m
         exp_alerts:
           - exp_labels: {severity: warning, api: loki}
-            exp_annotations: {summary: "Over 5% of loki queries fail."}
+            exp_annotations: {summary: "Over 5% of loki queries fail or time out."}
+  - interval: 1m
+    input_series:
+      - {series: 'treering_query_duration_seconds_count{api="loki", status="499"}', values: 0x59 9+9x60}
+      - {series: 'treering_query_duration_seconds_count{api="loki", status="200"}', values: 0+60x59 3540x60}
+    alert_rule_test:
+      - {alertname: TreeringQueriesFailing, eval_time: 59m}
+      - alertname: TreeringQueriesFailing
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning, api: loki}
+            exp_annotations: {summary: "Over 5% of loki queries fail or time out."}
+  - interval: 1m
+    input_series:
+      - {series: 'treering_denied_requests_total{right="write", status="401"}', values: 0x59 9+9x60}
+      - {series: 'treering_denied_requests_total{right="admin", status="401"}', values: 0+9x120}
+    alert_rule_test:
+      - {alertname: TreeringWritesDenied, eval_time: 59m}
+      - alertname: TreeringWritesDenied
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Writes keep being denied for their credentials or tenant, and senders drop them."}
   - interval: 1m
     input_series:
       - {series: 'treering_store_failures_total', values: 0x59 9+9x60}
@@ -96,7 +118,19 @@ tests:
         eval_time: 120m
         exp_alerts:
           - exp_labels: {severity: warning}
-            exp_annotations: {summary: "Over 5% of requests to the object store fail."}
+            exp_annotations: {summary: "Over 5% of requests to the object store, or of its PUTs, fail or hang."}
+  - interval: 1m
+    input_series:
+      - {series: 'treering_store_failures_total{operation="put"}', values: 0x59 12+12x60}
+      - {series: 'treering_store_requests_total{operation="put"}', values: 0+240x59 14172+12x60}
+      - {series: 'treering_store_requests_total{operation="get"}', values: 0+6000x120}
+    alert_rule_test:
+      - {alertname: TreeringStoreFailing, eval_time: 59m}
+      - alertname: TreeringStoreFailing
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "Over 5% of requests to the object store, or of its PUTs, fail or hang."}
   - interval: 1m
     input_series:
       - {series: 'treering_flush_failures_total{instance="a"}', values: 0x59 1+1x60}
@@ -139,6 +173,17 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning}
             exp_annotations: {summary: "Rules fail or fall behind, so their alerts may not fire."}
+  - interval: 1m
+    input_series:
+      # The first rise is a failover's.
+      - {series: treering_rule_group_waits_total, values: 0x55 300x3 360+60x60}
+    alert_rule_test:
+      - {alertname: TreeringRulesHeldUp, eval_time: 59m}
+      - alertname: TreeringRulesHeldUp
+        eval_time: 120m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "A rule group is not being evaluated, so its alerts can neither fire nor resolve."}
   - interval: 1m
     input_series:
       - {series: treering_alert_send_failures_total, values: 0x59 1+1x60}

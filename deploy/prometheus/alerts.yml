@@ -15,7 +15,7 @@ groups:
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Writes of {{ $labels.signal }} get 503, and senders drop data once they give up.
+          summary: Writes of {{ $labels.signal }} get 503 or time out, and senders drop data once they give up.
       - alert: TreeringMapStale
         expr: treering_map_age_seconds > 10
         for: 1m
@@ -39,6 +39,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Whole requests of {{ $labels.signal }} were refused for good, as {{ $labels.cause }}.
+      - alert: TreeringWritesDenied
+        expr: sum(increase(treering_denied_requests_total{right="write"}[5m])) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Writes keep being denied for their credentials or tenant, and senders drop them.
       - alert: TreeringWritesSlow
         expr: histogram_quantile(0.99, sum by (le) (rate(treering_write_duration_seconds_bucket[5m]))) > 1
         for: 10m
@@ -47,18 +53,22 @@ groups:
           summary: One write in a hundred waits over a second, so senders may fall behind.
       - alert: TreeringQueriesFailing
         expr: |
-          sum by (api) (rate(treering_query_duration_seconds_count{status=~"5.."}[5m]))
+          sum by (api) (rate(treering_query_duration_seconds_count{status=~"5..|499"}[5m]))
             > 0.05 * sum by (api) (rate(treering_query_duration_seconds_count[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Over 5% of {{ $labels.api }} queries fail.
+          summary: Over 5% of {{ $labels.api }} queries fail or time out.
       - alert: TreeringStoreFailing
-        expr: sum(rate(treering_store_failures_total[5m])) > 0.05 * sum(rate(treering_store_requests_total[5m]))
+        # PUTs apart, since few are sent while they hang, and reads would outnumber them.
+        expr: |
+          sum(rate(treering_store_failures_total[5m])) > 0.05 * sum(rate(treering_store_requests_total[5m]))
+            or sum(rate(treering_store_failures_total{operation="put"}[5m]))
+              > 0.05 * sum(rate(treering_store_requests_total{operation="put"}[5m]))
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: Over 5% of requests to the object store fail.
+          summary: Over 5% of requests to the object store, or of its PUTs, fail or hang.
       - alert: TreeringFlushesFailing
         expr: increase(treering_flush_failures_total[5m]) > 0
         for: 10m
@@ -83,6 +93,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Rules fail or fall behind, so their alerts may not fire.
+      - alert: TreeringRulesHeldUp
+        # A group that is held up waits about once a second, or once in each timeout of what it waits for.
+        expr: sum(increase(treering_rule_group_waits_total[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: A rule group is not being evaluated, so its alerts can neither fire nor resolve.
       - alert: TreeringAlertsUndelivered
         expr: sum(increase(treering_alert_send_failures_total[5m])) + sum(increase(treering_alerts_dropped_total[5m])) > 0
         for: 10m

@@ -61,6 +61,7 @@ async fn export(
     let name = crate::http::text(&headers, HeaderName::from_static("grpc-encoding"));
     let Some(encoding) = Encoding::named(name) else {
         let cause = format!("unsupported grpc-encoding {name:?}: use one of {ENCODINGS}");
+        ingest.report_failure(&sender, signal, &Error::Invalid(cause.clone()));
         let refusal = Status::unimplemented(cause).into_http::<Body>();
         return ([("grpc-accept-encoding", ENCODINGS)], refusal).into_response();
     };
@@ -71,9 +72,7 @@ async fn export(
         let encodings = Vec::from_iter(is_compressed.then_some(encoding));
         ingest.take(Format::OtlpProtobuf, encodings, message, permit).await
     };
-    let stored = stored.await;
-    ingest.report(&sender, signal, &stored);
-    match stored {
+    match ingest.reporting(&sender, signal, stored).await {
         Ok(stored) => succeed(&otlp::reply_protobuf(signal, &stored)),
         Err(error) => Status::new(code(&error), error.to_string()).into_http(),
     }

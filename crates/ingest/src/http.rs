@@ -53,21 +53,24 @@ async fn remote_write(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let unsupported = |name| unsupported(&ingest, &sender, Signal::Metrics, &headers, name);
     let content_type = text(&headers, header::CONTENT_TYPE);
     let message = content_type.split(';').find_map(|part| part.trim().strip_prefix("proto="));
     let format = match message.map(|name| name.trim_matches('"')) {
         None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
-        Some(_) => return unsupported(&headers, header::CONTENT_TYPE),
+        Some(_) => return unsupported(header::CONTENT_TYPE).into_response(),
     };
     if media_type(&headers) == JSON {
-        return unsupported(&headers, header::CONTENT_TYPE);
+        return unsupported(header::CONTENT_TYPE).into_response();
     }
     let encoding = match text(&headers, header::CONTENT_ENCODING) {
         "" => Some(Encoding::Snappy),
         name => Encoding::named(name),
     };
-    let Some(encoding) = encoding else { return unsupported(&headers, header::CONTENT_ENCODING) };
+    let Some(encoding) = encoding else {
+        return unsupported(header::CONTENT_ENCODING).into_response();
+    };
     let stored = receive(ingest, sender, Signal::Metrics, format, vec![encoding], body).await;
     let counts = stored.as_ref().map(|stored| stored.counts).unwrap_or_default();
     let written = AppendHeaders([
@@ -84,18 +87,19 @@ async fn loki_push(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let unsupported = |name| unsupported(&ingest, &sender, Signal::Logs, &headers, name);
     let outer = match Encoding::named(text(&headers, header::CONTENT_ENCODING)) {
         // Loki's "deflate" has no zlib wrapper, and its protobuf is snappy with or without saying so.
         Some(Encoding::Zlib) => Encoding::RawDeflate,
         Some(Encoding::Snappy) => Encoding::Identity,
         Some(encoding) => encoding,
-        None => return unsupported(&headers, header::CONTENT_ENCODING),
+        None => return unsupported(header::CONTENT_ENCODING).into_response(),
     };
     let (format, encodings) = match media_type(&headers).as_str() {
         JSON => (Format::LokiJson, vec![outer]),
         // What curl and `fetch` call JSON unless they are told.
         "application/x-www-form-urlencoded" | "text/plain" => {
-            return unsupported(&headers, header::CONTENT_TYPE);
+            return unsupported(header::CONTENT_TYPE).into_response();
         }
         _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
@@ -109,15 +113,16 @@ async fn otlp_export(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
+    let unsupported = |name| unsupported(&ingest, &sender, signal, &headers, name);
     let format = match media_type(&headers).as_str() {
         JSON => Format::OtlpJson,
         PROTOBUF | "application/protobuf" => Format::OtlpProtobuf,
-        _ => return unsupported(&headers, header::CONTENT_TYPE),
+        _ => return unsupported(header::CONTENT_TYPE).into_response(),
     };
     let Some(encoding) = Encoding::named(text(&headers, header::CONTENT_ENCODING)) else {
-        let cause = advice(&headers, header::CONTENT_ENCODING);
-        let body = otlp_status(&headers, Code::Unimplemented, cause);
-        return (StatusCode::UNSUPPORTED_MEDIA_TYPE, body).into_response();
+        let (status, cause) = unsupported(header::CONTENT_ENCODING);
+        let body = otlp_status(&headers, Code::Unimplemented, cause.trim_end().into());
+        return (status, body).into_response();
     };
     match receive(ingest, sender, signal, format, vec![encoding], body).await {
         Ok(stored) if format == Format::OtlpJson => {
@@ -168,9 +173,7 @@ async fn receive(
         let body = body::read(body, ingest.config.max_request_bytes, &mut permit).await?;
         ingest.take(format, encodings, body, permit).await
     };
-    let stored = stored.await;
-    ingest.report(&sender, signal, &stored);
-    stored
+    ingest.reporting(&sender, signal, stored).await
 }
 
 fn plain_reply(stored: Result<Stored>) -> Response {
@@ -190,8 +193,16 @@ fn failure(error: &Error, body: impl IntoResponse) -> Response {
     }
 }
 
-fn unsupported(headers: &HeaderMap, name: HeaderName) -> Response {
-    (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice(headers, name) + "\n").into_response()
+fn unsupported(
+    ingest: &Ingest,
+    sender: &Sender,
+    signal: Signal,
+    headers: &HeaderMap,
+    name: HeaderName,
+) -> (StatusCode, String) {
+    let advice = advice(headers, name);
+    ingest.report_failure(sender, signal, &Error::Invalid(advice.clone()));
+    (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice + "\n")
 }
 
 fn advice(headers: &HeaderMap, name: HeaderName) -> String {

@@ -6,6 +6,7 @@ use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
 use object_store::ObjectStore;
+use scopeguard::{ScopeGuard, guard};
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
     task::block_in_place,
@@ -218,36 +219,41 @@ impl Ingest {
         }
     }
 
-    /// Counts what was refused, or a request that failed as a whole.
-    pub(crate) fn report(&self, sender: &Sender, signal: Signal, outcome: &Result<Stored>) {
+    /// Counts what a write refuses, or that it fails as a whole. One that is dropped, because its
+    /// sender has left, has failed too.
+    pub(crate) async fn reporting(
+        &self,
+        sender: &Sender,
+        signal: Signal,
+        write: impl Future<Output = Result<Stored>>,
+    ) -> Result<Stored> {
+        let abandoned = guard(Instant::now(), |started| {
+            let cause = format!("the sender stopped waiting after {:.1?}", started.elapsed());
+            self.report_failure(sender, signal, &Error::Unavailable(cause));
+        });
+        let outcome = write.await;
+        ScopeGuard::into_inner(abandoned);
+        let stored = outcome.inspect_err(|error| self.report_failure(sender, signal, error))?;
         let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
-        match outcome {
-            Ok(stored) => {
-                for refusal in stored.refusals.iter() {
-                    let (reason, count) = (refusal.reason.as_str(), refusal.count);
-                    counter!("treering_refused_records_total", "signal" => name, "reason" => reason)
-                        .increment(count);
-                    ledger.note_refused(
-                        sender,
-                        signal,
-                        (reason, &refusal.example),
-                        Some(count),
-                        now(),
-                    );
-                }
-            }
-            Err(error) => {
-                let cause = match error {
-                    Error::Invalid(_) => "malformed",
-                    Error::Limit(_) => "too_large",
-                    _ => "unavailable",
-                };
-                counter!("treering_failed_writes_total", "signal" => name, "cause" => cause)
-                    .increment(1);
-                ledger.note_refused(sender, signal, (cause, &error.to_string()), None, now());
-                tracing::debug!(signal = name, %error, "a write failed");
-            }
+        for refusal in stored.refusals.iter() {
+            let (reason, count) = (refusal.reason.as_str(), refusal.count);
+            counter!("treering_refused_records_total", "signal" => name, "reason" => reason)
+                .increment(count);
+            ledger.note_refused(sender, signal, (reason, &refusal.example), Some(count), now());
         }
+        Ok(stored)
+    }
+
+    pub(crate) fn report_failure(&self, sender: &Sender, signal: Signal, error: &Error) {
+        let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
+        let cause = match error {
+            Error::Invalid(_) => "malformed",
+            Error::Limit(_) => "too_large",
+            _ => "unavailable",
+        };
+        counter!("treering_failed_writes_total", "signal" => name, "cause" => cause).increment(1);
+        ledger.note_refused(sender, signal, (cause, &error.to_string()), None, now());
+        tracing::debug!(signal = name, %error, "a write failed");
     }
 
     fn decode(

@@ -1,6 +1,6 @@
 //! What surrounds every query: its account, its deadline and its figures.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::{
     Extension, Json, Router,
@@ -10,6 +10,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use metrics::histogram;
+use scopeguard::{ScopeGuard, guard};
 use treering_core::{
     Charge, Error, Overrides, Query, QueryLimits, Result, Tenant,
     budget::{Budget, Rank},
@@ -21,6 +22,10 @@ pub const STATS_HEADER: &str = "x-treering-stats";
 const RULE_HEADER: &str = "fromalert";
 /// What a query holds before it has read anything, with its connection. It bounds how many wait.
 const QUERY_BYTES: usize = 64 << 10;
+/// A client that leaves sooner has only changed its mind, as a dashboard does on every zoom.
+const LEAST_TIMEOUT: Duration = Duration::from_secs(1);
+/// The status that proxies log for a request whose client left.
+const CLIENT_LEFT: &str = "499";
 
 #[derive(Clone)]
 pub struct Frontend {
@@ -71,15 +76,23 @@ async fn govern(
     let is_rule = request.headers().get(RULE_HEADER).is_some_and(|value| value == "true");
     let query = frontend.query(tenant, is_rule);
 
+    let record = |status: &str| {
+        histogram!("treering_query_duration_seconds", "api" => api, "status" => status.to_owned())
+            .record(started.elapsed());
+    };
+    let abandoned = guard((), |()| {
+        if started.elapsed() >= LEAST_TIMEOUT {
+            record(CLIENT_LEFT);
+        }
+    });
     let outcome = frontend.run(&query, request, next).await;
+    ScopeGuard::into_inner(abandoned);
     let mut response = outcome.unwrap_or_else(|error| refusal(api, &error));
     if response.status() == StatusCode::SERVICE_UNAVAILABLE {
         tracing::debug!(api, rank = ?query.rank(), stats = ?query.stats(), "a query got a 503");
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
     }
-    let status = response.status().as_str().to_owned();
-    histogram!("treering_query_duration_seconds", "api" => api, "status" => status)
-        .record(started.elapsed());
+    record(response.status().as_str());
     if wants_stats
         && let Ok(stats) = HeaderValue::try_from(serde_json::json!(query.stats()).to_string())
     {

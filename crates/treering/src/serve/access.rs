@@ -132,7 +132,7 @@ impl Access {
                 let named = named_tenant(request.headers());
                 let tenant = match named.and_then(|named| access.check(rights, secret, named)) {
                     Ok(tenant) => tenant,
-                    Err((status, message)) => return deny(&request, status, message),
+                    Err((status, message)) => return deny(&request, rights[0], status, message),
                 };
                 request.extensions_mut().insert(tenant.clone());
                 if request.headers().contains_key(header::UPGRADE) {
@@ -206,9 +206,10 @@ fn presented(headers: &HeaderMap) -> Option<Fingerprint> {
     }
 }
 
-fn deny(request: &Request, status: StatusCode, message: String) -> Response {
+fn deny(request: &Request, right: Right, status: StatusCode, message: String) -> Response {
     let headers = request.headers();
-    metrics::counter!("treering_denied_requests_total", "status" => status.as_str().to_owned())
+    let (right, code) = (format!("{right:?}").to_lowercase(), status.as_str().to_owned());
+    metrics::counter!("treering_denied_requests_total", "right" => right, "status" => code)
         .increment(1);
     // A challenge would make a browser hold the page's request behind a password dialog.
     let is_from_page = headers.get("sec-fetch-mode").is_some_and(|mode| mode == "cors")

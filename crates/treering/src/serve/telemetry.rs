@@ -21,14 +21,16 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
-    ("treering_failed_writes_total", "Write requests that failed whole. Senders retry those that were unavailable."),
-    ("treering_denied_requests_total", "Requests turned away for their credentials or tenant."),
+    ("treering_repeated_lines_total", "Repeated log lines that flushes and compactions dropped."),
+    ("treering_failed_writes_total", "Write requests that failed whole. Unavailable ones got a 503, or their senders stopped waiting."),
+    ("treering_denied_requests_total", "Requests turned away for their credentials or tenant, by the right that they needed."),
     ("treering_reload_failed", "1 if the last SIGHUP found this file unusable, so that its earlier contents are in force."),
     ("treering_rule_groups", "Rule groups that this node evaluates."),
     ("treering_rule_evaluations_total", "Rules evaluated."),
     ("treering_rule_failures_total", "Rules whose query failed, or whose samples were refused."),
     ("treering_rule_group_duration_seconds", "Time to evaluate a group's rules."),
     ("treering_rule_group_times_missed_total", "Times at which a group was never evaluated, because it had fallen too far behind."),
+    ("treering_rule_group_waits_total", "Waits, of about a second each, by groups that are held up."),
     ("treering_rule_samples_dropped_total", "Samples of rules that were given up while writes failed."),
     ("treering_alerts_sent_total", "Alerts that an Alertmanager took, resends included."),
     ("treering_alerts_queued", "Alerts that wait for an Alertmanager."),
@@ -37,13 +39,14 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_write_messages_total", "Messages of parts that this gateway sent to other writers."),
     ("treering_peer_sent_bytes_total", "Bytes that this node sent to other nodes."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
-    ("treering_store_failures_total", "Requests to the object store that failed, were throttled or were denied."),
+    ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),
+    ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from a kept result or a shared run."),
     ("treering_disk_cache_reads_total", "Blocks looked for in --cache-dir, by outcome."),
     ("treering_write_duration_seconds", "Time from decoding a write to acknowledging it."),
-    ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included."),
+    ("treering_query_duration_seconds", "Time to answer a query, its wait in the queue included. Status 499 means that its client gave up after a second or more."),
     ("treering_memory_allocated_bytes", "Memory in use on the heap. Resident memory also has free pages that are kept for reuse."),
     ("treering_memory_headroom_bytes", "Memory that the process can still take. At 0, writes and queries are refused."),
     ("treering_download_window_bytes", "The most that may be on its way from the store. It shrinks while the link is congested."),
@@ -120,12 +123,15 @@ fn start_at_zero() {
     for operation in ["get", "head", "put", "list", "delete"] {
         _ = counter!("treering_store_requests_total", "operation" => operation);
         _ = counter!("treering_store_failures_total", "operation" => operation);
+        _ = gauge!("treering_store_overdue_requests", "operation" => operation);
     }
     for status in ["400", "401", "403"] {
-        _ = counter!("treering_denied_requests_total", "status" => status);
+        for right in ["read", "write", "admin"] {
+            _ = counter!("treering_denied_requests_total", "right" => right, "status" => status);
+        }
     }
     for api in ["prometheus", "loki", "tempo", "jaeger"] {
-        for status in ["200", "503"] {
+        for status in ["200", "499", "503"] {
             _ = histogram!("treering_query_duration_seconds", "api" => api, "status" => status);
         }
     }
@@ -133,6 +139,7 @@ fn start_at_zero() {
     _ = counter!("treering_query_tasks_shared_total");
     _ = counter!("treering_rule_failures_total");
     _ = counter!("treering_rule_group_times_missed_total");
+    _ = counter!("treering_rule_group_waits_total");
     _ = counter!("treering_alerts_dropped_total");
     _ = counter!("treering_alert_send_failures_total");
 }

@@ -2,7 +2,7 @@
 
 use std::{path::Path, process::Command};
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{
     harness::{Cluster, HTTP, client, now_millis, output, skip, write_file},
@@ -64,6 +64,37 @@ fn the_page_says_what_is_failing_while_the_store_is_down() {
     let Some(mut browser) = browser("outage.js") else { return };
     let cluster = Cluster::start(2, &[]);
     output(browser.args([cluster.url(0), &cluster.nodes[0].env["AWS_ENDPOINT"]]));
+}
+
+#[test]
+fn the_page_shows_a_store_that_hangs_and_clients_that_give_up() {
+    watch_impatient_clients(json!("black_hole"), "waits seconds for its PUTs");
+}
+
+#[test]
+fn the_page_shows_a_store_that_takes_eight_seconds() {
+    watch_impatient_clients(json!({"latency": "8s"}), "waits seconds for its PUTs");
+}
+
+#[test]
+fn the_page_shows_a_store_that_answers_409() {
+    watch_impatient_clients(json!("conflict"), "has its PUTs fail");
+}
+
+fn watch_impatient_clients(fault: Value, symptom: &str) {
+    let Some(mut browser) = browser("timeouts.js") else { return };
+    let cluster = Cluster::start(2, &[]);
+    let store = &cluster.nodes[0].env["AWS_ENDPOINT"];
+    output(browser.args([cluster.url(0), store, &fault.to_string(), symptom]));
+}
+
+#[test]
+fn the_page_shows_what_was_asked_for_and_to_whom() {
+    let Some(mut browser) = browser("details.js") else { return };
+    let dir = tempfile::tempdir().unwrap();
+    let file = write_file(dir.path(), "credentials.toml", CREDENTIALS);
+    let cluster = Cluster::start_in(dir, 1, &[("TREERING_CREDENTIALS", &file)]);
+    output(browser.arg(cluster.url(0)));
 }
 
 fn browser(script: &str) -> Option<Command> {

@@ -2,6 +2,7 @@
 
 import { byId, element, field } from "./dom.js";
 import { time } from "./format.js";
+import { chooseTenant } from "./identity.js";
 
 const DEFAULT_RANGE = "300";
 /** The range's option for a fixed time, whose value is its start and end in seconds. */
@@ -14,21 +15,34 @@ export function readAddress() {
   field("language").value ||= "promql";
   chooseRange(state.get("range") ?? "");
   const tenant = state.get("tenant");
-  if (tenant !== null) {
-    field("tenant").value = tenant;
-    sessionStorage.setItem("tenant", tenant);
-  }
+  if (tenant !== null) chooseTenant(tenant);
   return state;
 }
 
 /**
+ * Writes the fields, for the query that is about to run.
  * @param {Record<string, string>} more
  * @param {boolean} isNewView Whether Back should return to the address that this replaces.
  */
 export function writeAddress(more, isNewView) {
   const fields = ["language", "query", "range"].map((id) => [id, field(id).value]);
   const tenant = sessionStorage.getItem("tenant") ?? "";
-  const hash = `#${new URLSearchParams({ ...Object.fromEntries(fields), tenant, ...more })}`;
+  go(new URLSearchParams({ ...Object.fromEntries(fields), tenant, ...more }), isNewView);
+}
+
+/**
+ * Adds it to the query that ran, whatever has been typed since.
+ * @type {(id: string, isNewView: boolean) => void}
+ */
+export function writeTrace(id, isNewView) {
+  const state = new URLSearchParams(location.hash.slice(1));
+  state.set("trace", id);
+  go(state, isNewView);
+}
+
+/** @type {(state: URLSearchParams, isNewView: boolean) => void} */
+function go(state, isNewView) {
+  const hash = `#${state}`;
   if (hash !== location.hash) history[isNewView ? "pushState" : "replaceState"](null, "", hash);
 }
 

@@ -3,6 +3,9 @@
 /** @import { Stats } from "./types.js" */
 
 const STATS_HEADER = "x-treering-stats";
+/** Proxies refuse addresses from 8 KB, so longer parameters go in a form where the API takes one. */
+const MAX_SEARCH_LENGTH = 4000;
+const TAKES_FORMS = /^(loki\/)?api\/v1\//;
 
 /** The node wants other credentials, so asking again would not help. */
 export class Denied extends Error {}
@@ -18,15 +21,20 @@ export async function get(path, parameters = {}, signal = undefined) {
     [STATS_HEADER]: "1",
     "x-loki-response-encoding-flags": "categorize-labels",
     "x-requested-with": "fetch",
-    "x-scope-orgid": sessionStorage.getItem("tenant") ?? "",
   });
+  // The cluster's figures are the same for every tenant, even for one that cannot exist.
+  if (!path.startsWith("admin/")) {
+    headers.set("x-scope-orgid", asBytes(sessionStorage.getItem("tenant") ?? ""));
+  }
   const [user, token] = [sessionStorage.getItem("user"), sessionStorage.getItem("token")];
-  const pair = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${token}`)));
+  const pair = btoa(asBytes(`${user}:${token}`));
   if (token) headers.set("authorization", user ? `Basic ${pair}` : `Bearer ${token}`);
   const search = new URLSearchParams(
     Object.entries(parameters).map(([name, value]) => [name, `${value}`]),
   );
-  const response = await fetch(`${path}?${search}`, { headers, signal });
+  const response = await (`${search}`.length > MAX_SEARCH_LENGTH && TAKES_FORMS.test(path)
+    ? fetch(path, { method: "POST", body: search, headers, signal })
+    : fetch(`${path}?${search}`, { headers, signal }));
   if (!response.ok) {
     const Failure = [401, 403].includes(response.status) ? Denied : Error;
     throw new Failure(await cause(response));
@@ -37,8 +45,14 @@ export async function get(path, parameters = {}, signal = undefined) {
   };
 }
 
+/** @param {string} text */
+const asBytes = (text) => String.fromCharCode(...new TextEncoder().encode(text));
+
 /** @param {Response} response */
 async function cause(response) {
+  if ([414, 431].includes(response.status)) {
+    return "The query is too long: this API takes it in an address, which holds 64 KB at most.";
+  }
   if (response.headers.get("content-type")?.includes("json")) {
     const body = await response.json();
     return body.error ?? body.errors?.[0]?.msg ?? JSON.stringify(body);

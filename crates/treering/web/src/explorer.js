@@ -2,12 +2,13 @@
 
 /** @import { Ask } from "./languages.js" */
 /** @import { Stats, Trace } from "./types.js" */
-import { chooseRange, chosenTime, readAddress, writeAddress } from "./address.js";
+import { chooseRange, chosenTime, readAddress, writeAddress, writeTrace } from "./address.js";
 import { get } from "./api.js";
 import { button, byId, element, field, messageOf } from "./dom.js";
 import { bytes, count, duration, sum } from "./format.js";
+import { applyIdentity } from "./identity.js";
 import { LANGUAGES, LOGS_PATH } from "./languages.js";
-import { logLines, MAX_LINES } from "./logs.js";
+import { logLines, MAX_LINES, TRACE_FIELDS } from "./logs.js";
 import { lightUp } from "./map.js";
 import { extent, waterfall } from "./traces.js";
 
@@ -17,9 +18,14 @@ const EXAMPLE_LIFE_MILLIS = 300_000;
 /** How far before and after a trace its log lines are looked for. */
 const LOG_MARGIN_SECONDS = 60;
 const MAX_QUERY_ROWS = 12;
+const TRACE_ID = /^[0-9a-f]{16}([0-9a-f]{16})?$/i;
+/** Such as a time in microseconds. An id that looks like this opens under TraceQL. */
+const NUMBER = /^[1-9]\d*(e\d{1,3})?$/i;
 
 /** @type {Map<string, AbortController>} */
 const running = new Map();
+/** The time that the last query covered, in seconds. */
+let shown = { start: 0, end: 0 };
 
 export function startExplorer() {
   byId("explorer").onsubmit = (event) => {
@@ -33,7 +39,7 @@ export function startExplorer() {
     runQuery();
   };
   byId("range").onchange = () => runQuery();
-  byId("fix").onclick = () => zoom(chosenTime().start, chosenTime().end);
+  byId("fix").onclick = () => zoom(shown.start, shown.end);
   byId("language").onchange = () => {
     const examples = Object.values(LANGUAGES).flatMap(({ examples }) => Object.values(examples));
     const [example, query] = [offerExamples(), field("query").value];
@@ -97,12 +103,15 @@ function runExample(query) {
 async function runQuery(isNewView = true) {
   fitQuery();
   const query = field("query").value.trim();
-  const byTraceId = /^[0-9a-f]{16}([0-9a-f]{16})?$/i.test(query);
+  const isNumber = field("language").value !== "traceql" && NUMBER.test(query);
+  const byTraceId = TRACE_ID.test(query) && !isNumber;
+  if (isNewView) applyIdentity();
+  shown = chosenTime();
   running.get(byTraceId ? "result" : "trace")?.abort();
   byId(byTraceId ? "result" : "trace").replaceChildren();
-  if (byTraceId) return openTrace(query, isNewView);
-  writeAddress({}, isNewView);
-  const { start, end } = chosenTime();
+  writeAddress(byTraceId ? { trace: query } : {}, isNewView);
+  if (byTraceId) return openTrace(query, false);
+  const { start, end } = shown;
   const period = { start, end, step: Math.ceil((1000 * (end - start)) / STEPS) / 1000 };
   const [language, actions] = [
     LANGUAGES[field("language").value],
@@ -119,7 +128,7 @@ async function revealTrace(id) {
 
 /** @param {string} id */
 async function openTrace(id, isNewView = true) {
-  writeAddress({ trace: id }, isNewView);
+  writeTrace(id, isNewView);
   await fill("trace", async (ask) => {
     /** @type {Trace} */
     const trace = (await ask(`jaeger/api/traces/${encodeURIComponent(id)}`)).data[0];
@@ -140,7 +149,8 @@ async function logsOf(trace, ask) {
   const cases = (/** @type {string} */ text) => [...new Set([text, text.toUpperCase()])];
   const short = cases(id.replace(/^0{16}/, ""));
   const inText = short.map((text) => `"${text}"`);
-  const inMetadata = `trace_id=~"${[...new Set([...cases(id), ...short])].join("|")}"`;
+  const spellings = [...new Set([...cases(id), ...short])].join("|");
+  const inMetadata = TRACE_FIELDS.map((name) => `${name}=~"${spellings}"`).join(" or ");
   const replies = await Promise.all(
     [`|= ${inText.join(" or ")}`, `| ${inMetadata} != ${inText.join(" != ")}`].map((filter) =>
       ask(LOGS_PATH, {

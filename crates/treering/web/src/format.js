@@ -32,16 +32,24 @@ export function bytes(value) {
 /** @param {number} seconds */
 export function duration(seconds) {
   if (Number.isNaN(seconds)) return "–";
-  if (seconds < 0.001) return `${Math.round(seconds * 1e6)} µs`;
-  return seconds < 1 ? `${count(seconds * 1000)} ms` : `${count(seconds)} s`;
+  // The unit follows the rounded figure.
+  const rounded = Number(seconds.toPrecision(3));
+  if (rounded < 0.001) return `${Math.round(seconds * 1e6)} µs`;
+  return rounded < 1 ? `${count(rounded * 1000)} ms` : `${rounded} s`;
 }
 
 /**
  * Month, day and time, in UTC.
  * @param {number | string} nanos
  */
-export const time = (nanos) =>
-  new Date(Number(nanos) / 1e6).toISOString().slice(5, 23).replace("T", " ");
+export function time(nanos) {
+  // A number has today's times only to within 256 ns.
+  const micros = typeof nanos === "string" ? BigInt(nanos) / 1000n : Math.round(nanos / 1000);
+  return utc(Math.floor(Number(micros) / 1000)).slice(5);
+}
+
+/** @param {number} millis */
+export const utc = (millis) => new Date(millis).toISOString().slice(0, 23).replace("T", " ");
 
 /** @param {string} url */
 export const host = (url) => url.replace(/^https?:\/\//, "");

@@ -1,12 +1,11 @@
 // Series over time.
 
 /** @import { Period, Series } from "./types.js" */
+import { clock, date, timeAxis, valueAxis } from "./axes.js";
 import { colour, element } from "./dom.js";
-import { tickLabels } from "./format.js";
 
 const MAX_SERIES = 100;
 const HEIGHT = 220;
-const AXIS = { stroke: "#9ba1a9", grid: { stroke: "#23272d" }, ticks: { show: false } };
 
 /** @type {uPlot | undefined} There is one at a time, and it listens to the window until destroyed. */
 let chart;
@@ -33,6 +32,10 @@ export function graph(all, { start, end, step }, zoom) {
     }
     return column;
   });
+  const { axis, height } = valueAxis(columns.flat().filter((value) => value !== null));
+  const heights = columns.map((column) =>
+    column.map((value) => (value === null ? null : height(value))),
+  );
 
   const holder = element("div");
   chart?.destroy();
@@ -40,8 +43,7 @@ export function graph(all, { start, end, step }, zoom) {
     {
       width: 0,
       height: HEIGHT,
-      tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "UTC"),
-      scales: { x: { range: () => [start, end] } },
+      scales: { x: { time: false, range: () => [start, end] }, y: { range: () => [0, 1] } },
       cursor: { drag: { setScale: false } },
       hooks: {
         setSelect: [
@@ -51,20 +53,24 @@ export function graph(all, { start, end, step }, zoom) {
           },
         ],
       },
-      axes: [AXIS, { ...AXIS, size: axisWidth, values: (_chart, ticks) => tickLabels(ticks) }],
+      axes: [timeAxis(start, end), axis],
       series: [
-        { label: "UTC" },
+        {
+          label: "UTC",
+          value: (_chart, time) =>
+            time === null ? "–" : `${date(time)} ${clock(time, step % 1 || 1)}`,
+        },
         ...series.map(({ name }, index) => ({
           label: name,
           stroke: colour(index),
           width: 1.5,
           points: { size: 4, show: true, filter: lonePoints },
-          /** @type {(chart: uPlot, value: number | null) => string} */
-          value: (_chart, value) => (value === null ? "–" : String(value)),
+          /** @type {(chart: uPlot, height: number, series: number, at: number | null) => string} */
+          value: (_chart, _height, _series, at) => String(columns[index][at ?? -1] ?? "–"),
         })),
       ],
     },
-    [grid, ...columns],
+    [grid, ...heights],
     holder,
   );
   chart = drawn;
@@ -87,9 +93,6 @@ export function graph(all, { start, end, step }, zoom) {
   drawn.hooks.draw = [showLast];
   return holder;
 }
-
-/** @type {(chart: uPlot, labels: string[] | null) => number} */
-const axisWidth = (_chart, labels) => 24 + 7 * Math.max(4, ...(labels ?? []).map((l) => l.length));
 
 /**
  * The points that no line reaches.

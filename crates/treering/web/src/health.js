@@ -55,33 +55,30 @@ function listed(names) {
   return names.slice(0, MOST_NAMED).join(", ") + more;
 }
 
-/** @type {(done: number, failed: number, noun: string) => Verdict} */
-function outcomes(done, failed, noun) {
+/** @type {(done: number, failed: number, noun: string, how?: string) => Verdict} */
+function outcomes(done, failed, noun, how = "fail") {
   if (Number.isNaN(done + failed)) return verdict("idle", "–", "Measuring.");
   if (done + failed === 0) return verdict("idle", "Idle", `No ${noun} in ${WINDOW_SECONDS} s.`);
   if (failed === 0) return verdict("good", "Well", `${count(done)} ${noun} a second.`);
   const share = failed / (done + failed);
-  const detail = `${count(100 * share)}% of ${count(done + failed)} ${noun} a second fail.`;
+  const detail = `${count(100 * share)}% of ${count(done + failed)} ${noun} a second ${how}.`;
   return share < 0.5 ? verdict("warn", "Some failing", detail) : verdict("bad", "Failing", detail);
 }
 
 /** @param {Meter} meter */
 function writes(meter) {
+  const done = recent(meter, "treering_write_duration_seconds_count");
   const failed = recent(meter, "treering_failed_writes_total");
-  const found = outcomes(recent(meter, "treering_write_duration_seconds_count"), failed, "writes");
+  const denied = recent(meter, 'treering_denied_requests_total{right="write"');
+  const how = denied > failed ? "are denied for their credentials or tenant" : "fail";
+  const found = outcomes(done, failed + denied, "writes", how);
   const [stored, refused] = ["records", "refused_records"].map((name) =>
     recent(meter, `treering_${name}_total`),
   );
-  const denied = recent(meter, "treering_denied_requests_total");
-  if (failed > 0) return found;
-  if (refused > 0) {
-    const detail = `${count((100 * refused) / (stored + refused))}% of records are refused for good.`;
-    return verdict(refused > stored ? "bad" : "warn", "Refusing", detail);
-  }
-  if (denied > 0 && found.level === "idle") {
-    return verdict("warn", "None", `${count(denied)} requests a second lack credentials.`);
-  }
-  return found;
+  if (found.level === "bad" || !(refused > 0)) return found;
+  if (found.level === "warn" && refused <= stored) return found;
+  const detail = `${count((100 * refused) / (stored + refused))}% of records are refused for good.`;
+  return verdict(refused > stored ? "bad" : "warn", "Refusing", detail);
 }
 
 /**
@@ -89,7 +86,7 @@ function writes(meter) {
  * @param {string | undefined} statusFailure
  */
 function queries(meter, statusFailure) {
-  const failed = recent(meter, /^treering_query_duration_seconds_count.*status="5/);
+  const failed = recent(meter, /^treering_query_duration_seconds_count.*status="(5|499)/);
   const all = recent(meter, "treering_query_duration_seconds_count");
   if (
     !(failed > 0) &&
@@ -112,13 +109,18 @@ const hasStaleMap = (meter, member) =>
  */
 function storeFault(meter, member) {
   if (hasStaleMap(meter, member)) return "cannot read the map";
-  const failing = ["put", "get"].find((operation) => {
-    const [all, failed] = ["requests", "failures"].map((kind) =>
-      recent(meter, `treering_store_${kind}_total{operation="${operation}"`, [member]),
+  for (const operation of ["put", "get"]) {
+    const series = (/** @type {string} */ name) =>
+      `treering_store_${name}{operation="${operation}"`;
+    const [all, failed] = ["requests_total", "failures_total"].map((name) =>
+      recent(meter, series(name), [member]),
     );
-    return failed > all / 2;
-  });
-  return failing && `has its ${failing.toUpperCase()}s fail`;
+    // Few requests begin or end while the store hangs, so those that still wait count too.
+    const overdue = meter.total(series("overdue_requests"), [member]) / WINDOW_SECONDS;
+    const name = operation.toUpperCase();
+    if (overdue > 0 && overdue + failed > all / 2) return `waits seconds for its ${name}s`;
+    if (failed > all / 2) return `has its ${name}s fail`;
+  }
 }
 
 /**
@@ -135,7 +137,7 @@ function store(meter, status) {
   const all = recent(meter, "treering_store_requests_total");
   const failed = recent(meter, "treering_store_failures_total");
   return failed > all * USUAL_STORE_FAILURES
-    ? outcomes(all - failed, failed, "requests")
+    ? outcomes(Math.max(all - failed, 0), failed, "requests")
     : outcomes(all, 0, "requests");
 }
 

@@ -69,13 +69,18 @@ export const LANGUAGES = {
           element("p.warning", cut),
         );
       }
+      const finishedBy = Math.min(end, Date.now() / 1000);
       const { series = [] } = await ask("api/metrics/query_range", {
         q,
         start,
         end,
         step: `${Math.round(step * 1000)}ms`,
       });
-      return plot(series.map(tempoSeries), period, actions);
+      return plot(
+        series.map((/** @type {object} */ one) => tempoSeries(one, finishedBy)),
+        period,
+        actions,
+      );
     },
   },
 };
@@ -111,14 +116,14 @@ function matrix(result, period, actions) {
 
 /**
  * @param {{ labels?: { key: string, value: Labels }[], samples?: Labels[] }} series
+ * @param {number} finishedBy A sample is dated by its step's end, and the last step may end later.
  * @returns {Series}
  */
-function tempoSeries({ labels: pairs = [], samples = [] }) {
+function tempoSeries({ labels: pairs = [], samples = [] }, finishedBy) {
   return {
     name: labels(Object.fromEntries(pairs.map(({ key, value }) => [key, Object.values(value)[0]]))),
-    points: samples.map(({ timestampMs, value }) => [
-      Number(timestampMs) / 1000,
-      Number(value ?? 0),
-    ]),
+    points: samples
+      .filter(({ timestampMs }) => Number(timestampMs) / 1000 <= finishedBy)
+      .map(({ timestampMs, value }) => [Number(timestampMs) / 1000, Number(value ?? 0)]),
   };
 }

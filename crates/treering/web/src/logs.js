@@ -8,7 +8,10 @@ import { labels, time } from "./format.js";
 export const MAX_LINES = 200;
 /** Sixteen digits alone are more often a span's id, or a time. */
 const TRACE_ID = /\b([0-9a-f]{32}|(?<=trace[\w.-]{0,4}["']?\s?[=:]\s?["']?)[0-9a-f]{16})\b/i;
-const TRACE_FIELD = /^trace_?id$/i;
+/** The names that a line's metadata may give its trace's id. */
+export const TRACE_FIELDS = ["trace", "Trace", "TRACE"].flatMap((trace) =>
+  ["_id", "_Id", "_ID", "id", "Id", "ID"].map((id) => trace + id),
+);
 
 /**
  * @param {Stream[]} streams
@@ -24,7 +27,7 @@ export function logLines(streams, openTrace) {
   );
   entries.sort((a, b) => Number(BigInt(b.nanos) - BigInt(a.nanos)));
   const rows = entries.slice(0, MAX_LINES).map(({ nanos, text, fields }) => {
-    const id = Object.entries(fields).find(([name]) => TRACE_FIELD.test(name))?.[1];
+    const id = TRACE_FIELDS.map((name) => fields[name]).find(Boolean);
     const whole = id && !text.split(TRACE_ID).includes(id) ? `${text} trace_id=${id}` : text;
     // Splitting on a group puts the ids at the odd places.
     const pieces = whole

@@ -3,27 +3,39 @@
 /** @import { Status, Tenants } from "./types.js" */
 import { Denied, get } from "./api.js";
 import { drawBill } from "./bill.js";
-import { byId, field, messageOf } from "./dom.js";
+import { byId, messageOf } from "./dom.js";
 import { changeIdentity, startExplorer } from "./explorer.js";
 import { drawHealth } from "./health.js";
+import { applyIdentity, credentials, startIdentity } from "./identity.js";
 import { drawMap } from "./map.js";
 import { Meter } from "./meter.js";
 import { drawNodes, drawRefusals } from "./nodes.js";
 import { drawTenants } from "./tenants.js";
-import { drawTiles } from "./tiles.js";
+import { clearTiles, drawTiles } from "./tiles.js";
 
 const POLL_MILLIS = 2000;
 const TIMEOUT_MILLIS = 15_000;
-/** Kept for the life of the tab. Only the tenant is ever in the address. */
-const IDENTITY = ["tenant", "user", "token"];
+/** The parts that only an admin may see. */
+const PRIVILEGED = [
+  "summary",
+  "health",
+  "map",
+  "database",
+  "tenants",
+  "bill",
+  "nodes",
+  "refusals",
+  "refused",
+];
 
-const meter = new Meter();
-let denied = false;
+let meter = new Meter();
+/** @type {string | undefined} The credentials that were denied, which are not tried again unasked. */
+let denied;
 let bill = Number.NaN;
 /** @type {Status | undefined} */
 let status;
 /** @type {{ usage?: string, status?: string, tenants?: string }} */
-const failures = {};
+let failures = {};
 
 /**
  * Each is polled apart, because the status needs the store and the members' figures do not.
@@ -31,29 +43,45 @@ const failures = {};
  * @param {(body: any, seconds: number) => void} take
  */
 async function poll(name, take) {
-  if (!denied && !document.hidden) {
+  const asker = credentials();
+  if (asker !== denied && !document.hidden) {
+    denied = undefined;
     const seconds = performance.now() / 1000;
+    const isWanted = () => asker === credentials() && asker !== denied;
     try {
-      take((await get(`admin/${name}`, {}, AbortSignal.timeout(TIMEOUT_MILLIS))).body, seconds);
-      delete failures[name];
+      const { body } = await get(`admin/${name}`, {}, AbortSignal.timeout(TIMEOUT_MILLIS));
+      if (isWanted()) {
+        take(body, seconds);
+        delete failures[name];
+      }
     } catch (error) {
-      denied = error instanceof Denied;
-      failures[name] = messageOf(error);
+      if (isWanted() && error instanceof Denied) forget(asker, error);
+      else if (isWanted()) failures[name] = messageOf(error);
     }
-    draw();
+    if (isWanted()) draw();
   }
   setTimeout(poll, POLL_MILLIS, name, take);
 }
 
+/**
+ * Takes away what earlier credentials could see.
+ * @param {string} asker
+ * @param {Denied} error
+ */
+function forget(asker, error) {
+  [denied, meter, status, bill, failures] = [asker, new Meter(), undefined, Number.NaN, {}];
+  for (const id of PRIVILEGED) byId(id).replaceChildren();
+  clearTiles();
+  byId("trouble").textContent = `The map and the figures need the admin right: ${error.message}`;
+}
+
 function draw() {
-  const stale = failures.usage ? "The figures below are stale" : "The map below is stale";
-  const effect = denied ? "The map and the figures need the admin right" : stale;
+  const effect = failures.usage ? "The figures below are stale" : "The map below is stale";
   const failure = failures.usage ?? failures.status;
   byId("trouble").textContent = failure ? `${effect}: ${failure}` : "";
   byId("map").classList.toggle("is-stale", "status" in failures);
   byId("tenants").classList.toggle("is-stale", "tenants" in failures);
   byId("tiles").classList.toggle("is-stale", "usage" in failures);
-  if (denied) return byId("health").replaceChildren();
   drawHealth(meter, status, failures);
   drawRefusals(meter);
   if (!status) return;
@@ -61,13 +89,11 @@ function draw() {
   drawNodes(status, meter);
 }
 
-for (const name of IDENTITY) field(name).value = sessionStorage.getItem(name) ?? "";
+startIdentity();
 byId("identity").onsubmit = (event) => {
   event.preventDefault();
-  for (const name of IDENTITY) sessionStorage.setItem(name, field(name).value.trim());
-  denied = false;
-  delete failures.usage;
-  delete failures.status;
+  applyIdentity();
+  denied = undefined;
   changeIdentity();
 };
 poll("usage", (usage, seconds) => {

@@ -10,6 +10,7 @@ const REFUSALS = {
   treering_failed_writes_total: "Writes",
   treering_denied_requests_total: "Access",
 };
+const CORDONS = { unreachable: "unreachable", store: "bad link to the store" };
 
 /**
  * @param {Status} status
@@ -41,12 +42,14 @@ export function drawNodes(status, meter) {
  * @param {Member} member
  * @param {Status} status
  */
-function tags({ address, roles, leaving, counters }, status) {
+function tags({ address, roles, leaving, cordon, counters }, status) {
   const held = Object.keys(roles).filter((role) => roles[role]);
   const names = held.length < Object.keys(roles).length ? held : [];
   if (address === status.coordinator) names.push("coordinator");
-  if (leaving) names.push("leaving");
+  // The map says of a cordoned member too that it is leaving.
+  if (leaving && !cordon) names.push("leaving");
   const made = names.flatMap((name) => [element("span.tag", name), " "]);
+  if (cordon) made.push(element("span.tag.bad", `cordoned: ${CORDONS[cordon]}`), " ");
   return counters ? made : [...made, element("span.tag.bad", "not answering")];
 }
 

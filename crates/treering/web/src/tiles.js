@@ -56,3 +56,10 @@ export function drawTiles(meter) {
     ]);
   }
 }
+
+export function clearTiles() {
+  for (const { figure, chart } of tiles) {
+    figure.textContent = "–";
+    chart.setData([[], []]);
+  }
+}

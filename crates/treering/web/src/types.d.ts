@@ -18,6 +18,7 @@ export interface Member {
   address: string;
   roles: Record<string, boolean>;
   leaving: boolean;
+  cordon: "unreachable" | "store" | null;
   counters: { databases_owned: number } | null;
 }
 

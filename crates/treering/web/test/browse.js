@@ -1,26 +1,10 @@
 // Uses the page, on a cluster with the records that tests/e2e/page.rs writes.
 
 import assert from "node:assert/strict";
-import { page, session, shows, url } from "./session.js";
+import { page, run, session, shows, signIn, url } from "./session.js";
 
 const MARKUP = '<img src="x" onerror="document.title=1">';
 const TRACE_ID = `${"0".repeat(30)}2a`;
-
-/** @type {(tenant: string, user: string, token: string) => Promise<void>} */
-async function signIn(tenant, user, token) {
-  await page.getByLabel("User").fill(user);
-  await page.getByLabel("Tenant").fill(tenant);
-  await page.getByLabel("Token").fill(token);
-  await page.getByRole("button", { name: "Use" }).click();
-}
-
-/** @type {(language: string, query: string) => Promise<void>} */
-async function run(language, query) {
-  await page.getByLabel("Language").selectOption(language);
-  await page.getByLabel("Query").fill(query);
-  await page.getByRole("button", { name: "Run" }).click();
-  await page.locator('#result[aria-busy="false"]').waitFor({ state: "attached" });
-}
 
 await session(async () => {
   await page.context().addCookies([{ name: "login", value: "ann", url }]);

@@ -1,17 +1,9 @@
 // Watches the page while the store fails under a steady sender. The store's URL is the last argument.
 
-import { more, page, session, shows, url } from "./session.js";
+import { inject, pushLine, steadily } from "./cluster.js";
+import { page, session, shows, url } from "./session.js";
 
-/** @param {object[]} rules */
-const inject = (rules) =>
-  fetch(`${more[0]}/_faults`, { method: "PUT", body: JSON.stringify({ rules }) });
-
-const sender = setInterval(() => {
-  const streams = [{ stream: { app: "steady" }, values: [[`${Date.now()}000000`, "a line"]] }];
-  const headers = { "content-type": "application/json" };
-  const body = JSON.stringify({ streams });
-  fetch(`${url}/loki/api/v1/push`, { method: "POST", headers, body }).catch(() => {});
-}, 200).unref();
+const sender = steadily(pushLine);
 
 await session(async () => {
   await page.goto(url);

@@ -6,7 +6,8 @@ import { chromium } from "playwright-core";
 export const [executablePath, url, ...more] = process.argv.slice(2);
 
 const browser = await chromium.launch({ executablePath });
-export const page = await browser.newPage();
+// A zone whose clocks change, since every time on the page is in UTC.
+export const page = await browser.newPage({ timezoneId: "America/New_York" });
 page.setDefaultTimeout(60_000);
 /** @type {string[]} */
 const faults = [];
@@ -20,6 +21,22 @@ page.on("request", (request) => {
 
 /** @type {(selector: string, hasText: string | RegExp) => Promise<void>} */
 export const shows = (selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/** @type {(tenant: string, user: string, token: string) => Promise<void>} */
+export async function signIn(tenant, user, token) {
+  await page.getByLabel("User").fill(user);
+  await page.getByLabel("Tenant").fill(tenant);
+  await page.getByLabel("Token").fill(token);
+  await page.getByRole("button", { name: "Use" }).click();
+}
+
+/** @type {(language: string, query: string) => Promise<void>} */
+export async function run(language, query) {
+  await page.getByLabel("Language").selectOption(language);
+  await page.getByLabel("Query").fill(query);
+  await page.getByRole("button", { name: "Run" }).click();
+  await page.locator('#result[aria-busy="false"]').waitFor({ state: "attached" });
+}
 
 /** @param {() => Promise<void>} steps */
 export async function session(steps) {
