@@ -21,7 +21,7 @@ use treering_eval::{Column, Grid};
 use treering_logs::Order;
 
 pub use self::{
-    api::{Permission, router},
+    api::{Permission, Tails, router},
     template::alert::{AlertTemplate, Expansion, Queried, Subject},
     worker::work,
 };

@@ -21,7 +21,7 @@ use treering_core::{Backend, Error, Result};
 use treering_eval::http::{json_reply, status};
 
 use self::request::Request;
-pub use self::tail::Permission;
+pub use self::tail::{Permission, Tails};
 
 /// The release of Loki whose API this is. Clients turn features on by it.
 const LOKI_VERSION: &str = "3.7.0";

@@ -25,7 +25,10 @@ use axum::{
     response::Response,
 };
 use itertools::Itertools;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 use treering_core::{Error, Result, TimeRange, Timestamp};
 use treering_eval::{
     Column, Grid, Grouping,
@@ -52,6 +55,7 @@ const MAX_REMEMBERED_LINES: usize = 256 << 10;
 const SECOND_BYTES: usize = 96;
 /// Polls may fail for this long before the tail closes. Nothing is missed meanwhile.
 const PATIENCE: Duration = Duration::from_secs(60);
+const CLOSING_TIME: Duration = Duration::from_secs(1);
 const ENTRIES_PER_FRAME: usize = 1000;
 const REMEMBERED_LINE_BYTES: usize = 32;
 /// What a WebSocket's closing frame can carry.
@@ -67,15 +71,30 @@ impl Permission {
     }
 }
 
+/// A node's open tails, which outlive their connections' requests.
+#[derive(Clone, Default)]
+pub struct Tails(watch::Sender<bool>);
+
+impl Tails {
+    /// Tells each tail, and each that opens later, that the node is stopping.
+    pub async fn close(&self) {
+        self.0.send_replace(true);
+        // A client that does not read must not keep the node.
+        drop(timeout(CLOSING_TIME, self.0.closed()).await);
+    }
+}
+
 pub async fn open(
     upgrade: WebSocketUpgrade,
     permission: Option<Extension<Permission>>,
+    tails: Option<Extension<Tails>>,
     request: Request,
 ) -> Result<Response, Response> {
+    let stopping = tails.unwrap_or_default().0.0.subscribe();
     let permission = permission.map_or_else(|| Permission::new(|| Ok(())), |given| given.0);
     let mut tail = Tail::new(request).map_err(failure)?;
     let history = tail.poll_patiently().await.map_err(failure)?;
-    Ok(upgrade.on_upgrade(|socket| tail.serve(socket, history, permission)))
+    Ok(upgrade.on_upgrade(|socket| tail.serve(socket, history, permission, stopping)))
 }
 
 /// A line's time, and its origin plus its place among equal lines.
@@ -134,15 +153,41 @@ impl Tail {
         })
     }
 
-    async fn serve(mut self, mut socket: WebSocket, mut news: News, permission: Permission) {
-        let error = 'polls: loop {
+    async fn serve(
+        mut self,
+        mut socket: WebSocket,
+        news: News,
+        permission: Permission,
+        mut stopping: watch::Receiver<bool>,
+    ) {
+        let is_stopping = async { stopping.wait_for(|&stops| stops).await.is_ok() };
+        let (code, cause) = tokio::select! {
+            true = is_stopping => (close_code::RESTART, "the node is stopping".into()),
+            cause = self.follow(&mut socket, news, permission) => match cause {
+                Some(cause) => (close_code::ERROR, cause),
+                None => return,
+            },
+        };
+        let reason = cause[..cause.floor_char_boundary(MAX_REASON_BYTES)].into();
+        // The client may be gone already.
+        drop(socket.send(Message::Close(Some(CloseFrame { code, reason }))).await);
+    }
+
+    /// Sends lines until the client leaves, or returns why it cannot go on.
+    async fn follow(
+        &mut self,
+        socket: &mut WebSocket,
+        mut news: News,
+        permission: Permission,
+    ) -> Option<String> {
+        loop {
             let frames = news.entries.chunks(ENTRIES_PER_FRAME).map(|part| (part, &[][..]));
             let notice = (!news.dropped.is_empty()).then_some((&[][..], &news.dropped[..]));
             for (entries, dropped) in frames.chain(notice).collect_vec() {
                 if let Err(cause) = permission.0() {
-                    break 'polls cause;
+                    return Some(cause);
                 } else if socket.send(self.frame(entries, dropped)).await.is_err() {
-                    return;
+                    return None;
                 }
             }
             let next = async {
@@ -152,18 +197,13 @@ impl Tail {
             };
             let closed = async { while let Some(Ok(_)) = socket.recv().await {} };
             news = tokio::select! {
-                () = closed => return,
+                () = closed => return None,
                 next = next => match next {
                     Ok(next) => next,
-                    Err(cause) => break cause,
+                    Err(cause) => return Some(cause),
                 },
             };
-        };
-        let reason = error[..error.floor_char_boundary(MAX_REASON_BYTES)].into();
-        // The client may be gone already.
-        drop(
-            socket.send(Message::Close(Some(CloseFrame { code: close_code::ERROR, reason }))).await,
-        );
+        }
     }
 
     fn frame(&self, entries: &[Entry], dropped: &[i64]) -> Message {

@@ -115,6 +115,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
             write_routes(args, shares, &node, &env, overrides.clone(), ledger),
         ));
     }
+    let tails = treering_logql::Tails::default();
     if args.roles().querier {
         let queries = Frontend {
             limits: args.query_limits(shares),
@@ -129,9 +130,10 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
             .merge(ruler.status_routes());
         let govern = |routes| queries.clone().govern(reusing_results(routes));
         // Mimir's and Loki's prefix.
-        let reads = govern(read_routes(scatter).merge(prometheus.clone()))
-            .nest("/prometheus", govern(prometheus))
-            .merge(ruler.reading_routes());
+        let reads =
+            govern(read_routes(scatter).layer(Extension(tails.clone())).merge(prometheus.clone()))
+                .nest("/prometheus", govern(prometheus))
+                .merge(ruler.reading_routes());
         routes = routes.merge(access.require(&[Right::Read], reads));
         // A rule both reads and writes.
         routes = routes.merge(access.require(&[Right::Read, Right::Write], ruler.writing_routes()));
@@ -141,7 +143,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     let leave = async {
         stop.await;
         tracing::info!("handing over and stopping");
-        node.shutdown().await;
+        tokio::join!(tails.close(), node.shutdown());
     };
     listener.serve(routes, leave).await;
     Ok(())

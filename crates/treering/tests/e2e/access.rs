@@ -183,3 +183,14 @@ fn a_tail_closes_when_its_token_is_revoked() {
     let Message::Close(Some(frame)) = socket.read().unwrap() else { panic!("a line was sent") };
     assert!(frame.reason.contains("token"), "{frame}");
 }
+
+#[test]
+fn a_tail_is_told_that_its_node_is_stopping() {
+    let cluster = Cluster::start(1, &[]);
+    let address =
+        cluster.url(0).replace("http", "ws") + "/loki/api/v1/tail?query=%7Bapp=%22a%22%7D";
+    let (mut socket, _) = tungstenite::connect(address).unwrap();
+    signal(cluster.nodes[0].pid, Signal::TERM);
+    let Message::Close(Some(frame)) = socket.read().unwrap() else { panic!("a line was sent") };
+    assert!(frame.reason.contains("stopping"), "{frame}");
+}
