@@ -3,14 +3,21 @@
 //! Groups are spread over a few objects, so that one LIST checks them all and a change rewrites a
 //! small share. Nodes poll only a tiny object that every change touches.
 
-use std::{collections::BTreeMap, io::Write, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io::{BufReader, BufWriter},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::join_all;
 use object_store::{ObjectStore, UpdateVersion, path::Path};
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
+use serde::{
+    Deserialize, Serialize,
+    de::{DeserializeOwned, IgnoredAny},
+};
 use tokio::time::{Instant, sleep, timeout};
 use treering_cluster::{Bucket, Object, Swap};
 use treering_core::{Error, Result};
@@ -273,25 +280,58 @@ fn encode(groups: &Groups) -> Vec<u8> {
     let compress = || {
         let mut encoder = zstd::Encoder::new(Vec::new(), 1)?;
         encoder.include_checksum(true)?;
-        encoder.write_all(&serde_json::to_vec(&object)?)?;
-        encoder.finish()
+        let mut buffered = BufWriter::new(encoder);
+        serde_json::to_writer(&mut buffered, &object)?;
+        buffered.into_inner().map_err(|error| error.into_error())?.finish()
     };
     compress().expect("writing to memory cannot fail")
 }
 
+/// The text is never whole in memory, since it repeats what groups share.
 fn decode(bytes: &[u8]) -> Result<Groups> {
-    let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());
-    let json = zstd::decode_all(bytes).map_err(|error| damaged(&error))?;
-    let Contents::<&RawValue> { format, groups, deleted, .. } =
-        serde_json::from_slice(&json).map_err(|error| damaged(&error))?;
-    if format != FORMAT {
-        return Err(Error::Newer(format!("format version {format}")));
+    fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T>> {
+        let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());
+        let json = zstd::Decoder::new(bytes).map_err(|error| damaged(&error))?;
+        let contents: Contents<T> =
+            serde_json::from_reader(BufReader::new(json)).map_err(|error| damaged(&error))?;
+        match contents.format {
+            FORMAT => Ok(contents),
+            format => Err(Error::Newer(format!("format version {format}"))),
+        }
     }
+    // Groups that cannot be read may be those of a newer format.
+    let Contents { groups, deleted, .. } =
+        read::<Vec<Stored>>(bytes).or_else(|error| read::<IgnoredAny>(bytes).and(Err(error)))?;
     let mut all = Groups::new();
-    for (list, is_deleted) in [(groups.get(), false), (deleted.map_or("[]", RawValue::get), true)] {
-        for stored in serde_json::from_str::<Vec<Stored>>(list).map_err(|error| damaged(&error))? {
+    for (list, is_deleted) in [(groups, false), (deleted.unwrap_or_default(), true)] {
+        for stored in list {
             all.insert(stored.key.clone(), Arc::new(Stored { is_deleted, ..stored }));
         }
     }
     Ok(all)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_long_text_that_stored_rules_repeat_is_held_once() {
+        let rule = json!({"alert": "A", "expr": "up", "annotations": {"a": "x".repeat(1000)}});
+        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
+        let group = json!({"name": "g", "rules": [rule, rule]});
+        let object =
+            json!({"format": 1, "groups": [{"key": key, "created_ms": 1, "group": group}]});
+        let groups = decode(&zstd::encode_all(object.to_string().as_bytes(), 1).unwrap()).unwrap();
+        let rules = &groups.values().next().unwrap().group.rules;
+        assert_eq!(rules[0].annotations["a"].as_ptr(), rules[1].annotations["a"].as_ptr());
+    }
+
+    #[test]
+    fn a_newer_format_is_not_taken_for_damage() {
+        let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":2}"#[..], 1).unwrap();
+        assert!(matches!(decode(&object), Err(Error::Newer(_))));
+    }
 }

@@ -1,17 +1,23 @@
 //! Rule groups as users write them, in Prometheus's YAML.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use serde_norway::Value;
 use treering_core::{Error, Result, Tenant};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::rule::Rule;
+use crate::{
+    rule::Rule,
+    text::{Texts, nullable, shared, texts},
+};
 
 const DEFAULT_INTERVAL_MS: i64 = 60_000;
 const MIN_INTERVAL_MS: i64 = 1000;
 const MAX_NAME_BYTES: usize = 1024;
+/// Every node that answers queries holds all of them.
+const MAX_TENANT_BYTES: usize = 128 << 20;
+/// What a label or annotation takes beside its text.
+const ENTRY_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -47,31 +53,32 @@ pub struct Group {
     /// The most series or alerts that one rule may give. Zero is no limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub labels: BTreeMap<String, String>,
+    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: Texts,
     /// Thanos's. No answer here is ever partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     partial_response_strategy: Option<String>,
-    #[serde(default)]
+    #[serde(default, deserialize_with = "nullable")]
     pub rules: Vec<Definition>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Definition {
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, deserialize_with = "nullable", skip_serializing_if = "String::is_empty")]
     pub record: String,
-    #[serde(default, skip_serializing_if = "String::is_empty")]
+    #[serde(default, deserialize_with = "nullable", skip_serializing_if = "String::is_empty")]
     pub alert: String,
-    pub expr: String,
+    #[serde(deserialize_with = "shared")]
+    pub expr: Arc<str>,
     #[serde(default, rename = "for", skip_serializing_if = "Option::is_none")]
     pub hold: Option<Period>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keep_firing_for: Option<Period>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub labels: BTreeMap<String, String>,
-    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub annotations: BTreeMap<String, String>,
+    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    pub labels: Texts,
+    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    pub annotations: Texts,
 }
 
 /// A duration, which is given back as it was written.
@@ -135,7 +142,25 @@ impl Group {
         Self { name: self.name.clone(), interval, query_offset, ..Self::default() }
     }
 
-    fn check(&self, language: Language) -> Result<(), String> {
+    /// About the size of its rules, each with the group's labels.
+    pub fn bytes(&self) -> usize {
+        let periods = |both: [&Option<Period>; 2]| -> usize {
+            both.into_iter().flatten().map(|period| period.0.len()).sum()
+        };
+        let own = |rule: &Definition| {
+            let texts = bytes_of(&rule.labels) + bytes_of(&rule.annotations);
+            rule.name().len()
+                + rule.expr.len()
+                + texts
+                + periods([&rule.hold, &rule.keep_firing_for])
+        };
+        let settings = periods([&self.interval, &self.query_offset])
+            + self.partial_response_strategy.as_ref().map_or(0, String::len);
+        let labels = bytes_of(&self.labels) * self.rules.len().max(1);
+        settings + labels + self.rules.iter().map(own).sum::<usize>()
+    }
+
+    pub fn check(&self, language: Language) -> Result<(), String> {
         check_name(&self.name)?;
         if self.interval_ms() < MIN_INTERVAL_MS {
             return Err("the least interval is 1s".into());
@@ -152,74 +177,20 @@ pub fn check_name(name: &str) -> Result<(), String> {
     fits.then_some(()).ok_or_else(|| format!("a name has 1 to {MAX_NAME_BYTES} bytes"))
 }
 
-/// What a client sent for a namespace.
-pub struct Upload {
-    pub groups: Vec<Group>,
-    /// A file stands for all of the namespace, and a lone group only for itself.
-    pub is_file: bool,
-    /// As mimirtool's files state it.
-    pub namespace: Option<String>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct File {
-    #[serde(default)]
-    namespace: Option<String>,
-    #[serde(default)]
-    groups: Vec<Group>,
-}
-
-/// The Prometheus Operator's `PrometheusRule`.
-#[derive(Deserialize)]
-struct Resource {
-    spec: File,
-}
-
-impl Upload {
-    /// Reads and checks a group, or the documents of a rule file.
-    pub fn parse(text: &str, language: Language) -> Result<Self> {
-        let upload = Self::read(text.trim_start_matches('\u{feff}'))
-            .map_err(|error| Error::Invalid(format!("the rules cannot be read: {error}")))?;
-        let mut names = BTreeSet::new();
-        for group in &upload.groups {
-            let unique = names.insert(&group.name).then_some(()).ok_or("it is there twice".into());
-            (unique.and_then(|()| group.check(language)))
-                .map_err(|cause| Error::Invalid(format!("group {:?}: {cause}", group.name)))?;
-        }
-        Ok(upload)
+/// Refuses groups that are more than one tenant may have.
+pub fn check_tenant_bytes<'a>(groups: impl IntoIterator<Item = &'a Group>) -> Result<()> {
+    let bytes: usize = groups.into_iter().map(Group::bytes).sum();
+    if bytes <= MAX_TENANT_BYTES {
+        return Ok(());
     }
+    Err(Error::Invalid(format!(
+        "a tenant's rules may have {} MiB, with aliases and groups' labels spelled out in each \
+         rule, and these have {} MiB",
+        MAX_TENANT_BYTES >> 20,
+        bytes.div_ceil(1 << 20)
+    )))
+}
 
-    fn read(text: &str) -> serde_norway::Result<Self> {
-        let documents = || serde_norway::Deserializer::from_str(text);
-        let mut upload = Self { groups: Vec::new(), is_file: false, namespace: None };
-        for (shape, document) in documents().zip(documents()) {
-            let written = Value::deserialize(shape)?;
-            let mut shape = written.clone();
-            shape.apply_merge()?;
-            // Only a typed reading takes 5 for a string and names lines, and it knows no `<<`.
-            let merged = (shape != written).then(|| serde_norway::to_string(&shape)).transpose()?;
-            let document = merged.as_deref().map_or(document, serde_norway::Deserializer::from_str);
-            let file = match (shape.get("spec"), shape.get("groups")) {
-                _ if shape.is_null() => continue,
-                (Some(_), _) => Resource::deserialize(document)?.spec,
-                (_, Some(_)) => File::deserialize(document)?,
-                _ => {
-                    upload.groups.push(Group::deserialize(document)?);
-                    continue;
-                }
-            };
-            upload.groups.extend(file.groups);
-            upload.is_file = true;
-            if let Some(stated) = file.namespace
-                && *upload.namespace.get_or_insert_with(|| stated.clone()) != stated
-            {
-                return Err(serde::de::Error::custom("a file may hold only one namespace"));
-            }
-        }
-        if upload.groups.is_empty() && !upload.is_file {
-            return Err(serde::de::Error::custom("there is neither a group nor a list of groups"));
-        }
-        Ok(upload)
-    }
+fn bytes_of(texts: &Texts) -> usize {
+    texts.iter().map(|(name, text)| ENTRY_BYTES + name.len() + text.len()).sum()
 }

@@ -25,6 +25,8 @@ mod outage;
 mod output;
 mod rule;
 mod schedule;
+mod text;
+mod upload;
 
 use std::sync::{Arc, atomic::AtomicUsize};
 
@@ -119,7 +121,7 @@ impl Ruler {
 /// Checks a rule file as a node would, and returns the namespace that it states.
 pub fn check_file(text: &str, is_logql: bool) -> Result<Option<String>> {
     let language = if is_logql { group::Language::Logql } else { group::Language::Promql };
-    Ok(group::Upload::parse(text, language)?.namespace)
+    Ok(upload::Upload::parse(text, language)?.namespace)
 }
 
 fn rfc3339(millis: i64) -> String {

@@ -2,8 +2,10 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use foldhash::HashSet;
-use treering_core::{Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp};
+use foldhash::{HashMap, HashSet};
+use treering_core::{
+    Charge, Error, Labels, METRIC_NAME, Query, QueryLimits, Result, Timestamp, budget::give_way,
+};
 use treering_eval::Pacer;
 use treering_logql::{AlertTemplate, Expansion, Queried, Subject};
 use treering_promql::{Data, Timing, Value};
@@ -18,6 +20,9 @@ use crate::{
 const MAX_ALERTS: usize = 50_000;
 /// Different ones, by the templates of one rule in one evaluation.
 const MAX_TEMPLATE_QUERIES: usize = 100;
+const MAX_TEMPLATE_BYTES: usize = 1 << 20;
+/// The most that a byte of a template takes once parsed.
+const PARSED_BYTES_PER_BYTE: usize = 64;
 
 pub struct Rule {
     pub name: String,
@@ -39,8 +44,9 @@ pub struct Alerting {
 }
 
 enum Text {
-    Plain(String),
-    Template(AlertTemplate),
+    Plain(Arc<str>),
+    /// It takes many times its length once parsed, so only an evaluation that needs it does that.
+    Template(Arc<str>),
 }
 
 pub enum Found {
@@ -67,14 +73,16 @@ impl Rule {
         } else if rule.record.contains(['{', '}']) {
             return Err("`record` is a metric's name, and its labels go in `labels`".into());
         }
-        let compile = |(name, text): (&String, &String)| {
+        let compile = |(name, text): (&String, &Arc<str>)| {
             if name.is_empty() || name == METRIC_NAME {
                 return Err(format!("{name:?} cannot be a label's name"));
             } else if !is_alerting || !text.contains("{{") {
                 return Ok((name.clone(), Text::Plain(text.clone())));
+            } else if text.len() > MAX_TEMPLATE_BYTES {
+                return Err(format!("{name}: a template may have {MAX_TEMPLATE_BYTES} bytes"));
             }
-            let template = AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
-            Ok((name.clone(), Text::Template(template)))
+            AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
+            Ok((name.clone(), Text::Template(text.clone())))
         };
         let limits = &QueryLimits::default();
         let reads = match language {
@@ -92,7 +100,7 @@ impl Rule {
         let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
         Ok(Self {
             name: rule.name().into(),
-            expr: rule.expr.as_str().into(),
+            expr: rule.expr.clone(),
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             reads: reads.filter(|_| !may_query),
@@ -116,7 +124,14 @@ impl Rule {
             let (limit, count) = (self.limit, series.len());
             return Ok(Found::TooMany(format!("exceeded limit of {limit} with {count} {kind}")));
         }
-        let mut expander = Expander { rule: self, config, query, millis, queried: Vec::new() };
+        let mut expander = Expander {
+            rule: self,
+            config,
+            query,
+            millis,
+            queried: Vec::new(),
+            parsed: HashMap::default(),
+        };
         let (mut outcomes, mut seen, mut pacer) =
             (Vec::new(), HashSet::default(), Pacer::default());
         for (labels, value) in series {
@@ -173,6 +188,7 @@ struct Expander<'a> {
     query: &'a Query,
     millis: i64,
     queried: Vec<Queried>,
+    parsed: HashMap<Arc<str>, Arc<AlertTemplate>>,
 }
 
 impl Expander<'_> {
@@ -182,27 +198,40 @@ impl Expander<'_> {
         labels: &Labels,
         value: &Value,
     ) -> Result<Vec<(&'t str, String)>> {
-        let mut expanded = Vec::new();
+        let (mut expanded, mut charge) = (Vec::new(), Charge::new(self.query));
         for (name, text) in texts {
             let text = match text {
-                Text::Plain(text) => text.clone(),
+                Text::Plain(text) => text.to_string(),
                 Text::Template(template) => (self.run(template, labels, number(value)).await?)
                     .unwrap_or_else(|cause| format!("<error expanding template: {cause}>")),
             };
+            charge.add(text.len())?;
             expanded.push((name.as_str(), text));
         }
         Ok(expanded)
     }
 
+    fn parse(&mut self, source: &Arc<str>) -> Result<Arc<AlertTemplate>> {
+        if let Some(template) = self.parsed.get(source) {
+            return Ok(template.clone());
+        }
+        self.query.charge(PARSED_BYTES_PER_BYTE * source.len())?;
+        let template = Arc::new(AlertTemplate::new(source).map_err(Error::Invalid)?);
+        self.parsed.insert(source.clone(), template.clone());
+        Ok(template)
+    }
+
     /// A template cannot wait, so it starts again after each query that it turns out to need.
     async fn run(
         &mut self,
-        template: &AlertTemplate,
+        source: &Arc<str>,
         labels: &Labels,
         value: f64,
     ) -> Result<Result<String, String>> {
         let (time, external_url) = (Timestamp::from_millis(self.millis), &self.config.external_url);
+        let template = self.parse(source)?;
         loop {
+            give_way().await;
             let subject = Subject { labels, value, time, external_url, queried: &self.queried };
             let text = match template.expand(&subject) {
                 Expansion::Text(text) => return Ok(Ok(text)),

@@ -11,18 +11,25 @@ use axum::{
 };
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use tokio::sync::Semaphore;
 use treering_core::{Error, Tenant};
 
 use super::Failure;
 use crate::{
     Ruler,
     catalog::Stored,
-    group::{Group, GroupKey, Language, Upload, check_name},
+    group::{Group, GroupKey, Language, check_name, check_tenant_bytes},
+    upload::Upload,
 };
 
 const MAX_BODY_BYTES: usize = 16 << 20;
 /// Every node that answers queries holds all of them.
 const MAX_TENANT_RULES: usize = 100_000;
+
+/// The bytes of the requests that wait to be read.
+static WAITING: Semaphore = Semaphore::const_new(4 * MAX_BODY_BYTES);
+/// YAML takes many times its size to read or write, so a node does one at a time.
+static AT_WORK: Semaphore = Semaphore::const_new(1);
 
 const PREFIXES: [(&str, Language); 4] = [
     ("/prometheus/config/v1/rules", Language::Promql),
@@ -102,6 +109,8 @@ async fn read(
     if found.is_empty() && place.namespace.is_some() {
         return Err(absent(&place));
     }
+    // Earlier releases stored any amount.
+    check_tenant_bytes(found.iter().map(|stored| &stored.group))?;
     apart(move || {
         let mut namespaces = BTreeMap::<_, Vec<_>>::new();
         for stored in &found {
@@ -119,6 +128,9 @@ fn yaml(value: &impl Serialize) -> Response {
 
 /// Thousands of rules take too long for a thread that serves sockets.
 async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
+    let turn = AT_WORK.acquire().await.expect("it is never closed");
+    // The work goes on if its client leaves, and so must hold the turn itself.
+    let work = move || (work(), turn).0;
     Ok(tokio::task::spawn_blocking(work).await.map_err(Error::from)?)
 }
 
@@ -130,7 +142,10 @@ async fn store(
 ) -> Result<Response, Failure> {
     check_name(&namespace).map_err(|cause| Error::Invalid(format!("the namespace: {cause}")))?;
     let language = api.1;
+    let busy = |_| Error::Unavailable("too many rule files are waiting to be read".into());
+    let place = WAITING.try_acquire_many(body.len() as u32).map_err(busy)?;
     let Upload { groups, is_file, .. } = apart(move || Upload::parse(&body, language)).await??;
+    drop(place);
     let mut changes = BTreeMap::new();
     if is_file {
         let place = Place { namespace: Some(namespace.clone()), group: None };
@@ -143,6 +158,7 @@ async fn store(
     let kept =
         api.0.catalog.groups(|own| own.key.tenant == tenant && !changes.contains_key(&own.key));
     let all = kept.iter().map(|stored| &stored.group).chain(changes.values().flatten());
+    check_tenant_bytes(all.clone())?;
     let rules: usize = all.map(|group| group.rules.len().max(1)).sum();
     if rules > MAX_TENANT_RULES {
         let cause = format!("a tenant may have {MAX_TENANT_RULES} rules, and this makes {rules}");

@@ -94,7 +94,7 @@ async fn rules(
         wanted.peek().is_none() || wanted.any(|wanted| wanted == name)
     };
     let is_wanted = |rule: &Definition| {
-        let label = |name: &str| rule.labels.get(name).map_or("", String::as_str);
+        let label = |name: &str| rule.labels.get(name).map_or("", |text| text);
         let matches =
             |all: &Vec<treering_core::Matcher>| all.iter().all(|m| m.matches(label(m.name())));
         kind.is_none_or(|kind| (kind == "alert") == rule.record.is_empty())
@@ -128,6 +128,9 @@ async fn rules(
             false => None,
         };
         let Stored { key, group, .. } = &**stored;
+        // As a tree, and then as text.
+        let mut shown = Charge::new(&query);
+        shown.add(3 * group.bytes())?;
         let last = checkpoint.time_ms.map_or(NEVER.into(), rfc3339);
         let rules = group.rules.iter().zip(group.rule_ids()).filter(|(rule, _)| is_wanted(rule));
         let rules =

@@ -3,6 +3,7 @@
 mod alertmanager;
 mod alerts;
 mod cluster;
+mod files;
 mod series;
 
 use cluster::{Cluster, START_MS};

@@ -1,0 +1,76 @@
+//! What the YAML of a rule file means, and how much it may hold.
+
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+#[tokio::test(start_paused = true)]
+async fn values_stay_as_they_are_written_and_null_is_nothing() {
+    let cluster = Cluster::start(1).await;
+    let file = "
+groups:
+- name: shop
+  interval: 1s
+  labels:
+  rules:
+  - &first
+    alert: First
+    expr: vector(1)
+    labels: &common {team: shop, owner: ada}
+    annotations: ~
+  - <<: *first
+    alert: Second
+    labels: {<<: *common, owner: null, version: 1.10, build: 12e3, mode: 0x1F, on: True}
+- name: empty
+  rules: null
+---
+---
+groups:
+";
+    cluster.store("ns", file).await;
+    cluster.wait(15).await;
+    let alerts = cluster.alerts().await;
+    let expected = json!({
+        "alertname": "Second", "team": "shop",
+        "version": "1.10", "build": "12e3", "mode": "0x1F", "on": "True",
+    });
+    assert_eq!(alerts[1]["labels"], expected);
+
+    let read = async || cluster.call("GET", "/config/v1/rules/ns/shop", "").await.1;
+    let shown = read().await;
+    cluster.store("ns", &shown).await;
+    assert_eq!(read().await, shown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_file_that_multiplies_is_refused_and_one_that_shares_is_not() {
+    let cluster = Cluster::start(1).await;
+    let file = |head: &str, text: &str, rule: &str| {
+        let rules = format!("- {{alert: A, expr: up, {rule}}}\n").repeat(300);
+        format!("name: g\n{head}\nrules:\n{rules}").replace("TEXT", text)
+    };
+    let (long, mut faults) = ("x".repeat(500_000), Vec::new());
+    let (anchor, alias) = ("partial_response_strategy: &text TEXT", "annotations: {a: *text}");
+    for (body, message) in [
+        (file(anchor, &long, alias), "budget"),
+        (file("labels: {a: TEXT}", &long, ""), "128 MiB"),
+        (format!("groups: [{{name: g, rules: {}", "[".repeat(4 << 20)), "line 1"),
+    ] {
+        let (status, reply) = cluster.call("POST", "/config/v1/rules/ns", &body).await;
+        faults.extend((status != 400 || !reply.contains(message)).then_some((status, reply)));
+    }
+    assert_eq!(faults, []);
+    cluster.store("ns", &file(anchor, "short", alias)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_template_of_many_large_patterns_fails_alone() {
+    let cluster = Cluster::start(1).await;
+    let many: String = (0..3000).map(|n| format!(r#"{{{{count `\pL{{30}}{n}` "a"}}}}"#)).collect();
+    let annotations = json!({"many": many, "one": "{{count `a+` `aba`}}"});
+    let rule = json!({"alert": "A", "expr": "vector(1)", "annotations": annotations});
+    cluster.store("ns", &json!({"name": "g", "rules": [rule]}).to_string()).await;
+    cluster.wait(90).await;
+    let shown: Value = cluster.alerts().await[0]["annotations"].take();
+    assert!(shown["many"].as_str().unwrap().contains("CPU time") && shown["one"] == "2", "{shown}");
+}
