@@ -9,7 +9,7 @@ matchers took 182 MiB, and one pattern of 40,000 `\pL` took 282 MiB before it wa
 when compiled were counted. And its limit on size applies only after each Unicode class has been spelled out.
 
 **Fix.** `re2::Regex` uses `regex-automata`, which lets the caller own that memory. Each thread keeps 8 MiB of it for all patterns, in all three
-query languages. Compiled patterns are shared through one cache of 32 MiB. `re2::Tally` holds a request's limits: 1,024 patterns in PromQL,
+query languages. Compiled patterns are shared through one cache of 32 MiB. `re2::Tally` holds a request's limits: 1,024 patterns in PromQL and TraceQL,
 and 256 Unicode classes or wide ranges. A pattern whose groups times its size would make a search's tables huge is refused.
 
 A count alone would not have done: LogQL's 256 patterns on 32 threads could still hold gigabytes. A smaller automaton for each would have slowed

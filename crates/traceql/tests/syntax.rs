@@ -104,8 +104,12 @@ fn half_typed_queries_keep_their_complete_conditions() {
         assert_eq!(complete(query), pipeline(expected), "{query}");
     }
     let costly = format!("{{ true {} }}", "&& .a =~ `x{2}` ".repeat(65));
-    for (query, refusal) in [("{ parent.a = 1 }", Refusal::Unsupported), (&costly, Refusal::Limit)]
-    {
+    let many = format!("{{ true {} }}", "&& .a =~ `x.y` ".repeat(1025));
+    for (query, refusal) in [
+        ("{ parent.a = 1 }", Refusal::Unsupported),
+        (&costly, Refusal::Limit),
+        (&many, Refusal::Limit),
+    ] {
         let error = syntax::parse_incomplete(query, &QueryLimits::default()).unwrap_err();
         assert_eq!(error.refusal, refusal);
     }

@@ -18,11 +18,11 @@ const MAX_WIDE_CLASSES: usize = 256;
 /// A range is wide if it ends past the alphabets.
 const FIRST_WIDE_END: u32 = 0x3000;
 /// How many [`is_costly`] patterns one query may have.
-pub const MAX_COSTLY_PATTERNS: usize = 64;
+const MAX_COSTLY_PATTERNS: usize = 64;
 
 /// Whether a pattern can compile to far more than its length: it counts repeats or names a
 /// Unicode class.
-pub fn is_costly(pattern: &str) -> bool {
+fn is_costly(pattern: &str) -> bool {
     pattern.split('{').skip(1).any(starts_repeat)
         || pattern.contains(r"\p")
         || pattern.contains(r"\P")

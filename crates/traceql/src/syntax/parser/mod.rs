@@ -5,10 +5,7 @@ mod incomplete;
 mod metrics;
 mod pipeline;
 
-use treering_core::{
-    QueryLimits,
-    re2::{MAX_COSTLY_PATTERNS, is_costly},
-};
+use treering_core::{QueryLimits, re2::Tally};
 
 use super::{
     Field, ParseError, Refusal, Root,
@@ -25,7 +22,7 @@ pub struct Parser<'a> {
     next: usize,
     depth: usize,
     max_depth: usize,
-    costly_patterns: usize,
+    patterns: Tally,
     /// Whether what is unfinished is left out.
     is_lenient: bool,
     /// The first failed check. It is reported only if the whole text parses.
@@ -57,7 +54,7 @@ impl<'a> Parser<'a> {
             next: 0,
             depth: 0,
             max_depth,
-            costly_patterns: 0,
+            patterns: Tally::default(),
             is_lenient,
             failed_check,
         })
@@ -162,14 +159,8 @@ impl<'a> Parser<'a> {
 
     /// Comes before a pattern is compiled, since that is the cost to bound.
     fn count_pattern(&mut self, pattern: &str) -> Result<()> {
-        self.costly_patterns += usize::from(is_costly(pattern));
-        if self.costly_patterns <= MAX_COSTLY_PATTERNS {
-            return Ok(());
-        }
-        let cause = format!(
-            "more than {MAX_COSTLY_PATTERNS} regular expressions count repeats or name Unicode classes"
-        );
-        Err(ParseError::new(Refusal::Limit, self.text, self.offset(), cause))
+        let counted = self.patterns.add(pattern);
+        counted.map_err(|cause| ParseError::new(Refusal::Limit, self.text, self.offset(), cause))
     }
 
     fn peek(&self) -> &Token<'a> {
