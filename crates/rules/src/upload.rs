@@ -78,6 +78,8 @@ fn options() -> serde_saphyr::Options {
             enforce_alias_anchor_ratio: false,
         },
         budget_scope: serde_saphyr::budget::EnforcingPolicy::AllContent,
+        // So that a label may be called `null`. Values are read as options.
+        null_as_string: true,
         with_snippet: false,
     }
 }
@@ -114,7 +116,10 @@ enum Document {
 
 impl<'de> Deserialize<'de> for Document {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_map(ByFirstKey)
+        let mut track = serde_path_to_error::Track::new();
+        let read =
+            serde_path_to_error::Deserializer::new(from, &mut track).deserialize_map(ByFirstKey);
+        read.map_err(|error| serde::de::Error::custom(format!("in `{}`, {error}", track.path())))
     }
 }
 

@@ -53,6 +53,7 @@ async fn a_file_that_multiplies_is_refused_and_one_that_shares_is_not() {
     let (anchor, alias) = ("partial_response_strategy: &text TEXT", "annotations: {a: *text}");
     for (body, message) in [
         (file(anchor, &long, alias), "budget"),
+        (file("", "", "for: soon"), "in `rules[0].for`"),
         (file("labels: {a: TEXT}", &long, ""), "128 MiB"),
         (format!("groups: [{{name: g, rules: {}", "[".repeat(4 << 20)), "line 1"),
     ] {
