@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use tokio::{sync::Mutex, time::sleep};
 use treering_core::{Job, Result, Signal, TimeRange, Timestamp};
 
-use super::{Database, Manifest};
+use super::{Database, Manifest, compaction::Site};
 use crate::Lane;
 
 /// How long a damaged file holds up the rewriting.
@@ -57,7 +57,7 @@ impl Database {
         self.spawn(Lane::Flush, async move {
             let _turn = turn;
             while let Some((signal, job)) = database.next_purge(floor) {
-                let rewrite = database.compact(signal, job);
+                let rewrite = database.compact(signal, job, Site::Owner);
                 let (_, damaged) = database.deleting_below(floor, rewrite).await?;
                 if !damaged.is_empty() {
                     sleep(RETRY_AFTER).await;

@@ -1,7 +1,10 @@
 //! Changes of retention, and what is written and read just after them.
 
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 use treering_core::{KeySet, Signal, TimeRange};
 
 use super::{
@@ -12,7 +15,7 @@ use super::{
     settings::retention,
     simulate, toy,
 };
-use crate::{Config, Scaling};
+use crate::{Config, Roles, Scaling};
 
 impl Cluster {
     async fn with_records_that_expired_in_a_stop() -> Self {
@@ -144,6 +147,21 @@ fn a_shorter_retention_deletes_older_records_from_files_that_also_hold_newer_one
             assert_eq!(cluster.audit(0).await, 10);
         });
     }
+}
+
+#[test]
+fn an_owner_rewrites_its_files_itself_since_a_compactor_may_know_no_floors() {
+    simulate(async {
+        let cluster = Cluster::start(7, 1, hurried(30 * DAY)).await;
+        let roles = Roles { writer: false, coordinator: false, ..Roles::ALL };
+        cluster.world.boot_with(1, Config { roles, ..hurried(30 * DAY) });
+        futures::join!(cluster.send_aged(20 * DAY), cluster.send_aged(2 * DAY));
+        sleep(seconds(60)).await;
+        let (trap, next_to_write) = oneshot::channel();
+        cluster.world.store.faults.lock().trap = Some(("segments/", trap));
+        cluster.keep_days(7).await;
+        assert_eq!(timeout(seconds(60), next_to_write).await.unwrap().unwrap().machine, 0);
+    });
 }
 
 #[test]
