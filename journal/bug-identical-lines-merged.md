@@ -12,7 +12,7 @@ millisecond, each alone in two requests.
 - That alone doubled a fine clock's lines: an outside checker puts lines on the cutovers' whole seconds and resends them in new company, and
   it reported 98 doubles in its answers within five minutes. So a gateway remembers the streams that it has seen with finer times (`logs/fine_clocks.rs`), and
   their lone lines are known by content. Memory had been rejected because it differs between a request and its resend. With aliases that does no harm:
-  either origin is a repeat of the other.
+  either origin is a repeat of the other. The same seed then reported none.
 - A storm with a clock of milliseconds lost lines at every batch's edge. Where a request has one text twice in a millisecond and again in
   another, the recurring lines at that stream's edges are known by their request.
 
