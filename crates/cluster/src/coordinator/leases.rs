@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use treering_core::{DatabaseId, Timestamp};
 
-use super::{balance::Balancer, roster::Roster};
+use super::{balance::Balancer, roster::Roster, wakes::Room};
 use crate::{
     Dormant, Holding, Lease, Map, MemberId, Token,
     protocol::{message::Progress, view::nanos},
@@ -74,6 +74,7 @@ pub(super) fn regrant<'a>(
 
 fn settle_all(map: &mut Map, roster: &Roster) {
     let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
+    let mut room = Room::new(map, roster);
     for index in 0..map.epochs.len() {
         let time = map.epoch_time(index);
         let is_live =
@@ -89,11 +90,16 @@ fn settle_all(map: &mut Map, roster: &Roster) {
                 database.holding.leases().filter_map(|own| roster.report(database.id, own));
             let reached = &mut map.epochs[index].woken_from[range];
             *reached = reports.map(|report| report.spare_version).fold(*reached, u64::max);
+            // Records go first, since retention can wait.
+            let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
+                true => dormant.expires.is_some_and(|expires| expires <= expired_below),
+                false => roster.requests.wake.contains(&database.id),
+            };
             let holding = match settle(map, roster, database.id, database.holding) {
                 Holding::Dormant(dormant)
                     if is_live
-                        || roster.requests.wake.contains(&database.id)
-                        || dormant.expires.is_some_and(|expires| expires <= expired_below) =>
+                        || roster.requests.cut.contains(&database.id)
+                        || is_wanted(dormant) && (time.end > map.time || room.take(map, index)) =>
                 {
                     map.epochs[index].woken_from[range] = dormant.manifest_version;
                     Holding::Vacant

@@ -18,6 +18,7 @@ mod spare;
 mod term;
 mod time;
 mod votes;
+mod wakes;
 
 use std::{sync::Arc, time::Duration};
 

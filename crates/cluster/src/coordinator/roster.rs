@@ -61,7 +61,10 @@ impl Peer {
 /// What members and operators have asked for.
 #[derive(Default)]
 pub(super) struct Requests {
+    /// Asked for again until there is room.
     pub wake: BTreeSet<DatabaseId>,
+    /// Those that a cut of the retention goes through, which are asked for only once.
+    pub cut: BTreeSet<DatabaseId>,
     /// The latest time of a record that waits for the horizon.
     waiting_record: Option<Timestamp>,
     pub scale: Option<ScaleRequest>,

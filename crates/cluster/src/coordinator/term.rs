@@ -188,7 +188,7 @@ impl Coordinator {
             time::advance(&mut map, clocks, spared.as_deref());
             let is_cut = time::is_cut(&base, &map);
             if is_cut {
-                roster.requests.wake.extend(leases::straddling(&map, map.floor));
+                roster.requests.cut.extend(leases::straddling(&map, map.floor));
             }
             leases::deal(&mut map, roster, usual_load, is_gathered, now);
             if is_cut || map.floor < base.floor {
@@ -205,6 +205,7 @@ impl Coordinator {
                 has_stopped,
             );
             roster.requests.wake.clear();
+            roster.requests.cut.clear();
             map.wanted_writers =
                 (roster.demands(&map).iter().sum::<f32>().ceil() as u32).clamp(1, MAX_RANGES);
             !commands.is_empty()

@@ -93,6 +93,16 @@ impl Database {
         *next_at = self.cx.now() + self.cx.config.flush_interval / TIMED_FLUSHES_PER_INTERVAL;
     }
 
+    /// About what its tables would hold if they flushed now.
+    pub fn lasting_bytes(&self) -> u64 {
+        let held = *self.memory_bytes.lock();
+        let lasting = |(table, held): (&TableState, u64)| {
+            let flushable = table.unflushed_bytes() * MEMORY_PER_LOG_BYTE;
+            held.saturating_sub(flushable).max(table.resident_bytes)
+        };
+        self.state.read(|state| state.tables.iter().zip(held).map(lasting).sum())
+    }
+
     /// Flushes every table that has at least `bytes` in the log, to free memory.
     pub fn flush_larger_than(&self, bytes: u64) {
         let is_large = |table: &TableState| table.applied_bytes - table.frozen_bytes >= bytes;

@@ -5,6 +5,7 @@ mod bundle;
 mod damage;
 mod introduce;
 mod outbox;
+mod receipts;
 mod route;
 mod sampler;
 mod tally;
@@ -18,15 +19,16 @@ use damage::Sightings;
 use futures::{StreamExt, stream::FuturesUnordered};
 use outbox::Outbox;
 use parking_lot::Mutex;
+use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 use tally::Tally;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, Timestamp,
 };
 
 use crate::{
-    Holding, Lease, Map,
+    Holding, Lane, Lease, Map,
     context::{Context, within},
     database::damage::is_damage,
     membership::Membership,
@@ -75,13 +77,17 @@ pub(crate) struct Gateway {
     sampler: Mutex<Sampler>,
     brakes: Brakes,
     damaged: Sightings,
+    receipts: Arc<Receipts>,
 }
 
 impl Gateway {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
         let outbox = Outbox::start(cx.clone(), writer.clone());
+        let receipts = Arc::new(Receipts::default());
+        cx.spawn(Lane::Control, receipts.clone().keep_following(cx.clone()));
         Self {
+            receipts,
             outbox,
             writer,
             cx,
@@ -106,6 +112,12 @@ impl Gateway {
         // A lone part's refusal wastes nothing that another writer has stored.
         let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         self.note_load(batch, &parts);
+        let is_dormant =
+            |part: &Part| matches!(map.holding(part.database), Some(Holding::Dormant(_)));
+        if parts.len() > 1 && parts.iter().any(is_dormant) {
+            refusals.merge(self.write_waking(&map, batch, &parts, deadline).await?);
+            return Ok(refusals);
+        }
 
         // Nearly every part is stored at its first attempt, and needs no future of its own.
         let (tally, mut further) = (Arc::new(Tally::new(parts.len())), FuturesUnordered::new());
@@ -142,6 +154,42 @@ impl Gateway {
         }
         let now = self.cx.now();
         self.writer.shared.wal.pace.note_write(now.saturating_sub(began), now);
+        Ok(refusals)
+    }
+
+    /// Delivers the parts that no earlier attempt at the request has stored.
+    async fn write_waking(
+        &self,
+        map: &Arc<Map>,
+        batch: &dyn Batch,
+        parts: &[Part],
+        deadline: Instant,
+    ) -> Result<Refusals> {
+        let names = Vec::from_iter(parts.iter().map(|part| self.receipts.name(map, batch, part)));
+        let deliver = async |part, receipt: &Receipt| {
+            let refusals = self.deliver(batch, part, None, deadline - BRAKE_MARGIN).await?;
+            if refusals.is_empty() {
+                self.receipts.keep(receipt.clone(), self.cx.now());
+            }
+            Result::<_>::Ok(refusals)
+        };
+        let (mut refusals, mut deliveries) = (Refusals::default(), FuturesUnordered::new());
+        for (part, receipt) in parts.iter().zip(&names) {
+            if !self.receipts.renew(receipt, self.cx.now()) {
+                deliveries.push(deliver(part, receipt));
+            }
+        }
+        while !deliveries.is_empty() {
+            let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
+                return Err(Error::Unavailable(format!(
+                    "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
+                     dormant ones wake in turn, as the writers' memory allows",
+                    deliveries.len()
+                )));
+            };
+            refusals.merge(refused?);
+        }
+        self.receipts.forget(&names);
         Ok(refusals)
     }
 

@@ -208,6 +208,11 @@ pub(crate) struct LeaseReport {
     /// A version that its manifest and its spare have both reached.
     #[serde(default)]
     pub spare_version: u64,
+    #[serde(default)]
+    pub is_loading: bool,
+    /// What no flush would free, as a share of its writer's memory for tables.
+    #[serde(default)]
+    pub resident_share: f32,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -28,6 +28,7 @@ mod spares;
 mod store;
 mod toy;
 mod vandal;
+mod wakes;
 mod world;
 
 use std::{

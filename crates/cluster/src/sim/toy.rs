@@ -23,6 +23,8 @@ thread_local! {
     pub static LOAD_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// How long a compaction computes.
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
+    /// What a table of metrics holds for its series, if it has files.
+    pub static SERIES_BYTES: Cell<usize> = const { Cell::new(0) };
     /// How long a reader waits for a core at the owner.
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
@@ -146,7 +148,10 @@ impl Engine for ToyEngine {
             let _link = self.1.lock().await;
             tokio::time::sleep(Duration::from_secs(1)).await;
         }
-        Ok(Arc::new(ToyTable(Mutex::new(Head { list, ..Head::default() }))))
+        Ok(Arc::new(ToyTable(
+            Mutex::new(Head { list, ..Head::default() }),
+            self.0 == Signal::Metrics,
+        )))
     }
 
     fn join(&self, parts: &mut dyn Iterator<Item = &Bytes>) -> Option<Bytes> {
@@ -190,7 +195,8 @@ impl Engine for ToyEngine {
     }
 }
 
-struct ToyTable(Mutex<Head>);
+/// With whether it is of metrics.
+struct ToyTable(Mutex<Head>, bool);
 
 #[derive(Default)]
 struct Head {
@@ -264,5 +270,6 @@ impl Table for ToyTable {
         let head = self.0.lock();
         (head.open.len() + head.frozen.len()) * size_of::<Record>()
             + head.known.len() * size_of::<Key>()
+            + if self.1 && !head.list.is_empty() { SERIES_BYTES.get() } else { 0 }
     }
 }

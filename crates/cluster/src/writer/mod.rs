@@ -215,6 +215,9 @@ impl Writer {
             progress: tenure.progress(),
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
             spare_version: tenure.database().map_or(0, |own| own.spare_version()),
+            is_loading: tenure.is_opening(),
+            resident_share: tenure.database().map_or(0, |own| own.lasting_bytes()) as f32
+                / self.cx.config.memory_bytes as f32,
             is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
         tenures.iter().map(report).collect()

@@ -1,0 +1,64 @@
+//! Late records for more dormant databases than a writer can hold.
+
+use tokio::time::sleep;
+use treering_core::Signal;
+
+use super::{
+    chaos::hurried,
+    cluster::{Cluster, DAY, seconds},
+    simulate, toy,
+};
+use crate::{Config, Scaling};
+
+const MEMORY_BYTES: u64 = 10_000_000;
+
+/// One node with nine dormant epochs, and a new record for each of them.
+async fn with_history(series_bytes: u64) -> (Cluster, Vec<toy::Record>) {
+    toy::SERIES_BYTES.set(series_bytes as usize);
+    let config = Config { memory_bytes: MEMORY_BYTES, quiet_after: seconds(30), ..hurried(DAY) };
+    let (cluster, mut late) = (Cluster::start(1, 1, config).await, Vec::new());
+    for _ in 0..9 {
+        late.extend(cluster.clients.records(1, 64, cluster.world.now()));
+        cluster.send_now(Signal::Metrics, 1).await;
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(120)).await;
+    }
+    cluster.send_now(Signal::Metrics, 1).await;
+    sleep(seconds(10)).await;
+    assert_eq!(cluster.world.store.map().unwrap().epochs.len(), 10);
+    assert_eq!(cluster.total(|counters| counters.databases_owned), 1);
+    (cluster, late)
+}
+
+#[test]
+fn dormant_databases_wake_in_turn_while_live_writes_go_on() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+        clients.expect(Signal::Metrics, &late);
+        let began = cluster.world.elapsed();
+        while clients.try_send(host, Signal::Metrics, &late).await.is_err() {
+            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
+            assert!(held < MEMORY_BYTES * 3 / 4, "{held}");
+            assert!(cluster.world.elapsed() < began + seconds(600), "it is never acknowledged");
+            cluster.send_now(Signal::Metrics, 1).await;
+        }
+        assert_eq!(cluster.client_errors(), 0);
+        cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn small_databases_wake_together() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES / 100).await;
+        let began = cluster.world.elapsed();
+        cluster.clients.send(Signal::Metrics, late).await;
+        assert!(
+            cluster.world.elapsed() < began + seconds(8),
+            "{:?}",
+            cluster.world.elapsed() - began
+        );
+        cluster.audit(0).await;
+    });
+}

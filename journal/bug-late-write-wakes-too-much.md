@@ -1,0 +1,35 @@
+# Nine late samples stopped every tenant's metrics
+
+**Found by** the outside test under stress (`late_write_wakes_too_much`).
+
+**How it showed.** A node of 1 GiB had 600,000 series, and nine dormant epochs with as many. One request with a sample for each of them got
+another tenant's every write refused, for as long as it was retried. It was never acknowledged itself.
+
+**Cause.** The coordinator woke every database that was asked for, and an open one holds all of its series, which no flush frees. Retention
+could wake as many at once.
+
+**Fix.** It has two parts.
+
+- Writers report what each database holds beyond its unflushed records. The coordinator takes a dormant one to be like the largest that
+  are open. It wakes up to one epoch's worth if that fits at all, and more while the writers stay under five eighths of their share. At most
+  two epochs load before anything is known of them, and one database may always wake (`coordinator/wakes.rs`).
+- With that alone the request is never acknowledged, since each retry needs all nine awake together. So a gateway remembers which parts of such
+  a request are stored, by a hash of their bytes, and its retry sends only the rest (`gateway/receipts.rs`). It forgets them when the request
+  succeeds, after 10 minutes with no retry, and whenever the floor falls or may have unseen, since a resend after a deletion must be stored again.
+
+**Tests.** `dormant_databases_wake_in_turn_while_live_writes_go_on` holds three times the budget without the first part, and is never
+acknowledged without the second. `small_databases_wake_together` bounds the cost.
+
+**Cost.** A request that spans over two dormant epochs takes a few more writes of the map, and may get one 503. One that does not fit gets 503
+for as long as its databases take turns, and a turn is 2 to 5 minutes, until the last has gone dormant again. Through several gateways,
+each must see every part stored. The map is written about once a second meanwhile.
+
+**Left.** The estimate is wrong where old epochs are far larger than any that is open: two of them still load together. A part that has refused
+records gets no receipt. A receipt does not know of a loss that is accepted between two retries. The root is that a late sample needs its
+database's every series in memory.
+
+**Rejected without building.**
+
+- Making the writer's openings wait. Queries wait for an owner that is opening, and read a dormant database with none.
+- A size for each dormant database in the map. That changes the map's format, and those that are dormant already would have none.
+- Opening an ended table without its series. It is the real cure, but changes how samples get their ids, where a mistake gives wrong answers.
