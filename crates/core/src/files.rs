@@ -265,7 +265,7 @@ impl Files {
         let is_popular = blocks_within.is_some() && self.count_miss(identity) > POPULAR_MISSES;
         let mut replies = stream::iter(self.flights(file, extents, missing, is_popular))
             .map(|(Flight { start, bytes }, members, is_own)| async move {
-                bytes.await.map(|bytes| (start, bytes, members, is_own))
+                bytes.wait().await.map(|bytes| (start, bytes, members, is_own))
             })
             .buffer_unordered(PARALLEL_REQUESTS);
         while let Some((start, bytes, members, is_own)) = replies.try_next().await? {

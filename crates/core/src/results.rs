@@ -21,16 +21,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, WeakShared, try_join_all},
-};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
 use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Charge, Result, Scope, Shard, Signal, TimeRange, wire};
+use crate::{Charge, Joint, Result, Scope, Shard, Signal, TimeRange, WeakJoint, wire};
 use costs::Costs;
 use known::Known;
 pub use spread::Helpers;
@@ -99,7 +96,6 @@ impl Piece {
 
 /// A hash of the tenant, the keys and the task without its steps.
 type Question = u128;
-type Run = BoxFuture<'static, Result<Arc<Entry>>>;
 
 struct Entry {
     reply: Bytes,
@@ -122,7 +118,7 @@ impl Weighter<Question, Arc<Entry>> for ByBytes {
 /// One node's kept replies, and the runs under way.
 pub struct Results {
     kept: Cache<Question, Arc<Entry>, ByBytes>,
-    running: Mutex<HashMap<Question, WeakShared<Run>>>,
+    running: Mutex<HashMap<Question, WeakJoint<Result<Arc<Entry>>>>>,
     tickets: AtomicU64,
     costs: Costs,
 }
@@ -156,20 +152,20 @@ impl Results {
         for _ in 0..MAX_RUNS_WAITED_FOR {
             let (run, is_own) = {
                 let mut running = self.running.lock();
-                let unfinished = running.get(&question).and_then(WeakShared::upgrade);
-                match unfinished.filter(|run| run.peek().is_none()) {
+                let unfinished = running.get(&question).and_then(WeakJoint::upgrade);
+                match unfinished.filter(|run| !run.is_finished()) {
                     Some(run) => (run, false),
                     None => {
                         if running.len() == running.capacity() {
                             running.retain(|_, run| run.upgrade().is_some());
                         }
-                        let run = refresh().boxed().shared();
-                        running.insert(question, run.downgrade().expect("it has not been polled"));
+                        let run = Joint::new(refresh());
+                        running.insert(question, run.downgrade());
                         (run, true)
                     }
                 }
             };
-            match run.await {
+            match run.wait().await {
                 Err(error) if is_own => return Err(error),
                 Ok(entry) if entry.ticket > arrived => {
                     if let Some(reply) = entry.cut(shard, &*task)? {

@@ -3,23 +3,18 @@
 use std::{collections::HashMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    future::{BoxFuture, Shared, WeakShared},
-};
 use parking_lot::Mutex;
 
-use crate::{Error, Result, budget};
+use crate::{Error, Joint, Result, WeakJoint, budget};
 
-type Get = BoxFuture<'static, Result<Bytes>>;
-type Offer = (Range<u64>, WeakShared<Get>);
+type Offer = (Range<u64>, WeakJoint<Result<Bytes>>);
 
 /// A GET under way. Whoever waits for it drives it, so a reader that is itself not being polled
 /// holds up no other, and it is cancelled when the last one leaves.
 #[derive(Clone)]
 pub(super) struct Flight {
     pub start: u64,
-    pub bytes: Shared<Get>,
+    pub bytes: Joint<Result<Bytes>>,
 }
 
 impl Flight {
@@ -27,12 +22,12 @@ impl Flight {
     /// joined it makes a request of its `own`, from the same start, before giving up.
     pub(super) fn or(self, own: impl Future<Output = Result<Bytes>> + Send + 'static) -> Self {
         let bytes = async move {
-            match self.bytes.await {
+            match self.bytes.wait().await {
                 Err(Error::Unavailable(_)) => own.await,
                 joined => joined,
             }
         };
-        Self { start: self.start, bytes: bytes.boxed().shared() }
+        Self { start: self.start, bytes: Joint::new(bytes) }
     }
 }
 
@@ -65,8 +60,8 @@ impl Fetcher {
             let _listing = listing;
             budget::download(length, get).await
         };
-        let flight = Flight { start: range.start, bytes: bytes.boxed().shared() };
-        let offer = flight.bytes.downgrade().expect("it has not been polled");
+        let flight = Flight { start: range.start, bytes: Joint::new(bytes) };
+        let offer = flight.bytes.downgrade();
         self.flights.lock().entry(file).or_default().push((range, offer));
         flight
     }
@@ -99,8 +94,8 @@ mod tests {
         let fetcher = Arc::new(Fetcher::default());
         let failing = fetcher.start(1, 0..10, async { Err(Error::Unavailable("cut".into())) });
         let joined = fetcher.find(1, &(2..4)).unwrap().or(async { Ok("own".into()) });
-        assert_eq!(joined.bytes.await, Ok("own".into()));
-        assert!(failing.bytes.await.is_err());
+        assert_eq!(joined.bytes.wait().await, Ok("own".into()));
+        assert!(failing.bytes.wait().await.is_err());
     }
 
     #[tokio::test]
@@ -110,7 +105,7 @@ mod tests {
         let finished = fetcher.start(2, 0..10, async { Ok(Bytes::new()) });
         assert!(fetcher.find(1, &(2..10)).is_some() && fetcher.find(1, &(2..11)).is_none());
         drop(cancelled);
-        finished.bytes.clone().await.unwrap();
+        finished.bytes.clone().wait().await.unwrap();
         assert!(fetcher.flights.lock().is_empty());
     }
 }

@@ -12,13 +12,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::{
-    FutureExt,
-    channel::oneshot,
-    future::{BoxFuture, Shared, WeakShared},
-};
+use futures::{FutureExt, channel::oneshot, future::Shared};
 use parking_lot::Mutex;
-use treering_core::{Result, Shard, TimeRange, wire};
+use treering_core::{Joint, Result, Shard, TimeRange, WeakJoint, wire};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::{Read, Reduce, Scan, job};
@@ -32,14 +28,14 @@ const MAX_TIME_NANOS: i64 = 7 * 60 * 1_000_000_000;
 
 /// Each task's reply and how far outside its time the scan had to read, or `None` if a scan for
 /// several failed. That may be any one's fault, or that of the first one's limits.
-type Run = BoxFuture<'static, Result<Option<(Vec<Bytes>, i64)>>>;
+type Run = Result<Option<(Vec<Bytes>, i64)>>;
 
 /// The newest scan of each node, tenant, selector and set of keys.
 static NEWEST: LazyLock<Mutex<HashMap<u128, Pass>>> = LazyLock::new(Mutex::default);
 
 struct Pass {
     /// Whoever waits for it drives it, and it is cancelled when the last one leaves.
-    run: WeakShared<Run>,
+    run: WeakJoint<Run>,
     /// Taken as it begins.
     tasks: Arc<Mutex<Vec<(Scan, Reduce)>>>,
     /// Is cancelled when it has ended, in whichever way.
@@ -60,7 +56,7 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
         let node = Arc::as_ptr(&results).addr();
         let key = wire::encode(&(node, shard.query.tenant(), &shard.keys, &scan.source.matchers));
         if let Some((run, place)) = join(xxh3_128(&key), shard, &scan, &reduce)
-            && let Some((mut replies, margin_nanos)) = run.await?
+            && let Some((mut replies, margin_nanos)) = run.wait().await?
         {
             shard.query.record(|stats| stats.margin_nanos = stats.margin_nanos.max(margin_nanos));
             return Ok(replies.swap_remove(place));
@@ -70,7 +66,7 @@ pub async fn columns(shard: &Shard, scan: Scan, reduce: Reduce) -> Result<Bytes>
 }
 
 /// The scan that a task is now part of, and its place there.
-fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Shared<Run>, usize)> {
+fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Joint<Run>, usize)> {
     let (mut newest, task) = (NEWEST.lock(), (scan.clone(), reduce.clone()));
     let before = newest.get(&key);
     if let Some(pass) = before
@@ -101,10 +97,10 @@ fn join(key: u128, shard: &Shard, scan: &Scan, reduce: &Reduce) -> Option<(Share
             Err(_) => Ok(None),
         }
     };
-    let run = run.boxed().shared();
+    let run = Joint::new(run);
     if newest.len() == newest.capacity() {
         newest.retain(|_, pass| pass.ended.clone().now_or_never().is_none());
     }
-    newest.insert(key, Pass { run: run.downgrade()?, tasks, ended: ended.shared() });
+    newest.insert(key, Pass { run: run.downgrade(), tasks, ended: ended.shared() });
     Some((run, 0))
 }
