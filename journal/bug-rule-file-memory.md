@@ -18,7 +18,8 @@ were decompressed whole, parsed, and copied again into compiled rules. A group's
 
 Refusing to load oversized groups was shorter, but would have silenced alerts that worked before an upgrade.
 
-Loading 100,000 ordinary rules, 11 MB, peaked at 321 MiB in a debug build, and at 943 MiB on d01889f.
+Loading 100,000 ordinary rules, 11 MB, peaked at 321 MiB in a debug build, and at 943 MiB on d01889f. With 800 aliases of the long text stored
+by d01889f, a start peaked at 817 MiB on that release, and at 57 MiB now. Listing that group gets 422, and it can be deleted or replaced.
 
 **Left.** Stored groups that multiply through thousands of short labels, and not one long text, still take their full size. So do labels' names.
 Bodies that are still arriving are not counted.

@@ -21,9 +21,10 @@ gave way. Computed patterns come from the [shared cache](bug-matcher-regex-cache
 Pricing each function by its input was considered, since it would give the same verdict on every machine. It fails on `count`: each of its
 searches may read the rest of the text, and charging for that would refuse ordinary lines.
 
-**Left.** Line filters on a stored line have no such bound. Many patterns like `[ab]*a[ab]{1000}c` on long lines made to suit them should hold a
-thread for seconds a line. That was not tried.
+Attacking this fix showed the same with no template: 64 filters like `[ab]*a[ab]{900}[cd]` on eight stored lines of 200 KB kept a thread for over 25 s
+after a time-out of 2 s. So a pipeline whose filters have over 1,024 parts is timed too. Its searches are not judged beforehand, since that would refuse a
+long list of words on an ordinary long line. So one search of a stored line, or one label filter's `or`, can still take seconds.
 
-**Test.** `the_work_for_one_line_is_bounded_over_all_its_stages`. All five of its queries ran to their end without the fix.
+**Test.** `the_work_for_one_line_is_bounded_over_all_its_stages`. All five of its queries ran to their end without the fix. `wide_patterns_on_a_stored_line_are_bounded_too` has the filters, and ran for 27 s without it.
 
 **Cost.** A look at the clock for each function call, and each stage after a template. Not timed. A line near 1 s may pass on one machine and not on another.

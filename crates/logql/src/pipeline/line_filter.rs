@@ -8,6 +8,7 @@ use super::{
     ip::Addresses,
     pattern::Pattern,
     prefilter::{all_of, any_of, contains, required},
+    work::Work,
 };
 use crate::{
     convert,
@@ -20,6 +21,18 @@ enum Test {
     Regex(Regex),
     Pattern(Pattern),
     Ip(Addresses),
+}
+
+impl Test {
+    #[inline]
+    fn finds(&self, line: &str) -> bool {
+        match self {
+            Self::Contains(finder) => finder.find(line.as_bytes()).is_some(),
+            Self::Regex(regex) => regex.is_match(line),
+            Self::Pattern(pattern) => pattern.matches(line),
+            Self::Ip(addresses) => addresses.found_in(line),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -45,13 +58,21 @@ impl LineTest {
 
     #[inline]
     pub fn passes(&self, line: &str) -> bool {
-        let found = self.any.iter().any(|test| match test {
-            Test::Contains(finder) => finder.find(line.as_bytes()).is_some(),
-            Test::Regex(regex) => regex.is_match(line),
-            Test::Pattern(pattern) => pattern.matches(line),
-            Test::Ip(addresses) => addresses.found_in(line),
-        });
-        found != self.negated
+        self.any.iter().any(|test| test.finds(line)) != self.negated
+    }
+
+    /// The same for a line whose work may be timed.
+    #[inline]
+    pub fn passes_in_time(&self, line: &str, work: &Work) -> treering_core::Result<bool> {
+        for test in &self.any {
+            if work.is_timed() {
+                work.check_time()?;
+            }
+            if test.finds(line) {
+                return Ok(!self.negated);
+            }
+        }
+        Ok(self.negated)
     }
 
     /// See [`Regex::width`].

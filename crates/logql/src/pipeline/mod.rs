@@ -29,6 +29,8 @@ use crate::syntax::Stage;
 
 /// A task looks whether it should give way, and so can be cancelled, after this many lines.
 const LINES_PER_TURN: usize = 8;
+/// Stages that may make more comparisons than this for each byte can take seconds for a line.
+const MAX_UNTIMED_WIDTH: usize = 1024;
 /// Storage makes each of its searches for a whole block at once, and holds all their results.
 const MAX_STORAGE_SEARCHES: usize = 256;
 
@@ -40,7 +42,8 @@ pub struct Pipeline {
     line_tests: Vec<LineTest>,
     steps: Vec<Step>,
     wanted: Wanted,
-    has_templates: bool,
+    /// Whether one line may take long.
+    is_timed: bool,
 }
 
 impl Pipeline {
@@ -53,12 +56,18 @@ impl Pipeline {
             prefilters.extend(left.map(|_| test));
             left.map(|left| room = left).is_some()
         };
-        for stage in stages {
-            match Step::new(stage).map_err(Error::Invalid)? {
+        let all: Vec<_> = stages.iter().map(Step::new).try_collect().map_err(Error::Invalid)?;
+        let is_wide = all.iter().map(Step::width).sum::<usize>() > MAX_UNTIMED_WIDTH;
+        for step in all {
+            match step {
                 Step::Line(test) if test.is_trivial() => {}
                 Step::Line(test) if line_is_stored => {
                     let (prefilter, exact) = test.prefilter();
-                    line_tests.extend((!(give_to_storage(prefilter) && exact)).then_some(test));
+                    match give_to_storage(prefilter) && exact {
+                        true => {}
+                        false if is_wide => steps.push(Step::Line(test)),
+                        false => line_tests.push(test),
+                    }
                 }
                 step => {
                     line_is_stored &= !step.changes_line();
@@ -71,20 +80,14 @@ impl Pipeline {
         if wanted == Wanted::Only(Vec::new()) {
             steps.retain(|step| !step.only_extracts());
         }
-        let has_templates = steps.iter().any(|step| !step.templates().is_empty());
-        Ok(Self {
-            prefilter: prefilter::all_of(prefilters),
-            line_tests,
-            steps,
-            wanted,
-            has_templates,
-        })
+        let is_timed = is_wide || steps.iter().any(|step| !step.templates().is_empty());
+        Ok(Self { prefilter: prefilter::all_of(prefilters), line_tests, steps, wanted, is_timed })
     }
 
-    /// Whether a task should give way after its line number `count`. A template may take long.
+    /// Whether a task should give way after its line number `count`.
     #[inline]
     pub fn ends_turn(&self, count: usize) -> bool {
-        self.has_templates || count.is_multiple_of(LINES_PER_TURN)
+        self.is_timed || count.is_multiple_of(LINES_PER_TURN)
     }
 
     pub fn prefilter(&self) -> Prefilter {
@@ -100,6 +103,9 @@ impl Pipeline {
     #[inline]
     pub fn run<'a>(&'a self, record: &mut Record<'a>) -> Result<bool> {
         for step in &self.steps {
+            if self.is_timed {
+                record.work.check_time()?;
+            }
             if !step.apply(record, &self.wanted)? {
                 return Ok(false);
             }

@@ -88,12 +88,12 @@ impl Step {
     /// Runs the stage, and tells whether the line goes on.
     #[inline]
     pub fn apply<'a>(&'a self, record: &mut Record<'a>, wanted: &Wanted) -> Result<bool> {
-        if record.work.has_begun() {
+        if record.work.has_run_template() {
             // A template's text may be far longer than any stored line.
             record.work.may_search(self.text_bytes(record), self.width())?;
         }
         match self {
-            Self::Line(test) => return Ok(test.passes(record.line)),
+            Self::Line(test) => return test.passes_in_time(record.line, &record.work),
             Self::Filter(test) => return Ok(test.passes(record)),
             Self::Unwrap(label, unit) => match record.get(label).unwrap_or_default() {
                 "" => return Ok(false),
@@ -149,7 +149,7 @@ impl Step {
     }
 
     /// See [`Regex::width`].
-    fn width(&self) -> usize {
+    pub fn width(&self) -> usize {
         match self {
             Self::Line(test) => test.width(),
             Self::Filter(test) => test.width(),

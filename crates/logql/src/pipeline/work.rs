@@ -1,5 +1,5 @@
-//! Bounds what templates, and the stages that read their text, do for one line. A query can be
-//! stopped only between lines.
+//! Bounds what templates and wide patterns do for one line. A query can be stopped only between
+//! lines.
 
 use std::{
     cell::{Cell, OnceCell},
@@ -27,8 +27,12 @@ pub struct Work {
 }
 
 impl Work {
-    pub fn has_begun(&self) -> bool {
+    pub fn has_run_template(&self) -> bool {
         self.steps.get() > 0
+    }
+
+    pub fn is_timed(&self) -> bool {
+        self.started.get().is_some()
     }
 
     /// Counts a step of a template.
@@ -50,7 +54,7 @@ impl Work {
         if now.saturating_sub(*self.cpu_time_at_start.get_or_init(|| now)) <= MAX_CPU_TIME {
             return Ok(());
         }
-        Err(Error::Limit(format!("templates take over {MAX_CPU_TIME:?} of CPU time for a line")))
+        Err(Error::Limit(format!("the stages take over {MAX_CPU_TIME:?} of CPU time for a line")))
     }
 
     /// Comes before a search that may make `width` comparisons for each byte.

@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use rand::prelude::*;
 use treering_core::{Backend, Error, Matcher, Query, QueryLimits, Result, Scope, TimeRange};
 
 use crate::{
@@ -122,6 +123,19 @@ async fn the_work_for_one_line_is_bounded_over_all_its_stages() {
         }
     }
     assert!(faults.is_empty(), "{}", faults.join("\n"));
+}
+
+#[tokio::test]
+async fn wide_patterns_on_a_stored_line_are_bounded_too() {
+    let mut random = StdRng::seed_from_u64(1);
+    let text: String = (0..60_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+    let store = Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, &text, "")]).await;
+    let patterns = Vec::from_iter((900..964).map(|n| format!("`[ab]*a[ab]{{{n}}}[cd]`")));
+    for between in [" !~ ", " or "] {
+        let query = format!("{{app=`a`}} !~ {}", patterns.join(between));
+        let refusal = store.range(&query, &[]).await.err();
+        assert!(refusal.is_some_and(|(status, text)| status == 422 && text.contains("CPU")));
+    }
 }
 
 #[tokio::test]
