@@ -9,3 +9,5 @@ its 2 s. The node, a debug build, was still at work on it 25 s later. Its memory
 
 **Not fixed.** Those loops are in each signal's index, and are not asynchronous. Making `Matcher::matches` return at once for a cancelled query
 would be short, but its false answer could be kept in a cache. A lower limit on the count would not do either: more values make up for fewer matchers.
+
+**Test.** `slow_matchers_stop_with_their_query`, marked as expected to fail. With 128 matchers, it did not yield for 10 s.

@@ -1,8 +1,13 @@
 //! The requests that Grafana's data source makes, and the shapes of the replies.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use axum::{Extension, Router, body::Body, http::Request};
+use rand::prelude::*;
 use serde_json::{Value as Json, json};
 use tower::ServiceExt;
 use treering_core::{
@@ -352,4 +357,33 @@ async fn a_long_query_is_formatted_over_lines() {
         "  0.01",
     ];
     assert_eq!(client.data("format_query", &[("query", query)]).await, lines.join("\n"));
+}
+
+/// Expected to fail: see `journal/bug-matchers-outlive-timeout.md`.
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn slow_matchers_stop_with_their_query() {
+    let mut random = StdRng::seed_from_u64(1);
+    let series = [(); 4].map(|()| {
+        let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+        format!(r#"m{{a="{value}"}} 1x10"#)
+    });
+    let samples = script::load(60_000, series.iter().map(String::as_str));
+    let client = Client::of(store(&samples, Layout::Scattered).await);
+    let matchers: String = (0..64).map(|n| format!("a!~'.*a{}x{n}',", ".".repeat(18))).collect();
+    let query = format!("m{{{matchers}}}");
+    let params = [("query", &*query), ("time", "600")];
+    let mut request = pin!(client.post("query", &params));
+    // A query is stopped only where it yields, and this thread runs nothing else meanwhile.
+    let mut longest = Duration::ZERO;
+    loop {
+        let started = Instant::now();
+        let reply = tokio::time::timeout(Duration::from_millis(1), &mut request).await;
+        longest = longest.max(started.elapsed());
+        if let Ok((status, _)) = reply {
+            assert_eq!(status, 200);
+            break;
+        }
+    }
+    assert!(longest < Duration::from_millis(200), "known issue: no yield for {longest:?}");
 }
