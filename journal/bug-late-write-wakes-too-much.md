@@ -17,6 +17,9 @@ could wake as many at once.
   a request are stored, by a hash of their bytes, and its retry sends only the rest (`gateway/receipts.rs`). It forgets them when the request
   succeeds, after 10 minutes with no retry, and whenever the floor falls or may have unseen, since a resend after a deletion must be stored again.
 
+**Result.** In the script's 7 minutes none of 527 live writes is refused, and the peak is 311 MiB, not 811. The late request was still waiting then.
+With `--quiet-after 3s --query-timeout 1s` it is acknowledged after 170 s, in five turns.
+
 **Tests.** `dormant_databases_wake_in_turn_while_live_writes_go_on` holds three times the budget without the first part, and is never
 acknowledged without the second. `small_databases_wake_together` bounds the cost.
 

@@ -24,6 +24,10 @@ The fixed limit of 300 s on any request went too. Connections were bounded alrea
 
 **Result.** The script's first acknowledgment comes after 19 s, and the link carries 96 MB.
 
+At a store that swallows every slot, the two copies leave after 0.28 and 0.86 s, or 0.34 and 1.03 s for 2 MB, within 20 ms of what they did before.
+With one PUT in five swallowed, 4 of 80 writes got a 503 in one run, and none in a run before the fix. The likely cause, not confirmed, is three
+attempts that all hang by chance: they then wait out their 10 s, now as before.
+
 **Tests.** `store::slow_link`, on a simulated link, and the e2e test `slow_link`, on real sockets. With progress ignored they carry 408 MB for
 96, and 40 MB for 8.9. Three of the simulated ones pass either way: they hold a hung or trickling request to being replaced as quickly as before.
 

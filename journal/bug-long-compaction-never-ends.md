@@ -10,6 +10,8 @@ could never have gone dormant.
 **Fix.** The owner asks the compactor every 30 s whether it still has the job, and the 300 s count from the last yes. A limit that doubles
 would have needed no new message, but throws away up to twice the job's time.
 
+**Result.** The script's compaction ends after 510 s, with no failure.
+
 **Tests.** `a_compaction_on_another_node_may_take_an_hour` fails without the fix. `a_compaction_whose_reply_is_lost_is_done_again` keeps
 what the limit was for.
 
