@@ -4,11 +4,12 @@
 use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
-use treering_core::{DatabaseId, Error, Signal};
+use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange};
 
 use super::{
     chaos::hurried,
-    cluster::{Cluster, DAY, seconds},
+    clients::selection,
+    cluster::{Cluster, DAY, SEEDS, seconds},
     damage::count,
     simulate,
 };
@@ -32,6 +33,17 @@ impl Cluster {
     pub(super) async fn kill(&self, machine: usize) {
         self.world.hosts()[machine].kill();
         sleep(seconds(1)).await;
+    }
+
+    /// A query may fail, but must not be short.
+    async fn assert_a_start_hides_nothing(&self) {
+        for machine in 0..self.world.hosts().len() {
+            self.world.boot(machine);
+        }
+        sleep(seconds(15)).await;
+        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+        let _ = self.clients.query_any_node(all).await;
+        self.assert_only_queries_failed();
     }
 }
 
@@ -196,5 +208,40 @@ fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
         sleep(seconds(20)).await;
         assert!(count(&cluster, Signal::Logs).await >= usize::from(is_acknowledged));
         assert_eq!(cluster.problems().await, "");
+    });
+}
+
+#[test]
+#[should_panic(expected = "lacks the acknowledged")]
+fn known_issue_a_rollback_of_both_to_before_a_takeover_is_noticed_after_any_crash() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            cluster.send_now(Signal::Logs, 4).await;
+            cluster.kill(0).await;
+            let older = cluster.world.store.find("0-0/manifest");
+            cluster.world.boot(0);
+            cluster.send_now(Signal::Logs, 1).await;
+            cluster.kill(0).await;
+            cluster.put_back(older);
+            cluster.assert_a_start_hides_nothing().await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "lacks the acknowledged")]
+fn known_issue_a_rollback_of_the_map_and_its_spare_is_noticed() {
+    simulate(async {
+        let (cluster, past) = Cluster::with_dormant_epoch(0).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
+        clients.send(Signal::Logs, clients.records(10, 64, past)).await;
+        world.hosts().iter().for_each(|host| host.kill());
+        sleep(seconds(1)).await;
+        world.store.tamper(&layout::map(), Some(map));
+        cluster.take_away("spare/");
+        cluster.put_back(spares);
+        cluster.assert_a_start_hides_nothing().await;
     });
 }

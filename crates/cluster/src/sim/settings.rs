@@ -111,6 +111,21 @@ fn a_node_that_is_replaced_on_a_new_address_votes_once() {
 }
 
 #[test]
+#[should_panic(expected = "one node's flags prevailed")]
+fn known_issue_a_node_that_runs_beside_its_replacement_votes_once() {
+    simulate(async {
+        let world = World::new(0, Config::new(""), 1..10);
+        world.boot(0);
+        sleep(seconds(8)).await;
+        for machine in 1..3 {
+            world.boot_with(machine, odd());
+            sleep(seconds(8)).await;
+        }
+        assert_eq!(in_force(&world), DEFAULTS, "one node's flags prevailed");
+    });
+}
+
+#[test]
 fn the_flags_of_nodes_that_replace_dead_ones_on_new_addresses_count() {
     for seed in 0..SEEDS {
         simulate(async {

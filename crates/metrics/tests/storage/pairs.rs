@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, ops::Range};
 
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Tenant, local::Local, wire};
+use treering_core::{Key, Tenant, Timestamp, local::Local, wire};
 use treering_metrics::{CounterResetHint, Histogram, STALE_NAN};
 
 use crate::{Row, Value, float, histogram, labels, local, millis, read, read_all, shard, write};
@@ -250,4 +250,37 @@ async fn a_series_of_very_many_replicas_is_refused_by_name() {
     assert!(error.to_string().contains("over 1000 replicas"), "{error}");
     let some = read(&shard, &[], millis(0, 900 * 3_600_000)).await.unwrap();
     assert_eq!(some[&labels("up")].len(), 901);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the replicas are interleaved")]
+async fn known_issue_a_pair_that_scrapes_every_three_hours_reads_as_one_replica() {
+    let scrapes =
+        [0_i64, 5400].map(|shift| Vec::from_iter((0..12).map(|n| (n * 10_800 + shift, 1.0))));
+    let shown = shown(&local().await, &rows("slow", scrapes, false)).await;
+    assert!(shown.len() <= 13, "the replicas are interleaved");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the ranges disagree")]
+async fn known_issue_every_range_shows_the_same_of_a_slow_pair_just_after_a_cutover() {
+    let local = local().await;
+    let ticks = |shift: i64| Vec::from_iter((0..6).map(|n| (n * 3000 + shift, 1.0)));
+    // Only the second replica's last sample, at 16,200 s, lies in the new epoch.
+    local.cut(Timestamp::from_millis(15_100_000), &[Key(0)]).await.unwrap();
+    write(&local, &rows("slow", [ticks(0), ticks(1200)], false)).await;
+    let whole = read_all(&local).await.into_values().next().unwrap();
+    let (first, last) = (16_190_000, 16_210_000);
+    let short = read(&shard(&local, &Tenant::default()), &[], millis(first, last)).await.unwrap();
+    assert!(short.values().flatten().eq(whole.range(first..=last)), "the ranges disagree");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fall was invented")]
+async fn known_issue_a_counter_that_restarts_twice_in_five_minutes_falls_only_twice() {
+    let target = Target { restarts: vec![700, 820], outages: vec![] };
+    let first = Replica { phase: 1, skew: 0, outages: Vec::from([960..1500; 1]) };
+    let scrapes = [first, Replica { phase: 8, skew: 90, outages: vec![] }];
+    let rows = rows("requests", scrapes.map(|own| target.scrapes(&own, 15)), false);
+    assert!(falls(&shown(&local().await, &rows).await) <= 2, "a fall was invented");
 }

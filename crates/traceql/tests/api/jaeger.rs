@@ -242,3 +242,15 @@ async fn spans_without_a_service_are_listed_and_found_under_the_name_that_they_a
         }
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "is not found under")]
+async fn known_issue_a_service_whose_name_is_an_array_is_found_under_the_name_that_is_shown() {
+    let server = Server::new().await;
+    let resource = json!({ "service.name": ["cart"] });
+    server.write(&[Span { resource, ..span(1, 1, 0, "", "add") }]).await;
+    let trace = server.json("/jaeger/api/traces/1", &[]).await;
+    let shown = trace["data"][0]["processes"]["p1"]["serviceName"].as_str().unwrap();
+    let found = server.json("/jaeger/api/traces", &[("service", shown), ("start", "1")]).await;
+    assert_eq!(items(&found["data"]).len(), 1, "the trace is not found under {shown}");
+}

@@ -264,3 +264,18 @@ async fn files_are_rewritten_without_their_expired_spans_and_names() {
         database.compact(None).await;
     }
 }
+
+/// As d01889f left the list when it gave that index up.
+#[tokio::test]
+#[should_panic(expected = "stored traces are not found")]
+async fn known_issue_a_segment_whose_later_index_left_no_tombstone_is_found() {
+    let engine = SpanEngine { settled_bytes: 0, ..SpanEngine::default() };
+    let mut database = Database { engine, ..Database::default() };
+    for first in [0, 100] {
+        database.flush(first..first + 100).await;
+        database.run(engine.plan(&database.list, Phase::Closed).remove(0)).await;
+    }
+    let later = database.of_kind(INDEX).remove(1);
+    database.list.retain(|file| *file != later);
+    assert_eq!(database.found(0..200).await.unwrap(), 200, "stored traces are not found");
+}
