@@ -15,3 +15,5 @@ Building the index again would need a job that reads segments without replacing 
 `a_segment_that_has_outlived_its_oldest_index_is_still_found` none of 100.
 
 **Cost.** About three more requests for each such segment in a look-up, until it expires.
+
+**Still open** where the release before gave up a later index. `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.

@@ -19,3 +19,5 @@ cure for those.
 
 **What did not work.** Two ideas were dropped on paper. Going by the gateway's own 503s would let one tenant's overload stop all rules.
 Evaluating again later cannot mend a time, since the first sample stays.
+
+**Still open** for those slow senders. No test shows that.

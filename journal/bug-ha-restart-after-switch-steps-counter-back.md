@@ -31,3 +31,5 @@ are still filled, and that every range shows the same samples.
 up to 400 s may stay unfilled. A gauge that seldom falls looks like a counter, and can lose as much.
 
 **What remains.** A target that restarts twice in five minutes is taken for a gauge, as before, and has no protection.
+
+That is open. `pairs::known_issue_a_counter_that_restarts_twice_in_five_minutes_falls_only_twice` is expected to fail.

@@ -20,3 +20,5 @@ the fix.
 
 **What remains.** Replicas that scrape less often than every 65 minutes are still interleaved. And just after a cutover, a range that
 lies wholly in the new epoch shows a slow second replica's sample until the first replica has been written there.
+
+Both are open. Two `known_issue_` tests in `pairs` show them, and are expected to fail.

@@ -12,5 +12,6 @@ but nodes of the release before could not have read it, and their list of servic
 **Test.** `spans_without_a_service_are_listed_and_found_under_the_name_that_they_are_shown_with`, which failed before.
 
 **Still open.** A name that is null, bytes, an array or a map is shown under `OTLPResourceNoServiceName` and not found under it.
+`known_issue_a_service_whose_name_is_an_array_is_found_under_the_name_that_is_shown` is expected to fail.
 
 **Cost.** The list of services is two look-ups. A worker of the release before answers the second by a scan.

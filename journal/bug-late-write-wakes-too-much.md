@@ -36,3 +36,5 @@ database's every series in memory.
 - Making the writer's openings wait. Queries wait for an owner that is opening, and read a dormant database with none.
 - A size for each dormant database in the map. That changes the map's format, and those that are dormant already would have none.
 - Opening an ended table without its series. It is the real cure, but changes how samples get their ids, where a mistake gives wrong answers.
+
+**Still open** for old epochs that are far larger than any open one. No test shows that.

@@ -25,3 +25,5 @@ a span of the trace, and in the other it has not. What is left in the bucket is 
 since it gives the trace's root, duration and counts. Those queries fail by name.
 
 **Cost.** One more PUT and one more entry in the manifest for each flush of spans.
+
+**Still open,** for those two cases. `tests/known-issues/lost_slot_fails_new_traces.py` shows the slot's, and is expected to fail.

@@ -20,3 +20,5 @@ takeover is still accepted if the whole cluster died within 3 s of that takeover
 
 Footers could say where each database's last section lay, which would need no map. That is a new layout of slots, which would stop a rolling
 upgrade, and says nothing once a later owner has another log.
+
+**Still open** in those 3 s. `sim::lost_manifests::known_issue_a_rollback_of_both_to_before_a_takeover_is_noticed_after_any_crash` is expected to fail.

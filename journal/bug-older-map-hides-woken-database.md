@@ -19,3 +19,5 @@ acknowledgment.
 
 **What did not work.** Looking at every dormant manifest at a start was set aside: it takes thousands of GETs, and misses a rollback of
 settings or tokens.
+
+**Still open** if the spare is rolled back too. `sim::lost_manifests::known_issue_a_rollback_of_the_map_and_its_spare_is_noticed` is expected to fail.

@@ -17,3 +17,5 @@ again. An opening that starts over says why in the log.
 **Cost.** A query on a slow link now waits for its reads until its own deadline, where it failed after 10 s.
 
 **Left.** If one read meets only failures for 5 s, the table is still opened again from the start.
+
+**Still open** for a read that only fails for 5 s. No test shows that.

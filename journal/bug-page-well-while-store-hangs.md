@@ -25,3 +25,5 @@ if writes get through.
 **Not done.** A reply that stalls after its head is not counted here: it shows as a stale map or as failing queries. Counting every dropped
 request as failed was rejected, since the loser of each hedge is dropped. A counter alone was judged too sparse for the page's 10 s, because
 a hung request is sent again only every 10 s or more.
+
+**Still open** for a reply that stalls after its head. No test shows that.

@@ -17,3 +17,5 @@ the old lease had ended before the new process was heard.
 
 **Cost.** Flags take effect 1.6 s later. A replacement that runs beside its predecessor for longer, before that is told to stop, is still a
 second node: nothing tells the two apart. An electorate that is already too large stays so, and `treering settings` gets past it.
+
+**Still open** for that longer overlap. `sim::settings::known_issue_a_node_that_runs_beside_its_replacement_votes_once` is expected to fail.

@@ -14,3 +14,5 @@ written only if the group is still the node's.
 
 **Cost.** Without a map, sending waits about 20 s. It then goes on, or every alert would lapse in an outage of the store. So a node that
 reaches Alertmanager and nothing else can still have a stale word.
+
+**Still open** for a node that reaches only Alertmanager. No test shows that.

@@ -20,7 +20,7 @@ spec:
         ignoreNullValues: "false"
   advanced:
     horizontalPodAutoscalerConfig:
-      # Each change opens an epoch, so grow in one step and shrink seldom.
+      # Each change moves leases, and a large one opens an epoch, so grow in one step and shrink seldom.
       behavior:
         scaleUp:
           stabilizationWindowSeconds: 0

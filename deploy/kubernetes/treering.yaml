@@ -11,7 +11,8 @@ spec:
     matchLabels: {app.kubernetes.io/name: treering}
   minReadySeconds: 5
   strategy:
-    # With a surge, the number of writers would rise, which opens an epoch.
+    # With a surge, the number of writers would rise, which may open an epoch.
+    # CHANGELOG.md says when an upgrade cannot roll. Scale to 0 first for those.
     rollingUpdate: {maxSurge: 0, maxUnavailable: 1}
   template:
     metadata:
