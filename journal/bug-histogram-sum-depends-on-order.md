@@ -9,4 +9,4 @@ are equal, and each result is a true histogram of the observations.
 
 **This is open.** [The check of that lead](promql-leads-checked.md) has an example, and a fix that was not built.
 
-**Test.** None.
+**Test.** `known_issue_a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order` adds three in two orders, and is expected to fail.

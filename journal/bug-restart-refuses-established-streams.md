@@ -19,3 +19,5 @@ while it is active, and takes no room from others.
 
 **Cost.** After a takeover or cutover a tenant can hold up to twice its limit on a writer. If a runaway sends first on the new owner, it can still take half of
 the limit before established services return.
+
+**Still open** for such a runaway.

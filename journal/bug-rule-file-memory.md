@@ -28,3 +28,5 @@ Bodies that are still arriving are not counted.
 `a_long_text_that_stored_rules_repeat_is_held_once` failed.
 
 **Cost.** A tenant that is already past 128 MiB must delete groups before it can store any, or read all as YAML. A large file delays other tenants' files.
+
+**Still open** for those short labels. No test shows that.
