@@ -89,6 +89,12 @@ impl Census {
         }
         most as usize
     }
+
+    /// Those that count at the newest sample of all.
+    fn present(&self) -> usize {
+        let newest = self.by_newest.keys().next_back();
+        self.peak(newest.map(|&newest| Life { first: newest, newest }))
+    }
 }
 
 #[derive(Debug, Default)]
@@ -116,8 +122,7 @@ impl SeriesLimit {
     pub fn counts(&self) -> HashMap<Arc<str>, usize> {
         let mut most = HashMap::default();
         for (tenant, census) in self.counts.lock().values().flat_map(|counts| &counts.by_tenant) {
-            let newest = census.by_newest.keys().next_back();
-            let series = census.peak(newest.map(|&newest| Life { first: newest, newest }));
+            let series = census.present();
             most.entry(tenant.clone())
                 .and_modify(|most| *most = series.max(*most))
                 .or_insert(series);
@@ -131,10 +136,23 @@ impl SeriesLimit {
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant);
         let counts = self.counts.lock();
-        let counts = counts.get(&pool);
-        let own = counts.and_then(|counts| counts.by_tenant.get(tenant));
-        let own = own.map_or(0, |own| own.peak(life));
-        let taken = 2 * counts.map_or(0, |counts| counts.total.peak(life)) + own;
+        let none = Counts::default();
+        let Counts { total, by_tenant } = counts.get(&pool).unwrap_or(&none);
+        let census = by_tenant.get(tenant);
+        // Series that were admitted at an earlier time may have gone on, and would pile up.
+        let most = limit.min(self.affordable);
+        let present = census.filter(|own| own.series as usize > most).map_or(0, Census::present);
+        if present > most {
+            return (0, present);
+        }
+        let (own, mut all) = (census.map_or(0, |own| own.peak(life)), total.peak(life));
+        if all > self.affordable {
+            // What one tenant has gained so is not taken from the others.
+            let large = by_tenant.values().filter(|own| own.series as usize > self.affordable);
+            let excess = large.map(|own| own.peak(life).saturating_sub(self.affordable));
+            all = all.saturating_sub(excess.sum()).max(self.affordable);
+        }
+        let taken = 2 * all + own;
         let shared = self.affordable.saturating_sub(taken.div_ceil(3));
         (shared.min(limit.saturating_sub(own)), own)
     }

@@ -2,11 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
-use treering_core::{Engine, FileList, Timestamp, local::Local};
+use treering_core::{Engine, FileList, Sink, Tenant, Timestamp, local::Local};
 use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{
-    Row,
+    Row, batch,
     churn::HOUR_MS,
     durability::{Stepped, part},
     float, labels, millis, write,
@@ -107,4 +107,30 @@ async fn a_long_series_is_weighed_against_the_most_that_are_active_at_once() {
         assert_eq!(write(&local, &history("steady", 0..60, 0..10)).await.count(), 0);
         assert_ne!(write(&local, &history("steady", 60..61, 0..10)).await.count(), 0);
     }
+}
+
+#[tokio::test]
+async fn series_that_begin_in_the_past_and_go_on_neither_pile_up_nor_take_anothers_room() {
+    for engine in engines() {
+        let local = Local::new(Arc::new(engine.clone())).await.unwrap();
+        for number in 0..10 {
+            let (pods, hour) = (number * 100..(number + 1) * 100, 90 - 3 * number);
+            write(&local, &history("up", pods.clone(), hour..hour + 1)).await;
+            write(&local, &history("up", pods, 100..101)).await;
+        }
+        assert_eq!(engine.active_series()[0].1, 2 * LIMIT);
+        let small = batch(&Tenant::from_stored("small"), &history("up", 0..10, 100..101));
+        assert_eq!(local.write(Arc::new(small)).await.unwrap().count(), 0);
+    }
+}
+
+#[tokio::test]
+#[should_panic = "refused within the limit"]
+async fn known_issue_a_late_sample_makes_its_series_count_before_it_began() {
+    let [engine, _] = engines();
+    let local = Local::new(Arc::new(engine)).await.unwrap();
+    write(&local, &history("new", 0..90, 20..21)).await;
+    write(&local, &history("new", 0..90, 15..20)).await;
+    let refused = write(&local, &history("old", 0..90, 11..12)).await;
+    assert!(refused.is_empty(), "refused within the limit");
 }
