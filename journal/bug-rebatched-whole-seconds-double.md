@@ -17,7 +17,7 @@ on `.000`, with no other line of their stream in the request, are the same case.
 
 **Fixed where the request tells.**
 
-- A line with an `observed_timestamp` finer than a millisecond has no twin, so it counts once however it is batched. The Collector's file
+- A line with an `observed_timestamp` finer than a millisecond has no twin, [unless lines share one](bug-shared-observed-time-loses-lines.md), so it counts once however it is batched. The Collector's file
   receiver sets one. The test's 60 lines, sent in four batchings, counted 172 before.
 - An unchanged resend across the upgrade from c2538e2 counted twice, since that release stored every line under origin 0. That is now an alias
   of every origin written. The outside check's probes had been moved a millisecond off the second to avoid this, and are back on it. In the second of that

@@ -6,6 +6,7 @@
 //! only an unchanged resend shares.
 
 use hashbrown::{HashMap, HashSet};
+use itertools::Itertools;
 use treering_core::Timestamp;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -37,6 +38,7 @@ pub(crate) fn set_origins(
 ) {
     // One line alone says nothing of its clock, but a request of several whole seconds does.
     let all_are_coarse = rows.iter().all(is_whole) && rows.iter().any(|r| r.time != rows[0].time);
+    let observes_each_line = observes_each_line(rows, texts);
     let (mut request, mut ordinals, mut start) = (None, Vec::new(), 0);
     for stream in by_stream(rows) {
         let is_coarse = all_are_coarse || has_coarse_clock(stream);
@@ -52,7 +54,9 @@ pub(crate) fn set_origins(
                 Origin::of(*request.get_or_insert_with(|| hash(rows, texts, &stream_hash)), place)
             };
             let origin = match first_until.filter(|_| is_whole) {
-                _ if is_whole && is_finely_observed(text) => Origin::OBSERVED,
+                _ if is_whole && observes_each_line && finely_observed(text).is_some() => {
+                    Origin::OBSERVED
+                }
                 Some(until) if row.time <= until => of(Place::First),
                 Some(_) => of(Place::Later),
                 None if is_whole && has_unknown_clock => of(Place::Unsure),
@@ -84,14 +88,20 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
     request
 }
 
-/// Whether the line's metadata holds a time finer than a millisecond, which no other line shares.
-fn is_finely_observed(text: &[u8]) -> bool {
+/// Whether observed times tell lines apart. Many receivers give one to all that they fetch at once.
+fn observes_each_line(rows: &[Row], texts: &[u8]) -> bool {
+    let whole = rows.iter().filter(|row| is_whole(row));
+    whole.filter_map(|row| finely_observed(&texts[row.text.clone()])).all_unique()
+}
+
+/// The time in the line's metadata, if it is finer than a millisecond.
+fn finely_observed(text: &[u8]) -> Option<i64> {
     let mut labels = labels_of(&text[line_of(text).len()..]);
     let nanos = labels
         .find(|label| label.0 == OBSERVED)
         .and_then(|label| str::from_utf8(label.1).ok()?.parse::<i64>().ok());
     // A time in seconds or milliseconds is another sender's field of that name.
-    nanos.is_some_and(|nanos| nanos > SECOND_NANOS.pow(2) && nanos % MILLISECOND_NANOS != 0)
+    nanos.filter(|&nanos| nanos > SECOND_NANOS.pow(2) && nanos % MILLISECOND_NANOS != 0)
 }
 
 /// Whether a stream's lines at whole seconds are there for their clock, and not by chance.

@@ -174,6 +174,15 @@ async fn whole_seconds_that_were_finely_observed_count_once_however_they_are_spl
 }
 
 #[tokio::test]
+async fn whole_seconds_that_share_their_observed_time_count_exactly() {
+    let log: Vec<Line> = access_log().iter().map(|own| (0, own.1, OBSERVED + 1 + own.2)).collect();
+    for (first, size) in [(170, 170), (1, 37), (5999, 1)] {
+        let requests = || [&log[..first]].into_iter().chain(log[first..].chunks(size));
+        assert_eq!(count(requests().chain(requests())).await, 6000, "{first} {size}");
+    }
+}
+
+#[tokio::test]
 async fn a_storm_of_identical_lines_with_milliseconds_counts_exactly() {
     for (per_ms, size) in [(3, 10), (50, 170), (50, 1000), (7, 100)] {
         let log: Vec<Line> = (0..3400).map(|n| (0, 990 + n / per_ms, 0)).collect();
