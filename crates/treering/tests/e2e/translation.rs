@@ -231,6 +231,24 @@ fn a_delta_that_format_1_stored_counts_once_when_it_is_resent() {
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let source = |pod| [("service.name", "shop"), ("service.instance.id", pod)];
+    let as_format_2 = [("__name__", "orders"), ("a_b", "x"), ("instance", "2"), ("job", "shop")];
+    assert_eq!(deliver(remote_write(url, vec![series(&as_format_2, &[(now, 5.0)])])).0, 204);
+    for (pod, key) in [("1", "a.b"), ("2", "a_b")] {
+        let attributes = json!([{"key": key, "value": {"stringValue": "x"}}]);
+        let point = json!({"timeUnixNano": nanos(now), "asInt": 5, "attributes": attributes});
+        let sum = json!({"aggregationTemporality": 1, "dataPoints": [point]});
+        export(url, json!([resource(&source(pod), json!([{"name": "orders", "sum": sum}]))]));
+    }
+    let total = only_value(&promql(url, "sum(sum_over_time(orders[1m]))", now));
+    assert_eq!(total, 10.0, "known issue: format 2 did not keep a stream's spelling");
+}
+
+#[test]
 fn a_kube_prometheus_pair_counts_once() {
     let cluster = Cluster::start(2, &[]);
     let (url, now) = (cluster.url(0), now_millis());

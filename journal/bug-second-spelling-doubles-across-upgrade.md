@@ -1,0 +1,13 @@
+# A second spelling counts twice if its resend spans the upgrade (open)
+
+**Found by** the test of the fixes to ingest. Two pods of one job send a delta of 1, one with `status` as 200 and one as `"200"`. d01889f
+stores both, and is killed. The next release gets both requests again, and the sum is 3. With one spelling it is 2.
+
+**Cause.** d01889f stored both streams with plain labels, and no record of how they were spelled. [Now](bug-stream-id-counts-twice.md)
+the spelling that comes second has `otel_stream_id`, so its resend is another series. By the code, the same holds for `loki_stream_id`,
+and while old and new gateways run together such a stream has either set of labels, by the gateway that took it. Neither was run.
+
+**Not fixed, and no fix was tried.** Giving each series a first, and not each metric, would keep these pods' labels. But every new series
+would then cost a PUT, and the objects would grow with churn. Stop old nodes with SIGTERM, so that they answer what they hold.
+
+**Test.** `a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent`, in the end-to-end tests, is expected to fail.
