@@ -34,6 +34,7 @@ use async_trait::async_trait;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
 
 use self::{catalog::Catalog, notifier::Notifier, outage::Outages};
@@ -80,6 +81,8 @@ pub struct Ruler {
     outages: Mutex<Outages>,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
+    /// YAML takes many times its size to read or write, so a node does one at a time.
+    yaml_turn: Arc<Semaphore>,
 }
 
 impl Ruler {
@@ -87,7 +90,8 @@ impl Ruler {
         let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
         let (started_ms, (outages, alert_bytes)) =
             (config.host.time().millis(), Default::default());
-        Arc::new(Self { config, catalog, notifier, started_ms, outages, alert_bytes })
+        let yaml_turn = Arc::new(Semaphore::new(1));
+        Arc::new(Self { config, catalog, notifier, started_ms, outages, alert_bytes, yaml_turn })
     }
 
     /// Evaluates this node's groups and sends their alerts, until it is dropped.

@@ -10,7 +10,7 @@ const SHORTEST_MS: i64 = 4000;
 /// Prometheus tries again within 5 s. This and the next are never longer than the outage itself.
 const RESEND_MS: i64 = 8000;
 /// The OpenTelemetry Collector tries again within 45 s.
-const SLOW_RESEND_MS: i64 = 60_000;
+pub const SLOW_RESEND_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trust {
@@ -24,20 +24,27 @@ pub enum Trust {
 #[derive(Default)]
 pub struct Outages {
     failing_since: Option<i64>,
+    /// The last success. An outage may have begun at any time since.
+    worked_at: Option<i64>,
     recent: Vec<Range<i64>>,
 }
 
 impl Outages {
     /// Takes the outcome of an attempt that ran for this time.
     pub fn note(&mut self, attempt: Range<i64>, succeeded: bool) {
+        let has_failed = self.is_failing();
         let start = self.failing_since.take().unwrap_or(attempt.start).min(attempt.start);
         if !succeeded {
             self.failing_since = Some(start);
-        } else if attempt.end - start >= SHORTEST_MS {
+            return;
+        }
+        let worked_at = self.worked_at.replace(attempt.end).unwrap_or(start);
+        if has_failed || attempt.end - start >= SHORTEST_MS {
             self.recent.retain(|outage| attempt.end < after(outage, SLOW_RESEND_MS));
             match self.recent.last_mut() {
                 Some(last) if start <= last.end => *last = last.start.min(start)..attempt.end,
-                _ => self.recent.push(start..attempt.end),
+                _ if attempt.end - worked_at.min(start) < SHORTEST_MS => {}
+                _ => self.recent.push(worked_at.min(start)..attempt.end),
             }
         }
     }

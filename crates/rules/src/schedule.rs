@@ -15,8 +15,13 @@ use treering_core::Result;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    Ruler, announcer::Announcer, catalog::Stored, checkpoint::OUTAGE_TOLERANCE_MS,
-    evaluator::Evaluator, group::GroupKey, outage::Trust,
+    Ruler,
+    announcer::Announcer,
+    catalog::Stored,
+    checkpoint::OUTAGE_TOLERANCE_MS,
+    evaluator::Evaluator,
+    group::GroupKey,
+    outage::{SLOW_RESEND_MS, Trust},
 };
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -163,7 +168,8 @@ impl Turn {
         };
         let is_due = next <= latest && !is_deleted;
         let is_recent = |time| now - time <= interval + NEWS_MS;
-        let mut time = next.max(latest - MAX_CATCH_UP * interval);
+        // The wait for senders comes on top of an outage.
+        let mut time = next.max(latest_at(latest - MAX_CATCH_UP * interval - SLOW_RESEND_MS));
         if is_due && (group.trust(time) == Trust::None || !is_recent(time)) {
             group.preview(latest).await?;
         }

@@ -28,8 +28,6 @@ const MAX_TENANT_RULES: usize = 100_000;
 
 /// The bytes of the requests that wait to be read.
 static WAITING: Semaphore = Semaphore::const_new(4 * MAX_BODY_BYTES);
-/// YAML takes many times its size to read or write, so a node does one at a time.
-static AT_WORK: Semaphore = Semaphore::const_new(1);
 
 const PREFIXES: [(&str, Language); 4] = [
     ("/prometheus/config/v1/rules", Language::Promql),
@@ -111,7 +109,7 @@ async fn read(
     }
     // Earlier releases stored any amount.
     check_tenant_bytes(found.iter().map(|stored| &stored.group))?;
-    apart(move || {
+    apart(&api.0, move || {
         let mut namespaces = BTreeMap::<_, Vec<_>>::new();
         for stored in &found {
             namespaces.entry(&stored.key.namespace).or_default().push(&stored.group);
@@ -127,8 +125,11 @@ fn yaml(value: &impl Serialize) -> Response {
 }
 
 /// Thousands of rules take too long for a thread that serves sockets.
-async fn apart<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> Result<T, Failure> {
-    let turn = AT_WORK.acquire().await.expect("it is never closed");
+async fn apart<T: Send + 'static>(
+    ruler: &Ruler,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, Failure> {
+    let turn = ruler.yaml_turn.clone().acquire_owned().await.expect("it is never closed");
     // The work goes on if its client leaves, and so must hold the turn itself.
     let work = move || (work(), turn).0;
     Ok(tokio::task::spawn_blocking(work).await.map_err(Error::from)?)
@@ -144,7 +145,8 @@ async fn store(
     let language = api.1;
     let busy = |_| Error::Unavailable("too many rule files are waiting to be read".into());
     let place = WAITING.try_acquire_many(body.len() as u32).map_err(busy)?;
-    let Upload { groups, is_file, .. } = apart(move || Upload::parse(&body, language)).await??;
+    let Upload { groups, is_file, .. } =
+        apart(&api.0, move || Upload::parse(&body, language)).await??;
     drop(place);
     let mut changes = BTreeMap::new();
     if is_file {

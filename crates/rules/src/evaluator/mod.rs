@@ -47,6 +47,8 @@ pub struct Evaluator {
     checkpointed_at: Timestamp,
     /// When to look again whether removed rules can be ended.
     retire_at: i64,
+    /// Since when that has waited for groups which are behind, although writes work.
+    heirs_late_since: Option<i64>,
 }
 
 impl Evaluator {
@@ -85,12 +87,14 @@ impl Evaluator {
             alert_bytes: 0,
             checkpointed_at: Timestamp::MIN,
             retire_at: 0,
+            heirs_late_since: None,
             stored,
         };
         this.commit(state);
+        // All nodes may have been down from the last evaluation until this one started.
+        let since = this.state.time_ms.unwrap_or(this.stored.created_ms);
+        this.outages.get_mut().note(since..ruler.started_ms.max(since), true);
         let Some(time) = this.state.time_ms else { return Ok(this) };
-        // A time that nobody evaluated before this node started may mean that all were down.
-        this.outages.get_mut().note(time + this.stored.group.interval_ms()..ruler.started_ms, true);
         let exprs: BTreeMap<_, _> = this.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
         for (&id, state) in this.state.rules.iter().filter(|rule| !rule.1.is_silent) {
             let source =

@@ -1,13 +1,16 @@
 //! Ends the series and alerts of rules that were removed, unless another rule now gives them, as
 //! after a rename or a move.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
 use treering_core::{Labels, METRIC_NAME, Result};
 
 use super::Evaluator;
 use crate::{
     alert::{self, FOR_STATE_METRIC, NAME_LABEL},
-    checkpoint::RuleState,
+    catalog::Stored,
+    checkpoint::{Checkpoint, RuleState},
     output::Output,
 };
 
@@ -17,6 +20,9 @@ const DELETION_GRACE_MS: i64 = 10_000;
 const START_MARGIN_MS: i64 = 20_000;
 /// A group that is changed this long after the removal is not waited for.
 const MAX_MOVE_MS: i64 = 300_000;
+/// A group that stays behind while writes work is waited for this long, and looked at this often.
+const MAX_LATE_MS: i64 = 300_000;
+const LOOK_EVERY_MS: i64 = 5000;
 
 fn name(state: &RuleState) -> &str {
     let alert = state.alerts.keys().next().and_then(|labels| labels.get(NAME_LABEL));
@@ -54,6 +60,17 @@ impl Evaluator {
             self.retire_at = due;
             return Ok(false);
         }
+        if !self.are_current(&heirs).await? {
+            self.probe().await?;
+            let now = self.ruler.now_millis();
+            let was_out = self.outages.lock().is_recent(now);
+            self.heirs_late_since.take_if(|_| was_out);
+            if now < *self.heirs_late_since.get_or_insert(now) + MAX_LATE_MS {
+                self.retire_at = now + LOOK_EVERY_MS;
+                return Ok(false);
+            }
+        }
+        self.heirs_late_since = None;
         let lag = heirs.iter().map(|heir| heir.group.interval_ms() + heir.group.query_offset_ms());
         let window_ms = lag.max().map(|lag| lag + START_MARGIN_MS);
         let mut next = self.state.clone();
@@ -63,6 +80,28 @@ impl Evaluator {
         }
         self.commit(next);
         Ok(true)
+    }
+
+    /// Whether each has stored a recent time. Only then does a lack of samples mean anything.
+    async fn are_current(&self, heirs: &[Arc<Stored>]) -> Result<bool> {
+        if heirs.is_empty() {
+            return Ok(true);
+        }
+        let heirs = Arc::<[_]>::from(heirs);
+        let answer = self.retrying(0, move |ruler, query| {
+            let heirs = heirs.clone();
+            async move {
+                let (backend, groups) =
+                    (&*ruler.config.backend, Vec::from_iter(heirs.iter().map(Arc::as_ref)));
+                let found =
+                    Checkpoint::current(backend, &query, &groups, ruler.now_millis()).await?;
+                let since = ruler.now_millis() - START_MARGIN_MS / 2;
+                Ok(groups.iter().zip(found).all(|(heir, state)| {
+                    state.and_then(|state| state.time_ms) >= Some(since - heir.group.interval_ms())
+                }))
+            }
+        });
+        Ok(answer.await?.unwrap_or(false))
     }
 
     /// If other rules have its name, `window_ms` is sure to hold a sample of each.

@@ -304,3 +304,56 @@ async fn resolved_alerts_wait_for_an_alertmanager_only_within_their_room() {
     let delivered = std::collections::BTreeSet::from_iter(cluster.alertmanager.ended()).len();
     assert!((300..400).contains(&delivered), "{delivered}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_just_before_an_outage_ends_nothing() {
+    for outage_secs in [45, 400] {
+        let cluster = Cluster::start(1).await;
+        let rules =
+            json!([{"record": "one", "expr": "vector(1)"}, {"alert": "On", "expr": "vector(1)"}]);
+        cluster.store("ns", &file([group("old", "10s", rules.clone())])).await;
+        cluster.wait(40).await;
+        cluster.store("ns", &file([group("new", "10s", rules)])).await;
+        cluster.wait(3).await;
+        cluster.faults.writes.store(true, Relaxed);
+        cluster.wait(outage_secs).await;
+        cluster.faults.writes.store(false, Relaxed);
+        cluster.wait(150).await;
+        assert_eq!(cluster.alertmanager.ended(), NONE, "{outage_secs}");
+        assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+        cluster.wait(300).await;
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_began_between_two_times_ends_nothing() {
+    assert_eq!(ended_by_an_outage_within_an_interval(&[0, 2, 3, 4, 5, 6, 7, 8, 9]).await, NONE);
+}
+
+/// This group's time falls after the outage and before the resend, so none of its writes fails.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Up1")]
+async fn known_issue_an_outage_that_a_group_never_meets_ends_nothing() {
+    assert_eq!(ended_by_an_outage_within_an_interval(&[1]).await, NONE);
+}
+
+/// A group's number decides its times.
+async fn ended_by_an_outage_within_an_interval(groups: &[usize]) -> Vec<String> {
+    let cluster = Cluster::start(1).await;
+    let rules = |n: usize| json!([{"alert": format!("Up{n}"), "expr": "max_over_time(up[10s])"}]);
+    cluster
+        .store("ns", &file(groups.iter().map(|&n| group(&format!("g{n}"), "1m", rules(n)))))
+        .await;
+    let mut backlog = Vec::new();
+    for second in 0..300 {
+        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+        backlog.push((cluster.now_ms(), 1.0));
+        if !(100..155).contains(&second) {
+            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.firing().len(), groups.len());
+    cluster.alertmanager.ended()
+}

@@ -95,3 +95,15 @@ async fn rules_that_share_a_name_cost_no_more_to_list_than_others() {
     }
     assert!(took[1] < 10 * took[0] + std::time::Duration::from_secs(1), "{took:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_senders_takes_nothing_from_the_sixty_times_that_are_made_up_for() {
+    let cluster = Cluster::start(1).await;
+    cluster.store("ns", "{name: g, interval: 1s, rules: [{record: clock, expr: time()}]}").await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(57).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(150).await;
+    assert_eq!(steps(&cluster.samples("clock").await), [1000]);
+}
