@@ -110,6 +110,11 @@ mod tests {
         let refusals = [301, 400, 401, 403, 404, 409, 429, 500, 503];
         assert!(!refusals.into_iter().any(|status| answers("put", status)));
         assert!([200, 204, 206, 304, 404, 412].into_iter().all(|status| answers("get", status)));
+        for operation in ["get", "put", "list", "delete"] {
+            let answers = |status| answers(operation, status);
+            assert!(![301, 400, 401, 403, 429, 500, 503].into_iter().any(answers), "{operation}");
+            assert!([200, 204, 206, 412].into_iter().all(answers), "{operation}");
+        }
         let taken = reply(409).header("x-ms-error-code", "BlobAlreadyExists");
         assert!(is_answer("put", &taken.body(()).unwrap()));
     }
