@@ -5,7 +5,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
 use async_trait::async_trait;
-use axum::http::{Method, header::CONTENT_TYPE};
+use axum::http::{Method, Response, header::CONTENT_TYPE};
 use clap::builder::{BoolishValueParser, TypedValueParser};
 use object_store::{
     ClientConfigKey::{self, *},
@@ -14,6 +14,7 @@ use object_store::{
         HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, SpawnService,
     },
 };
+use quick_xml::events::Event;
 use rand::seq::SliceRandom;
 use reqwest::{
     Certificate, NoProxy, Proxy,
@@ -45,6 +46,7 @@ impl HttpService for Connection {
         }
         let deletion = bulk_delete::keys(&request);
         let is_read = request.method() == Method::GET;
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
         let reply = self.0.call(request).await?;
         // It would be read as an empty listing. GCS gives its empty replies to writes this type.
         let kind = reply.headers().get(CONTENT_TYPE);
@@ -54,10 +56,33 @@ impl HttpService for Connection {
         }
         match deletion {
             Some(keys) => bulk_delete::check(&keys, reply).await,
+            None if is_listing && reply.status().is_success() => check_listing(reply).await,
             None => Ok(reply),
         }
     }
 }
+
+/// The library ignores the root's name, so it would read an error as an empty listing.
+async fn check_listing(reply: HttpResponse) -> Result<HttpResponse, HttpError> {
+    let (head, body) = reply.into_parts();
+    let body = body.bytes().await?;
+    let mut reader = quick_xml::Reader::from_reader(&body[..]);
+    let is_error = loop {
+        match reader.read_event() {
+            Ok(Event::Start(root) | Event::Empty(root)) => break root.name().as_ref() == "Error",
+            Ok(Event::Eof) | Err(_) => break false,
+            Ok(_) => {}
+        }
+    };
+    if is_error {
+        return Err(HttpError::new(HttpErrorKind::Decode, FailedListing));
+    }
+    Ok(Response::from_parts(head, body.into()))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the store answered a listing with an error, under a status of success")]
+struct FailedListing;
 
 #[derive(Debug, thiserror::Error)]
 #[error("the answer is a web page, such as a proxy's, and not the store's")]
@@ -189,6 +214,15 @@ mod tests {
         assert_eq!(delete_where_refused("p/a&amp;b").await, [false, true]);
         for key in ["p/a%26b", "a&amp;b", ""] {
             assert_eq!(delete_where_refused(key).await, [false], "{key}");
+        }
+    }
+
+    #[tokio::test]
+    async fn an_error_under_a_status_of_success_is_no_listing() {
+        for (root, is_listing) in [("Error", false), ("ListBucketResult", true)] {
+            let body = format!(r#"<?xml version="1.0"?><{root}><Code>No</Code></{root}>"#);
+            let store = store_that_answers("application/xml", body).await;
+            assert_eq!(store.list(None).try_collect::<Vec<_>>().await.is_ok(), is_listing);
         }
     }
 
