@@ -1,4 +1,4 @@
-# A second spelling counts twice if its resend spans the upgrade (open)
+# A second spelling counts twice if its resend spans the upgrade (open, with no exact fix)
 
 **Found by** the test of the fixes to ingest. Two pods of one job send a delta of 1, one with `status` as 200 and one as `"200"`. d01889f
 stores both, and is killed. The next release gets both requests again, and the sum is 3. With one spelling it is 2.
@@ -7,7 +7,18 @@ stores both, and is killed. The next release gets both requests again, and the s
 the spelling that comes second has `otel_stream_id`, so its resend is another series. By the code, the same holds for `loki_stream_id`,
 and while old and new gateways run together such a stream has either set of labels, by the gateway that took it. Neither was run.
 
-**Not fixed, and no fix was tried.** Giving each series a first, and not each metric, would keep these pods' labels. But every new series
-would then cost a PUT, and the objects would grow with churn. Stop old nodes with SIGTERM, so that they answer what they hold.
+**No exact fix is possible,** since d01889f dropped the spelling:
+
+| | One history | Another |
+| --- | --- | --- |
+| d01889f stores a pod's delta of 1, with `status="200"` | Spelled as text. The reply is lost | Spelled as a number |
+| The next release gets that pod's delta of 1 for the same times, spelled as text | A resend | For the first time |
+| Right sum | 1 | 2 |
+
+The bucket and the request are the same in both, and what was sent once is never lost.
+
+**A better guess is possible, and was not built.** The first history is far likelier. Giving each series a first spelling, and not each metric, would
+get it right, and get the second wrong. But every new series would then cost a PUT, and the objects would grow with churn. Stop old nodes with SIGTERM,
+so that they answer what they hold.
 
 **Test.** `a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent`, in the end-to-end tests, is expected to fail.
