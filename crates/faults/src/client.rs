@@ -28,7 +28,7 @@ pub struct Client {
     pub http: reqwest::Client,
     grpc: reqwest::Client,
     pub tenant: String,
-    /// Whether the nodes still run the version before an upgrade.
+    /// Whether the nodes still run a version of format 1, which lacks what some probes need.
     pub is_old: AtomicBool,
     /// Nodes that a load balancer has taken out of service.
     drained: Vec<AtomicBool>,
@@ -83,7 +83,7 @@ impl Client {
         self.http.get(format!("{}{path}", self.urls[node]))
     }
 
-    /// Whether the node gave a final answer.
+    /// A final answer has the number of records that were refused, and why.
     pub async fn write(
         &self,
         node: usize,
@@ -91,20 +91,19 @@ impl Client {
         records: &[Record],
         protocol: Protocol,
         timeout: Duration,
-    ) -> bool {
+    ) -> Result<(u64, String), Failure> {
         let http = if protocol == Protocol::OtlpGrpc { &self.grpc } else { &self.http };
         let request = send::request(http, &self.urls[node], signal, records, protocol);
         let start_us = self.history.now_us();
         let reply = protocol
             .send(signal, request.header(TENANT_HEADER, &self.tenant).timeout(timeout))
             .await;
-        let is_final = reply.is_ok();
         self.history.record(
             start_us,
             Some(node),
-            Event::Write { signal, records: records.to_vec(), reply },
+            Event::Write { signal, records: records.to_vec(), reply: reply.clone() },
         );
-        is_final
+        reply
     }
 
     pub async fn write_unrecorded(
@@ -119,8 +118,7 @@ impl Client {
             exchange(request.header(TENANT_HEADER, tenant).timeout(Duration::from_secs(10))).await;
     }
 
-    /// Whether the node answered.
-    pub async fn read(&self, node: usize, query: Query) -> bool {
+    pub async fn read(&self, node: usize, query: Query) -> Result<(), Failure> {
         let (path, parameters) = query.request();
         let request = self.get(node, &path).query(&parameters).header(TENANT_HEADER, &self.tenant);
         let start_us = self.history.now_us();
@@ -140,14 +138,16 @@ impl Client {
                 Event::Read { selection, query: text.clone(), reply },
             );
         };
-        let is_answered = answers.is_ok();
-        match answers {
-            Ok(answers) => {
-                answers.into_iter().for_each(|(selection, answer)| record(selection, Ok(answer)))
-            }
-            Err(failure) => record(query.selection, Err(failure)),
-        }
-        is_answered
+        let answers =
+            answers.inspect_err(|failure| record(query.selection, Err(failure.clone())))?;
+        answers.into_iter().for_each(|(selection, answer)| record(selection, Ok(answer)));
+        Ok(())
+    }
+
+    /// So that queries need the bucket, if the node answers.
+    pub async fn empty_caches(&self, node: usize) {
+        let request = self.http.post(format!("{}/admin/empty-caches", self.urls[node]));
+        let _ = exchange(request.timeout(BRIEF)).await;
     }
 
     /// Records the node's view of the map, and its gauges, if it answers.

@@ -5,7 +5,6 @@ use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -20,8 +19,9 @@ use crate::history::{Event, Recorder, Settings};
 use crate::network::{Callee, Network};
 
 pub const MAX_NODES: usize = 10;
-const PORTS: u16 = 2 + 3 * MAX_NODES as u16;
+const PORTS: u16 = 3 + 3 * MAX_NODES as u16;
 const BUCKET: &str = "s3://treering/faults";
+const LATENCY: &str = "20ms..200ms";
 const SECRET: &str = "treering-dev-secret";
 /// As long as Kubernetes waits between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(30);
@@ -41,11 +41,15 @@ impl Drop for Process {
 
 pub struct Layout {
     pub binary: PathBuf,
-    /// If given, it lays out the bucket, and nodes run it until the upgrade.
+    /// If given, it lays out the bucket, and each node runs it until that node is upgraded.
     pub old_binary: Option<PathBuf>,
+    pub alertmanager: Option<PathBuf>,
     /// The library with which a pause can be hidden from a node's clocks.
     pub frozen_clock: Option<PathBuf>,
     pub flush_interval: humantime::Duration,
+    /// Two nodes in three flush eight times more seldom, so that heirs need more of their logs. Only nodes meet the
+    /// store's latency, so that damage strikes at one moment and `fsck` is quick.
+    pub is_for_damage: bool,
     pub series_limit: Option<u32>,
     pub dir: PathBuf,
     pub first_port: u16,
@@ -84,9 +88,11 @@ pub struct Cluster {
     /// Holding the first port of a block keeps other runs out of the rest.
     _reservation: TcpListener,
     store_port: u16,
-    store: Mutex<Option<Process>>,
+    /// The store, and Alertmanager.
+    services: Mutex<Vec<Process>>,
     store_rules: tokio::sync::Mutex<Vec<Value>>,
     nodes: Vec<Mutex<Option<Process>>>,
+    upgraded: Mutex<Vec<usize>>,
     /// It starts with a short retention and a long max-future, which must never prevail.
     pub misconfigured: Mutex<Option<usize>>,
     http: reqwest::Client,
@@ -109,8 +115,8 @@ fn url(port: u16) -> String {
 
 fn spawn(command: &mut Command, log: &Path) -> Result<Process> {
     let log = File::options().create(true).append(true).open(log)?;
-    let child =
-        command.stdout(log.try_clone()?).stderr(log).spawn().context("starting treering")?;
+    let child = command.stdout(log.try_clone()?).stderr(log).spawn();
+    let child = child.with_context(|| format!("starting {}", command.get_program().display()))?;
     Ok(Process { child, was_asked_to_stop: false })
 }
 
@@ -131,30 +137,39 @@ impl Cluster {
             network: Network::new(),
             _reservation: reservation,
             store_port,
-            store: Mutex::default(),
+            services: Mutex::default(),
             store_rules: Default::default(),
+            upgraded: Mutex::default(),
             misconfigured: Mutex::default(),
             nodes: (0..layout.nodes).map(|_| Mutex::default()).collect(),
             http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?,
             layout,
         });
-        this.client.is_old.store(this.layout.old_binary.is_some(), Ordering::Relaxed);
         let mut store = this.command(false, store_port, "store");
         store.args([
             "store",
             "--latency",
-            "20ms..200ms",
+            if this.layout.is_for_damage { "0ms" } else { LATENCY },
             "--listen",
             &format!("127.0.0.1:{store_port}"),
             "--dir",
         ]);
-        *this.store.lock() = Some(spawn(
-            store.arg(this.layout.dir.join("store")),
-            &this.layout.dir.join("store.log"),
-        )?);
-        let answers =
-            || async { this.http.get(format!("{}/_stats", url(store_port))).send().await.is_ok() };
-        ensure!(until(PATIENCE, answers).await, "the store did not start");
+        let dir = &this.layout.dir;
+        this.start_service("store", store.arg(dir.join("store")), &url(store_port)).await?;
+        if this.layout.is_for_damage {
+            let rule = |node| json!({"fault": {"latency": LATENCY}, "key_id": Self::key_id(node)});
+            this.change_store_rules(0, |all| all.extend(this.nodes().map(rule))).await?;
+        }
+        if let Some((program, url)) = this.layout.alertmanager.as_ref().zip(this.alertmanager()) {
+            let settings = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
+            std::fs::write(dir.join("alertmanager.yml"), settings)?;
+            let mut manager = Command::new(program);
+            manager.arg("--config.file").arg(dir.join("alertmanager.yml"));
+            manager.arg("--storage.path").arg(dir.join("alertmanager"));
+            manager.args(["--web.listen-address", url.trim_start_matches("http://")]);
+            this.start_service("alertmanager", manager.arg("--cluster.listen-address="), &url)
+                .await?;
+        }
         for node in this.nodes() {
             let port = |port| node_port(store_port, node, port);
             let bind = |kind| tokio::net::TcpListener::bind((Ipv4Addr::LOCALHOST, port(kind)));
@@ -166,6 +181,18 @@ impl Cluster {
         Ok(this)
     }
 
+    async fn start_service(&self, name: &str, command: &mut Command, url: &str) -> Result<()> {
+        self.services.lock().push(spawn(command, &self.layout.dir.join(format!("{name}.log")))?);
+        let answers = || async { self.http.get(url).send().await.is_ok() };
+        ensure!(until(PATIENCE, answers).await, "the {name} did not start");
+        Ok(())
+    }
+
+    /// Its address, if the run has one.
+    pub fn alertmanager(&self) -> Option<String> {
+        self.layout.alertmanager.as_ref().map(|_| url(self.store_port + PORTS - 2))
+    }
+
     pub fn nodes(&self) -> std::ops::Range<usize> {
         0..self.nodes.len()
     }
@@ -174,14 +201,10 @@ impl Cluster {
         format!("node-{node}")
     }
 
-    /// Nodes run the new binary from their next start on.
-    pub fn upgrade(&self) {
-        self.client.is_old.store(false, Ordering::Relaxed);
-        self.client.history.note(None, Event::Upgrade);
-    }
-
-    fn is_old(&self) -> bool {
-        self.client.is_old.load(Ordering::Relaxed)
+    /// The node runs the new binary from its next start on.
+    pub fn upgrade(&self, node: usize) {
+        self.upgraded.lock().push(node);
+        self.client.history.note(Some(node), Event::Fault("upgrade".into()));
     }
 
     fn command(&self, is_old: bool, store_port: u16, key_id: &str) -> Command {
@@ -197,8 +220,9 @@ impl Cluster {
     }
 
     async fn run_tool(&self, arguments: &[&str]) -> Result<(bool, String)> {
+        let is_old = self.upgraded.lock().is_empty();
         let mut command =
-            tokio::process::Command::from(self.command(self.is_old(), self.store_port, "tool"));
+            tokio::process::Command::from(self.command(is_old, self.store_port, "tool"));
         let output = command.args(arguments).kill_on_drop(true).output().await?;
         Ok((
             output.status.success(),
@@ -223,19 +247,27 @@ impl Cluster {
     pub async fn shorten_retention(&self, length: Duration) {
         self.client.history.note(None, Event::Retention(length.as_millis() as i64));
         let length = &format!("--retention={}s", length.as_secs());
-        let mut urls = self.client.urls.iter().cycle().map(|url| format!("--url={url}"));
-        let attempt = |url: String| async move {
-            let mut arguments = vec!["settings", length, "--delete-older", &url];
-            let (token, certificate) = (
-                format!("--token={TOKEN}"),
-                format!("--tls-ca={}", self.layout.dir.join("cert.pem").display()),
-            );
-            arguments.extend([&*token, &certificate].into_iter().filter(|_| self.layout.is_secure));
-            matches!(self.run_tool(&arguments).await, Ok((true, _)))
+        let attempt = || async {
+            matches!(self.ask_node(&["settings", length, "--delete-older"]).await, Ok((true, _)))
         };
-        if !until(PATIENCE, || attempt(urls.next().unwrap_or_default())).await {
+        if !until(PATIENCE, attempt).await {
             self.client.history.note(None, Event::Stuck("the retention was never changed".into()));
         }
+    }
+
+    pub async fn accept_loss(&self, object: &str) -> Result<(bool, String)> {
+        self.ask_node(&["accept-loss", object]).await
+    }
+
+    /// Runs an operator's command against any node.
+    async fn ask_node(&self, command: &[&str]) -> Result<(bool, String)> {
+        let url = format!("--url={}", self.client.urls[rand::random_range(self.nodes())]);
+        let (token, certificate) = (
+            format!("--token={TOKEN}"),
+            format!("--tls-ca={}", self.layout.dir.join("cert.pem").display()),
+        );
+        let secrets: &[&str] = if self.layout.is_secure { &[&token, &certificate] } else { &[] };
+        self.run_tool(&[command, &[&url], secrets].concat()).await
     }
 
     /// The cluster's prefix, as an operator reaches it.
@@ -246,10 +278,16 @@ impl Cluster {
         Ok(PrefixStore::new(store.with_secret_access_key(SECRET).build()?, prefix))
     }
 
-    pub async fn fsck(&self) -> Result<()> {
+    /// Whether the bucket is clean, and the output.
+    pub async fn fsck(&self) -> Result<(bool, String)> {
+        let start_us = self.client.history.now_us();
         let (is_clean, output) = self.run_tool(&["fsck", "--store", BUCKET]).await?;
-        self.client.history.note(None, Event::Fsck { is_clean, output });
-        Ok(())
+        self.client.history.record(
+            start_us,
+            None,
+            Event::Fsck { is_clean, output: output.clone() },
+        );
+        Ok((is_clean, output))
     }
 
     fn advertised_port(&self, node: usize) -> u16 {
@@ -288,7 +326,7 @@ impl Cluster {
         std::fs::create_dir_all(&disk)?;
         let port = |port| node_port(self.store_port, node, port);
         let mut command = self.command(
-            self.is_old(),
+            !self.upgraded.lock().contains(&node),
             if *is_hurried { port(Port::ToStore) } else { self.store_port },
             &Self::key_id(node),
         );
@@ -309,6 +347,7 @@ impl Cluster {
         ]);
         command.args(self.layout.series_limit.map(|limit| format!("--tenant-series={limit}")));
         command.args(settings.memory_bytes.map(|bytes| format!("--memory={bytes}")));
+        command.args(self.alertmanager().map(|url| format!("--alertmanager={url}")));
         if self.layout.is_secure {
             command.args([
                 "--tls-cert=../cert.pem",
@@ -327,7 +366,11 @@ impl Cluster {
             self.client.set_drained(node, is_writer);
         }
         if *is_hurried {
-            command.arg(format!("--flush-interval={}", self.layout.flush_interval));
+            let factor = if self.layout.is_for_damage && !node.is_multiple_of(3) { 8 } else { 1 };
+            command.arg(format!(
+                "--flush-interval={}ms",
+                self.layout.flush_interval.as_millis() * factor
+            ));
             command.args(["--quiet-after=3s", "--query-timeout=8s"]);
             command.args(["--cache-dir=cache", "--cache-disk-size=256MiB"]);
             // With little memory for files, some nodes must read from their disk and from the store.
@@ -452,6 +495,6 @@ impl Cluster {
 
     pub fn stop(&self) {
         self.nodes().for_each(|node| self.kill(node));
-        *self.store.lock() = None;
+        self.services.lock().clear();
     }
 }

@@ -1,6 +1,7 @@
 //! Everything that clients sent and got back, as one JSON entry a line. A verdict depends on this alone, so it can be
 //! reached again from the file.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
 use std::path::Path;
@@ -174,11 +175,34 @@ pub struct Database {
 }
 
 impl Status {
+    /// The first and last time of the database's epoch.
+    pub fn times_ms(&self, database: &str) -> Option<(i64, i64)> {
+        let has_it = |epoch: &Epoch| epoch.databases.iter().any(|own| own.id == database);
+        let index = self.epochs.iter().position(has_it)?;
+        let start_ms = |index: usize| Some(self.epochs.get(index)?.start? / 1_000_000);
+        Some((start_ms(index).unwrap_or(0), start_ms(index + 1).map_or(i64::MAX, |end| end - 1)))
+    }
+
     /// The owners of the databases that take records of this time, once for each.
     pub fn owners_at(&self, time_us: i64) -> impl Iterator<Item = &String> {
         let epoch = self.epochs.iter().rfind(|epoch| epoch.start < Some(time_us * 1000));
         epoch.into_iter().flat_map(|epoch| &epoch.databases).flat_map(|database| &database.owner)
     }
+}
+
+/// Records between two times, both included.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loss {
+    pub signal: Signal,
+    pub from_ms: i64,
+    pub to_ms: i64,
+}
+
+/// Whether a text has the object's whole name, as one word or as the end of a longer path.
+pub fn names(text: &str, object: &str) -> bool {
+    let words = text.split(|it: char| !it.is_alphanumeric() && !"/-".contains(it));
+    let mut folders = words.filter_map(|word| word.strip_suffix(object));
+    folders.any(|folder| folder.is_empty() || folder.ends_with('/'))
 }
 
 /// A fault with a stated recovery target.
@@ -189,6 +213,8 @@ pub enum Trial {
     WriterPause,
     CoordinatorPause,
     RollingRestart,
+    /// One node is restarted as a newer version, and an epoch is opened.
+    Upgrade,
     FailingStore,
     Outage,
     /// Some nodes get SIGTERM together, and stay away.
@@ -245,9 +271,21 @@ pub enum Event {
     Probe {
         probe: Probe,
         request: String,
+        /// The oldest time that it is about. The answer is owed until retention reaches that.
+        #[serde(default)]
+        since_ms: Option<i64>,
         owed: Vec<String>,
         reply: Result<Vec<String>, Failure>,
     },
+    /// The condition of one alert of this rule held for the whole entry, and ended within seconds.
+    Condition {
+        id: u64,
+        rule: String,
+    },
+    /// The conditions whose alerts Alertmanager has as firing.
+    Firing(BTreeSet<u64>),
+    /// The alerting rules were stored, in groups with other names.
+    Rename,
     /// The most that a process has had resident, as the kernel counts it.
     PeakMemory(u64),
     Status(Status),
@@ -258,8 +296,13 @@ pub enum Event {
         reused_results: u64,
     },
     Fault(String),
-    /// This object was lost, cut short or rolled back, and then restored.
-    Damage(String),
+    /// These objects were lost, cut short or rolled back. The entry ends once the cure has worked.
+    Damage(Vec<String>),
+    /// One run of `treering accept-loss`, and what it said that it gave up.
+    AcceptLoss {
+        output: String,
+        losses: Vec<Loss>,
+    },
     Trial(Trial),
     /// From now on, an operator asks for this shorter retention, in milliseconds.
     Retention(i64),

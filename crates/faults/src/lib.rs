@@ -2,6 +2,7 @@
 //! every request and reply, and judges that history. It was written from the documents, and shares no code with the
 //! product. `docs/guarantees.md` is its manual.
 
+mod alerts;
 mod check;
 mod client;
 mod cluster;
@@ -25,6 +26,7 @@ mod workload;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -33,6 +35,7 @@ use rand::prelude::*;
 pub use check::Report;
 use client::Client;
 use cluster::{Cluster, Layout, MAX_NODES};
+use damage::{Manner, Target};
 use history::{Event, Recorder, Settings};
 use nemesis::{Fault, Moment, Nemesis};
 use scenario::Scenario;
@@ -43,9 +46,8 @@ const HISTORY_FILE: &str = "history.jsonl";
 const LEAST_SERIES_LIMIT: u32 = 30_000;
 const DEFAULT_MAX_FUTURE_MS: i64 = 600_000;
 const DEFAULT_RANGES_PER_WRITER: u32 = 4;
-/// Probes and the crowd expect their records to stay until the run ends.
-const OLDEST_PROBE: Duration = Duration::from_secs(20 * 60);
-const RETENTION_SECONDS: u64 = 12 * 3600;
+/// A probe's rounds must fit in half of it.
+const LEAST_RETENTION: Duration = Duration::from_secs(600);
 
 /// Start a store and nodes, inject faults under load, and check the history
 #[derive(Debug, clap::Parser)]
@@ -53,9 +55,12 @@ pub struct Run {
     /// The treering binary
     #[arg(long, default_value = "target/release/treering")]
     binary: PathBuf,
-    /// The binary that the upgrade scenario starts from
-    #[arg(long, required_if_eq("scenario", "upgrade"))]
+    /// The binary that the upgrade scenarios start from
+    #[arg(long, required_if_eq_any([("scenario", "upgrade"), ("scenario", "rolling-upgrade")]))]
     old_binary: Option<PathBuf>,
+    /// The Alertmanager program. With it, alerts are checked too
+    #[arg(long, required_if_eq("scenario", "alerts"))]
+    alertmanager: Option<PathBuf>,
     /// A new directory for the history, the bucket and the nodes' logs
     #[arg(long)]
     dir: PathBuf,
@@ -78,7 +83,10 @@ pub struct Run {
     /// The nodes' --flush-interval, except in the recovery and leases scenarios. A longer one leaves more to replay
     #[arg(long, default_value = "3s")]
     flush_interval: humantime::Duration,
-    /// The first loopback port to try. A run takes 32
+    /// At least 10 minutes. The churn and deletion scenarios need the default
+    #[arg(long, default_value = "12h", value_parser = retention)]
+    retention: Duration,
+    /// The first loopback port to try. A run takes 33
     #[arg(long, default_value_t = 27000)]
     port: u16,
     /// Limit the mixed scenario to these faults
@@ -87,6 +95,12 @@ pub struct Run {
     /// Limit the mixed scenario to these moments
     #[arg(long, value_enum, value_delimiter = ',')]
     moments: Vec<Moment>,
+    /// Limit the damage and loss scenarios to these objects
+    #[arg(long, value_enum, value_delimiter = ',')]
+    targets: Vec<Target>,
+    /// Limit them to these kinds of damage
+    #[arg(long, value_enum, value_delimiter = ',')]
+    manners: Vec<Manner>,
     #[command(flatten)]
     load: Load,
 }
@@ -105,8 +119,8 @@ pub struct Observe {
     /// How long to send for. The faults must be over by then
     #[arg(long, default_value = "3m", value_parser = humantime::parse_duration)]
     duration: Duration,
-    /// The cluster's retention, which must be 20 minutes longer than the run
-    #[arg(long, default_value = "30d", value_parser = humantime::parse_duration)]
+    /// The cluster's retention, of at least 10 minutes
+    #[arg(long, default_value = "30d", value_parser = retention)]
     retention: Duration,
     /// The cluster's max-future
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
@@ -116,6 +130,12 @@ pub struct Observe {
     scale_every: Option<Duration>,
     #[command(flatten)]
     load: Load,
+}
+
+fn retention(text: &str) -> Result<Duration> {
+    let length = humantime::parse_duration(text)?;
+    ensure!(length >= LEAST_RETENTION, "the check needs a retention of 10 minutes or more");
+    Ok(length)
 }
 
 fn new_history(dir: &Path) -> Result<Arc<Recorder>> {
@@ -131,6 +151,8 @@ pub fn check(dir: &Path) -> Result<Report> {
 impl Run {
     pub async fn run(&self) -> Result<Report> {
         ensure!((2..=MAX_NODES).contains(&self.nodes), "--nodes must be from 2 to {MAX_NODES}");
+        let has_probes = !self.load.probes.is_empty();
+        ensure!(!(has_probes && self.scenario == Scenario::Loss), "probes allow for no loss");
         let history = new_history(&self.dir)?;
         let is_hurried = !self.scenario.is_timed();
         // A short max-future brings cutovers sooner. Two minutes accept senders that are 90 s ahead.
@@ -140,7 +162,7 @@ impl Run {
             true => 10_000,
         };
         let settings = Settings {
-            retention_ms: RETENTION_SECONDS as i64 * 1000,
+            retention_ms: self.retention.as_millis() as i64,
             max_future_ms,
             memory_bytes: Some(1 << 30),
         };
@@ -150,10 +172,12 @@ impl Run {
         let layout = Layout {
             binary: find(&self.binary)?,
             old_binary: self.old_binary.as_ref().map(find).transpose()?,
+            alertmanager: self.alertmanager.clone(),
             frozen_clock: (self.scenario == Scenario::Frozen)
                 .then(|| frozen_clock::build(&self.dir.canonicalize()?))
                 .transpose()?,
             flush_interval: self.flush_interval,
+            is_for_damage: matches!(self.scenario, Scenario::Damage | Scenario::Loss),
             // A large crowd just fits, so that one series counted too many is refused. An explosion meets the default.
             series_limit: (self.load.explosion == 0)
                 .then(|| self.load.crowd.max(LEAST_SERIES_LIMIT)),
@@ -166,6 +190,7 @@ impl Run {
             is_secure: self.secure,
         };
         let cluster = Cluster::start(layout, history).await?;
+        cluster.client.is_old.store(self.scenario == Scenario::Upgrade, Ordering::Relaxed);
         let outcome = self.exercise(&cluster, settings).await;
         cluster.stop();
         outcome?;
@@ -175,10 +200,11 @@ impl Run {
     /// The first epochs pass the floor, and are deleted, during the run. The others take the late records.
     fn past_epochs(&self, now_seconds: u64) -> Vec<(u64, u32)> {
         let (now, ranges) = (now_seconds / 15 * 15, self.nodes as u32);
-        let floor = now - RETENTION_SECONDS;
+        let floor = now - self.retention.as_secs();
         let expiring = [(floor - 3600, 1), (floor + 30, 2), (floor + 75, 1), (floor + 150, 2)];
         let kept = [(9, 1), (7, 3), (5, 2), (3, 1), (2, 2), (1, ranges)]
-            .map(|(hours, n)| (now - hours * 3600, n));
+            .map(|(twelfths, n)| (now - twelfths * self.retention.as_secs() / 12 / 15 * 15, n));
+        let kept = Vec::from_iter(kept.into_iter().filter(|epoch| epoch.0 > floor + 150));
         match self.scenario {
             Scenario::Recovery | Scenario::Leases => {
                 vec![(now - 3600, DEFAULT_RANGES_PER_WRITER * ranges)]
@@ -231,7 +257,7 @@ impl Run {
         cluster.nodes().try_for_each(|node| cluster.start_node(node, 0, false))?;
         workload.audit(&ready_nodes(client, true).await).await;
         cluster.nodes().for_each(|node| cluster.kill(node));
-        cluster.fsck().await
+        cluster.fsck().await.map(|_| ())
     }
 }
 
@@ -250,12 +276,6 @@ async fn ready_nodes(client: &Client, needs_all: bool) -> Vec<usize> {
 
 impl Observe {
     pub async fn run(&self) -> Result<Report> {
-        let least = self.duration + OLDEST_PROBE;
-        ensure!(
-            self.retention >= least,
-            "the check needs a retention of {} s or more",
-            least.as_secs()
-        );
         let urls = self.urls.iter().map(|url| url.trim_end_matches('/').into()).collect();
         let client = Arc::new(Client::new(new_history(&self.dir)?, urls, None)?);
         let (retention_ms, max_future_ms) =

@@ -51,6 +51,9 @@ pub enum Fault {
     /// Its PUTs fail or take seconds, and its GETs work.
     #[value(skip)]
     CannotPut,
+    /// Every node's PUTs fail, and their GETs work.
+    #[value(skip)]
+    WriteOutage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -207,11 +210,19 @@ impl Nemesis {
 
     /// The next node to send the store such a request.
     async fn sighting(&self, is_wanted: impl Fn(usize, &str) -> bool) -> Option<usize> {
+        Some(self.request(is_wanted).await?.0)
+    }
+
+    /// The same, with the request's first line.
+    pub async fn request(
+        &self,
+        is_wanted: impl Fn(usize, &str) -> bool,
+    ) -> Option<(usize, String)> {
         let mut requests = self.cluster.network.store_requests();
         let search = async {
             loop {
                 match requests.recv().await {
-                    Ok((node, line)) if is_wanted(node, &line) => return Some(node),
+                    Ok((node, line)) if is_wanted(node, &line) => return Some((node, line)),
                     Err(RecvError::Closed) => return None,
                     _ => {}
                 }
@@ -263,6 +274,7 @@ impl Nemesis {
             | Fault::LostStoreReplies
             | Fault::LateWrites
             | Fault::CannotPut
+            | Fault::WriteOutage
             | Fault::Outage => {
                 let rules = self.store_rules(fault, victim);
                 cluster.trouble_store(&rules, duration, self.random.random()).await?;
@@ -328,6 +340,9 @@ impl Nemesis {
                     [json!("internal_error"), json!("black_hole"), json!({"latency": "5s..8s"})];
                 let (fault, key_id) = (faults.choose(&mut self.random), Cluster::key_id(victim));
                 return vec![json!({"fault": fault, "operations": ["put"], "key_id": key_id})];
+            }
+            Fault::WriteOutage => {
+                return vec![json!({"fault": "internal_error", "operations": ["put"]})];
             }
             Fault::LateWrites => {
                 vec![

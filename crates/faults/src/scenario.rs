@@ -1,5 +1,6 @@
 //! What happens to the cluster during a run.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -11,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use crate::history::{Event, Trial};
 use crate::nemesis::{Fault, Moment, Nemesis, Strike};
 use crate::network::{Callee, Cut, Direction};
-use crate::{Run, damage, trials};
+use crate::{Run, alerts, damage, trials};
 
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
 pub enum Scenario {
@@ -33,6 +34,8 @@ pub enum Scenario {
     Exodus,
     /// Under load, every node of --old-binary gets SIGKILL, and --binary opens the bucket; then as mixed
     Upgrade,
+    /// Nodes go from --old-binary to --binary one at a time, each version taking over from the other; then as mixed
+    RollingUpgrade,
     /// Nodes leave and join, so that leases move, and a fault meets most moves. In between, a node cannot PUT
     Elastic,
     /// One node, or all but one, are paused together with their clocks, and wake with requests in hand. It needs a C compiler, on x86-64
@@ -41,8 +44,12 @@ pub enum Scenario {
     Minority,
     /// As mixed, while an operator shortens the retention three times, which deletes whole epochs and parts of others
     Deletion,
-    /// Slots, files and manifests are deleted, cut short or rolled back while a node fails, and then restored
+    /// Objects of every kind are deleted, cut short or rolled back while nodes fail, and then restored
     Damage,
+    /// The same, but files, slots and manifests are given up with accept-loss
+    Loss,
+    /// Alerts begin and end while their groups are renamed, nodes are killed and paused, and the store is away
+    Alerts,
     /// Times the recovery from crashes, a rolling restart, a failing store and a 60 s outage, with default timers
     Recovery,
     /// Times how leases move from a paused node, one that cannot PUT and ones that leave, and to ones that join
@@ -61,17 +68,26 @@ fn seconds(count: u64) -> Duration {
 }
 
 pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
-    if run.scenario == Scenario::Upgrade {
-        upgrade(&mut nemesis).await?;
+    match run.scenario {
+        Scenario::Upgrade => upgrade(&mut nemesis).await?,
+        Scenario::RollingUpgrade => trials::rolling_upgrade(&mut nemesis).await?,
+        _ => {}
     }
-    let end = Instant::now() + run.duration;
+    let (cluster, end) = (nemesis.cluster.clone(), Instant::now() + run.duration);
+    let Some(manager) = cluster.alertmanager() else { return faults(run, nemesis, end).await };
+    let watch = alerts::watch(&cluster.client, &manager, end, StdRng::seed_from_u64(run.seed));
+    tokio::try_join!(faults(run, nemesis, end), watch).map(|_| ())
+}
+
+async fn faults(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     match run.scenario {
         Scenario::Cutovers => cutovers(run, nemesis, end).await,
-        Scenario::Mixed | Scenario::Churn | Scenario::Upgrade => {
+        Scenario::Mixed | Scenario::Churn | Scenario::Upgrade | Scenario::RollingUpgrade => {
             let second = nemesis.fork();
             // The second lane rests longer, so that some faults strike alone and some overlap.
             tokio::try_join!(mixed(run, nemesis, end, 5), mixed(run, second, end, 25)).map(|_| ())
         }
+        Scenario::Alerts => outages(run, nemesis, end).await,
         Scenario::CutLinks => cut_links(nemesis, end).await,
         Scenario::Exodus => exodus(run, nemesis, end).await,
         Scenario::Zombie => zombie(nemesis, end).await,
@@ -88,7 +104,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
             };
             tokio::join!(mixed(run, nemesis, end, 5), shortening).0
         }
-        Scenario::Damage => damage::play(nemesis, end).await,
+        Scenario::Damage | Scenario::Loss => damage::play(run, nemesis, end).await,
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,
@@ -98,7 +114,7 @@ pub async fn play(run: &Run, mut nemesis: Nemesis) -> Result<()> {
 }
 
 /// Deals the values in a random order, and each once before any comes again.
-fn deal<T: Copy + ValueEnum>(deck: &mut Vec<T>, chosen: &[T], random: &mut StdRng) -> T {
+pub fn deal<T: Copy + ValueEnum>(deck: &mut Vec<T>, chosen: &[T], random: &mut StdRng) -> T {
     if deck.is_empty() {
         deck.extend(if chosen.is_empty() { T::value_variants() } else { chosen });
     }
@@ -159,6 +175,25 @@ async fn cutovers(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
     Ok(())
 }
 
+/// Outages outlast the rules' windows. In a long run, one of them outlasts an alert that nobody renews.
+async fn outages(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
+    use Fault::*;
+    let mut deck = Vec::new();
+    let faults = [Kill, Pause, Outage, WriteOutage, KillAll, RollingRestart];
+    let chosen = if run.faults.is_empty() { &faults } else { &run.faults[..] };
+    let mut longest = (run.duration >= seconds(600)).then_some(seconds(260));
+    sleep(seconds(25)).await;
+    while Instant::now() < end {
+        let fault = deal(&mut deck, chosen, &mut nemesis.random);
+        let duration = longest.take_if(|_| matches!(fault, Outage | WriteOutage));
+        let duration = duration.unwrap_or(seconds(nemesis.random.random_range(17..27)));
+        let at_coordinator = nemesis.random.random_ratio(1, 3);
+        nemesis.strike(Strike { fault, moment: Moment::Any, at_coordinator, duration }).await?;
+        sleep(seconds(nemesis.random.random_range(3..25))).await;
+    }
+    Ok(())
+}
+
 async fn cut_links(mut nemesis: Nemesis, end: Instant) -> Result<()> {
     let history = nemesis.cluster.client.history.clone();
     let link = (Fault::CutFromOneNode, seconds(20), Trial::CutLink);
@@ -207,7 +242,9 @@ async fn upgrade(nemesis: &mut Nemesis) -> Result<()> {
     cluster.client.scale(0, nemesis.random.random_range(4..=7)).await;
     sleep(seconds(nemesis.random.random_range(15..45))).await;
     cluster.nodes().for_each(|node| cluster.kill(node));
-    cluster.upgrade();
+    cluster.nodes().for_each(|node| cluster.upgrade(node));
+    cluster.client.is_old.store(false, Ordering::Relaxed);
+    cluster.client.history.note(None, Event::Upgrade);
     cluster.nodes().try_for_each(|node| nemesis.start(node))
 }
 

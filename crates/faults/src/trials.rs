@@ -86,7 +86,7 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
                 cluster.trouble_store(&rules, MINUTE, nemesis.random.random()).await?;
             }
             Outage => cluster.trouble_store(&[json!({"fault": "black_hole"})], MINUTE, 0).await?,
-            Join | CutLink | Uncallable => unreachable!("these are recorded elsewhere"),
+            Join | Upgrade | CutLink | Uncallable => unreachable!("these are recorded elsewhere"),
         }
         history.record(start_us, victim, Event::Trial(trial));
         if let Some(node) = victim {
@@ -94,6 +94,36 @@ pub async fn play(mut nemesis: Nemesis, trials: &[Trial]) -> Result<()> {
         }
     }
     sleep(REST).await;
+    Ok(())
+}
+
+/// A rolling upgrade as the manual describes it. Each mixture of versions meets a cutover and a crash of each version.
+pub async fn rolling_upgrade(nemesis: &mut Nemesis) -> Result<()> {
+    let cluster = nemesis.cluster.clone();
+    let (client, seconds) = (&cluster.client, Duration::from_secs);
+    let mut order: Vec<_> = cluster.nodes().collect();
+    order.shuffle(&mut nemesis.random);
+    sleep(REST).await;
+    for (index, &node) in order.iter().enumerate() {
+        let (start_us, was_in_service) = (client.history.now_us(), client.is_in_service(node));
+        cluster.upgrade(node);
+        stop_gently(&cluster, node).await;
+        return_to_service(&cluster, node).await?;
+        client.set_drained(node, !was_in_service);
+        client.scale(node, nemesis.random.random_range(4..=7)).await;
+        sleep(seconds(25)).await;
+        client.history.record(start_us, Some(node), Event::Trial(Upgrade));
+        // The trial's last requests must end before the crashes begin.
+        sleep(seconds(5)).await;
+        for victim in [node, order[(index + 1) % order.len()]] {
+            cluster.kill(victim);
+            client.history.note(Some(victim), Event::Fault("SIGKILL".into()));
+            sleep(seconds(6)).await;
+            cluster.start_node(victim, 0, true)?;
+            client.wait_until_ready(victim).await;
+        }
+        sleep(seconds(8)).await;
+    }
     Ok(())
 }
 

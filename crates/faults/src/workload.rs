@@ -188,11 +188,15 @@ impl Workload {
         });
     }
 
+    pub fn max_future(&self) -> Duration {
+        Duration::from_millis(self.settings.max_future_ms as u64)
+    }
+
     fn is_steady(&self) -> bool {
         self.pattern == Pattern::Steady
     }
 
-    fn new_record(&self, stream: u32, time_ms: i64) -> Record {
+    pub fn new_record(&self, stream: u32, time_ms: i64) -> Record {
         Record { stream, time_ms, id: self.next_id.fetch_add(1, Ordering::Relaxed) }
     }
 
@@ -335,11 +339,11 @@ impl Workload {
         let times = (record.time_ms - step_ms, record.time_ms + step_ms);
         let query = choose_query(signal, record, times, step_ms, &mut random);
         let node = self.client.pick_node(&mut random);
-        self.client.read(node, query).await;
+        let _ = self.client.read(node, query).await;
         self.send_until_answered(signal, records, random).await;
         for pause in [Duration::ZERO, SETTLING, SETTLING] {
             sleep(pause).await;
-            self.client.read(node, query).await;
+            let _ = self.client.read(node, query).await;
         }
     }
 
@@ -360,7 +364,7 @@ impl Workload {
                 timeouts[if self.is_steady() { 2 } else { random.random_range(0..timeouts.len()) }];
             let node = self.client.pick_node(&mut random);
             let protocol = Protocol::ALL[random.random_range(0..Protocol::ALL.len())];
-            if self.client.write(node, signal, &part, protocol, timeout).await {
+            if self.client.write(node, signal, &part, protocol, timeout).await.is_ok() {
                 let step_ms = *[1000, 5000, 15_000].choose(&mut random).unwrap_or(&1000);
                 self.read(
                     signal,
@@ -404,7 +408,7 @@ impl Workload {
         random: &mut StdRng,
     ) {
         let node = self.client.pick_node(random);
-        self.client.read(node, choose_query(signal, record, times, step_ms, random)).await;
+        let _ = self.client.read(node, choose_query(signal, record, times, step_ms, random)).await;
     }
 
     /// Reads as dashboards do: the last seconds, the time around an earlier record, or everything.
@@ -432,7 +436,7 @@ impl Workload {
         };
         let now_ms = self.client.history.now_ms();
         let query = Query::covering(signal, scope, form, (now_ms - 2 * SKEW_MS, now_ms), 15_000);
-        self.client.read(self.client.pick_node(&mut random), query).await;
+        let _ = self.client.read(self.client.pick_node(&mut random), query).await;
     }
 
     /// Few panels on few nodes, whose windows move with the present, with the floor, or to and fro over a cutover.
@@ -450,7 +454,7 @@ impl Workload {
         let query =
             Query::covering(signal, Scope::All, form, (end_ms - 10 * step_ms, end_ms), step_ms);
         let node = self.client.pick_node(&mut random).min(self.client.pick_node(&mut random));
-        self.client.read(node, query).await;
+        let _ = self.client.read(node, query).await;
     }
 
     /// Reads on one side of a recent or coming cutover, or across it.
@@ -478,7 +482,7 @@ impl Workload {
     }
 
     /// The times that a record can be stored at, and a step that covers them in two or three.
-    fn all_time(&self) -> ((i64, i64), i64) {
+    pub fn all_time(&self) -> ((i64, i64), i64) {
         let now_ms = self.client.history.now_ms();
         let Settings { retention_ms, max_future_ms, .. } = self.settings;
         (
@@ -563,7 +567,7 @@ impl Workload {
         let deadline = tokio::time::Instant::now() + 2 * PATIENCE;
         let read = |(&node, query): (&usize, Query)| async move {
             let limit = deadline.saturating_duration_since(tokio::time::Instant::now());
-            if !until(limit, || self.client.read(node, query)).await {
+            if !until(limit, || async { self.client.read(node, query).await.is_ok() }).await {
                 self.client.history.note(
                     Some(node),
                     Event::Stuck(format!("the audit got no answer to {query:?}")),

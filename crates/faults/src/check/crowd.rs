@@ -3,9 +3,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{Report, Violation};
+use super::{Damages, Report, Retention, Violation};
 use crate::crowd::cohort_of;
-use crate::history::{Census, Entry, Event, Failure, PARTS, Question};
+use crate::history::{Census, Entry, Event, Failure, PARTS, Question, Signal};
 
 struct Scrape {
     cohort: u64,
@@ -27,7 +27,7 @@ fn groups(size: u32, cohort: u64) -> Groups {
     groups
 }
 
-pub fn check(history: &[Entry], report: &mut Report) {
+pub fn check(history: &[Entry], retention: &Retention, damages: &Damages, report: &mut Report) {
     let (mut scrapes, mut cohorts) = (BTreeMap::new(), BTreeMap::new());
     for entry in history {
         let &Event::Scrape { time_ms, cohort, size, ref reply } = &entry.event else { continue };
@@ -39,6 +39,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
         let scrape = scrapes.entry(time_ms).or_insert(new);
         match reply {
             Ok((0, _)) => scrape.acknowledged_us = entry.end_us,
+            Ok((_, reason)) if damages.are_named(entry, reason) => {}
             Ok((_, reason)) => {
                 report.flag(Violation::UndueRefusal, entry, format_args!("the crowd: {reason}"))
             }
@@ -52,7 +53,13 @@ pub fn check(history: &[Entry], report: &mut Report) {
         heavy_answers += usize::from(*question == Question::HeavySums);
         for census in censuses {
             let covered = scrapes.range(census.after_ms + 1..=census.until_ms);
-            let covered = covered.map(|(_, scrape)| (scrape, &cohorts[&scrape.cohort]));
+            let covered = covered.map(|(&time_ms, scrape)| {
+                let given_up_us = damages.given_up_us(Signal::Metrics, time_ms, entry.end_us);
+                let is_owed = scrape.acknowledged_us < entry.start_us
+                    && time_ms >= retention.kept_from_ms(entry)
+                    && given_up_us.is_none_or(|given_up_us| given_up_us < scrape.sent_us);
+                (scrape, &cohorts[&scrape.cohort], is_owed)
+            });
             judge(entry, *question, census, covered, report);
         }
     }
@@ -73,7 +80,7 @@ fn judge<'a>(
     entry: &Entry,
     question: Question,
     census: &Census,
-    covered: impl Iterator<Item = (&'a Scrape, &'a Groups)>,
+    covered: impl Iterator<Item = (&'a Scrape, &'a Groups, bool)>,
     report: &mut Report,
 ) {
     // For each group: the least possible, the answer, and the most possible.
@@ -81,7 +88,7 @@ fn judge<'a>(
     for &(cohort, part, total) in &census.totals {
         bounds.entry((cohort, part)).or_default()[1] += total;
     }
-    for (scrape, groups) in covered {
+    for (scrape, groups, is_owed) in covered {
         let selected: Groups = match question {
             Question::CohortSums(cohort) => groups
                 .range((cohort, 0)..(cohort, PARTS))
@@ -102,7 +109,7 @@ fn judge<'a>(
                 _ => *bound += sum,
             };
             let [least, _, most] = bounds.entry((cohort, part)).or_default();
-            if scrape.acknowledged_us < entry.start_us {
+            if is_owed {
                 include(least);
             }
             if scrape.sent_us < entry.end_us {

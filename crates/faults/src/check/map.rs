@@ -1,12 +1,36 @@
 //! The map only moves forward, its epochs never change, and it does not follow a wrong clock.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::{CLOCK_MARGIN_MS, Report, Retention, Violation};
+use super::{CLOCK_MARGIN_MS, Damages, Report, Retention, Violation};
 use crate::history::{Entry, Epoch, Event, Settings, Status};
 
 /// The horizon is rounded up to this.
 const ALIGNMENT_MS: i64 = 15_000;
+/// A spare map that is put in the map's place has its horizon this much further ahead.
+const SPARE_LEAD_MS: i64 = 60_000;
+
+/// The floor moves with each write of the map, and a fault may hold that up for this long after its end.
+const FLOOR_LAG_US: i64 = 20_000_000;
+
+/// How far the floor may be behind. It stands still in a fault, and then takes as long again to catch up.
+fn longest_lag_us(faults: &[&Entry], now_us: i64) -> i64 {
+    let (mut lag_us, mut since_us) = (0, 0);
+    for fault in faults.iter().filter(|fault| fault.start_us < now_us) {
+        let (start_us, end_us) =
+            (fault.start_us.max(since_us), now_us.min(fault.end_us + FLOOR_LAG_US));
+        lag_us = (lag_us - (start_us - since_us)).max(0) + (end_us - start_us).max(0);
+        since_us = end_us.max(start_us);
+    }
+    FLOOR_LAG_US + (lag_us - (now_us - since_us)).max(0)
+}
+
+/// The furthest that the horizon may be when the entry ends.
+pub fn latest_horizon_ms(entry: &Entry, settings: &Settings, damages: &Damages) -> i64 {
+    let is_cured = damages.have_map(entry.start_us - SPARE_LEAD_MS * 1000, entry.end_us);
+    let lead_ms = settings.max_future_ms + ALIGNMENT_MS + if is_cured { SPARE_LEAD_MS } else { 0 };
+    entry.end_us / 1000 + CLOCK_MARGIN_MS + lead_ms
+}
 
 pub fn statuses(history: &[Entry]) -> impl Iterator<Item = (&Entry, &Status)> {
     history.iter().filter_map(|entry| match &entry.event {
@@ -22,9 +46,52 @@ fn shape(epoch: &Epoch) -> (Option<i64>, Vec<(&str, u64)>) {
     )
 }
 
-pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
-    let (mut newest_by_node, retention) = (BTreeMap::new(), Retention::new(history, settings));
-    for (entry, status) in statuses(history) {
+pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: &mut Report) {
+    let retention = Retention::new(history, settings);
+    let shown = Vec::from_iter(statuses(history));
+    let is_fault = |entry: &&Entry| {
+        matches!(entry.event, Event::Fault(_) | Event::Trial(_) | Event::Damage(_))
+    };
+    let mut faults = Vec::from_iter(history.iter().filter(is_fault));
+    faults.sort_by_key(|fault| fault.start_us);
+    for &(entry, status) in &shown {
+        let lag_us = entry.start_us - settings.retention_ms * 1000 - status.floor / 1000;
+        // Of a cluster that is only observed, the faults are unknown.
+        if settings.memory_bytes.is_some() && lag_us > longest_lag_us(&faults, entry.start_us) {
+            report.flag(
+                Violation::Expired,
+                entry,
+                format_args!("the floor is {} s behind", lag_us / 1_000_000),
+            );
+        }
+        let latest_ms = entry.end_us / 1000 + CLOCK_MARGIN_MS;
+        let floor_lead_ms = status.floor / 1_000_000 - (latest_ms - retention.during_ms(entry));
+        let horizon_lead_ms =
+            status.horizon / 1_000_000 - latest_horizon_ms(entry, settings, damages);
+        if floor_lead_ms > 0 || horizon_lead_ms > 0 {
+            let evidence = format_args!(
+                "the floor is {floor_lead_ms} ms too high and the horizon {horizon_lead_ms} ms"
+            );
+            report.flag(Violation::ClockFollowed, entry, evidence);
+        }
+    }
+
+    // An operator who puts back an older map, or its spare, starts the comparisons anew.
+    let eras = shown.split(|(entry, _)| damages.have_map(entry.start_us, entry.end_us));
+    eras.for_each(|era| check_progress(era, report));
+    if let Some((_, last)) = shown.iter().max_by_key(|(_, status)| status.generation) {
+        let epochs = shown.iter().flat_map(|(_, status)| &status.epochs);
+        let seen = BTreeSet::from_iter(epochs.map(|epoch| epoch.id)).len();
+        let (generation, expired) = (last.generation, seen - last.epochs.len());
+        report.figures.push(format!(
+            "map: generation {generation}, {seen} epochs, {expired} of them expired"
+        ));
+    }
+}
+
+fn check_progress(shown: &[(&Entry, &Status)], report: &mut Report) {
+    let mut newest_by_node = BTreeMap::new();
+    for &(entry, status) in shown {
         let newest = newest_by_node.entry(entry.node).or_insert((entry.end_us, status.generation));
         if status.generation > newest.1 {
             *newest = (entry.end_us, status.generation);
@@ -35,19 +102,9 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
                 format_args!("generation {} after {}", status.generation, newest.1),
             );
         }
-        let latest_ms = entry.end_us / 1000 + CLOCK_MARGIN_MS;
-        let floor_lead_ms = status.floor / 1_000_000 - (latest_ms - retention.during_ms(entry));
-        let horizon_lead_ms =
-            status.horizon / 1_000_000 - (latest_ms + settings.max_future_ms + ALIGNMENT_MS);
-        if floor_lead_ms > 0 || horizon_lead_ms > 0 {
-            let evidence = format_args!(
-                "the floor is {floor_lead_ms} ms too high and the horizon {horizon_lead_ms} ms"
-            );
-            report.flag(Violation::ClockFollowed, entry, evidence);
-        }
     }
 
-    let mut by_generation: Vec<_> = statuses(history).collect();
+    let mut by_generation = shown.to_vec();
     by_generation.sort_by_key(|(_, status)| status.generation);
     let (mut shapes, mut tokens) = (BTreeMap::new(), BTreeMap::new());
     for (index, &(entry, status)) in by_generation.iter().enumerate() {
@@ -96,12 +153,5 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
                 );
             }
         }
-    }
-    if let Some((_, last)) = by_generation.last() {
-        let (generation, seen, expired) =
-            (last.generation, shapes.len(), shapes.len() - last.epochs.len());
-        report.figures.push(format!(
-            "map: generation {generation}, {seen} epochs, {expired} of them expired"
-        ));
     }
 }

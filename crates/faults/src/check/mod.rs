@@ -1,6 +1,8 @@
 //! Judges a history against the promises. Nothing here touches a cluster or a clock.
 
+mod alerts;
 mod crowd;
+mod damage;
 mod map;
 mod probes;
 mod records;
@@ -16,6 +18,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 
+use self::damage::Damages;
 use crate::history::{Entry, Event, Settings};
 
 /// How far cluster time, which the store gives in whole seconds, may be from the checker's clock.
@@ -33,7 +36,7 @@ pub enum Violation {
     Doubled,
     /// A listed record was not sent before, was refused, or is outside the query.
     Phantom,
-    /// A node listed a record older than a floor that it had shown 10 s before.
+    /// A node listed a record older than a floor that it had shown, or the floor fell behind.
     Expired,
     /// Two values of one sample were each acknowledged or read.
     Overwritten,
@@ -45,6 +48,12 @@ pub enum Violation {
     PhantomLookUp,
     /// A probe did not get its one right answer.
     WrongAnswer,
+    /// A condition has long held, and its alert has not fired.
+    AlertMissed,
+    /// An alert was resolved, or lapsed, while its condition held.
+    AlertDropped,
+    /// An alert fires long after its condition ended.
+    AlertLingered,
     UndueRefusal,
     MissingRefusal,
     /// A failure that senders or dashboards would not retry, or an unreadable success.
@@ -57,7 +66,10 @@ pub enum Violation {
     UnboundedMemory,
     NodeExited,
     Stuck,
+    /// `fsck` found a problem with an object that nobody had damaged.
     Damaged,
+    /// `fsck` passed over an object that requests named.
+    DamageUnseen,
     SlowRecovery,
     /// The run shows nothing, for lack of acknowledgments or answers.
     Vacuous,
@@ -100,6 +112,11 @@ impl Retention {
         Self { steps: [(0, settings.retention_ms)].into_iter().chain(changes).collect() }
     }
 
+    /// Records from this time on are within retention until the entry ends.
+    fn kept_from_ms(&self, entry: &Entry) -> i64 {
+        entry.end_us / 1000 - self.during_ms(entry) + CLOCK_MARGIN_MS
+    }
+
     fn during_ms(&self, entry: &Entry) -> i64 {
         self.steps.iter().rfind(|step| step.0 <= entry.end_us).unwrap_or(&self.steps[0]).1
     }
@@ -129,11 +146,15 @@ pub fn check(history: &[Entry]) -> Result<Report> {
     });
     let settings = settings.context("the history has no settings")?;
     let mut report = Report::default();
-    records::check(history, settings, &mut report);
-    crowd::check(history, &mut report);
-    probes::check(history, &mut report);
-    map::check(history, settings, &mut report);
-    service::check(history, settings, &mut report);
+    let damages = Damages::new(history);
+    damage::check(history, &damages, &mut report);
+    records::check(history, settings, &damages, &mut report);
+    let retention = Retention::new(history, settings);
+    crowd::check(history, &retention, &damages, &mut report);
+    probes::check(history, &retention, &mut report);
+    alerts::check(history, &mut report);
+    map::check(history, settings, &damages, &mut report);
+    service::check(history, settings, &damages, &mut report);
     recovery::check(history, &mut report);
     Ok(report)
 }

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use super::{Report, Violation};
+use super::{Report, Retention, Violation};
 use crate::history::{Entry, Event};
 
-pub fn check(history: &[Entry], report: &mut Report) {
+pub fn check(history: &[Entry], retention: &Retention, report: &mut Report) {
     let mut answers = BTreeMap::new();
     for entry in history {
-        let Event::Probe { probe, request, owed, reply } = &entry.event else { continue };
+        let Event::Probe { probe, request, since_ms, owed, reply } = &entry.event else { continue };
         let count = answers.entry(probe).or_insert(0);
+        if since_ms.is_some_and(|since_ms| since_ms < retention.kept_from_ms(entry)) {
+            continue;
+        }
         let Ok(mut surplus) = reply.clone() else { continue };
         *count += usize::from(!owed.is_empty());
         let mut take = |fact| {

@@ -6,18 +6,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::map::statuses;
-use super::{CLOCK_MARGIN_MS, Report, Retention, Violation, time_of_day, whole_seconds};
+use super::map::{latest_horizon_ms, statuses};
+use super::{CLOCK_MARGIN_MS, Damages, Report, Retention, Violation, time_of_day, whole_seconds};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
 };
 use crate::series::{replicas, shift};
 
 const NEVER: i64 = i64::MAX;
-/// A node that works on a query may have an older map than the one that was asked, but not a stale one.
-const MAP_LAG_US: i64 = 10_000_000;
-/// The floor and horizon may lag or lead, so a refusal is required only this far past a limit.
-const REFUSAL_SLACK_MS: i64 = 600_000;
+/// The floor lags after a stop, so without a floor from its node a refusal is required only this far past retention.
+const LONGEST_STOP_MS: i64 = 600_000;
 
 /// Samples with one series and time are the same record, whatever their values. For them the last part is 0.
 type Identity = (Signal, u32, i64, u64);
@@ -41,6 +39,8 @@ struct Fate {
     /// The value that was acknowledged or read.
     stored_id: Option<u64>,
     acknowledged_us: i64,
+    /// The start and end of each request that was acknowledged with it.
+    acknowledgments: Vec<(i64, i64)>,
     first_seen_us: i64,
     last_seen_us: i64,
     last_absent_us: i64,
@@ -53,6 +53,7 @@ impl Fate {
             offers,
             stored_id: None,
             acknowledged_us: NEVER,
+            acknowledgments: Vec::new(),
             first_seen_us: NEVER,
             last_seen_us: 0,
             last_absent_us: 0,
@@ -67,7 +68,33 @@ impl Fate {
         self.offers.values().copied().min().unwrap_or(NEVER).max(self.last_absent_us)
     }
 
-    fn settle(&mut self, record: &Record, entry: &Entry, report: &mut Report) {
+    /// Whether an operator may have given it up before the entry ended, and nobody had it acknowledged again before that began.
+    fn may_be_gone(&self, identity: &Identity, entry: &Entry, damages: &Damages) -> bool {
+        damages.given_up_us(identity.0, identity.2, entry.end_us).is_some_and(|given_up_us| {
+            let is_renewal =
+                |&(start_us, end_us): &_| start_us > given_up_us && end_us < entry.start_us;
+            self.offers.values().any(|sent_us| *sent_us < given_up_us)
+                && !self.acknowledgments.iter().any(is_renewal)
+        })
+    }
+
+    /// A sample that has been given up may get another value.
+    fn may_change(&self, identity: &Identity, damages: &Damages) -> bool {
+        let given_up_us = damages.given_up_us(identity.0, identity.2, NEVER);
+        self.offers.values().any(|sent_us| Some(*sent_us) < given_up_us)
+    }
+
+    fn settle(
+        &mut self,
+        signal: Signal,
+        record: &Record,
+        entry: &Entry,
+        damages: &Damages,
+        report: &mut Report,
+    ) {
+        if self.may_change(&identity(signal, record), damages) {
+            return;
+        }
         let stored_id = *self.stored_id.get_or_insert(record.id);
         if stored_id != record.id {
             report.flag(
@@ -81,6 +108,7 @@ impl Fate {
 
 struct Ledger<'a> {
     settings: &'a Settings,
+    damages: &'a Damages<'a>,
     retention: Retention,
     fates: BTreeMap<Identity, Fate>,
     /// When each value of each record was first sent, even if it was then refused.
@@ -100,7 +128,7 @@ struct Doubt<'a> {
     stored: u64,
 }
 
-pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
+pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: &mut Report) {
     let writes = || {
         history.iter().filter_map(|entry| match &entry.event {
             Event::Write { reply: Err(Failure::Unreachable), .. } => None,
@@ -117,6 +145,7 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
         .map(|(entry, status)| ((entry.node, entry.end_us), status.floor / 1_000_000));
     let mut ledger = Ledger {
         settings,
+        damages,
         retention: Retention::new(history, settings),
         fates: BTreeMap::new(),
         attempts: BTreeMap::new(),
@@ -195,15 +224,9 @@ fn weight(signal: Signal, records: &[&Record]) -> u64 {
 }
 
 impl Ledger<'_> {
-    /// Records from this time on are within retention until the entry ends.
-    fn kept_from_ms(&self, entry: &Entry) -> i64 {
-        entry.end_us / 1000 - self.retention.during_ms(entry) + CLOCK_MARGIN_MS
-    }
-
-    /// Records before this time had expired everywhere when the entry began.
+    /// The floor that the entry's node had shown before the entry began.
     fn floor_ms(&self, entry: &Entry) -> i64 {
-        let seen_us = entry.start_us - MAP_LAG_US;
-        let shown = self.floors_ms.range((entry.node, 0)..(entry.node, seen_us)).next_back();
+        let shown = self.floors_ms.range((entry.node, 0)..(entry.node, entry.start_us)).next_back();
         shown.map_or(i64::MIN, |(_, floor_ms)| *floor_ms)
     }
 
@@ -238,10 +261,10 @@ impl Ledger<'_> {
         reply: &Result<(u64, String), Failure>,
     ) -> Option<Doubt<'e>> {
         let Settings { retention_ms, max_future_ms, .. } = *self.settings;
-        let (start_ms, end_ms) = (entry.start_us / 1000, entry.end_us / 1000);
-        let timely = self.kept_from_ms(entry)..start_ms + max_future_ms - CLOCK_MARGIN_MS;
-        let tolerable =
-            start_ms - retention_ms - REFUSAL_SLACK_MS..end_ms + max_future_ms + REFUSAL_SLACK_MS;
+        let start_ms = entry.start_us / 1000;
+        let timely = self.retention.kept_from_ms(entry)..start_ms + max_future_ms - CLOCK_MARGIN_MS;
+        let tolerable = self.floor_ms(entry).max(start_ms - retention_ms - LONGEST_STOP_MS)
+            ..latest_horizon_ms(entry, self.settings, self.damages);
         let has_rival = |record: &Record| {
             let mut values = self.attempts[&identity(signal, record)].iter();
             values.any(|(id, sent_us)| *id != record.id && *sent_us < entry.end_us)
@@ -252,9 +275,12 @@ impl Ledger<'_> {
             storable.iter().for_each(|record| self.offer(entry, signal, record));
             return None;
         };
-        let (mut accepted, mut doubtful): (Vec<&Record>, Vec<_>) = storable
-            .into_iter()
-            .partition(|record| timely.contains(&record.time_ms) && !has_rival(record));
+        // Outside, nobody knows which records belong to a database that does not open.
+        let meets_damage = self.damages.are_named(entry, reason);
+        let (mut accepted, mut doubtful): (Vec<&Record>, Vec<_>) =
+            storable.into_iter().partition(|record| {
+                timely.contains(&record.time_ms) && !has_rival(record) && !meets_damage
+            });
         let (least, most) =
             (weight(signal, &hopeless), weight(signal, &hopeless) + weight(signal, &doubtful));
         if *refused < least {
@@ -274,7 +300,10 @@ impl Ledger<'_> {
             accepted.append(&mut doubtful);
         } else if *refused == most {
             // A conflict is refused only once the original is durable, so it vouches for the original.
-            for record in doubtful.drain(..).filter(|record| timely.contains(&record.time_ms)) {
+            for record in doubtful
+                .drain(..)
+                .filter(|record| timely.contains(&record.time_ms) && !meets_damage)
+            {
                 let fate = self.fates.entry(identity(signal, record)).or_insert_with(Fate::new);
                 fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             }
@@ -283,7 +312,8 @@ impl Ledger<'_> {
             self.offer(entry, signal, record);
             let fate = self.fates.get_mut(&identity(signal, record))?;
             fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
-            fate.settle(record, entry, self.report);
+            fate.acknowledgments.push((entry.start_us, entry.end_us));
+            fate.settle(signal, record, entry, self.damages, self.report);
         }
         doubtful.iter().for_each(|record| self.offer(entry, signal, record));
         let stored = most.checked_sub(*refused).filter(|_| !doubtful.is_empty())?;
@@ -304,7 +334,7 @@ impl Ledger<'_> {
     ) {
         let mut listing = listing.to_vec();
         listing.sort_unstable();
-        let kept_from_ms = self.kept_from_ms(entry);
+        let kept_from_ms = self.retention.kept_from_ms(entry);
         for copies in listing.chunk_by(|a, b| a == b) {
             let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
             let allowance = self.allowance(record.id);
@@ -327,7 +357,7 @@ impl Ledger<'_> {
             };
             fate.first_seen_us = fate.first_seen_us.min(entry.end_us);
             fate.last_seen_us = fate.last_seen_us.max(entry.start_us);
-            fate.settle(record, entry, self.report);
+            fate.settle(selection.signal, record, entry, self.damages, self.report);
             let (found, sent) = (copies.len() as u64, selection.signal.copies(record.id));
             if found > sent * allowance || found < sent && record.time_ms >= kept_from_ms {
                 let violation = if found > sent { Violation::Doubled } else { Violation::Lost };
@@ -350,13 +380,14 @@ impl Ledger<'_> {
         let mut listed: Vec<_> =
             listing.iter().map(|record| identity(selection.signal, record)).collect();
         listed.sort_unstable();
-        let kept_from_ms = self.kept_from_ms(entry);
+        let kept_from_ms = self.retention.kept_from_ms(entry);
         let mut missing = BTreeMap::<Violation, (usize, String)>::new();
         for stream in selection.scope.streams() {
             for (identity, fate) in self.fates.range_mut(identities(selection, stream)) {
                 if identity.2 < kept_from_ms
                     || !is_sought(selection, identity)
                     || listed.binary_search(identity).is_ok()
+                    || fate.may_be_gone(identity, entry, self.damages)
                 {
                     continue;
                 }
@@ -397,7 +428,9 @@ impl Ledger<'_> {
     }
 
     fn is_owed(&self, read: &Entry, identity: &Identity, fate: &Fate) -> bool {
-        fate.visible_by_us() < read.start_us && identity.2 >= self.kept_from_ms(read)
+        fate.visible_by_us() < read.start_us
+            && identity.2 >= self.retention.kept_from_ms(read)
+            && !fate.may_be_gone(identity, read, self.damages)
     }
 
     /// `name` gives what the look-up would list for a record of that stream and time.

@@ -84,6 +84,15 @@ pub fn check(history: &[Entry], report: &mut Report) {
             Trial::RollingRestart | Trial::Leave => {
                 (errors.is_empty() && write_wait.max(read_wait) <= 2.0, waits)
             }
+            // Senders that give up early are part of this workload, so only the nodes' own errors count.
+            Trial::Upgrade => {
+                let stated: Vec<_> =
+                    errors.iter().filter(|error| matches!(error, Failure::Status(..))).collect();
+                (
+                    stated.is_empty(),
+                    format!("{} errors, the first {:?}", stated.len(), stated.first()),
+                )
+            }
             Trial::Join => {
                 let seconds = seconds_until_owning(history, entry, true);
                 (

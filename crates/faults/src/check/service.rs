@@ -2,15 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::{Report, Violation};
-use crate::history::{Entry, Event, Failure, Question, Settings};
+use super::{Damages, Report, Violation};
+use crate::history::{Entry, Event, Failure, Question, Settings, names};
 
 /// A request lives 12 s at most and may touch every database. A loop without a pause would pass this at once.
 const REROUTES_PER_REQUEST: u64 = 200;
 /// A request that its client gave up on may go on for this long.
 const REQUEST_LIFE_US: i64 = 12_000_000;
-/// An object that is restored is noticed within this.
-const RESTORED_WITHIN_US: i64 = 160_000_000;
 
 /// Whether the entry is a client's request, and if so whether it failed.
 pub fn outcome(entry: &Entry) -> Option<Option<&Failure>> {
@@ -27,26 +25,16 @@ fn is_heavy(entry: &Entry) -> bool {
     matches!(entry.event, Event::Censuses { question: Question::HeavySums, .. })
 }
 
-pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
+pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: &mut Report) {
     let (mut unavailable, mut unanswered, mut faults, mut peak_bytes, mut peak_reroutes) =
         (0, 0, 0, 0, 0);
     let (mut last_gauges, mut last_reused, mut reused) = (BTreeMap::new(), BTreeMap::new(), 0);
-    let damage = Vec::from_iter(history.iter().filter_map(|entry| match &entry.event {
-        Event::Damage(object) => Some((object, entry.start_us..entry.end_us + RESTORED_WITHIN_US)),
-        _ => None,
-    }));
-    let names_damage = |text: &str, entry: &Entry| {
-        damage
-            .iter()
-            .any(|(object, during)| during.contains(&entry.end_us) && text.contains(*object))
-    };
-    let mut named = 0;
     for entry in history {
         match outcome(entry).flatten() {
             Some(Failure::Status(503, _)) => unavailable += 1,
             Some(Failure::Unreachable | Failure::NoReply(_)) => unanswered += 1,
             Some(Failure::Status(422, _)) if is_heavy(entry) => {}
-            Some(Failure::Status(500, text)) if names_damage(text, entry) => named += 1,
+            Some(Failure::Status(400 | 500, text)) if damages.are_named(entry, text) => {}
             Some(failure) => {
                 let request = match &entry.event {
                     Event::Read { query, .. } | Event::Probe { request: query, .. } => query,
@@ -77,11 +65,11 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
             Event::Fault(_) | Event::Trial(_) if entry.end_us - entry.start_us > 1000 => {
                 faults += 1
             }
+            // No node starts without a map.
+            Event::Exit(how)
+                if names(how, "map") && damages.have_map(entry.start_us, entry.end_us) => {}
             Event::Exit(how) => report.flag(Violation::NodeExited, entry, how),
             Event::Stuck(what) => report.flag(Violation::Stuck, entry, what),
-            Event::Fsck { is_clean: false, output } => {
-                report.flag(Violation::Damaged, entry, output)
-            }
             &Event::Gauges { reroutes, reused_results, .. } => {
                 let earlier = last_reused.insert(entry.node, reused_results).unwrap_or(0);
                 reused += reused_results.saturating_sub(earlier);
@@ -112,12 +100,6 @@ pub fn check(history: &[Entry], settings: &Settings, report: &mut Report) {
     report.figures.push(format!(
         "{faults} faults and scalings; {unavailable} requests got 503 and {unanswered} no reply"
     ));
-    if !damage.is_empty() {
-        report.figures.push(format!(
-            "{} objects were damaged; {named} requests failed by name",
-            damage.len()
-        ));
-    }
     report.figures.push(format!("{reused} kept results were used again"));
     report.figures.push(format!(
         "peaks: {} MiB a node, {peak_reroutes} reroutes a request",

@@ -115,6 +115,7 @@ impl Story {
         self.then(Event::Status(Status {
             generation,
             horizon: nanos(horizon_seconds),
+            floor: nanos(-DAY_MS / 1000),
             epochs,
             ..Status::default()
         }))
@@ -244,6 +245,7 @@ fn a_probe_states_each_fact_that_it_owes_once_and_no_other() {
         Story::new(Signal::Metrics).then(Event::Probe {
             probe,
             request: String::new(),
+            since_ms: Some(NOW_MS),
             owed,
             reply,
         })
@@ -292,6 +294,8 @@ fn refusals_come_when_due_and_only_then() {
     Story::new(Signal::Metrics).refused(&[A, old], 1).lists(&[]).breaks(&[Lost]);
     Story::new(Signal::Metrics).refused(&[A, old], 2).breaks(&[UndueRefusal]);
     Story::new(Signal::Metrics).acked(&[A, old]).breaks(&[MissingRefusal]);
+    let early = Record { time_ms: NOW_MS + 150_000, ..B };
+    Story::new(Signal::Metrics).acked(&[early]).breaks(&[MissingRefusal]);
 }
 
 #[test]
@@ -312,13 +316,69 @@ fn the_only_transient_status_is_503() {
 
 #[test]
 fn a_500_must_name_an_object_that_has_been_damaged() {
-    let damage = || Event::Damage("db/0-0/manifest".into());
+    let damage = || Event::Damage(vec!["db/0-0/manifest".into()]);
     let fails =
         |story: Story, text: &str| story.write(&[A], Err(Failure::Status(500, text.into())));
     let damaged = || Story::new(Signal::Logs).then(damage());
     fails(damaged(), "db/0-0/manifest is missing").breaks(&[]);
     fails(damaged(), "db/0-1/manifest is missing").breaks(&[WrongStatus]);
+    fails(damaged(), "db/0-0/manifest-spare is missing").breaks(&[WrongStatus]);
     fails(Story::new(Signal::Logs), "db/0-0/manifest").then(damage()).breaks(&[WrongStatus]);
+}
+
+#[test]
+fn fsck_names_the_objects_that_requests_name_and_no_sound_one() {
+    let checked = |output: &str| {
+        let fails =
+            |story: Story| story.write(&[A], Err(Failure::Status(500, "db/0-0/segments/1".into())));
+        let damaged =
+            Story::new(Signal::Logs).then(Event::Damage(vec!["db/0-0/segments/1".into()]));
+        let mut story = fails(damaged);
+        let round = story.entries.len() - 2;
+        story.entries[round].end_us += 10_000_000;
+        fails(story.then(Event::Fsck { is_clean: output.is_empty(), output: output.into() }))
+    };
+    checked("problem: db/0-0/segments/1 is missing").breaks(&[]);
+    checked("").breaks(&[DamageUnseen]);
+    checked("problem: db/0-0/segments/1\nproblem: db/0-0/segments/12").breaks(&[Damaged]);
+}
+
+#[test]
+fn only_what_accept_loss_names_may_go_and_only_until_it_is_sent_again() {
+    let later = Record { time_ms: NOW_MS + 1, ..B };
+    let loss = |signal| Event::AcceptLoss {
+        output: String::new(),
+        losses: vec![Loss { signal, from_ms: NOW_MS, to_ms: NOW_MS }],
+    };
+    let stored = || Story::new(Signal::Metrics).acked(&[A, later]);
+    let story = || stored().then(loss(Signal::Metrics));
+    story().lists(&[later]).counts(&[(2, 1)]).breaks(&[]);
+    story().acked(&[RIVAL_OF_A]).lists(&[RIVAL_OF_A, later]).breaks(&[]);
+    story().lists(&[]).breaks(&[Lost]);
+    story().acked(&[A]).lists(&[later]).breaks(&[Lost]);
+    story().acked(&[B]).lists(&[later]).breaks(&[Lost]);
+    stored().then(loss(Signal::Traces)).lists(&[later]).breaks(&[Lost]);
+    stored().lists(&[later]).then(loss(Signal::Metrics)).breaks(&[Lost]);
+}
+
+#[test]
+fn an_alert_fires_for_as_long_as_its_condition_holds_and_no_longer() {
+    // Each stretch is so many seconds of the alert firing or not. The condition holds for the first 120.
+    let watched = |stretches: &[(usize, bool)]| {
+        let condition = Event::Condition { id: 1, rule: String::new() };
+        let mut story = Story::new(Signal::Logs).then(condition);
+        story.entries.last_mut().unwrap().end_us += 120_000_000;
+        let polls = stretches.iter().flat_map(|&(seconds, is_firing)| vec![is_firing; seconds]);
+        polls.fold(story, |story, is_firing| {
+            story.then(Event::Firing([u64::from(is_firing)].into()))
+        })
+    };
+    watched(&[(30, false), (150, true), (200, false)]).breaks(&[]);
+    watched(&[(30, true), (1, false), (100, true)]).breaks(&[AlertDropped]);
+    watched(&[(110, true), (100, false)]).breaks(&[AlertDropped]);
+    watched(&[(110, false), (20, true)]).breaks(&[AlertMissed]);
+    watched(&[(230, true), (1, false)]).breaks(&[AlertLingered]);
+    watched(&[(130, true), (100, false), (1, true)]).breaks(&[AlertLingered]);
 }
 
 #[test]
@@ -331,6 +391,17 @@ fn the_map_only_moves_forward() {
     story().shows(6, 120, &[]).breaks(&[EpochChanged]);
     story().shows(6, 135, &[(0, 0), (105, 0)]).breaks(&[EpochChanged]);
     story().shows(6, 210, &[(0, 0)]).breaks(&[ClockFollowed]);
+}
+
+#[test]
+fn the_floor_keeps_up_with_time_except_around_a_fault() {
+    let shown_after = |story: Story, seconds| {
+        (0..seconds).fold(story, |story, _| story.unanswered(&[B])).shows(5, 120, &[(0, 0)])
+    };
+    let struck = || Story::new(Signal::Logs).then(Event::Fault(String::new()));
+    shown_after(Story::new(Signal::Logs), 15).breaks(&[Expired]);
+    shown_after(struck(), 15).breaks(&[]);
+    shown_after(struck(), 40).breaks(&[Expired]);
 }
 
 #[test]
@@ -369,7 +440,7 @@ fn a_slow_recovery_is_caught() {
 }
 
 #[test]
-fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
+fn errors_during_an_upgrade_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
     let refuses_after = |trial, seconds: i64| {
         let mut story = Story::new(Signal::Logs).then(Event::Trial(trial));
         story.entries.last_mut().unwrap().end_us += 20_000_000;
@@ -379,6 +450,7 @@ fn errors_while_nodes_leave_or_long_after_a_link_is_cut_are_caught() {
     refuses_after(Trial::CutLink, 6).breaks(&[]);
     refuses_after(Trial::CutLink, 8).breaks(&[SlowRecovery]);
     refuses_after(Trial::Leave, 1).breaks(&[SlowRecovery]);
+    refuses_after(Trial::Upgrade, 1).breaks(&[SlowRecovery]);
 }
 
 #[test]
@@ -416,13 +488,13 @@ fn a_record_below_a_floor_that_its_node_has_shown_is_caught() {
             memory_bytes: None,
         });
         story.entries.iter_mut().for_each(|entry| entry.end_us = entry.start_us);
-        let shown = story.then(Event::Status(Status { floor, ..Status::default() }));
-        (0..10).fold(shown, |story, _| story.unanswered(&[B]))
+        story.then(Event::Status(Status { floor, ..Status::default() }))
     };
     let report = |story: Story| super::check(&story.entries).unwrap().violations;
     assert!(report(expired().lists(&[A])).contains_key(&Expired));
     assert!(report(expired().counts(&[(A.stream, 1)])).contains_key(&WrongTotal));
     assert!(!report(expired().counts(&[])).contains_key(&WrongTotal));
+    assert!(report(expired().acked(&[B])).contains_key(&MissingRefusal));
 }
 
 #[test]

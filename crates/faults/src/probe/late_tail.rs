@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout_at};
 use tokio_tungstenite::tungstenite::Message;
 
-use super::{Prober, Setting, text};
+use super::{MARGIN_MS, Prober, Setting, text};
 use crate::client::PATIENCE;
 use crate::history::Probe;
 use crate::query::items;
@@ -40,10 +40,14 @@ pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
                     .post(format!("{url}/loki/api/v1/push"))
                     .json(&json!({"streams": [stream]}))
             };
-            prober.store(Probe::LateTail, push, &mut random).await
+            prober.store(Probe::LateTail, Some(time_ms(time)), push, &mut random).await
         }
     });
     let sending = futures::future::join_all(sending);
+    // A line that is about to expire may be refused, or never shown.
+    let is_kept = |line: &String| {
+        time_ms(line) > client.history.now_ms() - prober.settings.retention_ms + MARGIN_MS
+    };
     let listening = async {
         sleep(Duration::from_millis(700)).await;
         let socket = tail::open(client, node, &prober.tenant(), service, first * 1000).await?;
@@ -57,19 +61,26 @@ pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
                 Ok(_) => return Ok(false),
                 Err(_) => return anyhow::Ok(tail::is_alive(&mut socket).await),
             }
-            if owed.iter().all(|line| heard.contains(line)) {
+            if owed.iter().all(|line| heard.contains(line) || !is_kept(line)) {
                 deadline = deadline.min(Instant::now() + LINGERING);
             }
         }
     };
     let (stored, stayed_open) = tokio::join!(sending, listening);
     let mut ask = setting.ask(format!("a tail of {service}"), owed);
+    ask.since_ms = None;
+    ask.owed.retain(|line| heard.contains(line) || is_kept(line));
     // A tail that was cut short owes nothing more, but must not have repeated itself.
     if !matches!(stayed_open, Ok(true)) || stored.contains(&false) {
         ask.owed.retain(|line| heard.contains(line));
     }
     let reply = stayed_open.map(|_| heard).map_err(tail::failure);
     prober.record(start_us, node, &ask, reply);
+}
+
+/// A line's text is its time in nanoseconds.
+fn time_ms(line: &str) -> i64 {
+    line.parse().unwrap_or(0) / 1_000_000
 }
 
 fn lines(frame: &str) -> Result<Vec<String>> {

@@ -34,6 +34,8 @@ const RULES_BEGIN_MS: i64 = 45_000;
 struct Ask {
     probe: Probe,
     path: String,
+    /// Once this time has expired, the answer may lack something.
+    since_ms: Option<i64>,
     owed: Vec<String>,
 }
 
@@ -52,7 +54,8 @@ impl Setting {
     }
 
     fn ask(&self, path: String, owed: impl IntoIterator<Item = impl ToString>) -> Ask {
-        Ask { probe: self.probe, path, owed: owed.into_iter().map(|it| it.to_string()).collect() }
+        let owed = owed.into_iter().map(|it| it.to_string()).collect();
+        Ask { probe: self.probe, path, since_ms: Some(self.start_ms), owed }
     }
 }
 
@@ -145,7 +148,7 @@ impl Prober {
             // The second is a repeat, as from a sender that missed an acknowledgment.
             for write in [done - 1, random.random_range(0..done)] {
                 let request = |url: &str| plan.request(&self.client.http, url, write);
-                if !self.store(probe, request, &mut random).await {
+                if !self.store(probe, Some(start_ms), request, &mut random).await {
                     return;
                 }
             }
@@ -183,6 +186,7 @@ impl Prober {
     async fn store(
         &self,
         probe: Probe,
+        since_ms: Option<i64>,
         request: impl Fn(&str) -> RequestBuilder,
         random: &mut StdRng,
     ) -> bool {
@@ -192,8 +196,16 @@ impl Prober {
                 let start_us = self.client.history.now_us();
                 let reply = exchange(request.timeout(Duration::from_secs(10))).await;
                 let reasons = |(count, reason)| Vec::from_iter((count > 0).then_some(reason));
-                let reply = reply.and_then(refusals).map(reasons);
-                let write = Ask { probe, path: "a write".into(), owed: Vec::new() };
+                // A write that a damaged database refuses is sent again, until that is restored.
+                let reply = reply.and_then(refusals).and_then(|(count, reason)| {
+                    let is_damaged = count > 0 && reason.contains("damaged");
+                    if is_damaged {
+                        Err(Failure::Status(400, reason))
+                    } else {
+                        Ok(reasons((count, reason)))
+                    }
+                });
+                let write = Ask { probe, path: "a write".into(), since_ms, owed: Vec::new() };
                 self.record(start_us, node, &write, reply)
             }
         };
@@ -222,8 +234,8 @@ impl Prober {
         ask: &Ask,
         reply: Result<Vec<String>, Failure>,
     ) -> bool {
-        let (is_answered, Ask { probe, path, owed }) = (reply.is_ok(), ask.clone());
-        let event = Event::Probe { probe, request: path, owed, reply };
+        let (is_answered, Ask { probe, path, since_ms, owed }) = (reply.is_ok(), ask.clone());
+        let event = Event::Probe { probe, request: path, since_ms, owed, reply };
         self.client.history.record(start_us, Some(node), event);
         is_answered
     }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rand::prelude::*;
 use serde_json::Value;
 
-use super::{Prober, Setting};
+use super::{Ask, Prober, Setting};
 use crate::query::{items, seconds_to_ms};
 
 const INTERVAL_MS: i64 = 5000;
@@ -18,9 +18,10 @@ pub async fn play(prober: &Prober, setting: Setting, mut random: StdRng) {
         let request = prober.client.http.post(format!("{url}/prometheus/config/v1/rules/probes"));
         request.header("content-type", "application/yaml").body(group.clone())
     };
-    if prober.store(setting.probe, request, &mut random).await {
+    if prober.store(setting.probe, None, request, &mut random).await {
         let end = prober.client.history.now_ms() / 1000 + 3600;
         let ask = setting.ask(format!("/api/v1/query?query={name}[2h]&time={end}"), [BEGUN]);
+        let ask = Ask { since_ms: None, ..ask };
         prober.rules.lock().push((prober.client.history.now_ms(), ask));
     }
 }

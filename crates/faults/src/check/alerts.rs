@@ -1,0 +1,71 @@
+//! An alert fires soon after its condition begins, stays for as long as that holds, and goes soon after it ends.
+
+use std::collections::BTreeSet;
+
+use super::{Report, Violation, time_of_day};
+use crate::history::{Entry, Event};
+
+/// A new rule takes 15 s to be known, an interval to run and its `for` to fire, and records that end leave their window.
+/// After an outage, an ending also waits up to 60 s for senders. Time under a fault does not count.
+const CHANGED_WITHIN_US: i64 = 100_000_000;
+/// A whole outage, and the waits after it, fit in this. An alert that is merely left to lapse does not.
+const LAPSING_US: i64 = 145_000_000;
+
+/// Whether a change that became due at `since_us` is overdue at `now_us`.
+fn is_overdue(faults: &[&Entry], since_us: i64, now_us: i64) -> bool {
+    let overlap = |fault: &&Entry| (fault.end_us.min(now_us) - fault.start_us.max(since_us)).max(0);
+    let longest_us = faults.iter().map(overlap).max().unwrap_or(0);
+    let calm_us = now_us - since_us - faults.iter().map(overlap).sum::<i64>();
+    calm_us > CHANGED_WITHIN_US
+        || now_us - since_us > LAPSING_US.max(longest_us + CHANGED_WITHIN_US)
+}
+
+pub fn check(history: &[Entry], report: &mut Report) {
+    let polls: Vec<(&Entry, &BTreeSet<u64>)> =
+        Vec::from_iter(history.iter().filter_map(|entry| match &entry.event {
+            Event::Firing(ids) => Some((entry, ids)),
+            _ => None,
+        }));
+    let faults = Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Fault(_))));
+    let (mut conditions, mut slowest_firing_us, mut slowest_ending_us) = (0, 0, 0);
+    for condition in history {
+        let Event::Condition { id, rule } = &condition.event else { continue };
+        conditions += 1;
+        let (began_us, ended_us) = (condition.start_us, condition.end_us);
+        let name = format!(
+            "{rule} for condition {id}, which held from {} to {},",
+            time_of_day(began_us),
+            time_of_day(ended_us)
+        );
+        let held = polls.iter().filter(|(poll, _)| (began_us..ended_us).contains(&poll.end_us));
+        let mut held = held.map(|(poll, ids)| (*poll, ids.contains(id)));
+        let awaited = held.by_ref().take_while(|(_, is_firing)| !is_firing).last();
+        if let Some((poll, _)) = awaited {
+            slowest_firing_us = slowest_firing_us.max(poll.start_us - began_us);
+            if is_overdue(&faults, began_us, poll.start_us) {
+                report.flag(Violation::AlertMissed, poll, format_args!("{name} has not fired"));
+            }
+        }
+        if let Some((poll, _)) = held.find(|(_, is_firing)| !is_firing) {
+            report.flag(Violation::AlertDropped, poll, format_args!("{name} is gone"));
+        }
+        if let Some((poll, _)) = polls.iter().rfind(|(_, ids)| ids.contains(id)) {
+            slowest_ending_us = slowest_ending_us.max(poll.start_us - ended_us);
+            if is_overdue(&faults, ended_us, poll.start_us) {
+                report.flag(Violation::AlertLingered, poll, format_args!("{name} still fires"));
+            }
+        }
+    }
+    if !polls.is_empty() {
+        let renames = history.iter().filter(|it| matches!(it.event, Event::Rename)).count();
+        let figure = format!(
+            "alerts: {conditions} conditions and {renames} rule files; the slowest fired after {} s and resolved after {} s",
+            slowest_firing_us / 1_000_000,
+            slowest_ending_us / 1_000_000
+        );
+        if polls.iter().all(|(_, ids)| ids.is_empty()) {
+            report.flag(Violation::Vacuous, &history[0], &figure);
+        }
+        report.figures.push(figure);
+    }
+}
