@@ -280,7 +280,7 @@ impl Sink for Local {
                 complete.dedup();
             }
         }
-        Ok(refusals)
+        refusals.unless_deferred()
     }
 }
 

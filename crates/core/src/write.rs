@@ -1,12 +1,12 @@
 //! A decoded write request on its way to the databases, and what the client is told of it.
 
-use std::{fmt, ops::Range, sync::Arc};
+use std::{collections::BTreeSet, fmt, ops::Range, sync::Arc};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Key, Result, Signal, Tenant, Timestamp};
+use crate::{Error, Key, Result, Signal, Tenant, Timestamp};
 
 /// One tenant's records of one signal, as numbered rows that a gateway can split by database.
 pub trait Batch: Send + Sync + 'static {
@@ -90,6 +90,11 @@ pub struct Refusals {
     pub rows: Vec<u32>,
     /// Each of those rows' reason.
     reasons: Vec<Reason>,
+    /// Those of the rows that a later attempt may store, and why the first was not.
+    #[serde(default)]
+    deferred: Vec<u32>,
+    #[serde(default)]
+    deferral: String,
 }
 
 impl Refusals {
@@ -106,6 +111,28 @@ impl Refusals {
         self.reasons.push(reason);
     }
 
+    /// Refuses a row for now. Its request fails once the other rows are stored, and other requests
+    /// that were joined with it do not.
+    pub fn defer_row(&mut self, reason: Reason, row: u32, cause: impl Fn() -> String) {
+        if self.deferred.is_empty() {
+            self.deferral = cause();
+        }
+        self.deferred.push(row);
+        self.add_row(reason, row, cause);
+    }
+
+    /// Refuses for good the rows that were deferred for this reason.
+    pub fn make_final(&mut self, reason: Reason) {
+        let rows =
+            BTreeSet::from_iter(self.by_row().filter(|own| own.1 == reason).map(|own| own.0));
+        self.deferred.retain(|row| !rows.contains(row));
+    }
+
+    /// The error that makes a sender try again, if any row was deferred.
+    pub fn unless_deferred(self) -> Result<Self> {
+        if self.deferred.is_empty() { Ok(self) } else { Err(Error::Unavailable(self.deferral)) }
+    }
+
     /// Merges the refusals of a part that was made of these `rows` of the batch.
     pub fn merge_part(&mut self, part: Self, rows: &[u32]) {
         for (&position, &reason) in part.rows.iter().zip(&part.reasons) {
@@ -114,7 +141,9 @@ impl Refusals {
                 self.reasons.push(reason);
             }
         }
-        self.merge(Self { by_reason: part.by_reason, ..Self::default() });
+        let deferred =
+            part.deferred.iter().filter_map(|&at| rows.get(at as usize)).copied().collect();
+        self.merge(Self { rows: Vec::new(), reasons: Vec::new(), deferred, ..part });
     }
 
     /// The share of one of the parts that were joined. An example may be of another's rows.
@@ -128,10 +157,19 @@ impl Refusals {
                 refusal.map_or_else(String::new, |own| own.example.clone())
             });
         }
+        let deferred = self.deferred.iter().filter(|row| rows.contains(row));
+        own.deferred.extend(deferred.map(|row| row - rows.start));
+        if !own.deferred.is_empty() {
+            own.deferral.clone_from(&self.deferral);
+        }
         own
     }
 
     pub fn merge(&mut self, other: Self) {
+        if self.deferred.is_empty() {
+            self.deferral = other.deferral;
+        }
+        self.deferred.extend(other.deferred);
         self.rows.extend(other.rows);
         self.reasons.extend(other.reasons);
         for refusal in other.by_reason {
@@ -165,5 +203,25 @@ impl fmt::Display for Refusals {
             write!(f, "; {count} {}: {example}", reason.as_str())?;
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deferred_row_fails_only_its_own_request_until_it_is_final() {
+        let mut joined = Refusals::default();
+        joined.add_row(Reason::Conflict, 0, String::new);
+        joined.defer_row(Reason::Damaged, 3, || "lost".into());
+        assert_eq!(joined.within(0..2).unless_deferred().unwrap().count(), 1);
+
+        let mut request = Refusals::default();
+        request.merge_part(joined.within(2..4), &[7, 9]);
+        request.make_final(Reason::SeriesLimit);
+        assert_eq!(request.clone().unless_deferred(), Err(Error::Unavailable("lost".into())));
+        request.make_final(Reason::Damaged);
+        assert!(request.unless_deferred().unwrap().by_row().eq([(9, Reason::Damaged)]));
     }
 }

@@ -3,6 +3,7 @@
 //! Nearly every request has a part for every range, and a sender repeats a failed request before
 //! it sends any other. So the damaged database's epoch is ended, and the records that still
 //! belong to it are then refused for good. Until then they wait, in case the object is put back.
+//! So do the single rows that a lost file may contradict, whose epoch goes on.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -53,14 +54,26 @@ pub(crate) struct Sightings(Mutex<BTreeMap<(DatabaseId, Signal), Sighting>>);
 impl Sightings {
     /// Notes a write that met damage, and returns whether its records are refused for good.
     pub fn note(&self, cx: &Arc<Context>, database: DatabaseId, signal: Signal) -> bool {
-        let (mut sightings, now, map) = (self.0.lock(), cx.now(), cx.view.map());
-        sightings.retain(|_, sighting| now < sighting.until + FORGET_AFTER);
-        let sighting = sightings.entry((database, signal)).or_insert(Sighting::new(now));
-        if sighting.note(now) {
+        let (now, map) = (cx.now(), cx.view.map());
+        let (is_new, is_lasting) = self.sight(now, database, signal);
+        if is_new {
             cx.ask_to_end_epoch(database.epoch);
         }
         let has_ended = map.database(database).is_some_and(|own| own.bounds.time.end <= map.time);
-        has_ended && sighting.is_lasting(now)
+        has_ended && is_lasting
+    }
+
+    /// The same for a write of which a table deferred some rows.
+    pub fn note_rows(&self, now: Duration, database: DatabaseId, signal: Signal) -> bool {
+        self.sight(now, database, signal).1
+    }
+
+    /// Returns whether this is a new occasion, and whether the damage is lasting.
+    fn sight(&self, now: Duration, database: DatabaseId, signal: Signal) -> (bool, bool) {
+        let mut sightings = self.0.lock();
+        sightings.retain(|_, sighting| now < sighting.until + FORGET_AFTER);
+        let sighting = sightings.entry((database, signal)).or_insert(Sighting::new(now));
+        (sighting.note(now), sighting.is_lasting(now))
     }
 }
 

@@ -116,7 +116,7 @@ impl Gateway {
             |part: &Part| matches!(map.holding(part.database), Some(Holding::Dormant(_)));
         if parts.len() > 1 && parts.iter().any(is_dormant) {
             refusals.merge(self.write_waking(&map, batch, &parts, deadline).await?);
-            return Ok(refusals);
+            return refusals.unless_deferred();
         }
 
         // Nearly every part is stored at its first attempt, and needs no future of its own.
@@ -154,7 +154,7 @@ impl Gateway {
         }
         let now = self.cx.now();
         self.writer.shared.wal.pace.note_write(now.saturating_sub(began), now);
-        Ok(refusals)
+        refusals.unless_deferred()
     }
 
     /// Delivers the parts that no earlier attempt at the request has stored.
@@ -324,7 +324,7 @@ impl Gateway {
                     }
                 }
             };
-            let outcome = match attempts.ask(&map, send).await {
+            let mut outcome = match attempts.ask(&map, send).await {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => continue,
                 Err(cause) if cause.is_transient() => {
@@ -346,6 +346,11 @@ impl Gateway {
                 Err(error) => return Err(error),
             };
             if outcome.incomplete.is_empty() {
+                if outcome.refusals.iter().any(|own| own.reason == Reason::Damaged)
+                    && self.damaged.note_rows(self.cx.now(), database, signal)
+                {
+                    outcome.refusals.make_final(Reason::Damaged);
+                }
                 refusals.merge_part(outcome.refusals, &rows);
                 let introduced = outcome.introduce.iter().filter_map(|&at| rows.get(at as usize));
                 self.introduce(batch, database, introduced.copied());

@@ -7,13 +7,13 @@ mod points;
 
 use std::ops::RangeInclusive;
 
-use futures::{FutureExt, future::try_join_all};
+use futures::future::{join_all, try_join_all};
 use treering_core::{Error, FileMeta, Files, Key, KeySet, Matcher, Query, Result, Weigh};
 
 pub use flush::Flush;
 pub use living::living;
 pub use newest::newest;
-pub use points::{FetchBudget, visit_points};
+pub use points::{FetchBudget, Reach, visit_points};
 
 use crate::{
     codec::{Format, Value, dictionary::Dictionary},
@@ -44,6 +44,25 @@ pub fn is_loss(error: &Error) -> bool {
 /// `None` in place of an error that [`is_loss`].
 pub fn unless_lost<T>(outcome: Result<T>) -> Result<Option<T>> {
     outcome.map(Some).or_else(|error| if is_loss(&error) { Ok(None) } else { Err(error) })
+}
+
+/// A file that a look-up found missing or damaged.
+#[derive(Clone)]
+pub struct Loss {
+    pub file: FileMeta,
+    pub error: Error,
+}
+
+impl Loss {
+    /// Passes any other error on.
+    pub fn of(file: &FileMeta, error: Error) -> Result<Self> {
+        if is_loss(&error) { Ok(Self { file: file.clone(), error }) } else { Err(error) }
+    }
+
+    pub fn may_hold(&self, (id, time_ms): (Id, i64)) -> bool {
+        self.file.keys.contains(Key(id.prefix()))
+            && Millis::within(self.file.time).contains(time_ms)
+    }
 }
 
 fn in_window(list: &[FileMeta], window: Millis) -> Vec<&FileMeta> {
@@ -84,14 +103,14 @@ pub async fn matching(
 }
 
 /// For each family and series hash, in rising order of family, the ids under which that series may
-/// have samples in a window. Only a hash's [`ShortHash`] is compared. Also says whether every file
-/// could be read.
+/// have samples in a window. Only a hash's [`ShortHash`] is compared. Also returns the files that
+/// could not be read.
 pub async fn ids_by_hash(
     files: &Files,
     list: &[FileMeta],
     series: &[(u32, u128)],
     window: Millis,
-) -> Result<(Vec<Vec<Id>>, bool)> {
+) -> Result<(Vec<Vec<Id>>, Vec<Loss>)> {
     let prefixes = series.iter().map(|&(family, _)| Id { family, ..Id::MIN }.prefix());
     let prefixes: KeySet = prefixes.map(|prefix| whole_families(prefix, prefix)).collect();
     let search = async |file: &FileMeta| {
@@ -112,11 +131,16 @@ pub async fn ids_by_hash(
         }
         Ok(found)
     };
-    let searches = in_window(list, window).into_iter().map(|file| search(file).map(unless_lost));
-    let outcomes = try_join_all(searches.collect::<Vec<_>>()).await?;
-    let mut ids = vec![Vec::new(); series.len()];
-    outcomes.iter().flatten().flatten().for_each(|&(at, id)| ids[at].push(id));
-    Ok((ids, outcomes.iter().all(Option::is_some)))
+    let list = in_window(list, window);
+    let outcomes = join_all(list.iter().map(|file| search(file)).collect::<Vec<_>>()).await;
+    let (mut ids, mut losses) = (vec![Vec::new(); series.len()], Vec::new());
+    for (file, outcome) in list.into_iter().zip(outcomes) {
+        match outcome {
+            Ok(found) => found.into_iter().for_each(|(at, id)| ids[at].push(id)),
+            Err(error) => losses.push(Loss::of(file, error)?),
+        }
+    }
+    Ok((ids, losses))
 }
 
 /// The ids of a block of labels, by series hash.

@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{FutureExt, StreamExt, future::join_all, stream};
 use tokio::sync::Semaphore;
 use treering_core::{FileMeta, Files, KeySet, Result};
 
-use super::unless_lost;
+use super::Loss;
 use crate::{
     codec::{Opened, Value},
     id::Id,
@@ -30,55 +30,77 @@ impl Default for FetchBudget {
     }
 }
 
-/// Visits the stored value of each of some rising points that has one, with the point's position,
-/// older files first. What is missing or damaged is passed over.
+/// Which series a point stands for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    Id,
+    /// All with the id's prefix. Its ordinal is 0.
+    Prefix,
+}
+
+/// Visits the stored values at some rising points, each with the point's position, older files first.
+/// Returns what was missing or damaged, with the positions of the points that it may hold.
 pub async fn visit_points<V: Value>(
     files: &Files,
     list: &[FileMeta],
-    points: &[(Id, i64)],
+    (points, reach): (&[(Id, i64)], Reach),
     budget: &FetchBudget,
     mut visit: impl FnMut(usize, V),
-) -> Result<()> {
-    let mut ids = Vec::from_iter(points.iter().map(|point| point.0));
-    ids.dedup();
-    let prefixes: KeySet = ids.iter().map(|&id| id.up_to(id)).collect();
-    let opens = Segment::oldest_first::<V>(list, &prefixes).into_iter();
-    let opens = opens.map(|file| Segment::open(files, file, &prefixes).map(unless_lost));
-    let mut fetches = Vec::new();
-    for segment in try_join_all(opens.collect::<Vec<_>>()).await?.into_iter().flatten() {
-        let mut groups = Vec::<Vec<Block>>::new();
-        segment.visit_blocks(&ids, |block, _| {
-            if within(block, points).next().is_some() {
-                match groups.last_mut() {
-                    Some(group) if block.extent.offset - group[0].extent.offset < FETCH_BYTES => {
-                        group.push(*block);
-                    }
-                    _ => groups.push(vec![*block]),
-                }
+) -> Result<Vec<(Loss, Vec<usize>)>> {
+    let prefixes: KeySet = points.iter().map(|&(id, _)| id.up_to(id)).collect();
+    let list = Segment::oldest_first::<V>(list, &prefixes);
+    let opens = list.iter().map(|file| Segment::open(files, file, &prefixes));
+    let (mut fetches, mut losses) = (Vec::new(), Vec::new());
+    for (file, opened) in list.iter().zip(join_all(opens.collect::<Vec<_>>()).await) {
+        let segment = match opened {
+            Ok(segment) => segment,
+            Err(error) => {
+                let loss = Loss::of(file, error)?;
+                let held = (0..points.len()).filter(|&at| loss.may_hold(points[at])).collect();
+                losses.push((loss, held));
+                continue;
             }
-        });
+        };
+        let mut groups = Vec::<Vec<Block>>::new();
+        for block in segment.blocks().filter(|own| within(own, points, reach).next().is_some()) {
+            match groups.last_mut() {
+                Some(group) if block.extent.offset - group[0].extent.offset < FETCH_BYTES => {
+                    group.push(*block);
+                }
+                _ => groups.push(vec![*block]),
+            }
+        }
         for blocks in groups {
-            let fetched = Fetched::plan(&segment, blocks, Millis::ALL);
-            fetches.push(find::<V>(fetched, points, budget).map(unless_lost).boxed());
+            let fetched = Fetched::plan(&segment, blocks.clone(), Millis::ALL);
+            let found = find::<V>(fetched, (points, reach), budget);
+            fetches.push(found.map(move |found| (file, blocks, found)).boxed());
         }
     }
     let mut replies = stream::iter(fetches).buffered(PARALLEL_FETCHES);
-    while let Some(found) = replies.try_next().await? {
-        found.into_iter().flatten().for_each(|(at, value)| visit(at, value));
+    while let Some((file, blocks, found)) = replies.next().await {
+        match found {
+            Ok(found) => found.into_iter().for_each(|(at, value)| visit(at, value)),
+            Err(error) => {
+                let held = blocks.iter().flat_map(|block| within(block, points, reach));
+                losses.push((Loss::of(file, error)?, held.collect()));
+            }
+        }
     }
-    Ok(())
+    Ok(losses)
 }
 
 /// The positions of the points that a block may hold.
-fn within(block: &Block, points: &[(Id, i64)]) -> impl Iterator<Item = usize> {
-    let start = points.partition_point(|point| point.0 < block.first_id);
+fn within(block: &Block, points: &[(Id, i64)], reach: Reach) -> impl Iterator<Item = usize> {
+    let first =
+        if reach == Reach::Id { block.first_id } else { Id { ordinal: 0, ..block.first_id } };
+    let start = points.partition_point(|point| point.0 < first);
     let end = points.partition_point(|point| point.0 <= block.last_id);
     (start..end).filter(move |&at| block.time.contains(points[at].1))
 }
 
 async fn find<V: Value>(
     mut fetched: Fetched,
-    points: &[(Id, i64)],
+    (points, reach): (&[(Id, i64)], Reach),
     budget: &FetchBudget,
 ) -> Result<Vec<(usize, V)>> {
     let (first, last) = (fetched.blocks[0].extent, fetched.blocks[fetched.blocks.len() - 1].extent);
@@ -91,19 +113,26 @@ async fn find<V: Value>(
         treering_core::budget::give_way().await;
         let (mut opened, mut pieces, mut next) =
             (fetched.open::<V>(position)?, Pieces::default(), 0);
-        let wanted = Vec::from_iter(within(block, points));
+        let wanted = Vec::from_iter(within(block, points, reach));
         for series in wanted.chunk_by(|&a, &b| points[a].0 == points[b].0) {
-            if let Some(row) = opened.find(points[series[0]].0, &mut next).map_err(blame)? {
+            let (id, mut times) = (points[series[0]].0, series.to_vec());
+            let rows = match reach {
+                Reach::Id => {
+                    opened.find(id, &mut next).map_err(blame)?.map_or(0..0, |row| row..row + 1)
+                }
+                Reach::Prefix => {
+                    let end = Id { ordinal: u32::MAX, ..id };
+                    opened.seek(id).map_err(blame)?..opened.seek(end).map_err(blame)?
+                }
+            };
+            for row in rows {
                 pieces.clear();
                 opened.append(row, &mut pieces).map_err(blame)?;
-                let place =
-                    |&at: &usize| Some((at, pieces.times.binary_search(&points[at].1).ok()?));
-                found.extend(
-                    series
-                        .iter()
-                        .filter_map(place)
-                        .map(|(at, own)| (at, pieces.values[own].clone())),
-                );
+                times.retain(|&at| {
+                    let place = pieces.times.binary_search(&points[at].1);
+                    found.extend(place.map(|own| (at, pieces.values[own].clone())));
+                    place.is_err()
+                });
             }
         }
     }

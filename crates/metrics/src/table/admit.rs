@@ -1,6 +1,6 @@
 //! Adds a surveyed part's new series and rows, drops its repeats and refuses its conflicts.
 
-use treering_core::{Labels, Reason, Refusals};
+use treering_core::{Error, Labels, Reason, Refusals};
 
 use super::{
     Staged, State, WARM_AT_ONCE,
@@ -58,6 +58,16 @@ fn refuse_conflict(refusals: &mut Refusals, row: u32, time_ms: i64, sample: &Sam
 }
 
 #[cold]
+fn defer_unsure(refusals: &mut Refusals, row: u32, time_ms: i64, loss: &Error) {
+    refusals.defer_row(Reason::Damaged, row, || {
+        format!(
+            "{loss}, and a sample at {time_ms} ms may differ from one that is stored: restore the \
+             object, or run `treering accept-loss`"
+        )
+    });
+}
+
+#[cold]
 fn refuse_series(part: &ParsedPart<'_>, row: u32, new: &Labelled<'_>, out: &mut Admission) {
     out.refusals.add_row(Reason::SeriesLimit, row, || match out.room {
         Some((_, 0, series)) => format!(
@@ -110,6 +120,14 @@ impl State {
                 }
                 continue;
             }
+            if !findings.unsure.is_empty()
+                && let Some(loss) = findings.unsure.get(&row)
+                && out.slots[series as usize]
+                    .is_none_or(|own| time_ms > self.series.hot(own).newest_ms())
+            {
+                defer_unsure(&mut out.refusals, row, time_ms, loss);
+                continue;
+            }
             let Some(slot) =
                 out.slots[series as usize].or_else(|| self.register(part, row, &mut out))
             else {
@@ -124,7 +142,7 @@ impl State {
         }
         late.sort_unstable();
         for series in late.chunk_by(|a, b| a.slot == b.slot) {
-            self.settle(series, &part.rows, generations, &mut out);
+            self.settle(series, (&part.rows, findings), generations, &mut out);
         }
         if part.rows.is_empty() {
             self.introduce(part, start_ms, &mut out);
@@ -251,7 +269,13 @@ impl State {
     }
 
     /// Judges one series' late rows, which are in order of time and then of arrival.
-    fn settle(&mut self, late: &[Late], rows: &[Row], all: &Generations, out: &mut Admission) {
+    fn settle(
+        &mut self,
+        late: &[Late],
+        (rows, findings): (&[Row], &Findings),
+        all: &Generations,
+        out: &mut Admission,
+    ) {
         let slot = late[0].slot;
         let held = self.held(late, all);
         out.met_unflushed |= !held.is_empty();
@@ -264,6 +288,9 @@ impl State {
                 match first.map(|first| first.same(sample)) {
                     Some(true) => {}
                     Some(false) => refuse_conflict(&mut out.refusals, row, time_ms, sample),
+                    None if findings.unsure.contains_key(&row) => {
+                        defer_unsure(&mut out.refusals, row, time_ms, &findings.unsure[&row]);
+                    }
                     None => {
                         self.stage(slot, time_ms, sample, out);
                         self.note_late(slot, time_ms);

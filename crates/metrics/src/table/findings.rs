@@ -1,19 +1,19 @@
 //! What one write has learnt from the files about its doubtful rows.
 //!
-//! A row that only a lost file could contradict is taken for new, since its sender would send
-//! nothing else until it had an answer. If the file comes back, readers show the older value once.
+//! A row that a lost file may contradict is not stored: once the file was back, its value would
+//! hide the row's.
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{FileMeta, Files, Result, Timestamp};
+use treering_core::{Error, FileMeta, Files, Result, Timestamp};
 
-use super::past::Pasts;
+use super::{past::Pasts, survey::Survey};
 use crate::{
     histogram::Flat,
     id::Id,
     part::Row,
     row::Sample,
     samples::Millis,
-    stored::{FetchBudget, visit_points},
+    stored::{FetchBudget, Loss, Reach, visit_points},
 };
 
 /// A row that may be stored under an id.
@@ -24,56 +24,112 @@ pub struct Doubt {
     pub row: u32,
 }
 
+/// Each of these files has been searched for each of these doubts.
 #[derive(Default)]
-pub struct Findings {
-    /// Each of these files has been searched for each of these doubts.
+struct Search {
     read: Vec<String>,
     asked: HashSet<Doubt>,
+}
+
+/// Some doubts, and the files that may hold one and have not been searched for it.
+pub struct Lookup {
+    doubts: Vec<Doubt>,
+    reach: Reach,
+    list: Vec<FileMeta>,
+}
+
+#[derive(Default)]
+pub struct Findings {
+    /// By [`Reach`].
+    searches: [Search; 2],
     /// By row: whether the stored sample has the same value.
     pub stored: HashMap<u32, bool>,
-    /// Pasts that were found while a file of labels was lost, and so serve no other write.
+    /// Pasts that were found while these files of labels were lost, and so serve no other write.
     pub partial: Pasts,
+    pub lost_labels: Vec<Loss>,
     /// How many sweeps the table had had by then.
     pub sweeps: u64,
+    lost_samples: Vec<Loss>,
+    /// The rows that a lost file may contradict, each with the error that names it.
+    pub unsure: HashMap<u32, Error>,
 }
 
 impl Findings {
-    /// The files that may hold a doubtful row and have not been searched for it. Other writes and
-    /// sweeps can make more rows doubtful while files are read.
-    pub fn unread(&self, list: &[FileMeta], doubts: &[Doubt]) -> Vec<FileMeta> {
-        if doubts.is_empty() {
-            return Vec::new();
+    /// Starts over if a lost file has since been replaced or given up.
+    pub fn follow(&mut self, list: &[FileMeta]) {
+        if !self.lost_labels.iter().chain(&self.lost_samples).all(|own| list.contains(&own.file)) {
+            *self = Self::default();
         }
+    }
+
+    fn lost_labels_of(&self, doubt: &Doubt) -> Option<&Loss> {
+        self.lost_labels.iter().find(|loss| loss.may_hold((doubt.id, doubt.time_ms)))
+    }
+
+    /// What is yet to be read for a survey. Other writes and sweeps can make more rows doubtful while
+    /// files are read.
+    pub fn next(&self, list: &[FileMeta], survey: &Survey) -> Option<Lookup> {
+        // Without labels, any series with the prefix may be the row's, as may one of format 1 or an orphan.
+        let blind = survey.blind.iter().filter(|doubt| self.lost_labels_of(doubt).is_some());
+        let kin = |&own: &Doubt| {
+            [own.id, Id { group: 0, ..own.id }, Id::MIN].map(|id| Doubt { id, ..own })
+        };
+        let blind = Vec::from_iter(blind.flat_map(kin));
+        let by_id = self.unread(list, &survey.doubts, Reach::Id);
+        by_id.or_else(|| self.unread(list, &blind, Reach::Prefix))
+    }
+
+    fn unread(&self, list: &[FileMeta], doubts: &[Doubt], reach: Reach) -> Option<Lookup> {
+        if doubts.is_empty() {
+            return None;
+        }
+        let Search { read, asked } = &self.searches[reach as usize];
         let all = doubts.iter().fold(Millis::EMPTY, |all, own| all.include(own.time_ms)).range();
-        let new = Vec::from_iter(doubts.iter().filter(|own| !self.asked.contains(own)).copied());
+        let new = Vec::from_iter(doubts.iter().filter(|own| !asked.contains(own)).copied());
         let is_unread = |file: &&FileMeta| {
-            let open = if self.read.contains(&file.name) { &new } else { doubts };
+            let open = if read.contains(&file.name) { &new } else { doubts };
             open.iter().any(|doubt| file.time.contains(Timestamp::from_millis(doubt.time_ms)))
         };
         let near = list.iter().filter(|file| file.records > 0 && file.time.overlaps(all));
-        near.filter(is_unread).cloned().collect()
+        let list = Vec::from_iter(near.filter(is_unread).cloned());
+        (!list.is_empty()).then(|| Lookup { doubts: doubts.to_vec(), reach, list })
     }
 
-    /// Looks doubts up in the files that [`Self::unread`] gave for them.
     pub async fn read(
         &mut self,
         (files, budget): (&Files, &FetchBudget),
-        list: Vec<FileMeta>,
-        mut doubts: Vec<Doubt>,
+        Lookup { mut doubts, reach, list }: Lookup,
         rows: &[Row],
     ) -> Result<()> {
         doubts.sort_unstable();
         let points = Vec::from_iter(doubts.iter().map(|doubt| (doubt.id, doubt.time_ms)));
         let mut note = |at: usize, stored: Sample| {
-            let row = doubts[at].row;
-            self.stored.entry(row).or_insert_with(|| stored.same(&rows[row as usize].sample));
+            let doubt = &doubts[at];
+            if reach == Reach::Id {
+                let is_same = || stored.same(&rows[doubt.row as usize].sample);
+                self.stored.entry(doubt.row).or_insert_with(is_same);
+            } else {
+                let loss = self.lost_labels_of(doubt).unwrap_or(&self.lost_labels[0]);
+                self.unsure.insert(doubt.row, loss.error.clone());
+            }
         };
-        let float = |at, value: f64| note(at, Sample::Float(value));
-        visit_points(files, &list, &points, budget, float).await?;
+        let (points, float) = ((&points[..], reach), |at, value| note(at, Sample::Float(value)));
+        let mut losses = visit_points(files, &list, points, budget, float).await?;
         let histogram = |at, flat: Flat| note(at, Sample::Histogram(flat));
-        visit_points(files, &list, &points, budget, histogram).await?;
-        self.read.extend(list.into_iter().map(|file| file.name));
-        self.asked = doubts.into_iter().collect();
+        losses.extend(visit_points(files, &list, points, budget, histogram).await?);
+        for (loss, held) in losses {
+            self.unsure.extend(held.into_iter().map(|at| (doubts[at].row, loss.error.clone())));
+            self.lost_samples.push(loss);
+        }
+        let search = &mut self.searches[reach as usize];
+        search.read.extend(list.into_iter().map(|file| file.name));
+        search.asked = doubts.into_iter().collect();
         Ok(())
+    }
+
+    /// Notes the rows that an unflushed orphan may contradict, given the last time that has any.
+    pub fn note_orphans(&mut self, survey: &Survey, (until_ms, error): &(i64, Error)) {
+        let rows = survey.blind.iter().filter(|own| own.time_ms <= *until_ms);
+        self.unsure.extend(rows.map(|own| (own.row, error.clone())));
     }
 }

@@ -47,7 +47,7 @@ use treering_core::{
 use crate::{part::ParsedPart, row::Sample, samples::Millis, stored::FetchBudget};
 use chunks::Tail;
 use ending::Ending;
-use findings::Findings;
+use findings::{Findings, Lookup};
 pub use gap::GapTable;
 use generation::{GenerationWriter, Generations};
 pub use limit::SeriesLimit;
@@ -122,8 +122,10 @@ pub struct SampleTable {
 /// How far a write came under one hold of the lock.
 enum Progress {
     Done(Outcome, Option<(BoxFuture<'static, Result<()>>, Arc<()>)>),
-    /// Files must be read first: these for the survey's doubts, or others for its questions.
-    Unsure(Survey, Vec<FileMeta>),
+    /// The files must first answer the survey's questions...
+    Asking(Survey),
+    /// ...and be searched for its doubts.
+    Unsure(Lookup),
 }
 
 impl SampleTable {
@@ -178,6 +180,7 @@ impl SampleTable {
         if !part.labelled.is_empty() {
             state.make_room(part, generations.frozen.is_some(), &self.staged);
         }
+        findings.follow(&generations.list);
         if findings.sweeps != state.ending.sweeps {
             findings.partial = Pasts::default();
         }
@@ -187,9 +190,14 @@ impl SampleTable {
             let outcome = Outcome { incomplete: survey.incomplete, rest, ..Outcome::default() };
             return Ok(Progress::Done(outcome, None));
         }
-        let unread = findings.unread(&generations.list, &survey.doubts);
-        if !unread.is_empty() || !survey.questions.is_empty() {
-            return Ok(Progress::Unsure(survey, unread));
+        if !survey.questions.is_empty() {
+            return Ok(Progress::Asking(survey));
+        }
+        if let Some(lookup) = findings.next(&generations.list, &survey) {
+            return Ok(Progress::Unsure(lookup));
+        }
+        if let Some(hidden) = &*self.hidden.load() {
+            findings.note_orphans(&survey, hidden);
         }
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
@@ -220,15 +228,19 @@ impl SampleTable {
             (self.generations.load().list.clone(), state.ending.forgotten_ms)
         };
         let Survey { questions, questioned, sweeps, .. } = survey;
-        let (found, is_whole) =
+        let (found, losses) =
             past::search(&self.files, &list, questions, questioned, forgotten_ms).await?;
         let mut state = self.state.lock();
         // A sweep since the survey may have ended the id that was taken to be present, and a file that
         // is missing may have been replaced.
+        let is_whole = losses.is_empty();
         let is_current = is_whole || self.generations.load().list == list;
         match state.ending.sweeps == sweeps && is_current {
             true if is_whole => state.pasts.extend(found),
-            true => findings.partial.extend(found),
+            true => {
+                findings.partial.extend(found);
+                findings.lost_labels.extend(losses);
+            }
             false => {}
         }
         findings.sweeps = sweeps;
@@ -255,20 +267,17 @@ impl Table for SampleTable {
         let mut turn = None;
         let (outcome, appended) = loop {
             let start_ms = bounds.time.start.millis();
-            let (survey, unread) = match self.try_write(&part, start_ms, &mut findings, log)? {
-                Progress::Done(outcome, appended) => break (outcome, appended),
-                Progress::Unsure(survey, unread) => (survey, unread),
-            };
-            if turn.is_none() {
+            let progress = self.try_write(&part, start_ms, &mut findings, log)?;
+            if turn.is_none() && !matches!(progress, Progress::Done(..)) {
                 let behind = |_| Error::Overloaded("checks of late samples are behind".into());
                 turn = timeout(LOOKUP_WAIT, self.lookups.acquire()).await.map_err(behind)?.ok();
             }
-            if survey.questions.is_empty() {
-                findings
-                    .read((&self.files, &self.fetch_budget), unread, survey.doubts, &part.rows)
-                    .await?;
-            } else {
-                self.search_pasts(survey, &mut findings).await?;
+            match progress {
+                Progress::Done(outcome, appended) => break (outcome, appended),
+                Progress::Asking(survey) => self.search_pasts(survey, &mut findings).await?,
+                Progress::Unsure(lookup) => {
+                    findings.read((&self.files, &self.fetch_budget), lookup, &part.rows).await?;
+                }
             }
         };
         drop(part);

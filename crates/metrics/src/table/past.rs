@@ -10,7 +10,7 @@ use crate::{
     id::Id,
     identity::ShortHash,
     samples::Millis,
-    stored::{self, holds_orphans},
+    stored::{self, Loss, holds_orphans},
 };
 
 const LEAST_MARGIN_MS: i64 = 3_600_000;
@@ -56,21 +56,21 @@ pub struct Question {
 }
 
 /// Searches the labels of the series that may have samples in `time`, and somewhat around it.
-/// Also says whether every file could be read.
+/// Also returns the files that could not be read.
 pub async fn search(
     files: &Files,
     list: &[FileMeta],
     mut questions: Vec<Question>,
     time: Millis,
     forgotten_ms: i64,
-) -> Result<(Pasts, bool)> {
+) -> Result<(Pasts, Vec<Loss>)> {
     let margin = (forgotten_ms.saturating_sub(time.first) / 8).max(LEAST_MARGIN_MS);
     let searched =
         Millis { first: time.first.saturating_sub(margin), last: time.last.saturating_add(margin) };
     questions.sort_unstable();
     questions.dedup();
     let series: Vec<_> = questions.iter().map(|own| (own.family, own.hash.widened())).collect();
-    let (found, is_whole) = stored::ids_by_hash(files, list, &series, searched).await?;
+    let (found, losses) = stored::ids_by_hash(files, list, &series, searched).await?;
     let has_orphans = list.iter().any(holds_orphans);
     let past = |(question, mut ids): (&Question, Vec<Id>)| {
         ids.retain(|&id| Some(id) != question.id);
@@ -79,5 +79,5 @@ pub async fn search(
         }
         (question.hash, Past { searched, ids: ids.into() })
     };
-    Ok((Pasts(questions.iter().zip(found).map(past).collect()), is_whole))
+    Ok((Pasts(questions.iter().zip(found).map(past).collect()), losses))
 }

@@ -15,6 +15,7 @@ use super::{
     series::Hot,
 };
 use crate::{
+    id::Id,
     identity::ShortHash,
     part::{ParsedPart, Row, checksum_term},
     row::Sample,
@@ -38,6 +39,8 @@ pub struct Survey {
     pub doubts: Vec<Doubt>,
     /// Rows that repeat their series' newest sample, in order.
     pub repeats: Vec<u32>,
+    /// Rows that may be stored under an id whose labels are lost, each with its series' prefix.
+    pub blind: Vec<Doubt>,
     /// What must be asked of the files before the doubts are complete, and for which time.
     pub questions: Vec<Question>,
     pub questioned: Millis,
@@ -47,9 +50,10 @@ pub struct Survey {
 impl State {
     /// Changes nothing that a reader or another write can see.
     pub fn survey(&mut self, part: &ParsedPart<'_>, partial: &Pasts) -> Survey {
-        let (slots, incomplete, doubts, repeats, questions) = Default::default();
+        let (slots, incomplete, doubts, repeats, blind, questions) = Default::default();
         let (questioned, sweeps) = (Millis::EMPTY, self.ending.sweeps);
-        let mut out = Survey { slots, incomplete, doubts, repeats, questions, questioned, sweeps };
+        let mut out =
+            Survey { slots, incomplete, doubts, repeats, blind, questions, questioned, sweeps };
         out.slots.reserve(part.series.len());
         self.series.warm(part.series.iter().take(WARM_AT_ONCE).map(|series| series.prefix));
         let mut warmed = WARM_AT_ONCE;
@@ -161,9 +165,16 @@ impl State {
             (None, Some(new)) => Question { family: new.family, hash: new.hash, id: None },
             (None, None) => unreachable!("the series would be incomplete"),
         };
-        match [&self.pasts, partial].iter().find_map(|own| own.ids(question.hash, time_ms)) {
-            Some(ids) => out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row })),
-            None => out.questions.push(question),
+        let whole = self.pasts.ids(question.hash, time_ms);
+        let Some(ids) = whole.or_else(|| partial.ids(question.hash, time_ms)) else {
+            return out.questions.push(question);
+        };
+        out.doubts.extend(ids.iter().map(|&id| Doubt { id, time_ms, row }));
+        if whole.is_none() {
+            let group = part.labels_of(series as usize).map(|new| new.group);
+            let group = group.or(question.id.map(|id| id.group)).unwrap_or_default();
+            let id = Id { family: question.family, group, ordinal: 0 };
+            out.blind.push(Doubt { id, time_ms, row });
         }
     }
 }

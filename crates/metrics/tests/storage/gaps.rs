@@ -140,3 +140,16 @@ async fn the_loss_of_a_whole_log_of_unknown_size_leaves_ids_for_new_series() {
     send_of(&database, 0..10, 1000).await;
     assert_eq!(count(&database, 0).await.unwrap(), (10, 10));
 }
+
+#[tokio::test]
+#[should_panic(expected = "a conflict was stored")]
+async fn known_issue_a_sample_that_a_gap_contradicts_is_not_stored() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let first = bucket.open(&[]).await;
+    send_of(&first, 0..1, 1000).await;
+    flush(&first, 1).await;
+    let gap = send_of(&first, 0..1, 2000).await;
+    let heir = bucket.open(&list(&first)).await;
+    heir.table.skip_ids(gap.len() as u64);
+    assert!(conflicts(&heir, &scrape(0..1, 2000, 0.5)).await.is_some(), "a conflict was stored");
+}

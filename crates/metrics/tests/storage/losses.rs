@@ -1,6 +1,6 @@
 //! After a file of labels or marks is lost, new samples are written and read, and nothing else goes.
 
-use std::{ops::Range, sync::Arc};
+use std::{ops::Range, sync::Arc, task::Poll};
 
 use bytes::Bytes;
 use object_store::{ObjectStoreExt, memory::InMemory, path::Path};
@@ -274,25 +274,81 @@ async fn labels_that_are_back_reveal_repeats_and_conflicts_again() {
     }
 }
 
-#[tokio::test]
-async fn a_lost_file_of_samples_stops_no_write_and_keeps_its_values_when_it_is_back() {
-    let bucket = Bucket(Arc::new(InMemory::new()));
-    let database = bucket.open(&[]).await;
-    send_of(&database, 0..1, 1000).await;
-    send_of(&database, 1..2, 9000).await;
-    flush(&database, 1).await;
-    let lost = list(&database).into_iter().find(|file| file.records > 0).unwrap();
-    let (path, bytes) = bucket.remove(&lost).await;
+/// The rows of a write that are deferred, which must all name a lost file. The rest are stored.
+async fn deferred(database: &Stepped, rows: &[crate::Row], lost: &FileMeta) -> Vec<u32> {
+    let mut write = database.table.write(part(rows), Bounds::ALL, database);
+    let refusals = loop {
+        match futures::poll!(&mut write) {
+            Poll::Ready(outcome) => break outcome.unwrap().refusals,
+            Poll::Pending if database.waiting.lock().is_empty() => tokio::task::yield_now().await,
+            Poll::Pending => database.store_next(),
+        }
+    };
+    let is_deferred = |&row: &u32| match refusals.within(row..row + 1).unless_deferred() {
+        Err(error) => error.is_transient() && error.to_string().contains(&lost.name),
+        Ok(own) => {
+            assert!(own.is_empty(), "{own}");
+            false
+        }
+    };
+    (0..rows.len() as u32).filter(is_deferred).collect()
+}
 
+#[tokio::test]
+async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict() {
+    for (is_taken_over, is_missing) in [(true, true), (true, false), (false, true), (false, false)]
+    {
+        let bucket = Bucket(Arc::new(InMemory::new()));
+        let mut database = bucket.open(&[]).await;
+        send_of(&database, 0..1, 1000).await;
+        send_of(&database, 0..2, 2000).await;
+        send_of(&database, 2..3, 9000).await;
+        flush(&database, 1).await;
+        let lost = list(&database).into_iter().find(|file| file.records > 0).unwrap();
+        let (path, bytes) = bucket.remove(&lost).await;
+        if !is_missing {
+            bucket.0.put(&path, vec![0; bytes.len()].into()).await.unwrap();
+        }
+        if is_taken_over {
+            database = bucket.open(&list(&database)).await;
+        }
+
+        let sound = |pod, time_ms| scrape(pod..pod + 1, time_ms, time_ms as f64);
+        let (conflict, lagging) = (scrape(0..1, 1000, 0.5), sound(1, 3000));
+        let others = [sound(0, 999), sound(0, 9001), sound(3, 5000)].concat();
+        let rows = [conflict.clone(), lagging.clone(), others].concat();
+        // Only an owner that wrote the file knows that it has nothing so late of the lagging series.
+        let expected = if is_taken_over { &[0, 1][..] } else { &[0] };
+        assert_eq!(deferred(&database, &rows, &lost).await, expected);
+        assert!(count(&database, 0).await.unwrap_err().to_string().contains(&lost.name));
+        flush(&database, 2).await;
+        let given_up = bucket.open(&accept(list(&database), &lost)).await;
+        assert_eq!(deferred(&given_up, &rows, &lost).await, []);
+
+        bucket.0.put(&path, bytes.into()).await.unwrap();
+        assert_eq!(conflicts(&database, &conflict).await, Some(1));
+        assert_eq!(deferred(&database, &lagging, &lost).await, []);
+        flush(&database, 3).await;
+        let merged = compacted(&database.files, list(&database), Phase::Closed, None).await;
+        assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (4, 8));
+    }
+}
+
+#[tokio::test]
+async fn lost_labels_defer_only_the_samples_that_their_series_may_have() {
+    let (bucket, database, labels) = with_two_flushes().await;
+    let record = send(&database, PODS, 3000).await;
+    let (path, bytes) = bucket.remove(&labels).await;
     let successor = bucket.open(&list(&database)).await;
-    assert_eq!(conflicts(&successor, &scrape(0..1, 2000, 2000.0)).await, None);
-    assert_eq!(conflicts(&successor, &scrape(0..1, 1000, 0.5)).await, None);
-    assert!(count(&successor, 0).await.unwrap_err().to_string().contains(&lost.name));
+    successor.table.apply(record).unwrap();
+    let last = |time_ms, value| scrape(PODS - 1..PODS, time_ms, value);
+    let rows = [last(2000, 0.5), last(3000, 0.5), last(4000, 4000.0), last(2500, 2500.0)].concat();
+    assert_eq!(deferred(&successor, &rows[..3], &labels).await, [0, 1]);
+    flush(&successor, 3).await;
+    assert_eq!(deferred(&successor, &rows, &labels).await, [0, 1]);
     bucket.0.put(&path, bytes.into()).await.unwrap();
-    assert_eq!(count(&successor, 0).await.unwrap(), (2, 3));
-    flush(&successor, 2).await;
-    let merged = compacted(&successor.files, list(&successor), Phase::Closed, None).await;
-    assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (2, 3));
+    assert_eq!(conflicts(&successor, &rows[..2]).await, Some(2));
+    assert_eq!(count(&successor, 0).await.unwrap(), (PODS, PODS * 5 / 2 + 2));
 }
 
 #[test]

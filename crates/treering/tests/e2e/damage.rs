@@ -50,6 +50,39 @@ fn after_labels_are_lost_only_the_queries_that_need_them_fail() {
 }
 
 #[test]
+fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
+    let (mut cluster, now) = (Cluster::start(1, &[]), now_millis() - 2000);
+    write(cluster.url(0), now - HOUR_MS, 1.0);
+    let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
+    drop(cluster);
+    fs::remove_file(dir.path().join("cluster.json")).unwrap();
+    let databases = fs::read_dir(dir.path().join("store/treering/dev/db")).unwrap();
+    let folders = databases.map(|database| database.unwrap().path().join("segments"));
+    let files = folders.filter_map(|folder| fs::read_dir(folder).ok()).flatten();
+    let files = Vec::from_iter(files.map(|file| file.unwrap().path()));
+    let lost = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
+    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+
+    let cluster = Cluster::start_in(dir, 1, &[]);
+    let url = cluster.url(0);
+    write(url, now - 1, 2.0);
+    let send = || {
+        let samples = [(now - HOUR_MS, 3.0), (now, 4.0)];
+        let reply = remote_write(url, vec![series(&[("__name__", "m")], &samples)]).send().unwrap();
+        (reply.status().as_u16(), reply.text().unwrap())
+    };
+    let (status, text) = send();
+    assert!(status == 503 && text.contains("/segments/"), "{status} {text}");
+    eventually("an answer about new samples", || (ask(url, now).0 == 200).then_some(()));
+    assert_eq!(only_value(&promql(url, "m", now)), 4.0);
+
+    files.iter().zip(lost).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    let (status, text) = eventually("a verdict", || Some(send()).filter(|reply| reply.0 != 503));
+    assert!(status == 400 && text.contains("1 conflict"), "{status} {text}");
+    assert_eq!(only_value(&promql(url, "m", now - HOUR_MS)), 1.0);
+}
+
+#[test]
 fn a_running_owner_stores_lost_labels_again() {
     let cluster = Cluster::start(1, &[("TREERING_FLUSH_INTERVAL", "2s")]);
     let (url, start) = (cluster.url(0), now_millis() - 3 * HOUR_MS);

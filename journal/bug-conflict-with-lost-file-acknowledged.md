@@ -1,0 +1,26 @@
+# A sample that conflicted with a lost file was acknowledged, and later hidden
+
+**Found by** a reading of the code. [The fix that let a lagging sender past a lost file](bug-lost-file-blocks-new-samples.md) had caused it for files of
+samples, so no release has that case.
+
+**How it showed.** While a file of samples or of labels was away, a second value for one of its milliseconds got 204. Once the file was back, only
+the first showed. OTLP deltas rely on the refusal to find a free millisecond.
+
+**Cause.** A look-up passed over what was missing or damaged, and took the sample for new.
+
+**Fix.** Such a row is *deferred*: its request gets 503 with the file's name, once its other rows are stored. Requests that were joined with it
+succeed, and the tenant is not slowed. After a minute the gateway refuses such rows as `damaged`, as it does for a database that cannot be opened,
+since a Prometheus sends nothing else until it has an answer. With labels lost, the files of samples still tell whether any series of the row's
+family and group has that millisecond, and only then is it deferred.
+
+**Test.** `losses::a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict`, `lost_labels_defer_only_the_samples_that_their_series_may_have`,
+and on a real node `damage::a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back`. The first replaces a test that required the conflict to be stored.
+
+**Cost.** If a database changes owner without its newest file, a lagging sender's new samples within that file's times cannot be told from conflicts:
+the two histories leave the same bytes. They wait for a minute, and are then refused unless the file is back or given up. A gateway of 0.3.0 refuses them at once.
+
+**Rejected.** Storing each series' newest time a second time at every flush: it takes a new kind of file, which would end rolling upgrades.
+
+**Still open.** A table does not know of [a lost slot](../docs/log.md#damage), so a sample that conflicts with one in it is stored, and hides the first once the slot is back.
+A gap with no footer covers times that are yet to come, so deferring by its times would refuse current samples.
+`gaps::known_issue_a_sample_that_a_gap_contradicts_is_not_stored` is expected to fail.
