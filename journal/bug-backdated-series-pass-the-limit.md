@@ -10,16 +10,16 @@ good. Senders whose backlogs begin at different times do the same.
 **Cause.** A new series is weighed at its own time alone, and one that is known is never refused. So each hour of the past had the whole limit to
 give, and what it gave could go on into the present. There it counted against what all tenants share.
 
-**Fix.** A tenant that is over its limit at its newest sample gets no new series at any time. What a tenant has over the most that a lone one may
-have is left out of the sum that the others are weighed against.
+**Fix.** One rule: whenever a sample would make its series count at a time when it did not, it is weighed against those that count then. That holds for a
+new series, for one that comes back after an hour, and for one that goes on into a time at which others began. A series that keeps up meets no
+such beginning, so it is never refused, even while its tenant is over the limit after a cutover.
 
-**Rejected.** Weighing a new series against all later times: an import would be refused beside live series that fill the limit. Refusing a known
-series as it moves on: that loses samples of series that were admitted, and would hit every series just after a cutover.
+**First attempt.** It gave no new series to a tenant that was over its limit in the present. Groups that were all admitted before any went on still passed
+the limit together, and the tenant's backfills were then refused too.
 
-**Test.** `limits::series_that_begin_in_the_past_and_go_on_neither_pile_up_nor_take_anothers_room`, which counted 1,000 series under a limit of 100
-before the fix. From outside, 550,000 series now get in, against a limit of about 524,000, and the other tenant is refused nothing.
+**Rejected.** Weighing a new series against all later times: an import would be refused beside live series that fill the limit.
 
-**Cost.** A backfill is refused while its tenant is over the limit in the present.
+**Test.** `limits::series_that_all_begin_at_different_times_pass_the_limit_neither_at_once_nor_by_steps`, and
+`series_that_begin_in_the_past_and_go_on_neither_pile_up_nor_take_anothers_room`, which now allows the limit and not twice that. Both failed before the fix.
 
-**Left open.** Groups that are all admitted at different past times before any of them goes on still pass the limit together. Several tenants that
-each pass their shares so may still use up what all share; that was reasoned, not tried.
+**Cost.** A series that is over an hour behind can have its later samples refused, if its tenant is at the limit at their time.

@@ -1,4 +1,4 @@
-# A late sample makes its series count before it began (open)
+# A late sample makes its series count before it began
 
 **Found by.** The test of the fixes to the engines of samples and spans. d01889f refuses the same writes, for the cause in
 `bug-backfill-counts-ended-series.md`.
@@ -10,7 +10,12 @@ in steps of 15 minutes or 6 hours were refused nothing.
 **Cause.** `note_late` moves a series' start back twice as far as it must, and at least an hour, so that few marks are written. The limit counts the
 series from that start.
 
-**Not fixed.** The true start would take another field for each series, and a place in the marks to outlive a takeover. A smaller step costs marks in
-every backfill that runs backwards, and there was no time to measure that. Sending each series' history oldest first avoids it.
+It also counted it through every pause, however long.
 
-**Test.** `limits::known_issue_a_late_sample_makes_its_series_count_before_it_began` is expected to fail.
+**Fix.** The limit has a start of its own for each series: that of its latest unbroken spell. The files do not have it, so after a takeover a
+series counts from its newest sample. Either way it counts at no time when it was not active, and a tenant within its limit cannot be refused.
+
+**Test.** `limits::a_late_sample_makes_its_series_count_no_earlier`, and `groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_order`,
+which shuffles hours of history among flushes and takeovers. Both failed before the fix.
+
+**Cost.** Four bytes for each series. An earlier spell is forgotten, as a series that ended always was, so history can pass the limit at such a time.

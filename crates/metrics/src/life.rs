@@ -24,7 +24,7 @@ const TICK_BITS: u32 = 18;
 
 /// A time to within four minutes or so, which is enough to prune by and costs almost nothing to
 /// store.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Tick(pub i32);
 
 impl Tick {

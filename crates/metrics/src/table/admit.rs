@@ -1,5 +1,6 @@
 //! Adds a surveyed part's new series and rows, drops its repeats and refuses its conflicts.
 
+use foldhash::HashMap;
 use treering_core::{Error, Labels, Reason, Refusals};
 
 use super::{
@@ -7,7 +8,7 @@ use super::{
     chunks::decode,
     findings::Findings,
     generation::Generations,
-    limit::Life,
+    limit::{Claim, Claims, Life, Room},
     record::{Name, RecordWriter},
     series::Hot,
     survey::Survey,
@@ -18,7 +19,6 @@ use crate::{
     life::Tick,
     part::{Labelled, ParsedPart, Row},
     row::{Sample, take_histogram},
-    samples::Millis,
 };
 
 /// A part's effect on the table.
@@ -30,11 +30,9 @@ pub struct Admission {
     pub met_unflushed: bool,
     /// Each series' slot, unless it was refused.
     pub slots: Vec<Option<u32>>,
-    /// The life that was last asked about, how many more such series the tenant may have,
-    /// and how many it has.
-    room: Option<(Option<Life>, usize, usize)>,
-    /// Once a series has been new: the time of each one's rows, until it has been refused.
-    times: Vec<Option<Millis>>,
+    claims: Claims,
+    /// The new series that were refused, by their numbers in the part.
+    refused: HashMap<u32, Option<Room>>,
     stored: String,
 }
 
@@ -67,17 +65,31 @@ fn defer_unsure(refusals: &mut Refusals, row: u32, time_ms: i64, loss: &Error) {
     });
 }
 
+/// With no `room`, it is for want of ids.
 #[cold]
-fn refuse_series(part: &ParsedPart<'_>, row: u32, new: &Labelled<'_>, out: &mut Admission) {
-    out.refusals.add_row(Reason::SeriesLimit, row, || match out.room {
-        Some((_, 0, series)) => format!(
-            "tenant {} is at its limit of {series} active series on one writer \
-             (--tenant-series), so {} cannot be added",
-            part.tenant,
-            Labels::from_packed(new.packed)
-        ),
-        _ => "this range has run out of series ids: open a new epoch".into(),
-    });
+fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: &mut Refusals) {
+    let (tenant, reason) = (part.tenant, Reason::SeriesLimit);
+    let name = || match part.labels_of(part.rows[row as usize].series as usize) {
+        Some(new) => Labels::from_packed(new.packed).to_string(),
+        None => "a series from an earlier time".into(),
+    };
+    match room {
+        Some(Room { own: 0, series, .. }) => refusals.add_row(reason, row, || {
+            format!(
+                "tenant {tenant} is at its limit of {series} active series on one writer \
+                 (--tenant-series), so {} cannot be added",
+                name()
+            )
+        }),
+        Some(Room { series, .. }) => refusals.defer_row(reason, row, || {
+            format!(
+                "a writer's memory is full of active series, {series} of them tenant {tenant}'s, so {} \
+                 must wait: add writers, or raise --memory",
+                name()
+            )
+        }),
+        None => refusals.add_row(reason, row, || "this range has run out of series ids: open a new epoch".into()),
+    }
 }
 
 impl State {
@@ -96,8 +108,8 @@ impl State {
             refusals: Refusals::default(),
             met_unflushed: !survey.repeats.is_empty(),
             slots: survey.slots,
-            room: None,
-            times: Vec::new(),
+            claims: Claims::default(),
+            refused: HashMap::default(),
             stored: String::new(),
         };
         self.active.cover(part.time);
@@ -134,8 +146,9 @@ impl State {
                 continue;
             };
             if time_ms > self.series.hot(slot).newest_ms() {
-                self.ending.now_ms = self.ending.now_ms.max(time_ms);
-                self.stage(slot, time_ms, sample, &mut out);
+                if let Err(room) = self.advance(part.tenant, slot, time_ms, sample, &mut out) {
+                    refuse_series(part, row, Some(room), &mut out.refusals);
+                }
             } else {
                 late.push(Late { slot, time_ms, row });
             }
@@ -157,25 +170,68 @@ impl State {
         slots.for_each(|slot| self.active.chunks.warm(self.series.tail(slot)));
     }
 
+    /// Stages a series' newest sample, if the series may count at its time.
+    #[inline]
+    fn advance(
+        &mut self,
+        tenant: &str,
+        slot: u32,
+        time_ms: i64,
+        sample: &Sample,
+        out: &mut Admission,
+    ) -> Result<(), Room> {
+        let (hot, tick) = (self.series.hot(slot), Tick::of(time_ms));
+        let is_awaited = hot.has(Hot::AWAITED);
+        let moves = is_awaited || tick > Tick::of(hot.newest_ms());
+        if moves {
+            let newest = self.series.life(slot).newest;
+            let claim = Claim::new(Some(newest), tick);
+            if is_awaited && claim.goes_on {
+                // An introduced series is not refused, but counts from its first sample.
+                out.claims.note(true);
+            } else if tick > newest {
+                out.claims.make(&mut self.tenants, tenant, Some(claim))?;
+            }
+            self.series.count_in(&mut self.tenants, slot, -1);
+            if !claim.goes_on {
+                self.series.cold_mut(slot).since = tick;
+            }
+        }
+        self.ending.now_ms = self.ending.now_ms.max(time_ms);
+        self.stage(slot, time_ms, sample, out);
+        if moves {
+            self.series.hot_mut(slot).set(Hot::AWAITED, false);
+            self.series.count_in(&mut self.tenants, slot, 1);
+        }
+        Ok(())
+    }
+
+    /// Moves the start of a series' spell back over its late samples, as far as they have no gap.
+    fn count_back(&mut self, slot: u32, rising_ms: &[i64], claims: &mut Claims) {
+        let known = self.series.cold(slot).since;
+        let ticks = rising_ms.iter().rev().map(|&time_ms| Tick::of(time_ms));
+        let since =
+            ticks.fold(
+                known,
+                |since, tick| if Life::continues(tick, since) { since.min(tick) } else { since },
+            );
+        if since < known {
+            claims.note(true);
+            self.series.count_in(&mut self.tenants, slot, -1);
+            self.series.cold_mut(slot).since = since;
+            self.series.count_in(&mut self.tenants, slot, 1);
+        }
+    }
+
     #[inline]
     fn stage(&mut self, slot: u32, time_ms: i64, sample: &Sample, out: &mut Admission) {
         let hot = self.series.hot(slot);
-        let moves = hot.has(Hot::AWAITED) || Tick::of(time_ms) > Tick::of(hot.newest_ms());
         let name = match hot.has(Hot::SAMPLED) && !hot.has(Hot::SHARES_ORDINAL) {
             true => Name::Ordinal(hot.ordinal),
             false => Name::Whole(self.series.id(slot)),
         };
         out.record.sample(name, time_ms, sample);
-        if moves {
-            self.series.count_in(&mut self.tenants, slot, -1);
-        }
         let tail = self.active.append(&mut self.series, slot, time_ms, sample);
-        if moves {
-            // An introduced series is never refused, but counts from its first sample.
-            out.room.take_if(|_| self.series.hot(slot).has(Hot::AWAITED));
-            self.series.hot_mut(slot).set(Hot::AWAITED, false);
-            self.series.count_in(&mut self.tenants, slot, 1);
-        }
         out.staged.push(Staged { slot, tail, time_ms, sample: sample.clone() });
     }
 
@@ -185,7 +241,7 @@ impl State {
         let before_ms = start_ms.saturating_sub(1);
         for new in &part.labelled {
             if self.series.find(new.hash).is_none()
-                && let Some(slot) = self.add(part, new, (before_ms, None), out)
+                && let Ok(slot) = self.add(part, new, (before_ms, None), out)
             {
                 self.series.hot_mut(slot).set_newest_ms(before_ms);
             }
@@ -197,49 +253,41 @@ impl State {
         let Row { series, time_ms, .. } = part.rows[row as usize];
         let new = part.labels_of(series as usize).expect("the survey found no series incomplete");
         // The part may name it twice.
-        let slot = self.series.find(new.hash).or_else(|| {
-            if out.times.is_empty() {
-                out.times = vec![None; part.series.len()];
-                for row in &part.rows {
-                    let time = &mut out.times[row.series as usize];
-                    *time = Some(time.unwrap_or(Millis::EMPTY).include(row.time_ms));
-                }
+        let slot = match (out.refused.get(&series), self.series.find(new.hash)) {
+            (Some(&room), _) => Err(room),
+            (None, Some(slot)) => Ok(slot),
+            (None, None) => {
+                let claim = Claim::new(None, Tick::of(time_ms));
+                let added = self.add(part, new, (time_ms, Some(claim)), out);
+                added.inspect(|&slot| self.series.hot_mut(slot).set(Hot::SAMPLED, true))
             }
-            let Millis { first, last } = out.times[series as usize].take()?;
-            let life = Life { first: Tick::of(first), newest: Tick::of(last) };
-            let slot = self.add(part, new, (time_ms, Some(life)), out)?;
-            self.series.hot_mut(slot).set(Hot::SAMPLED, true);
-            Some(slot)
-        });
-        if slot.is_none() {
-            refuse_series(part, row, new, out);
+        };
+        if let Err(room) = slot {
+            out.refused.insert(series, room);
+            refuse_series(part, row, room, &mut out.refusals);
         }
-        out.slots[series as usize] = slot;
-        slot
+        out.slots[series as usize] = slot.ok();
+        slot.ok()
     }
 
     fn add(
         &mut self,
         part: &ParsedPart<'_>,
         new: &Labelled<'_>,
-        (first_ms, life): (i64, Option<Life>),
+        (first_ms, claim): (i64, Option<Claim>),
         out: &mut Admission,
-    ) -> Option<u32> {
-        let (tenant, is_awaited) = (part.tenant, part.rows.is_empty());
-        out.room.take_if(|room| room.0 != life);
-        let (_, room, series) = out.room.get_or_insert_with(|| {
-            let (room, series) = self.tenants.room(tenant, is_awaited, life);
-            (life, room, series)
-        });
-        let (ordinal, next) = (self.next_ordinal, self.next_ordinal.checked_add(1)?);
-        (*room, *series, self.next_ordinal) = (room.checked_sub(1)?, *series + 1, next);
+    ) -> Result<u32, Option<Room>> {
+        let (tenant, is_awaited) = (part.tenant, claim.is_none());
+        let next = self.next_ordinal.checked_add(1).ok_or(None)?;
+        out.claims.make(&mut self.tenants, tenant, claim)?;
+        let ordinal = std::mem::replace(&mut self.next_ordinal, next);
         let id = Id { family: new.family, group: new.group, ordinal };
         let slot = self.series.push(new.hash, id, first_ms, self.tenants.number(tenant));
         self.store_labels((id, first_ms), tenant, new, out);
         self.series.hot_mut(slot).set(Hot::AWAITED, is_awaited);
         self.series.hot_mut(slot).set(Hot::TOUCHED, true);
         self.series.count_in(&mut self.tenants, slot, 1);
-        Some(slot)
+        Ok(slot)
     }
 
     fn store_labels(
@@ -277,7 +325,7 @@ impl State {
         out: &mut Admission,
     ) {
         let slot = late[0].slot;
-        let held = self.held(late, all);
+        let (held, mut staged_ms) = (self.held(late, all), Vec::new());
         out.met_unflushed |= !held.is_empty();
         for rivals in late.chunk_by(|a, b| a.time_ms == b.time_ms) {
             let time_ms = rivals[0].time_ms;
@@ -294,11 +342,13 @@ impl State {
                     None => {
                         self.stage(slot, time_ms, sample, out);
                         self.note_late(slot, time_ms);
+                        staged_ms.push(time_ms);
                         first = Some(sample);
                     }
                 }
             }
         }
+        self.count_back(slot, &staged_ms, &mut out.claims);
     }
 
     /// The unflushed samples, durable or not, that one series has at the times of its late rows.

@@ -85,7 +85,7 @@ impl State {
     ) {
         let now_ms = self.ending.now_ms.max(part.time.last);
         if now_ms.saturating_sub(self.ending.swept_for_room_ms) >= SWEEP_FOR_ROOM_EVERY_MS
-            && self.tenants.room(part.tenant, false, None).0 < part.labelled.len()
+            && self.tenants.room(part.tenant, false, None).left() < part.labelled.len()
         {
             self.ending.swept_for_room_ms = now_ms;
             self.sweep(now_ms, if is_flushing { Hot::WAS_FROZEN } else { 0 }, staged);
@@ -124,9 +124,7 @@ impl State {
         if tick < first {
             let distance = first.0.saturating_sub(tick.0).max(Tick::of(ACTIVE_MS).0);
             let first = Tick(tick.0.saturating_sub(distance));
-            self.series.count_in(&mut self.tenants, slot, -1);
             self.series.cold_mut(slot).first = first;
-            self.series.count_in(&mut self.tenants, slot, 1);
             self.ending.marks.push((id, first.first_ms(), Mark::Began));
         }
     }

@@ -1,9 +1,10 @@
 //! How many series a tenant may have on one writer.
 //!
 //! No flush frees a series, so without a limit one tenant's could take the memory that all writes
-//! need. A new series is weighed against those that are active at its own time, so it matters neither
-//! when idle ones are forgotten, nor in which order history comes. The count is kept for each epoch,
-//! or a cutover would count every series twice.
+//! need. A series counts for its latest spell of samples, and whenever that begins or grows, it is
+//! weighed against those that count at the time that it adds. So it matters neither when idle ones
+//! are forgotten, nor in which order history comes, and none counts at a time when it was not active.
+//! The count is kept for each epoch, or a cutover would count every series twice.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -36,7 +37,7 @@ struct Pool {
     is_awaited: bool,
 }
 
-/// From a series' first sample to its newest.
+/// From the first sample of a series' latest spell to its newest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Life {
     pub first: Tick,
@@ -45,6 +46,49 @@ pub struct Life {
 
 /// A series counts for this many ticks after that of its newest sample, all within the hour.
 const IDLE_TICKS: i32 = (ACTIVE_MS / (Tick(0).last_ms() + 1)) as i32 - 1;
+
+impl Life {
+    /// Whether a series that had a sample at `earlier` still counts until one at `later`.
+    pub fn continues(earlier: Tick, later: Tick) -> bool {
+        later.0 - earlier.0 <= IDLE_TICKS + 1
+    }
+}
+
+/// The ticks at which a series would count, and so far does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Claim {
+    first: Tick,
+    last: Tick,
+    /// The series counts until just before, so it can only meet others that begin in this time.
+    pub goes_on: bool,
+}
+
+impl Claim {
+    /// Of a sample at `tick`, later than the series' `newest` if it has one.
+    pub fn new(newest: Option<Tick>, tick: Tick) -> Self {
+        let newest = newest.filter(|&newest| Life::continues(newest, tick));
+        let first = newest.map_or(tick, |newest| Tick(newest.0 + IDLE_TICKS + 1));
+        Self { first, last: Tick(tick.0 + IDLE_TICKS), goes_on: newest.is_some() }
+    }
+}
+
+/// How many more series may make a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Room {
+    /// Under the tenant's own limit, and beside the other tenants.
+    pub own: usize,
+    pub shared: usize,
+    /// How many it has.
+    pub series: usize,
+}
+
+impl Room {
+    pub const UNBOUNDED: usize = usize::MAX;
+
+    pub fn left(self) -> usize {
+        self.own.min(self.shared)
+    }
+}
 
 /// Some series by the ends of their lives, or a change in that.
 #[derive(Debug, Default)]
@@ -73,12 +117,18 @@ impl Census {
         self.by_first.is_empty() && self.by_newest.is_empty()
     }
 
-    /// The most that count at once while a series with this life does, or else all that are held.
-    fn peak(&self, life: Option<Life>) -> usize {
-        let Some(Life { first, newest }) = life else { return self.series as usize };
+    /// Whether a claim can raise the count above what it was just before.
+    fn is_raised_by(&self, claim: Option<Claim>) -> bool {
+        let has_start = |own: Claim| self.by_first.range(own.first..=own.last).next().is_some();
+        claim.filter(|own| own.goes_on).is_none_or(has_start)
+    }
+
+    /// The most that count at once in a claim's time, or else all that are held.
+    fn peak(&self, claim: Option<Claim>) -> usize {
+        let Some(Claim { first, last, .. }) = claim else { return self.series as usize };
         let later = self.by_first.range(Tick(first.0 + 1)..);
         let mut active = self.series - later.map(|own| own.1).sum::<i64>();
-        let starts = self.by_first.range(Tick(first.0 + 1)..=Tick(newest.0 + IDLE_TICKS));
+        let starts = self.by_first.range(Tick(first.0 + 1)..).take_while(|own| *own.0 <= last);
         let (mut ends, mut most) = (self.by_newest.iter().peekable(), 0);
         for (now, began) in [(&first, &0)].into_iter().chain(starts) {
             while let Some((_, ended)) = ends.next_if(|own| own.0.0 + IDLE_TICKS < now.0) {
@@ -93,7 +143,7 @@ impl Census {
     /// Those that count at the newest sample of all.
     fn present(&self) -> usize {
         let newest = self.by_newest.keys().next_back();
-        self.peak(newest.map(|&newest| Life { first: newest, newest }))
+        self.peak(newest.map(|&newest| Claim::new(None, newest)))
     }
 }
 
@@ -130,31 +180,33 @@ impl SeriesLimit {
         most
     }
 
-    /// All tenants together stay under 1.5 times what is affordable, and each under twice what is
-    /// left of that. So the largest are refused first, and there is always room for a small one.
-    fn room(&self, pool: Pool, tenant: &str, life: Option<Life>) -> (usize, usize) {
-        let seed = treering_core::Tenant::from_stored(tenant).seed();
-        let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant);
-        let counts = self.counts.lock();
-        let none = Counts::default();
+    /// All tenants together stay under 1.5 times what is affordable. Past 4/3 of it, each also stays
+    /// under twice what is left. So the largest wait first, and there is always room for a small one.
+    fn room(&self, pool: Pool, tenant: &str, claim: Option<Claim>) -> Room {
+        let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
         let Counts { total, by_tenant } = counts.get(&pool).unwrap_or(&none);
-        let census = by_tenant.get(tenant);
-        // Series that were admitted at an earlier time may have gone on, and would pile up.
-        let most = limit.min(self.affordable);
-        let present = census.filter(|own| own.series as usize > most).map_or(0, Census::present);
-        if present > most {
-            return (0, present);
+        let mut room = Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0 };
+        if !total.is_raised_by(claim) {
+            return room;
         }
-        let (own, mut all) = (census.map_or(0, |own| own.peak(life)), total.peak(life));
+        let census = by_tenant.get(tenant).unwrap_or(&no_series);
+        room.series = census.peak(claim);
+        let seed = treering_core::Tenant::from_stored(tenant).seed();
+        let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant).min(self.affordable);
+        room.own = limit.saturating_sub(room.series);
+        if !census.is_raised_by(claim) {
+            room.own = room.own.max(1);
+        }
+        let mut all = total.peak(claim);
         if all > self.affordable {
-            // What one tenant has gained so is not taken from the others.
+            // What one tenant has gained by a takeover is not taken from the others.
             let large = by_tenant.values().filter(|own| own.series as usize > self.affordable);
-            let excess = large.map(|own| own.peak(life).saturating_sub(self.affordable));
+            let excess = large.map(|own| own.peak(claim).saturating_sub(self.affordable));
             all = all.saturating_sub(excess.sum()).max(self.affordable);
         }
-        let taken = 2 * all + own;
-        let shared = self.affordable.saturating_sub(taken.div_ceil(3));
-        (shared.min(limit.saturating_sub(own)), own)
+        let open = (self.affordable + self.affordable / 3).saturating_sub(all);
+        room.shared = open.max(self.affordable.saturating_sub((2 * all + room.series).div_ceil(3)));
+        room
     }
 
     fn add(&self, pool: Pool, tenant: &Arc<str>, change: &Census, sign: i64) {
@@ -211,11 +263,10 @@ impl Tenants {
         }
     }
 
-    /// How many more series a tenant may have with this life, and how many it has on this writer.
-    /// With no life, idle series count too.
-    pub fn room(&mut self, tenant: &str, is_awaited: bool, life: Option<Life>) -> (usize, usize) {
+    /// With no claim, idle series count too.
+    pub fn room(&mut self, tenant: &str, is_awaited: bool, claim: Option<Claim>) -> Room {
         self.tell(tenant);
-        self.limit.room(Pool { epoch: self.epoch.unwrap_or_default(), is_awaited }, tenant, life)
+        self.limit.room(Pool { epoch: self.epoch.unwrap_or_default(), is_awaited }, tenant, claim)
     }
 
     pub fn tell(&mut self, tenant: &str) {
@@ -250,6 +301,55 @@ impl Drop for Tenants {
     }
 }
 
+/// One part's claims. Asking the limit takes a lock and a walk over its ticks, so an answer is used
+/// until the part may have spent it.
+#[derive(Default)]
+pub struct Claims {
+    /// Each with what had been granted by then.
+    rooms: HashMap<Option<Claim>, (Room, Granted)>,
+    granted: Granted,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Granted {
+    all: usize,
+    starts: usize,
+}
+
+impl Claims {
+    /// Grants a claim, which the caller must then count, or says what stands in its way. Only an
+    /// introduced series has none.
+    pub fn make(
+        &mut self,
+        tenants: &mut Tenants,
+        tenant: &str,
+        claim: Option<Claim>,
+    ) -> Result<(), Room> {
+        let now = self.granted;
+        let holds = |(room, then): &&(Room, Granted)| match room.left() {
+            0 => true,
+            Room::UNBOUNDED => now.starts == then.starts,
+            left => now.all - then.all < left,
+        };
+        let room = self.rooms.get(&claim).filter(holds).map(|own| own.0).unwrap_or_else(|| {
+            let room = tenants.room(tenant, claim.is_none(), claim);
+            self.rooms.insert(claim, (room, now));
+            room
+        });
+        if room.left() == 0 {
+            return Err(room);
+        }
+        self.note(claim.is_none_or(|own| !own.goes_on));
+        Ok(())
+    }
+
+    /// Notes a series that counts at more ticks than it did.
+    pub fn note(&mut self, is_start: bool) {
+        self.granted.all += 1;
+        self.granted.starts += usize::from(is_start);
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -260,11 +360,12 @@ mod tests {
         let flood = |name: &str, epoch| {
             let mut table = Tenants::new(limit.clone());
             table.epoch = Some(epoch);
-            let (number, room) = (table.number(name), table.room(name, false, None).0);
+            let (number, room) = (table.number(name), table.room(name, false, None).left());
             (0..room).for_each(|_| {
                 table.count(number, false, Life { first: Tick(0), newest: Tick(0) }, 1)
             });
-            assert_eq!(table.room(name, false, None), (0, room));
+            let full = table.room(name, false, None);
+            assert_eq!((full.left(), full.series), (0, room));
             (table, room)
         };
         let floods = ["a", "b", "c", "d"].map(|name| flood(name, 0));

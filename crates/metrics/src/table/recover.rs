@@ -192,13 +192,15 @@ impl State {
         Ok(names)
     }
 
-    /// Ends recovery. A series of which it met no sample may only have been introduced.
+    /// Ends recovery. A series of which it met no sample may only have been introduced. The files do
+    /// not say when a series was idle, so each counts from its newest sample.
     pub fn enter_epoch(&mut self, epoch: u32) {
         self.tenants.epoch = Some(epoch);
         for slot in 0..self.series.count() as u32 {
             if !self.series.hot(slot).has(Hot::SAMPLED) {
                 self.series.hot_mut(slot).set(Hot::AWAITED, true);
             }
+            self.series.cold_mut(slot).since = self.series.life(slot).newest;
             self.series.count_in(&mut self.tenants, slot, 1);
         }
         self.tenants.tell_all();

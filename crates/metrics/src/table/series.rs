@@ -95,6 +95,8 @@ pub struct Cold {
     pub group: u32,
     /// No sample is earlier.
     pub first: Tick,
+    /// It has been active from then until its newest sample, and so counts against its tenant's limit.
+    pub since: Tick,
     pub tenant: u32,
 }
 
@@ -240,13 +242,18 @@ impl SeriesSet {
     }
 
     /// Adds a series to its tenant's count with 1, or takes it out with -1. It must be out while its
-    /// first tick, its newest tick or [`Hot::AWAITED`] changes.
+    /// [`Cold::since`], its newest tick or [`Hot::AWAITED`] changes.
     pub fn count_in(&self, tenants: &mut Tenants, slot: u32, change: i64) {
-        let (hot, &Cold { first, tenant, .. }) = (self.hot(slot), self.cold(slot));
+        let tenant = self.cold(slot).tenant;
         if tenant != Cold::NO_TENANT {
-            let life = Life { first, newest: Tick::of(hot.newest_ms()).max(first) };
-            tenants.count(tenant, hot.has(Hot::AWAITED), life, change);
+            tenants.count(tenant, self.hot(slot).has(Hot::AWAITED), self.life(slot), change);
         }
+    }
+
+    #[inline]
+    pub fn life(&self, slot: u32) -> Life {
+        let first = self.cold(slot).since;
+        Life { first, newest: Tick::of(self.hot(slot).newest_ms()).max(first) }
     }
 
     #[inline]
@@ -303,7 +310,7 @@ impl SeriesSet {
     #[inline]
     fn new_slot(&mut self) -> u32 {
         if self.count.is_multiple_of(PAGE_SERIES) {
-            let cold = Cold { family: 0, group: 0, first: Tick(0), tenant: 0 };
+            let cold = Cold { family: 0, group: 0, first: Tick(0), since: Tick(0), tenant: 0 };
             let page = Page { hot: [Hot::default(); PAGE_SERIES], cold: [cold; PAGE_SERIES] };
             self.pages.push((Box::new(page), self.freezes));
         }
@@ -315,7 +322,8 @@ impl SeriesSet {
     #[inline]
     pub fn reset(&mut self, slot: u32, hash: ShortHash, id: Id, first_ms: i64, tenant: u32) {
         let Id { family, group, ordinal } = id;
-        *self.cold_mut(slot) = Cold { family, group, first: Tick::of(first_ms), tenant };
+        let first = Tick::of(first_ms);
+        *self.cold_mut(slot) = Cold { family, group, first, since: first, tenant };
         *self.hot_mut(slot) = Hot { check: hash.check, ordinal, ..Hot::default() };
         self.hot_mut(slot).set_newest_ms(Hot::NO_TIME);
     }

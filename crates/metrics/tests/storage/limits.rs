@@ -2,14 +2,17 @@
 
 use std::{ops::Range, sync::Arc};
 
+use rand::{Rng, SeedableRng, rngs::StdRng, seq::SliceRandom};
 use treering_core::{Engine, FileList, Sink, Tenant, Timestamp, local::Local};
 use treering_metrics::{MetricsEngine, SeriesLimit};
 
 use crate::{
     Row, batch,
-    churn::HOUR_MS,
+    churn::{HOUR_MS, flush},
     durability::{Stepped, part},
-    float, labels, millis, write,
+    float, labels,
+    losses::conflicts,
+    millis, write,
 };
 
 const LIMIT: usize = 100;
@@ -118,19 +121,92 @@ async fn series_that_begin_in_the_past_and_go_on_neither_pile_up_nor_take_anothe
             write(&local, &history("up", pods.clone(), hour..hour + 1)).await;
             write(&local, &history("up", pods, 100..101)).await;
         }
-        assert_eq!(engine.active_series()[0].1, 2 * LIMIT);
+        assert_eq!(engine.active_series()[0].1, LIMIT);
         let small = batch(&Tenant::from_stored("small"), &history("up", 0..10, 100..101));
         assert_eq!(local.write(Arc::new(small)).await.unwrap().count(), 0);
     }
 }
 
 #[tokio::test]
-#[should_panic = "refused within the limit"]
-async fn known_issue_a_late_sample_makes_its_series_count_before_it_began() {
+async fn series_that_all_begin_at_different_times_pass_the_limit_neither_at_once_nor_by_steps() {
+    for (engine, is_stepwise) in engines().into_iter().zip([false, true]) {
+        let local = Local::new(Arc::new(engine.clone())).await.unwrap();
+        let groups = (0..6).map(|number| (number * 90..(number + 1) * 90, 97 - 3 * number));
+        for (pods, hour) in groups.clone() {
+            assert!(write(&local, &history("up", pods, hour..hour + 1)).await.is_empty());
+        }
+        for (pods, hour) in groups {
+            write(&local, &history("up", pods, if is_stepwise { hour + 1 } else { 100 }..101))
+                .await;
+        }
+        assert_eq!(engine.active_series()[0].1, LIMIT);
+        assert!(write(&local, &history("up", 0..90, 101..104)).await.is_empty());
+        assert!(write(&local, &history("old", 0..90, 10..11)).await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn a_late_sample_makes_its_series_count_no_earlier() {
     let [engine, _] = engines();
     let local = Local::new(Arc::new(engine)).await.unwrap();
     write(&local, &history("new", 0..90, 20..21)).await;
     write(&local, &history("new", 0..90, 15..20)).await;
-    let refused = write(&local, &history("old", 0..90, 11..12)).await;
-    assert!(refused.is_empty(), "refused within the limit");
+    assert!(write(&local, &history("old", 0..90, 11..12)).await.is_empty());
+    assert_eq!(write(&local, &history("more", 0..90, 17..18)).await.count(), 80 * 6);
+}
+
+#[tokio::test]
+async fn groups_that_take_turns_within_the_limit_are_refused_nothing_in_any_order() {
+    for seed in 0..200 {
+        let ([engine, _], random) = (engines(), &mut StdRng::seed_from_u64(seed));
+        let mut database = limited(&engine, Stepped::new().await).await;
+        // Each three hours belong to one group, which is active in all three.
+        let mut turns = Vec::new();
+        for turn in 0..12 {
+            let name = format!("group{}", random.random_range(0..4));
+            let hours = [3 * turn, 3 * turn + 1];
+            turns.extend(hours.map(|hour| history(&name, 0..LIMIT as i64, hour..hour + 1)));
+        }
+        if seed % 4 > 0 {
+            turns.shuffle(random);
+        }
+        for (sequence, rows) in (1..).zip(turns) {
+            assert_eq!(conflicts(&database, &rows).await, None, "seed {seed}");
+            if random.random_ratio(1, 4) {
+                flush(&database, sequence).await;
+                if random.random() {
+                    database = limited(&engine, database).await;
+                }
+            }
+        }
+        let samples: usize = database.read().await.unwrap().values().map(|own| own.len()).sum();
+        assert_eq!(samples, 24 * 6 * LIMIT, "seed {seed}");
+    }
+}
+
+/// The same database, opened anew by an engine.
+async fn limited(engine: &MetricsEngine, old: Arc<Stepped>) -> Arc<Stepped> {
+    let (files, list) = (old.files.clone(), old.list.lock().clone());
+    drop(old);
+    let mut database = Stepped::open(files.clone(), list.clone()).await;
+    Arc::get_mut(&mut database).unwrap().table = engine.open(files, list).await.unwrap();
+    database
+}
+
+#[tokio::test]
+async fn a_tenant_within_its_limit_waits_for_a_full_writer_and_is_not_refused_for_good() {
+    let [_, engine] = engines();
+    let local = Local::new(Arc::new(engine)).await.unwrap();
+    let send = async |tenant, pods, hour| {
+        let rows = history("up", pods, hour..hour + 1);
+        local.write(Arc::new(batch(&Tenant::from_stored(tenant), &rows))).await
+    };
+    // A flood beside smaller tenants reaches its own limit, and so is not held up.
+    assert!(send("second", 0..30, 0).await.unwrap().is_empty());
+    assert_eq!(send("first", 0..150, 0).await.unwrap().count(), 50 * 6);
+    let error = send("second", 0..90, 0).await.unwrap_err();
+    assert!(error.is_transient() && error.to_string().contains("add writers"), "{error}");
+    assert!(send("small", 0..5, 0).await.unwrap().is_empty());
+    assert!(send("second", 0..30, 1).await.unwrap().is_empty());
+    assert!(send("second", 0..90, 3).await.unwrap().is_empty());
 }
