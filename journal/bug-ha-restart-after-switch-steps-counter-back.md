@@ -30,6 +30,13 @@ are still filled, and that every range shows the same samples.
 **Cost.** A query that meets a replica label reads ten minutes beyond each end of its range, not five. Around a restart within 200 s of a switch,
 up to 400 s may stay unfilled. A gauge that seldom falls looks like a counter, and can lose as much.
 
-**What remains.** A target that restarts twice in five minutes is taken for a gauge, as before, and has no protection.
+**Second fix.** A target that restarted twice in five minutes was taken for a gauge, and had no protection. A histogram, or a series named like a counter, now
+stays a counter, and so does another that falls only twice and mostly rises. Beside two close resets no filler within 200 s of a switch is shown.
 
-That is open. `pairs::known_issue_a_counter_that_restarts_twice_in_five_minutes_falls_only_twice` is expected to fail.
+`no_crash_loop_shows_a_reading_after_a_newer_one` generates up to eight restarts, from 20 s apart. The first attempt failed in 21 of 150,000 seeds, where the better
+replica had missed a whole run. So a known counter's fillers are also hidden beside any reset, unless the better replica rose for 200 s at the switch. All 150,000 then passed once.
+
+**Its cost.** Those fillers. A gauge that is named like a counter loses as many.
+
+**What remains.** A counter with a gauge's name that restarts three times in ten minutes has the same samples as a gauge such as a heap's size, whose gaps must be filled.
+`pairs::known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` is expected to fail.

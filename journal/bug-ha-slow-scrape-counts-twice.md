@@ -18,7 +18,14 @@ the fix.
 
 **Cost.** A second selection for each part that has such a series. Its kept results are void after any write within 130 minutes.
 
-**What remains.** Replicas that scrape less often than every 65 minutes are still interleaved. And just after a cutover, a range that
-lies wholly in the new epoch shows a slow second replica's sample until the first replica has been written there.
+**Second fix.** Replicas that scraped less often than every 65 minutes were still interleaved. And a short range showed the second replica's sample if the
+first was out of sight, as it is just after a cutover. Now a sample that is still lone is read a third time, with a margin of 50 hours. And any
+lone sample is in doubt, even that of the only replica in sight. The exception is one dated within the last five minutes, unless an epoch has just begun:
+that is nearly always a new series. Prometheus ends each series with a stale marker, so few others are lone.
 
-Both are open. Two `known_issue_` tests in `pairs` show them, and are expected to fail.
+The test above now goes up to an interval of a day. `a_pair_that_scrapes_every_three_hours_reads_as_one_replica` and two tests of cutovers failed before the fix.
+
+**Its cost.** For 70 minutes after a cutover, a query that meets a new pair's first sample makes a second selection. An older lone sample takes a third, whose
+kept results are void after any write within 50 hours.
+
+**The limit.** Replicas must scrape at least once a day. With over an hour between scrapes, the second's sample can show for five minutes if the first is in another epoch or has ended.

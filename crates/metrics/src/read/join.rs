@@ -8,9 +8,12 @@ use std::{mem, ops::RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
 use hashbrown::{HashTable, hash_table::Entry};
-use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, Result};
+use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, METRIC_NAME, Result};
 
-use super::plan::{Page, Place, Plan, takes_hashes, waves};
+use super::{
+    lag::names_counter,
+    plan::{Page, Place, Plan, takes_hashes, waves},
+};
 use crate::{
     codec::dictionary::Dictionary,
     id::Id,
@@ -79,6 +82,8 @@ pub struct Joined {
     pub has_replicas: bool,
     /// If it has: the low half of each series' hash, which ends in the low half of its key.
     pub hashes: Vec<u64>,
+    /// The pairs that are named as counters are.
+    pub counters: HashSet<u32>,
     charge: Charge,
 }
 
@@ -175,10 +180,18 @@ impl Joined {
 
 impl<'a> Joiner<'a> {
     fn new(plan: &'a Plan, pass: Pass) -> Self {
-        let (hits, labels, label_ends, has_replicas) = Default::default();
+        let (hits, labels, label_ends, has_replicas, counters) = Default::default();
         let charge = Charge::new(&plan.query);
-        let joined =
-            Joined { hits, labels, label_ends, pass, has_replicas, hashes: Vec::new(), charge };
+        let joined = Joined {
+            hits,
+            labels,
+            label_ends,
+            pass,
+            has_replicas,
+            hashes: Vec::new(),
+            counters,
+            charge,
+        };
         let (hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned) =
             Default::default();
         Self { plan, joined, hashes, texts, numbers, replicas, replica_bytes, scratch, orphaned }
@@ -255,6 +268,7 @@ impl<'a> Joiner<'a> {
         }
         let shown = mem::take(shown);
         packed = if is_replica { &shown } else { packed };
+        let known = self.joined.hits.len();
         self.add(source, id, series_hash(tenant, packed), replica, |joined| {
             match &plan.needs.labels {
                 None => joined.labels.push_str(packed),
@@ -264,6 +278,10 @@ impl<'a> Joiner<'a> {
             }
             joined.close_text()
         });
+        if is_replica && LabelsRef::from_packed(packed).get(METRIC_NAME).is_some_and(names_counter)
+        {
+            self.joined.counters.extend(self.joined.hits.get(known).map(|hit| hit.series));
+        }
         self.scratch[1] = shown;
     }
 

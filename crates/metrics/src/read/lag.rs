@@ -5,7 +5,9 @@
 //! *stretch*. Of those, only such are shown as lie in order between the readings on either side, so
 //! that they add no fall but one that the better replica cannot have seen.
 
-use std::ops::Range;
+use std::{cmp::Ordering, ops::Range};
+
+use itertools::Itertools;
 
 use super::replicas::Point;
 
@@ -14,12 +16,16 @@ const MAX_LAG_MS: i64 = 200_000;
 /// A stretch is judged by the readings that are this near to all of it: enough for the longest, and
 /// for a lag beyond each end.
 pub const REACH_MS: i64 = 3 * MAX_LAG_MS;
-/// What falls twice in this time is a gauge.
+/// What falls twice in this time is a gauge, unless something else shows it to be a counter.
 const GAUGE_MS: i64 = 300_000;
+
+pub fn names_counter(name: &str) -> bool {
+    ["_total", "_count", "_sum", "_bucket"].iter().any(|suffix| name.ends_with(suffix))
+}
 
 /// Hides those of a replica's values that may be out of order with a better one's. Neither list has
 /// stale markers.
-pub fn hide_out_of_step(own: &[Point], theirs: &[Point], is_shown: &mut [bool]) {
+pub fn hide_out_of_step(own: &[Point], theirs: &[Point], is_counter: bool, is_shown: &mut [bool]) {
     let mut start = 0;
     while let Some(at) = is_shown[start..].iter().position(|&is_shown| is_shown) {
         let next = theirs.partition_point(|other| other.time_ms <= own[start + at].time_ms);
@@ -27,7 +33,7 @@ pub fn hide_out_of_step(own: &[Point], theirs: &[Point], is_shown: &mut [bool]) 
         let first_ms = before.map_or(i64::MIN, |edge| edge.time_ms);
         let last_ms = after.map_or(i64::MAX, |edge| edge.time_ms);
         let mut judge = |first_ms, last_ms, switches| {
-            Stretch::new(own, theirs, first_ms..last_ms, switches).judge(is_shown);
+            Stretch::new(own, theirs, first_ms..last_ms, switches).judge(is_counter, is_shown);
         };
         if last_ms.saturating_sub(first_ms) <= 2 * MAX_LAG_MS {
             judge(first_ms, last_ms, [true, true]);
@@ -43,6 +49,11 @@ pub fn hide_out_of_step(own: &[Point], theirs: &[Point], is_shown: &mut [bool]) 
 fn between(points: &[Point], first_ms: i64, last_ms: i64) -> Range<usize> {
     let end = points.partition_point(|point| point.time_ms < last_ms);
     points[..end].partition_point(|point| point.time_ms <= first_ms)..end
+}
+
+fn falls_twice(points: &[Point]) -> bool {
+    let falls = points.windows(2).filter(|pair| pair[1].value < pair[0].value);
+    falls.tuple_windows().any(|(one, next)| next[1].time_ms - one[1].time_ms <= GAUGE_MS)
 }
 
 struct Stretch<'a> {
@@ -88,12 +99,23 @@ impl<'a> Stretch<'a> {
         Self { time_ms: time, switches, positions, points, own, theirs }
     }
 
-    fn judge(&self, is_shown: &mut [bool]) {
+    fn judge(&self, is_counter: bool, is_shown: &mut [bool]) {
         let is_shown = &mut is_shown[self.positions.clone()];
-        if !is_shown.contains(&true) || self.is_gauge() || self.are_unrelated() {
+        let is_counter = is_counter || self.points.iter().any(|point| point.is_histogram);
+        if !is_shown.contains(&true) || self.is_gauge(is_counter) || self.are_unrelated() {
             return;
         }
         let (before, after) = (self.side(false), self.side(true));
+        let is_settled = before.is_settled && after.is_settled;
+        // Between resets that are this close, no value tells to which run it belongs. Nor does it beside
+        // one reset, if the better replica may have missed another.
+        let blurs = |all: &'a [Point]| {
+            falls_twice(self.near(all))
+                || is_counter && !is_settled && !all.is_sorted_by_key(|point| point.value)
+        };
+        if blurs(self.own) || blurs(self.theirs) {
+            return is_shown.fill(false);
+        }
         let (low, high) = (before.bound, -after.bound);
         let values = self.points.iter().map(|point| point.value);
         let values = before.lead.into_iter().chain(values).chain(after.lead.map(|value| -value));
@@ -101,7 +123,6 @@ impl<'a> Stretch<'a> {
         let runs = Vec::from_iter(values.chunk_by(|a, b| a <= b));
         let last = runs.len() - 1;
 
-        let is_settled = before.is_settled && after.is_settled;
         let follows = |value: f64| value >= low && !before.has_unseen_reset;
         let precedes = |value: f64| value <= high && !after.has_unseen_reset;
         let count = |is_in: &dyn Fn(f64) -> bool| values.iter().filter(|&&own| is_in(own)).count();
@@ -161,14 +182,21 @@ impl<'a> Stretch<'a> {
         Side { bound, is_settled, has_unseen_reset, lead }
     }
 
-    fn is_gauge(&self) -> bool {
-        [self.own, self.theirs].into_iter().any(|all| {
-            let near =
-                &all[between(all, self.time_ms.start - GAUGE_MS, self.time_ms.end + GAUGE_MS)];
-            let falls = near.windows(2).filter(|pair| pair[1].value < pair[0].value);
-            let falls = Vec::from_iter(falls.map(|pair| pair[1].time_ms));
+    fn near(&self, all: &'a [Point]) -> &'a [Point] {
+        &all[between(all, self.time_ms.start - GAUGE_MS, self.time_ms.end + GAUGE_MS)]
+    }
+
+    fn is_gauge(&self, is_counter: bool) -> bool {
+        [self.own, self.theirs].into_iter().map(|all| self.near(all)).any(|near| {
+            let steps = |order| {
+                near.windows(2)
+                    .filter(move |own| own[1].value.partial_cmp(&own[0].value) == Some(order))
+                    .count()
+            };
+            let restarts =
+                || steps(Ordering::Less) <= 2 && steps(Ordering::Greater) * 2 > near.len();
             near.iter().any(|point| point.is_gauge)
-                || falls.windows(2).any(|pair| pair[1] - pair[0] <= GAUGE_MS)
+                || falls_twice(near) && !(is_counter || restarts())
         })
     }
 

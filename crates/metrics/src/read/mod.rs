@@ -115,7 +115,7 @@ impl Slice {
                 try_join_all(opens.collect::<Vec<_>>()),
                 Joined::find(plan, &self.prefixes, &places, self.pass.clone()),
             )?;
-            if joined.has_replicas && plan.margin_ms == 0 {
+            if joined.has_replicas && plan.sight.margin_ms == 0 {
                 self.plan = plan.with_margin().await?;
                 continue;
             }

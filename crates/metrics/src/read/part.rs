@@ -3,13 +3,13 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use foldhash::HashMap;
-use futures::TryStreamExt;
+use futures::{TryStreamExt, future::BoxFuture};
 use treering_core::{Charge, Key, KeyRange, LabelsRef, Result};
 
 use super::{
     join::Hit,
     load::{Load, Selected},
-    replicas::{self, Point, WIDE_MARGIN_MS},
+    replicas::{self, Point},
 };
 use crate::{
     CounterResetHint, Histogram,
@@ -28,6 +28,8 @@ const SERIES_WEIGHT: usize = 32;
 const WARM_AT_ONCE: usize = 64;
 /// A time and a value, in lists that double as they grow.
 const BYTES_PER_WEIGHT: usize = 24;
+/// Merging replicas holds each sample as a point, in up to three lists.
+const POINT_WEIGHT: usize = 3 * size_of::<Point>() / BYTES_PER_WEIGHT;
 
 /// Some series, fetched but not decoded.
 pub struct Part {
@@ -60,9 +62,10 @@ pub struct SeriesReader<'a> {
     deferred: Vec<&'a [Hit]>,
     is_second_round: bool,
     /// The first hits of the pairs that the margin did not do for, and those that have been read again
-    /// with a wide one, each with the number of its labels.
+    /// with a wide one, each with its first hit.
     slow: Vec<Hit>,
-    reread: Vec<(u32, Buffers)>,
+    reread: Vec<(Hit, Buffers)>,
+    charge_reread: Charge,
     /// For each source.
     readers: Vec<Readers<'a>>,
     series: Buffers,
@@ -128,6 +131,7 @@ impl Part {
             is_second_round: false,
             slow: Vec::new(),
             reread: Vec::new(),
+            charge_reread: Charge::new(&selected.plan.query),
             readers: Readers::of(selected, &self.load),
             series: Buffers::default(),
             histograms: Vec::new(),
@@ -173,11 +177,11 @@ impl<'a> SeriesReader<'a> {
             let Some(first) = self.hits.first() else {
                 if self.deferred.is_empty() {
                     if !self.slow.is_empty() {
-                        Box::pin(self.reread_slow()).await?;
+                        self.reread_slow().await?;
                     }
-                    if let Some((labels, series)) = self.reread.pop() {
+                    if let Some((hit, series)) = self.reread.pop() {
                         self.series = series;
-                        return self.show(labels).map(Some);
+                        return self.show(hit.labels).map(Some);
                     }
                     let scanned = mem::take(&mut self.scanned) as u64;
                     self.selected.plan.query.record(|stats| stats.records_scanned += scanned);
@@ -192,7 +196,7 @@ impl<'a> SeriesReader<'a> {
             let count = self.hits.iter().take_while(|hit| hit.series == first.series).count();
             let hits;
             (hits, self.hits) = self.hits.split_at(count);
-            if self.read(hits)? {
+            if self.read(hits).await? {
                 return self.show(first.labels).map(Some);
             }
         }
@@ -221,37 +225,57 @@ impl<'a> SeriesReader<'a> {
         Ok(())
     }
 
-    async fn reread_slow(&mut self) -> Result<()> {
+    fn reread_slow(&mut self) -> BoxFuture<'_, Result<()>> {
         let (Selected { plan, joined, .. }, slow) = (self.selected, mem::take(&mut self.slow));
         let hash = |hit: &Hit| joined.hashes[hit.series as usize];
         let keys = slow.iter().map(|hit| Key(series_id(hit.id.family, hash(hit) as u32)));
         let keys = keys.map(|key| KeyRange::new(key, key)).collect();
-        let labels = slow.iter().map(|hit| (hash(hit), hit.labels)).collect::<HashMap<_, _>>();
-        let mut parts = super::parts(plan.with_wide_margin(&keys).await?);
-        while let Some(part) = parts.try_next().await? {
-            let mut reader = part.read();
-            for hits in reader.hits.chunk_by(|a, b| a.series == b.series) {
-                let hash = reader.selected.joined.hashes.get(hits[0].series as usize);
-                if let Some(&labels) = hash.and_then(|hash| labels.get(hash))
-                    && reader.read(hits)?
-                {
-                    self.longest.charge.add(reader.longest.weight * BYTES_PER_WEIGHT)?;
-                    self.reread.push((labels, mem::take(&mut reader.series)));
+        let slow = slow.iter().map(|hit| (hash(hit), *hit)).collect::<HashMap<_, _>>();
+        Box::pin(async move {
+            let mut parts = super::parts(plan.with_wide_margin(&keys).await?);
+            while let Some(part) = parts.try_next().await? {
+                let mut reader = part.read();
+                let hashes = &reader.selected.joined.hashes;
+                let own = |hit: &Hit| slow.get(hashes.get(hit.series as usize)?).copied();
+                for hits in reader.hits.chunk_by(|a, b| a.series == b.series) {
+                    if let Some(hit) = own(&hits[0])
+                        && reader.read(hits).await?
+                    {
+                        self.keep(hit, mem::take(&mut reader.series))?;
+                    }
+                    treering_core::budget::give_way().await;
                 }
-                treering_core::budget::give_way().await;
+                if !reader.slow.is_empty() {
+                    reader.reread_slow().await?;
+                }
+                for (hit, series) in mem::take(&mut reader.reread) {
+                    self.keep(own(&hit).expect("only these were read"), series)?;
+                }
             }
-        }
-        Ok(())
+            Ok(())
+        })
+    }
+
+    fn keep(&mut self, hit: Hit, mut series: Buffers) -> Result<()> {
+        let Buffers { floats, histograms } = &mut series;
+        // The margin may have had far more samples than the range.
+        floats.times.shrink_to_fit();
+        floats.values.shrink_to_fit();
+        histograms.values.shrink_to_fit();
+        let weight = SERIES_WEIGHT + floats.times.len() + Flat::weight(&histograms.values);
+        self.reread.push((hit, series));
+        self.charge_reread.add(weight * BYTES_PER_WEIGHT)
     }
 
     /// Reads one series' hits, and says whether there is anything to show.
     #[inline]
-    fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
+    async fn read(&mut self, hits: &'a [Hit]) -> Result<bool> {
         let plan = &self.selected.plan;
         self.longest.weight = 0;
-        if hits[0].replica == hits[hits.len() - 1].replica {
+        let is_alone = hits[0].replica == hits[hits.len() - 1].replica;
+        if is_alone {
             self.read_replica(hits)?;
-        } else if !self.merge_replicas(hits)? {
+        } else if !Box::pin(self.merge_replicas(hits)).await? {
             self.slow.push(hits[0]);
             return Ok(false);
         }
@@ -267,7 +291,12 @@ impl<'a> SeriesReader<'a> {
         }
         floats.sort();
         histograms.sort();
-        if plan.margin_ms > 0 {
+        if plan.sight.margin_ms > 0 {
+            let times = itertools::merge(&floats.times, &histograms.times).copied();
+            if is_alone && hits[0].replica > 0 && plan.sight.doubts(times, plan.shown) {
+                self.slow.push(hits[0]);
+                return Ok(false);
+            }
             floats.keep(plan.shown);
             histograms.keep(plan.shown);
         }
@@ -326,14 +355,16 @@ impl<'a> SeriesReader<'a> {
     }
 
     /// Makes one series of several replicas, unless that takes a wider margin.
-    fn merge_replicas(&mut self, hits: &[Hit]) -> Result<bool> {
+    async fn merge_replicas(&mut self, hits: &[Hit]) -> Result<bool> {
         let (mut all, mut replicas) = (Buffers::default(), Vec::new());
         for replica in hits.chunk_by(|a, b| a.replica == b.replica) {
             self.read_replica(replica)?;
             let Buffers { floats, histograms } = &mut self.series;
             floats.sort();
             histograms.sort();
-            let mut points = Vec::with_capacity(floats.times.len());
+            let count = floats.times.len() + histograms.times.len();
+            self.longest.grow(count * POINT_WEIGHT)?;
+            let mut points = Vec::with_capacity(count);
             for (index, (&time_ms, &value)) in
                 (all.floats.values.len()..).zip(floats.times.iter().zip(&floats.values))
             {
@@ -363,17 +394,25 @@ impl<'a> SeriesReader<'a> {
                 });
             }
             points.sort_by_key(|point| point.time_ms);
-            replicas.push(points);
+            // Only a replica's rank matters if it has no sample here.
+            if !points.is_empty() || replicas.is_empty() {
+                replicas.push(points);
+            }
             all.floats.values.append(&mut floats.values);
             all.histograms.values.append(&mut histograms.values);
             // So that no replica's first sample follows another's last.
             all.histograms.values.push(Flat::default());
+            if self.turn_weight >= TURN_WEIGHT {
+                self.turn_weight = 0;
+                tokio::task::yield_now().await;
+            }
         }
         let Buffers { floats, histograms } = &mut self.series;
         floats.clear();
         histograms.clear();
         let plan = &self.selected.plan;
-        let merged = replicas::merge(&replicas, plan.margin_ms == WIDE_MARGIN_MS)?;
+        let is_counter = self.selected.joined.counters.contains(&hits[0].series);
+        let merged = replicas::merge(&replicas, plan.sight, is_counter).await?;
         if merged.doubtful_ms.iter().any(|&time_ms| plan.shown.contains(time_ms)) {
             return Ok(false);
         }

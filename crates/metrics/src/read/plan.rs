@@ -11,7 +11,7 @@ use treering_core::{
 
 use super::{
     Needs, join,
-    replicas::{MARGIN_MS, WIDE_MARGIN_MS},
+    replicas::{MARGIN_MS, Sight},
     selector_keys,
     source::Source,
 };
@@ -38,7 +38,7 @@ pub struct Plan {
     /// The time that was asked for. The sources may cover more.
     pub shown: Millis,
     /// How far they do on each side.
-    pub margin_ms: i64,
+    pub sight: Sight,
     shard: Shard,
     matchers: Vec<Matcher>,
     with_margin: OnceCell<Arc<Self>>,
@@ -95,7 +95,7 @@ impl Plan {
             matchers: matchers.to_vec(),
             query: shard.query.clone(),
             shown: Millis::within(time),
-            margin_ms: 0,
+            sight: Sight::new(0, i64::MIN),
             needs,
             shard,
             with_margin: OnceCell::new(),
@@ -111,7 +111,8 @@ impl Plan {
 
     /// A plan for the replicas with these keys, whose samples are too far apart for this one's margin.
     pub async fn with_wide_margin(&self, keys: &KeySet) -> Result<Arc<Self>> {
-        self.widened(&self.shard.within(keys), WIDE_MARGIN_MS).await
+        let margin_ms = self.sight.wider_margin_ms().expect("no series is in doubt at the widest");
+        self.widened(&self.shard.within(keys), margin_ms).await
     }
 
     async fn widened(&self, shard: &Shard, margin_ms: i64) -> Result<Arc<Self>> {
@@ -120,7 +121,9 @@ impl Plan {
         let (time, needs) =
             (self.shown.range().widened(margin), Needs { windows: None, ..self.needs.clone() });
         let plan = Self::new(shard, &self.matchers, time, Detail::All, needs).await?;
-        Ok(Arc::new(Self { shown: self.shown, margin_ms, ..plan }))
+        let epoch_ms = plan.sources.iter().map(|source| source.start_ms).max();
+        let sight = Sight::new(margin_ms, epoch_ms.unwrap_or(i64::MIN));
+        Ok(Arc::new(Self { shown: self.shown, sight, ..plan }))
     }
 
     /// One of so many equal shares of the query's memory.

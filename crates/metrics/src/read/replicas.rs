@@ -8,24 +8,28 @@
 //! A sample that might step a counter back, which `rate` takes for a reset, is left out: see
 //! [`super::lag`].
 
-use treering_core::{Error, Result};
+use std::time::UNIX_EPOCH;
+
+use itertools::Itertools;
+use treering_core::{Error, Result, budget::give_way};
 
 use super::lag::{REACH_MS, hide_out_of_step};
+use crate::samples::Millis;
 
 /// How far beyond its range a query reads replicas.
 pub const MARGIN_MS: i64 = REACH_MS;
-/// The same for the series whose samples are too far apart to be judged within that.
-pub const WIDE_MARGIN_MS: i64 = 2 * MAX_INTERVAL_MS;
-/// An hour, and some jitter. No rule looks further than one and a half intervals.
-const MAX_INTERVAL_MS: i64 = 3_900_000;
+/// An hour and a day, with some jitter. A series whose samples are too far apart for one margin is read
+/// again with twice the next of these. No rule looks further than one and a half intervals.
+const SLOW_INTERVALS_MS: [i64; 2] = [3_900_000, 90_000_000];
 /// The interval at a sample is the median of this many steps on each side, if they are so near.
 const STEPS_MEASURED: usize = 2;
 const NEAR_MS: i64 = 300_000;
 /// The least interval at a sample that has no neighbour so near.
 const LONE_INTERVAL_MS: i64 = 200_000;
 
-/// Each is compared with every other, with no pause.
+/// Each is compared with every other.
 const MAX_REPLICAS: usize = 1000;
+const TURN_POINTS: usize = 1024;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Point {
@@ -53,32 +57,71 @@ fn median_step_ms(points: &[Point], at: usize, reach_ms: i64) -> Option<i64> {
     Some(steps[count.checked_sub(1)? / 2])
 }
 
-/// A lone point may be one of a slow series. Its interval is then sought within `reach_ms`.
-fn interval_ms(points: &[Point], at: usize, reach_ms: i64) -> i64 {
-    let slow = || median_step_ms(points, at, reach_ms).unwrap_or(0).max(LONE_INTERVAL_MS);
-    median_step_ms(points, at, NEAR_MS).unwrap_or_else(slow)
+/// How far a series was read beyond its range, and what follows from that.
+#[derive(Clone, Copy)]
+pub struct Sight {
+    pub margin_ms: i64,
+    /// A lone sample from then on is taken for the first of a new series, unless another replica is known.
+    young_ms: i64,
+}
+
+impl Sight {
+    /// With the start of the latest epoch that was read. Just after that, a slow series looks like a new one.
+    pub fn new(margin_ms: i64, epoch_ms: i64) -> Self {
+        let young_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 - NEAR_MS;
+        let hides_past = margin_ms == MARGIN_MS && epoch_ms > young_ms - SLOW_INTERVALS_MS[0];
+        Self { margin_ms, young_ms: if hides_past { i64::MAX } else { young_ms } }
+    }
+
+    pub fn wider_margin_ms(self) -> Option<i64> {
+        SLOW_INTERVALS_MS.map(|own| 2 * own).into_iter().find(|&own| own > self.margin_ms)
+    }
+
+    /// The distances within which an interval is sought, rising.
+    fn reaches_ms(self) -> impl Iterator<Item = i64> {
+        [NEAR_MS].into_iter().chain(SLOW_INTERVALS_MS).filter(move |own| 2 * own <= self.margin_ms)
+    }
+
+    /// `None` for a lone point, which may be one of a slower series.
+    fn interval_ms(self, points: &[Point], at: usize) -> Option<i64> {
+        self.reaches_ms().find_map(|reach_ms| {
+            let least_ms = if reach_ms == NEAR_MS { 0 } else { LONE_INTERVAL_MS };
+            Some(median_step_ms(points, at, reach_ms)?.max(least_ms))
+        })
+    }
+
+    /// Whether the only replica in sight has a lone sample in `shown`, which one further away may hide.
+    pub fn doubts(self, rising_ms: impl Iterator<Item = i64>, shown: Millis) -> bool {
+        let reach_ms = self.reaches_ms().last().unwrap_or_default();
+        let times = [i64::MIN].into_iter().chain(rising_ms).chain([i64::MAX]);
+        self.wider_margin_ms().is_some()
+            && times.tuple_windows().any(|(before, own, after)| {
+                own.abs_diff(before).min(own.abs_diff(after)) > reach_ms as u64
+                    && own < self.young_ms
+                    && shown.contains(own)
+            })
+    }
 }
 
 pub struct Merged {
     pub points: Vec<Point>,
-    /// The times of those that a wide margin may show to be no fillers of a gap.
+    /// The times of those that a wider margin may show to be no fillers of a gap.
     pub doubtful_ms: Vec<i64>,
 }
 
 /// Takes replicas in order of preference, each in rising time, and perhaps empty.
-pub fn merge(replicas: &[Vec<Point>], has_wide_margin: bool) -> Result<Merged> {
+pub async fn merge(replicas: &[Vec<Point>], sight: Sight, is_counter: bool) -> Result<Merged> {
     let ranks = Vec::from_iter((0..replicas.len()).filter(|&rank| !replicas[rank].is_empty()));
     if ranks.len() > MAX_REPLICAS {
         return Err(Error::Limit(format!(
             "a series has over {MAX_REPLICAS} replicas in this time: match on its replica label to see them apart"
         )));
     }
-    let (reach_ms, mut doubtful_ms) =
-        (if has_wide_margin { MAX_INTERVAL_MS } else { 0 }, Vec::new());
+    let (can_widen, mut doubtful_ms) = (sight.wider_margin_ms().is_some(), Vec::new());
     let values = |points: &Vec<Point>| points.iter().filter(|own| !own.is_stale).copied().collect();
     let (mut merged, values) = (Vec::new(), replicas.iter().map(values).collect::<Vec<Vec<_>>>());
     let reaches = |early: usize, late: usize| {
-        replicas[early][replicas[early].len() - 1].time_ms + WIDE_MARGIN_MS
+        replicas[early][replicas[early].len() - 1].time_ms + sight.margin_ms
             >= replicas[late][0].time_ms
     };
     for &rank in &ranks {
@@ -96,7 +139,7 @@ pub fn merge(replicas: &[Vec<Point>], has_wide_margin: bool) -> Result<Merged> {
                 let theirs = &replicas[*other];
                 *passed += theirs[*passed..].iter().take_while(|p| p.time_ms <= time_ms).count();
                 let (before, after) = theirs.split_at(*passed);
-                let interval = interval_ms(points, at, reach_ms) as u64;
+                let interval = sight.interval_ms(points, at).unwrap_or(LONE_INTERVAL_MS) as u64;
                 let within = |rival: Option<&Point>, reach: u64| {
                     rival.is_some_and(|p| !p.is_stale && p.time_ms.abs_diff(time_ms) < reach)
                 };
@@ -110,10 +153,13 @@ pub fn merge(replicas: &[Vec<Point>], has_wide_margin: bool) -> Result<Merged> {
                     break;
                 }
             }
+            if at % TURN_POINTS == TURN_POINTS - 1 {
+                give_way().await;
+            }
             if is_shown
-                && is_judged_by(0)
-                && !has_wide_margin
-                && median_step_ms(points, at, NEAR_MS).is_none()
+                && can_widen
+                && (is_judged_by(0) || time_ms < sight.young_ms)
+                && sight.interval_ms(points, at).is_none()
             {
                 doubtful_ms.push(time_ms);
             }
@@ -123,7 +169,10 @@ pub fn merge(replicas: &[Vec<Point>], has_wide_margin: bool) -> Result<Merged> {
             }
         }
         for &(better, _) in rivals.iter().filter(|own| own.0 < rank && !values[own.0].is_empty()) {
-            hide_out_of_step(&values[rank], &values[better], &mut are_shown);
+            hide_out_of_step(&values[rank], &values[better], is_counter, &mut are_shown);
+            if ranks.len() > 2 {
+                give_way().await;
+            }
         }
         merged.extend(values[rank].iter().zip(are_shown).filter(|own| own.1).map(|own| own.0));
     }

@@ -22,6 +22,8 @@ use crate::{
 
 pub struct Source {
     pub window: Millis,
+    /// Of its epoch.
+    pub start_ms: i64,
     /// Oldest first, each with the blocks that may hold the selector's series.
     pub labels: Vec<(Segment, Vec<Block>)>,
     pub unflushed: Unflushed,
@@ -108,6 +110,7 @@ impl Source {
         Ok(Some(Self {
             shared_families,
             window,
+            start_ms: bounds.time.start.millis(),
             labels,
             unflushed,
             new_series,

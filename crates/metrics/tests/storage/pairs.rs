@@ -1,10 +1,11 @@
 //! HA pairs under generated skews, outages and restarts of their target.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, ops::Range, time::UNIX_EPOCH};
 
+use futures::{FutureExt, StreamExt};
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use treering_core::{Key, Tenant, Timestamp, local::Local, wire};
-use treering_metrics::{CounterResetHint, Histogram, STALE_NAN};
+use treering_core::{Key, Query, QueryLimits, Tenant, Timestamp, local::Local, wire};
+use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, select};
 
 use crate::{Row, Value, float, histogram, labels, local, millis, read, read_all, shard, write};
 
@@ -92,9 +93,32 @@ fn generate<const N: usize>(random: &mut StdRng, most_outages: [usize; N]) -> [V
     while at < END_SECS {
         target.restarts.push(at);
         target.outages.push(at - random.random_range(0..300)..at);
-        // One that falls twice in five minutes is taken for a gauge.
         at += random.random_range(900..2500);
     }
+    scrape(random, &target, most_outages)
+}
+
+/// The same for a target that restarts again and again, seconds to minutes apart.
+fn crash_loop<const N: usize>(
+    random: &mut StdRng,
+    most_outages: [usize; N],
+) -> [Vec<(i64, f64)>; N] {
+    let mut target = Target { restarts: Vec::new(), outages: outages(random, 1) };
+    let (mut at, longest) =
+        (random.random_range(300..2000), *[100, 300, 900].choose(random).unwrap());
+    for _ in 0..random.random_range(2..9) {
+        target.restarts.push(at);
+        target.outages.push(at - random.random_range(0..longest / 3)..at);
+        at += random.random_range(20..longest);
+    }
+    scrape(random, &target, most_outages)
+}
+
+fn scrape<const N: usize>(
+    random: &mut StdRng,
+    target: &Target,
+    most_outages: [usize; N],
+) -> [Vec<(i64, f64)>; N] {
     let interval = *[5, 15, 30, 60].choose(random).unwrap();
     most_outages.map(|most| {
         let (phase, skew) = (random.random_range(0..interval), random.random_range(-100..=100));
@@ -114,6 +138,25 @@ async fn no_skew_outage_or_restart_shows_a_reading_after_a_newer_one() {
         };
         let shown = shown(&local().await, &rows).await;
         if !shown.is_sorted_by_key(|own| own.1 as i64 % 100_000) {
+            wrong.push(seed);
+        }
+    }
+    assert!(wrong.is_empty(), "{} seeds: {wrong:?}", wrong.len());
+}
+
+#[tokio::test]
+async fn no_crash_loop_shows_a_reading_after_a_newer_one() {
+    let mut wrong = Vec::new();
+    // Each of these has a run that the better replica missed.
+    for seed in (0..6000).chain([6718, 15_290, 21_979, 29_305, 46_124, 52_369, 56_174, 57_128]) {
+        let (random, as_histograms) = (&mut StdRng::seed_from_u64(seed), seed % 5 == 0);
+        let name = if as_histograms { "wait" } else { "requests_total" };
+        let rows = match seed % 3 {
+            0 => rows(name, crash_loop(random, [5, 0]), as_histograms),
+            1 => rows(name, crash_loop(random, [5, 3]), as_histograms),
+            _ => rows(name, crash_loop(random, [8, 5, 2]), as_histograms),
+        };
+        if !shown(&local().await, &rows).await.is_sorted_by_key(|own| own.1 as i64 % 100_000) {
             wrong.push(seed);
         }
     }
@@ -213,8 +256,9 @@ async fn a_histograms_hint_does_not_speak_of_a_sample_of_the_other_replica() {
 
 #[tokio::test]
 async fn a_pair_that_scrapes_seldom_reads_as_its_first_replica_in_every_range() {
-    for (interval, fifths) in
-        [250, 300, 600, 900, 3600].into_iter().flat_map(|own| (1..5).map(move |n| (own, n)))
+    for (interval, fifths) in [250, 300, 600, 900, 3600, 10_800, 86_400]
+        .into_iter()
+        .flat_map(|own| (1..5).map(move |n| (own, n)))
     {
         let scrapes = |shift, missed| {
             let ticks = (0..12).filter(move |&tick| tick != missed);
@@ -253,8 +297,7 @@ async fn a_series_of_very_many_replicas_is_refused_by_name() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the replicas are interleaved")]
-async fn known_issue_a_pair_that_scrapes_every_three_hours_reads_as_one_replica() {
+async fn a_pair_that_scrapes_every_three_hours_reads_as_one_replica() {
     let scrapes =
         [0_i64, 5400].map(|shift| Vec::from_iter((0..12).map(|n| (n * 10_800 + shift, 1.0))));
     let shown = shown(&local().await, &rows("slow", scrapes, false)).await;
@@ -262,8 +305,7 @@ async fn known_issue_a_pair_that_scrapes_every_three_hours_reads_as_one_replica(
 }
 
 #[tokio::test]
-#[should_panic(expected = "the ranges disagree")]
-async fn known_issue_every_range_shows_the_same_of_a_slow_pair_just_after_a_cutover() {
+async fn every_range_shows_the_same_of_a_slow_pair_just_after_a_cutover() {
     let local = local().await;
     let ticks = |shift: i64| Vec::from_iter((0..6).map(|n| (n * 3000 + shift, 1.0)));
     // Only the second replica's last sample, at 16,200 s, lies in the new epoch.
@@ -276,11 +318,73 @@ async fn known_issue_every_range_shows_the_same_of_a_slow_pair_just_after_a_cuto
 }
 
 #[tokio::test]
-#[should_panic(expected = "a fall was invented")]
-async fn known_issue_a_counter_that_restarts_twice_in_five_minutes_falls_only_twice() {
+async fn a_counter_that_restarts_twice_in_five_minutes_falls_only_twice() {
     let target = Target { restarts: vec![700, 820], outages: vec![] };
     let first = Replica { phase: 1, skew: 0, outages: Vec::from([960..1500; 1]) };
     let scrapes = [first, Replica { phase: 8, skew: 90, outages: vec![] }];
     let rows = rows("requests", scrapes.map(|own| target.scrapes(&own, 15)), false);
     assert!(falls(&shown(&local().await, &rows).await) <= 2, "a fall was invented");
+}
+
+#[tokio::test]
+async fn a_slow_pair_reads_as_one_replica_in_the_minutes_after_a_cutover() {
+    let (local, now) = (local().await, UNIX_EPOCH.elapsed().unwrap().as_secs() as i64);
+    local.cut(Timestamp::from_millis((now - 60) * 1000), &[Key(0)]).await.unwrap();
+    let ticks = |last: i64| Vec::from_iter((0..4).rev().map(|n| (last - n * 3000, 1.0)));
+    write(&local, &rows("slow", [ticks(now - 1200), ticks(now)], false)).await;
+    let time = millis((now - 10) * 1000, now * 1000);
+    assert!(read(&shard(&local, &Tenant::default()), &[], time).await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn the_first_sample_of_a_new_pair_is_read_once() {
+    let (local, now) = (local().await, UNIX_EPOCH.elapsed().unwrap().as_secs() as i64);
+    write(&local, &rows("new", [vec![], vec![(now, 1.0)]], false)).await;
+    let shard = shard(&local, &Tenant::default());
+    assert_eq!(read(&shard, &[], millis(0, now * 1000)).await.unwrap().len(), 1);
+    assert_eq!(shard.query.stats().margin_nanos, 600_000_000_000);
+}
+
+#[tokio::test]
+async fn a_gauge_that_rises_and_falls_has_its_gaps_filled() {
+    for period in [30, 60, 150] {
+        let heap = |secs: i64| (secs, (secs % period) as f64);
+        let first = (0..2100).step_by(15).filter(|secs| !(900..1200).contains(secs));
+        let scrapes = [first.map(heap).collect(), (3..2100).step_by(15).map(heap).collect()];
+        assert_eq!(shown(&local().await, &rows("heap_bytes", scrapes, false)).await.len(), 140);
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fall was invented")]
+async fn known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice() {
+    let target = Target { restarts: vec![700, 760, 820], outages: vec![] };
+    let first = Replica { phase: 1, skew: 0, outages: Vec::from([960..1500; 1]) };
+    let scrapes = [first, Replica { phase: 8, skew: 90, outages: vec![] }];
+    let rows = rows("requests", scrapes.map(|own| target.scrapes(&own, 15)), false);
+    assert!(falls(&shown(&local().await, &rows).await) <= 3, "a fall was invented");
+}
+
+#[tokio::test]
+async fn merging_replicas_counts_against_the_querys_memory() {
+    let local = local().await;
+    let scrapes = [0, 5].map(|shift| Vec::from_iter((0..100_000).map(|n| (n * 15 + shift, 1.0))));
+    write(&local, &rows("up", scrapes, false)).await;
+    // The points alone take over 15 MB.
+    let limits = QueryLimits { memory_bytes: 12 << 20, ..QueryLimits::default() };
+    let shard = local.shard(&Query::new(Tenant::default(), limits));
+    let error = read(&shard, &[], millis(0, 1 << 40)).await.unwrap_err();
+    assert!(error.to_string().contains("--query-memory"), "{error}");
+}
+
+#[tokio::test]
+async fn merging_many_replicas_can_be_stopped() {
+    let local = local().await;
+    let row =
+        |n: i64| (labels(&format!("up,__replica__={}", n / 100)), n % 100 * 15_000, float(1.0));
+    write(&local, &Vec::from_iter((0..30_000).map(row))).await;
+    let shard = shard(&local, &Tenant::default());
+    let mut parts = select(&shard, &[], millis(0, 1 << 40), Default::default()).await.unwrap();
+    let part = parts.next().await.unwrap().unwrap();
+    assert!(part.read().next().now_or_never().is_none());
 }
