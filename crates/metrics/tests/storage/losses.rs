@@ -323,11 +323,11 @@ async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict()
         assert!(count(&database, 0).await.unwrap_err().to_string().contains(&lost.name));
         flush(&database, 2).await;
         let given_up = bucket.open(&accept(list(&database), &lost)).await;
-        assert_eq!(deferred(&given_up, &rows, &lost).await, []);
+        assert!(deferred(&given_up, &rows, &lost).await.is_empty());
 
         bucket.0.put(&path, bytes.into()).await.unwrap();
         assert_eq!(conflicts(&database, &conflict).await, Some(1));
-        assert_eq!(deferred(&database, &lagging, &lost).await, []);
+        assert!(deferred(&database, &lagging, &lost).await.is_empty());
         flush(&database, 3).await;
         let merged = compacted(&database.files, list(&database), Phase::Closed, None).await;
         assert_eq!(count(&bucket.open(&merged).await, 0).await.unwrap(), (4, 8));
