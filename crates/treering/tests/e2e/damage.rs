@@ -6,6 +6,7 @@ use serde_json::json;
 
 use crate::{
     harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql},
+    lost_objects::restore,
     senders::{deliver, loki_push, nanos, remote_write, series},
 };
 
@@ -76,7 +77,7 @@ fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
     eventually("an answer about new samples", || (ask(url, now).0 == 200).then_some(()));
     assert_eq!(only_value(&promql(url, "m", now)), 4.0);
 
-    files.iter().zip(lost).for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    files.iter().zip(lost).for_each(|(file, bytes)| restore(&cluster, file, bytes));
     let (status, text) = eventually("a verdict", || Some(send()).filter(|reply| reply.0 != 503));
     assert!(status == 400 && text.contains("1 conflict"), "{status} {text}");
     assert_eq!(only_value(&promql(url, "m", now - HOUR_MS)), 1.0);

@@ -67,19 +67,12 @@ fn problems(url: &str) -> String {
 }
 
 fn object(file: &Path) -> String {
-    file.with_extension("")
-        .to_str()
-        .unwrap()
-        .split_once("/dev/writer")
-        .map(|own| format!("writer{}", own.1))
-        .unwrap()
+    file.with_extension("").to_str().unwrap().split_once("/treering/dev/").unwrap().1.into()
 }
 
-#[test]
-fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
-    let now = now_millis();
-    let (cluster, lost) = lose_a_round(now);
-    let (url, store) = (cluster.url(0), &cluster.nodes[0].env);
+/// Puts an object back through the store, given the file that held it.
+pub fn restore(cluster: &Cluster, file: &Path, bytes: Vec<u8>) {
+    let store = &cluster.nodes[0].env;
     let bucket = object_store::aws::AmazonS3Builder::new()
         .with_endpoint(&store["AWS_ENDPOINT"])
         .with_allow_http(true)
@@ -87,10 +80,16 @@ fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
         .with_access_key_id("operator")
         .with_secret_access_key(&store["AWS_SECRET_ACCESS_KEY"]);
     let (bucket, runtime) = (bucket.build().unwrap(), tokio::runtime::Runtime::new().unwrap());
-    for (file, bytes) in lost {
-        let path = format!("dev/{}", object(&file)).into();
-        runtime.block_on(object_store::ObjectStoreExt::put(&bucket, &path, bytes.into())).unwrap();
-    }
+    let path = format!("dev/{}", object(file)).into();
+    runtime.block_on(object_store::ObjectStoreExt::put(&bucket, &path, bytes.into())).unwrap();
+}
+
+#[test]
+fn slots_that_are_restored_under_a_running_node_give_back_every_record() {
+    let now = now_millis();
+    let (cluster, lost) = lose_a_round(now);
+    let url = cluster.url(0);
+    lost.into_iter().for_each(|(file, bytes)| restore(&cluster, &file, bytes));
     eventually("the gaps to close", || {
         sleep(Duration::from_secs(1));
         problems(url).contains(r#""problems":[]"#).then_some(())
