@@ -32,6 +32,9 @@ pub struct Losses {
     /// The files that the next flush is to cut off, and the last time that they have a part in.
     files: Vec<FileMeta>,
     until_ms: i64,
+    /// The last file of labels that an earlier owner cut off. Records that were then on their way to the
+    /// log still name its series.
+    cut_off: Option<FileMeta>,
     orphans: Vec<Name>,
     orphan_slots: HashMap<Name, u32>,
     /// What the flush that is under way must list, and give their true ids.
@@ -40,8 +43,10 @@ pub struct Losses {
 }
 
 impl Losses {
-    pub fn of(files: Vec<FileMeta>, until_ms: i64) -> Self {
-        Self { files, until_ms, ..Self::default() }
+    pub fn of(list: &[FileMeta], files: Vec<FileMeta>, until_ms: i64) -> Self {
+        let cut_off = list.iter().filter(|file| Labels::holds(file) && is_cut_off(file));
+        let cut_off = cut_off.max_by_key(|file| file.time.end).cloned();
+        Self { files, until_ms, cut_off, ..Self::default() }
     }
 
     /// Whether a file is known to be lost, now or earlier.
@@ -51,7 +56,8 @@ impl Losses {
 
     /// The time before which answers would lack orphans, and why.
     pub fn hidden(&self, files: &Files) -> Option<(i64, Error)> {
-        let file = self.files.first().filter(|_| !self.orphans.is_empty())?;
+        let file =
+            self.files.first().or(self.cut_off.as_ref()).filter(|_| !self.orphans.is_empty())?;
         Some((self.until_ms, Error::Corrupt(format!("object {} is lost", files.path(file)))))
     }
 
@@ -115,7 +121,9 @@ impl State {
     /// The slot for a sample of a series that no sound file or record has defined.
     #[cold]
     pub fn orphan(&mut self, name: Name, time_ms: i64) -> Option<u32> {
-        let losses = Some(&mut self.losses).filter(|losses| !losses.files.is_empty())?;
+        let is_within = |file: &FileMeta| file.time.contains(Timestamp::from_millis(time_ms));
+        let losses = Some(&mut self.losses)
+            .filter(|own| !own.files.is_empty() || own.cut_off.as_ref().is_some_and(is_within))?;
         losses.until_ms = losses.until_ms.max(time_ms);
         self.ending.forgotten_ms = self.ending.forgotten_ms.max(time_ms);
         Some(match losses.orphan_slots.entry(name) {
@@ -177,14 +185,15 @@ async fn note_ids<V: Value>(
 }
 
 impl SampleTable {
-    /// Looks for the files of living series. Returns whether the next flush has one to cut off.
+    /// Looks for the files of living series. Returns whether the next flush has one to cut off, or orphans.
     pub(super) async fn audit_labels(&self) -> Result<bool> {
         let (all, living, audits, first_unseen) = {
             let mut state = self.state.lock();
             state.losses.audits += 1;
             // The opening has just read them.
-            if !state.losses.files.is_empty() || state.losses.audits == 1 {
-                return Ok(!state.losses.files.is_empty());
+            let is_due = !state.losses.files.is_empty() || !state.losses.orphans.is_empty();
+            if is_due || state.losses.audits == 1 {
+                return Ok(is_due);
             }
             let all = self.generations.load_full();
             let living =

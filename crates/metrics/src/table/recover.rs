@@ -113,7 +113,7 @@ async fn state_without(
 ) -> Result<State> {
     let samples = list.iter().filter(|file| stored::holds_samples(file));
     let now_ms = samples.map(|file| Millis::within(file.time).last).max().unwrap_or(i64::MIN);
-    let losses = Losses::of(lost, now_ms);
+    let losses = Losses::of(list, lost, now_ms);
     // No mark speaks for the series of a lost file or of a gap.
     let forgotten = list.iter().filter(|file| holds_ended(file) || losses.has(file));
     let forgotten_ms = forgotten.map(|file| Millis::within(file.time).last.min(now_ms)).max();

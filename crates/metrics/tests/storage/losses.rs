@@ -157,6 +157,29 @@ async fn a_running_owner_stores_lost_labels_again_and_so_keeps_their_history() {
 }
 
 #[tokio::test]
+async fn a_record_that_was_on_its_way_when_its_labels_were_found_lost_is_replayed() {
+    let (bucket, database, labels) = with_two_flushes().await;
+    assert!(!database.table.audit().await.unwrap());
+    let (path, bytes) = bucket.remove(&labels).await;
+    let write = database.start(&scrape(0..PODS, 3000, 3000.0));
+    assert!(database.table.audit().await.unwrap());
+    flush(&database, 3).await;
+    let record = database.waiting.lock()[0].0.clone();
+    database.store_next();
+    write.await.unwrap();
+    let log = [record, send(&database, PODS * 3 / 4, 4000).await];
+
+    let successor = bucket.open(&list(&database)).await;
+    log.into_iter().for_each(|record| successor.table.apply(record).unwrap());
+    assert_eq!(count(&successor, 3001).await.unwrap(), (PODS * 3 / 4, PODS * 3 / 4));
+    bucket.0.put(&path, bytes.into()).await.unwrap();
+    assert!(count(&successor, 3000).await.unwrap_err().to_string().contains(&labels.name));
+    assert!(successor.table.audit().await.unwrap());
+    flush(&successor, 4).await;
+    assert_eq!(count(&successor, 0).await.unwrap(), (PODS, PODS * 13 / 4));
+}
+
+#[tokio::test]
 async fn a_new_owner_keeps_the_logged_samples_of_lost_series_for_when_the_file_is_back() {
     let (bucket, database, labels) = with_two_flushes().await;
     let record = send(&database, PODS, 3000).await;
