@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, ops::Range, time::UNIX_EPOCH};
 
 use futures::{FutureExt, StreamExt};
+use object_store::ObjectStoreExt;
 use rand::{Rng, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use treering_core::{Key, Query, QueryLimits, Tenant, Timestamp, local::Local, wire};
 use treering_metrics::{CounterResetHint, Histogram, STALE_NAN, select};
@@ -329,7 +330,7 @@ async fn a_counter_that_restarts_twice_in_five_minutes_falls_only_twice() {
 #[tokio::test]
 async fn a_slow_pair_reads_as_one_replica_in_the_minutes_after_a_cutover() {
     let (local, now) = (local().await, UNIX_EPOCH.elapsed().unwrap().as_secs() as i64);
-    local.cut(Timestamp::from_millis((now - 60) * 1000), &[Key(0)]).await.unwrap();
+    local.cut(Timestamp::from_millis((now - 900) * 1000), &[Key(0)]).await.unwrap();
     let ticks = |last: i64| Vec::from_iter((0..4).rev().map(|n| (last - n * 3000, 1.0)));
     write(&local, &rows("slow", [ticks(now - 1200), ticks(now)], false)).await;
     let time = millis((now - 10) * 1000, now * 1000);
@@ -387,4 +388,26 @@ async fn merging_many_replicas_can_be_stopped() {
     let mut parts = select(&shard, &[], millis(0, 1 << 40), Default::default()).await.unwrap();
     let part = parts.next().await.unwrap().unwrap();
     assert!(part.read().next().now_or_never().is_none());
+}
+
+#[tokio::test]
+#[should_panic(expected = "a gap was left")]
+async fn known_issue_a_gauge_that_falls_only_at_a_switch_has_its_gap_filled() {
+    let first = [0, 15, 90, 105].map(|secs| (secs, 5.0)).into();
+    let second = [30, 45, 60, 75].map(|secs| (secs, 9.0)).into();
+    let shown = shown(&local().await, &rows("queued", [first, second], false)).await;
+    assert_eq!(shown.len(), 8, "a gap was left");
+}
+
+#[tokio::test]
+#[should_panic(expected = "new samples cannot be read")]
+async fn known_issue_a_pairs_new_samples_can_be_read_just_after_a_lost_file() {
+    let local = local().await;
+    write(&local, &rows("up", [vec![(0, 1.0)], vec![(5, 1.0)]], false)).await;
+    local.flush().await.unwrap();
+    let lost = local.list().into_iter().find(|file| file.records > 0).unwrap();
+    local.store().delete(&format!("0-0/{}", lost.name).into()).await.unwrap();
+    write(&local, &rows("up", [vec![(300, 1.0), (315, 1.0)], vec![(305, 1.0)]], false)).await;
+    let shard = shard(&local.cold(), &Tenant::default());
+    read(&shard, &[], millis(300_000, 315_000)).await.expect("new samples cannot be read");
 }
