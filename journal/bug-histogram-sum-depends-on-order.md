@@ -1,12 +1,16 @@
-# A sum of native histograms depends on the order of shards (open)
+# A sum of native histograms depended on the order of shards
 
 **Found by** the outside tests' comparisons with Prometheus.
 
-**How it shows.** If the histograms differ in both schema and zero threshold, the sum's zero bucket can differ between two runs of one query. Count and sum
+**How it showed.** If the histograms differ in both schema and zero threshold, the sum's zero bucket can differ between two runs of one query. Count and sum
 are equal, and each result is a true histogram of the observations.
 
 **Cause.** Adding widens the zero bucket to the end of a bucket in use, which an earlier addition may have made wider. Prometheus does the same, in its own order of series.
 
-**This is open.** [The check of that lead](promql-leads-checked.md) has an example, and a fix that was not built.
+**Fix.** An aggregation keeps a sum for each schema and threshold, and adds those up at the end, the finest first. A shard's reply has the whole sum where a node of
+0.3.0 reads it, and the separate ones after its end, so an upgrade still rolls. `sum_over_time` adds in order of time, as before.
 
-**Test.** `known_issue_a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order` adds three in two orders, and is expected to fail.
+**Test.** `a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order` queries three such histograms in 24 placements, and gave different answers before the fix. It
+replaces a test of the bare addition, which still follows Prometheus's.
+
+**Cost.** A group with several layouts holds and sends a sum for each.

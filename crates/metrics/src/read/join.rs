@@ -8,7 +8,7 @@ use std::{mem, ops::RangeInclusive};
 
 use foldhash::{HashMap, HashSet};
 use hashbrown::{HashTable, hash_table::Entry};
-use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, METRIC_NAME, Result};
+use treering_core::{Charge, Key, KeySet, Labels, LabelsRef, METRIC_NAME, Result, re2::MatchPacer};
 
 use super::{
     lag::names_counter,
@@ -113,6 +113,7 @@ impl Joined {
         mut pass: Pass,
     ) -> Result<Self> {
         let all_rows: usize = places.iter().map(|place| place.series).sum();
+        let mut pacer = MatchPacer::default();
         'pass: loop {
             let (mut joiner, mut rows, mut paused_rows) = (Joiner::new(plan, pass), 0, 0);
             for wave in waves(places, plan.share_bytes(WAVE_SHARES)) {
@@ -121,7 +122,11 @@ impl Joined {
                 for (place, page) in wave.iter().zip(pages) {
                     let known = joiner.joined.hits.len();
                     match page {
-                        Page::Stored(block) => joiner.add_block(place.source, &block, prefixes),
+                        Page::Stored(block) => {
+                            let rows =
+                                plan.matching(place.source, &block, prefixes, &mut pacer).await;
+                            joiner.add_block(place.source, &block, rows);
+                        }
                         Page::New(page) => joiner.add_new(place.source, page, prefixes)?,
                     }
                     if place.has_orphans {
@@ -203,8 +208,7 @@ impl<'a> Joiner<'a> {
             + self.replica_bytes
     }
 
-    fn add_block(&mut self, source: u32, block: &Dictionary, prefixes: &KeySet) {
-        let rows = self.plan.matching(source, block, prefixes);
+    fn add_block(&mut self, source: u32, block: &Dictionary, rows: Vec<u32>) {
         if rows.is_empty() || !takes_hashes(block, rows.len()) {
             let mut stored = mem::take(&mut self.scratch[0]);
             for row in rows {

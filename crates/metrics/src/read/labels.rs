@@ -7,7 +7,9 @@
 use std::{mem, ops::Range, sync::Arc};
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh};
+use treering_core::{
+    Charge, KeySet, Labels, Matcher, Result, Shard, TimeRange, Weigh, re2::MatchPacer,
+};
 
 use super::{
     Needs,
@@ -58,7 +60,7 @@ impl Wave {
         is_useful: impl Fn(&Dictionary) -> bool,
     ) -> Result<Self> {
         let (mut blocks, mut hits, mut charge) = (Vec::new(), Vec::new(), Charge::new(&plan.query));
-        let prefixes = plan.prefixes();
+        let (prefixes, mut pacer) = (plan.prefixes(), MatchPacer::default());
         for (&Place { source, has_orphans, .. }, page) in
             places.iter().zip(plan.pages(places).await?)
         {
@@ -67,7 +69,7 @@ impl Wave {
                 Page::New(page) => Arc::new(new_series(plan, source, page)?),
             };
             let rows = if is_useful(&block) {
-                plan.matching(source, &block, &prefixes)
+                plan.matching(source, &block, &prefixes, &mut pacer).await
             } else {
                 Vec::new()
             };

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use tokio::sync::OnceCell;
 use treering_core::{
     Extent, Key, KeyRange, KeySet, Labels, LabelsRef, Matcher, Query, Result, Shard, TimeRange,
-    Weigh,
+    Weigh, re2::MatchPacer,
 };
 
 use super::{
@@ -215,9 +215,17 @@ impl Plan {
     }
 
     /// The rows of a source's block that match, among `prefixes` and this shard's keys.
-    pub fn matching(&self, source: u32, block: &Dictionary, prefixes: &KeySet) -> Vec<u32> {
+    pub async fn matching(
+        &self,
+        source: u32,
+        block: &Dictionary,
+        prefixes: &KeySet,
+        pacer: &mut MatchPacer,
+    ) -> Vec<u32> {
         let source = &self.sources[source as usize];
-        let mut rows = block.matching(self.query.tenant(), &self.matchers, prefixes, source.window);
+        let mut rows = block
+            .matching(self.query.tenant(), (&self.matchers, pacer), prefixes, source.window)
+            .await;
         if !rows.is_empty() && !source.shared_families.is_empty() {
             let (is_hashed, mut stored) = (takes_hashes(block, rows.len()), String::new());
             rows.retain(|&row| {

@@ -99,7 +99,7 @@ impl Source {
         }
         sample_files.sort_by_key(|&position| std::cmp::Reverse(list[position].sequence));
 
-        let (window, new_series) = (Millis::within(time), unflushed.new_series());
+        let (window, new_series) = (Millis::within(time), unflushed.new_series().await);
         let mut charge = Charge::new(query);
         charge.add(unflushed.memory_bytes())?;
         let label_files = label_files.iter().map(|&position| &list[position]);

@@ -8,7 +8,9 @@ mod points;
 use std::ops::RangeInclusive;
 
 use futures::future::{join_all, try_join_all};
-use treering_core::{Error, FileMeta, Files, Key, KeySet, Matcher, Query, Result, Weigh};
+use treering_core::{
+    Error, FileMeta, Files, Key, KeySet, Matcher, Query, Result, Weigh, re2::MatchPacer,
+};
 
 pub use flush::Flush;
 pub use living::living;
@@ -87,9 +89,12 @@ pub async fn matching(
         matches.push(async move {
             let (extents, mut ids) =
                 (Vec::from_iter(blocks.iter().map(|own| own.extent)), Vec::new());
+            let mut pacer = MatchPacer::default();
             for extents in extents.chunks(WAVE_BLOCKS) {
                 for block in segment.decoded(extents, Dictionary::decode).await? {
-                    let rows = block.matching(query.tenant(), matchers, prefixes, window);
+                    let rows = block
+                        .matching(query.tenant(), (matchers, &mut pacer), prefixes, window)
+                        .await;
                     ids.extend(rows.into_iter().map(|row| block.ids[row as usize]));
                 }
                 treering_core::budget::give_way().await;

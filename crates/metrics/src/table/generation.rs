@@ -48,7 +48,7 @@ impl Generations {
 
 /// The new series that a selector matches, in rising order of id, each with its generation's
 /// position and the place of its row.
-pub fn new_series<'a>(
+pub async fn new_series<'a>(
     generations: impl Iterator<Item = &'a Generation>,
     tenant: &str,
     matchers: &[Matcher],
@@ -56,7 +56,7 @@ pub fn new_series<'a>(
 ) -> Vec<(Id, u32, u32)> {
     let mut found = Vec::new();
     for (number, Generation { postings, .. }) in (0..).zip(generations) {
-        let selected = postings.select(tenant, matchers, ids);
+        let selected = postings.select(tenant, matchers, ids).await;
         found.extend(selected.iter().map(|&(id, place)| (id, number, place)));
     }
     found.sort_by_key(|(id, ..)| *id);

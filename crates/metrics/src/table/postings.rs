@@ -14,7 +14,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher};
+use treering_core::{Key, KeySet, Labels, LabelsRef, MatchOp, Matcher, re2::MatchPacer};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
@@ -190,7 +190,7 @@ impl Postings {
     }
 
     /// A tenant's series that are in the families of `ids` and pass every matcher.
-    pub fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Selected {
+    pub async fn select(&self, tenant: &str, matchers: &[Matcher], ids: &KeySet) -> Selected {
         let is_same = |own: &Remembered| {
             let (own_tenant, own_matchers, own_ids) = &own.selector;
             own_ids == ids && own_matchers == matchers && own_tenant == tenant
@@ -206,7 +206,7 @@ impl Postings {
         if start == end {
             return selected;
         }
-        let (mut found, looked_at) = self.select_among(start..end, tenant, matchers, ids);
+        let (mut found, looked_at) = self.select_among(start..end, tenant, matchers, ids).await;
         found.sort_unstable();
         let selected = match found.is_empty() {
             true => selected,
@@ -231,14 +231,15 @@ impl Postings {
     }
 
     /// The matches among the rows at some places, in no order, and how many rows were looked at.
-    fn select_among(
+    async fn select_among(
         &self,
         places: std::ops::Range<u32>,
         tenant: &str,
         matchers: &[Matcher],
         ids: &KeySet,
     ) -> (Vec<(Id, u32)>, usize) {
-        let mut lists = self.needed_pairs(tenant, matchers);
+        let mut pacer = MatchPacer::default();
+        let mut lists = self.needed_pairs(tenant, matchers, &mut pacer).await;
         let size =
             |list: &Vec<u32>| list.iter().map(|&pair| self.pair(pair).count()).sum::<usize>();
         lists.sort_by_cached_key(size);
@@ -260,7 +261,7 @@ impl Postings {
             if !is_exact {
                 self.stored(row, &mut stored);
                 let labels = LabelsRef::from_packed(unpack_stored(&stored).1);
-                if !matchers.iter().all(|matcher| matcher.matches_labels(&labels)) {
+                if !pacer.all_match(matchers, &labels).await {
                     continue;
                 }
             }
@@ -271,7 +272,12 @@ impl Postings {
 
     /// Sorted lists of pairs, of each of which a match has one: the tenant, and one list for each
     /// matcher that needs its label, unless testing the label's values costs more than it saves.
-    fn needed_pairs(&self, tenant: &str, matchers: &[Matcher]) -> Vec<Vec<u32>> {
+    async fn needed_pairs(
+        &self,
+        tenant: &str,
+        matchers: &[Matcher],
+        pacer: &mut MatchPacer,
+    ) -> Vec<Vec<u32>> {
         let (entries, mut packed) = (self.index.entries(), String::new());
         let mut find = |name: &str, value: &str| {
             packed.clear();
@@ -299,9 +305,13 @@ impl Postings {
                 let values = chain(self.pair(name).last.load(Ordering::Acquire), |pair| {
                     self.pair(pair).previous
                 });
-                lists.push(
-                    values.filter(|&own| matcher.matches(self.pair(own).label().1)).collect(),
-                );
+                let mut passing = Vec::new();
+                for pair in values {
+                    if pacer.matches(matcher, self.pair(pair).label().1).await {
+                        passing.push(pair);
+                    }
+                }
+                lists.push(passing);
             }
         }
         lists.iter_mut().for_each(|list| list.sort_unstable());

@@ -98,9 +98,10 @@ impl Unflushed {
     }
 
     /// The matching series whose labels may be in no file yet.
-    pub fn new_series(&mut self) -> Vec<NewSeries> {
+    pub async fn new_series(&mut self) -> Vec<NewSeries> {
         let found =
-            new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids);
+            new_series(self.generations.iter(), self.tenant.as_str(), &self.matchers, &self.ids)
+                .await;
         let own = found.chunks(TURN_SERIES).map(|some| NewSeries {
             prefixes: some[0].0.up_to(some[some.len() - 1].0),
             count: some.len(),

@@ -29,7 +29,9 @@ use crate::syntax::Expr;
 const MAX_EXEMPLARS: usize = 100_000;
 /// An exemplar without a time takes that of each replica's scrape, by each replica's clock.
 const REPLICA_SKEW_NANOS: i64 = 200_000_000_000;
-const MAX_METADATA_LINES: usize = 2_000_000;
+/// Each gateway stores the same metadata again and again, so it is read about this many lines at a time.
+const METADATA_PAGE_LINES: usize = 32 << 10;
+const BYTES_PER_LINE: usize = 64;
 
 /// The labels that tell HA replicas apart, as an extension of requests. Unlike a series, a stored
 /// exemplar does not list its own.
@@ -60,6 +62,30 @@ impl Call {
         }
         Ok(lines)
     }
+
+    /// The distinct lines of metadata in a time.
+    async fn metadata_lines(&self, mut time: TimeRange) -> Result<BTreeSet<String>> {
+        let (mut distinct, mut most) = (BTreeSet::new(), METADATA_PAGE_LINES);
+        loop {
+            let query = self.query.for_task().annex(METADATA);
+            let page =
+                treering_logql::lines(&*self.backend, &query, Metadata::matchers(), time, most);
+            let page = page.await?;
+            let oldest = page.iter().map(|line| line.1).min().filter(|_| page.len() >= most);
+            for (_, _, line) in page {
+                let bytes = line.len() + BYTES_PER_LINE;
+                if distinct.insert(line) {
+                    self.query.charge(bytes)?;
+                }
+            }
+            // The page may have ended among the lines of its oldest time.
+            match oldest.map(|oldest| oldest.plus_nanos(1)) {
+                None => return Ok(distinct),
+                Some(end) if end == time.end => most *= 2,
+                Some(end) => time.end = end,
+            }
+        }
+    }
 }
 
 pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
@@ -73,9 +99,8 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     let (most_metrics, wanted) = (limit("limit")?, call.params.get("metric"));
     let since = now().plus_nanos(-(METADATA_LOOKBACK.as_nanos() as i64));
     let time = TimeRange::new(since, Timestamp::MAX);
-    let lines = call.lines(METADATA, Metadata::matchers(), time, MAX_METADATA_LINES).await?;
-    let distinct: BTreeSet<_> =
-        lines.iter().filter_map(|line| Metadata::from_line(&line.2)).collect();
+    let lines = call.metadata_lines(time).await?;
+    let distinct: BTreeSet<_> = lines.iter().filter_map(|line| Metadata::from_line(line)).collect();
     let mut metrics = BTreeMap::<&str, Vec<_>>::new();
     for Metadata { metric, kind, help, unit } in distinct {
         let fits =

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result};
+use treering_core::{Error, Labels, METRIC_NAME, MatchOp, Matcher, Result, re2::MatchPacer};
 use treering_eval::{Column, Grid, Grouping, Groups, Pacer, merge_duplicates};
 
 use super::{Engine, Flow, Frame};
@@ -34,9 +34,11 @@ impl Engine<'_> {
         {
             names.push(Matcher::new(METRIC_NAME, MatchOp::Regex, ".+_info")?);
         }
-        let is_info =
-            |series: &Series| names.iter().all(|name| name.matches_labels(&series.labels.iter()));
-        let (mut results, bases): (Vec<_>, Vec<_>) = all.into_iter().partition(is_info);
+        let (mut results, mut bases, mut tests) = (Vec::new(), Vec::new(), MatchPacer::default());
+        for series in all {
+            let is_info = tests.all_match(&names, &series.labels.iter()).await;
+            if is_info { results.push(series) } else { bases.push(series) }
+        }
 
         let matchers = names.iter().chain(&wanted).cloned().collect();
         let ends = self.first_selector_times(&arguments[0], frame.grid).unwrap_or(frame.grid);

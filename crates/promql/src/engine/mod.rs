@@ -263,7 +263,8 @@ impl Engine<'_> {
                 let positions = scan.number_positions(&mut sent);
                 let task = Task::Columns(scan, sent);
                 let weigh = |reply: &mut (Reduce, Notes)| reply.0.weigh();
-                for (partial, own_notes) in task.scatter(self.backend, self.query, weigh).await? {
+                let replies = task.scatter_as(self.backend, self.query, Reduce::decode, weigh);
+                for (partial, own_notes) in replies.await? {
                     treering_core::budget::give_way().await;
                     reduce.merge(partial);
                     notes.merge(own_notes.placed(&positions));

@@ -38,7 +38,7 @@ impl Window<'_> {
         }
         let [first, rest @ ..] = self.samples.histograms else { return self.of_floats(function) };
         let mut total = Total::of(first);
-        rest.iter().for_each(|histogram| total.merge(&Total::of(histogram)));
+        rest.iter().for_each(|histogram| total.append(histogram));
         total.finish(function == OverTime::Avg, self.metric, self.notes).map(Value::from)
     }
 

@@ -10,7 +10,7 @@ use std::{fmt, sync::Arc};
 
 pub use arithmetic::{Combined, Incompatible};
 use serde::{Deserialize, Serialize};
-pub use total::Total;
+pub use total::{Sums, Total};
 use treering_core::{Error, Result};
 use treering_eval::text::general;
 pub use treering_metrics::CounterResetHint as Hint;
@@ -259,21 +259,5 @@ mod tests {
         let read = Histogram::from_stored(&stored, None).unwrap();
         let buckets: Vec<_> = read.buckets().map(|own| (own.lower, own.upper, own.count)).collect();
         assert_eq!(buckets, [(0.0, 0.0, 2.0), (0.5, 1.0, 1.0)]);
-    }
-
-    /// Shards are added up in the order of their replies.
-    #[test]
-    #[should_panic(expected = "the sum depends on the order")]
-    fn known_issue_a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order() {
-        let empty = Histogram::<f64> { schema: 3, ..Histogram::default() };
-        let fine = Histogram { count: 1.0, positive: vec![(-13, 1.0)], ..empty.clone() };
-        let coarse = Histogram { schema: 0, ..empty.clone() };
-        let wide = Histogram { zero_threshold: 0.3, ..empty };
-        let [one, other] = [[&coarse, &wide], [&wide, &coarse]].map(|terms| {
-            let mut sum = fine.clone();
-            terms.into_iter().for_each(|term| assert!(sum.add(term).is_ok()));
-            sum.zero_threshold
-        });
-        assert_eq!(one, other, "the sum depends on the order");
     }
 }

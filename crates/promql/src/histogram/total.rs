@@ -1,9 +1,17 @@
 //! A compensated sum of histograms, which shards can compute apart.
 
+use std::{
+    collections::{BTreeMap, btree_map::Entry},
+    mem,
+};
+
 use serde::{Deserialize, Serialize};
 use treering_eval::math::WideSum;
 
-use super::{Hint, Histogram, arithmetic::Count};
+use super::{
+    Hint, Histogram,
+    arithmetic::{Combined, Count, Incompatible},
+};
 use crate::notes::{Note, Notes};
 
 impl Count for WideSum {
@@ -16,9 +24,23 @@ impl Count for WideSum {
     }
 }
 
+/// A schema, negated, and the bits of a zero threshold.
+type Layout = (i32, u64);
+/// A sum for each layout.
+pub type Sums = BTreeMap<Layout, Histogram<WideSum>>;
+
+fn layout(sum: &Histogram<WideSum>) -> Layout {
+    (-sum.schema, sum.zero_threshold.to_bits())
+}
+
+/// How far adding widens a zero bucket depends on the schemas that were added before. So terms of
+/// different layouts are kept apart, and added up at the end in one order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Total {
     sum: Histogram<WideSum>,
+    /// Sent apart, where a node of 0.3.0 does not look: see [`Self::settle`].
+    #[serde(skip)]
+    others: Sums,
     terms: u64,
     incompatible: bool,
     reconciled: bool,
@@ -30,6 +52,7 @@ impl Total {
     pub fn of(histogram: &Histogram) -> Self {
         Self {
             sum: histogram.map(|&count| count.into()),
+            others: Sums::new(),
             terms: 1,
             incompatible: false,
             reconciled: false,
@@ -38,21 +61,73 @@ impl Total {
         }
     }
 
-    pub fn merge(&mut self, other: &Self) {
+    /// Adds a term at once, as Prometheus does those of one series.
+    pub fn append(&mut self, histogram: &Histogram) {
+        let other = Self::of(histogram);
         let outcome = self.sum.add(&other.sum);
+        self.note(outcome);
+        self.count_in(&other);
+    }
+
+    /// Adds terms whose order means nothing. Returns how much more memory it now holds.
+    pub fn merge(&mut self, other: Self) -> usize {
+        self.count_in(&other);
+        [other.sum].into_iter().chain(other.others.into_values()).map(|sum| self.add(sum)).sum()
+    }
+
+    fn add(&mut self, term: Histogram<WideSum>) -> usize {
+        let sum = match layout(&term) {
+            own if own == layout(&self.sum) => &mut self.sum,
+            own => match self.others.entry(own) {
+                Entry::Occupied(known) => known.into_mut(),
+                Entry::Vacant(place) => return place.insert(term).memory_bytes(),
+            },
+        };
+        let (before, outcome) = (sum.memory_bytes(), sum.add(&term));
+        let growth = sum.memory_bytes().saturating_sub(before);
+        self.note(outcome);
+        growth
+    }
+
+    fn note(&mut self, outcome: Result<Combined, Incompatible>) {
+        self.incompatible |= outcome.is_err();
+        self.reconciled |= outcome.is_ok_and(|outcome| outcome.reconciled);
+    }
+
+    fn count_in(&mut self, other: &Self) {
         self.terms += other.terms;
-        self.incompatible |= other.incompatible || outcome.is_err();
-        self.reconciled |= other.reconciled || outcome.is_ok_and(|outcome| outcome.reconciled);
+        self.incompatible |= other.incompatible;
+        self.reconciled |= other.reconciled;
         self.saw_reset |= other.saw_reset;
         self.saw_no_reset |= other.saw_no_reset;
     }
 
+    /// Adds up the layouts, the finest first. If there were several, returns what [`Self::reopen`] takes.
+    pub fn settle(&mut self) -> Option<Sums> {
+        let mut sums = Some(mem::take(&mut self.others)).filter(|own| !own.is_empty())?;
+        sums.insert(layout(&self.sum), mem::take(&mut self.sum));
+        let mut all = sums.values();
+        self.sum = all.next()?.clone();
+        for term in all {
+            let outcome = self.sum.add(term);
+            self.note(outcome);
+        }
+        Some(sums)
+    }
+
+    pub fn reopen(&mut self, mut sums: Sums) {
+        if let Some((_, first)) = sums.pop_first() {
+            (self.sum, self.others) = (first, sums);
+        }
+    }
+
     pub fn memory_bytes(&self) -> usize {
-        self.sum.memory_bytes()
+        self.others.values().chain([&self.sum]).map(Histogram::memory_bytes).sum()
     }
 
     /// The sum or the mean, unless the terms could not be added.
-    pub fn finish(&self, as_mean: bool, metric: &str, notes: &mut Notes) -> Option<Histogram> {
+    pub fn finish(mut self, as_mean: bool, metric: &str, notes: &mut Notes) -> Option<Histogram> {
+        self.settle();
         if self.incompatible {
             notes.add(Note::MixedSchemas(metric));
             return None;

@@ -1,15 +1,16 @@
 //! What a scan keeps of its series: all of them, the best few, or an aggregate for each group.
 //! Each is a partial result that can be merged with another's.
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use treering_core::{Labels, LabelsRef, Query, Result, results::Piece};
+use treering_core::{Labels, LabelsRef, Query, Result, results::Piece, wire};
 use treering_eval::{
     Accumulator, Aggregation, Column, Grouping, Groups, Order, Pacer, top_k_paced,
 };
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{
-    histogram::Total,
+    histogram::{Sums, Total},
     notes::{Note, Notes},
     syntax::Position,
     values::{Series, Values, label_bytes},
@@ -148,6 +149,30 @@ impl Reduce {
     #[inline]
     pub fn is_due_to_shrink(&self) -> bool {
         self.top.is_some() && self.series.len() > 2 * self.survivors + TOP_BATCH
+    }
+
+    /// A shard's reply. A node of 0.3.0 reads and writes only its first two parts.
+    pub fn encode(&mut self, notes: &Notes) -> Bytes {
+        let settle = |(at, total): (usize, &mut Total)| Some((at, total.settle()?));
+        let mixed = Vec::from_iter(self.totals().enumerate().filter_map(settle));
+        wire::encode(&(self, notes, mixed))
+    }
+
+    pub fn decode(reply: &[u8]) -> Result<(Self, Notes)> {
+        let Ok((mut all, notes, mixed)) = wire::decode::<(Self, Notes, Vec<(usize, Sums)>)>(reply)
+        else {
+            return wire::decode(reply);
+        };
+        let mut mixed = mixed.into_iter().peekable();
+        for (at, total) in all.totals().enumerate() {
+            mixed.next_if(|own| own.0 == at).into_iter().for_each(|own| total.reopen(own.1));
+        }
+        Ok((all, notes))
+    }
+
+    fn totals(&mut self) -> impl Iterator<Item = &mut Total> {
+        let groups = self.groups.states_mut();
+        groups.flat_map(|group| &mut group.histograms).flatten().map(|total| &mut **total)
     }
 
     /// Takes on the charge for what another node sent, and returns it.
@@ -299,7 +324,27 @@ impl Group {
 /// Returns how much more memory the slot now holds.
 fn add_total(slot: &mut Option<Box<Total>>, term: Total) -> usize {
     let Some(total) = slot else { return slot.insert(Box::new(term)).memory_bytes() };
-    let before = total.memory_bytes();
-    total.merge(&term);
-    total.memory_bytes().saturating_sub(before)
+    total.merge(term)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::histogram::Histogram;
+
+    #[tokio::test]
+    async fn nodes_of_0_3_0_and_later_read_each_others_sums_of_mixed_layouts() {
+        let (query, notes) = (Query::default(), &mut Notes::default());
+        let fold = Fold { aggregation: Aggregation::Sum, grouping: Grouping::By(Vec::new()) };
+        let mut reduce = Reduce::fold(Position::default(), fold);
+        for schema in [0, 3] {
+            let mut values = Values::absent(1);
+            values.set(0, Some(Histogram { schema, count: 1.0, ..Histogram::default() }.into()));
+            reduce.add(&query, LabelsRef::default(), &mut values, notes).unwrap();
+        }
+        let (old, _): (Reduce, Notes) = wire::decode(&reduce.encode(notes)).unwrap();
+        let (new, _) = Reduce::decode(&wire::encode(&(old, &*notes))).unwrap();
+        let sums = new.finish(&query, notes).await;
+        assert_eq!(sums[0].values.histograms[0].as_ref().unwrap().count, 2.0);
+    }
 }

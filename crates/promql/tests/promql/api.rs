@@ -1,6 +1,7 @@
 //! The requests that Grafana's data source makes, and the shapes of the replies.
 
 use std::{
+    collections::BTreeSet,
     pin::pin,
     sync::Arc,
     time::{Duration, Instant},
@@ -20,7 +21,7 @@ use treering_promql::ReplicaNames;
 
 use crate::{
     script,
-    store::{Layout, store},
+    store::{LAYOUTS, Layout, store},
 };
 
 struct Client(Router, Tenant, QueryLimits);
@@ -359,18 +360,67 @@ async fn a_long_query_is_formatted_over_lines() {
     assert_eq!(client.data("format_query", &[("query", query)]).await, lines.join("\n"));
 }
 
-/// Expected to fail: see `journal/bug-matchers-outlive-timeout.md`.
 #[tokio::test]
-#[should_panic(expected = "known issue")]
+async fn a_sum_of_mixed_schemas_and_thresholds_is_the_same_in_any_order() {
+    let terms = ["schema:3 count:1 offset:-13 buckets:[1]", "schema:0", "schema:3 z_bucket_w:0.3"];
+    let mut answers = BTreeSet::new();
+    // The names decide each term's shard, and its place there.
+    for (number, layout) in (0..24).zip(LAYOUTS.into_iter().cycle()) {
+        let series = [0, 1, 2].map(|at| {
+            format!("m{{at=\"{}\", n=\"{number}\"}} {{{{{}}}}}x10", at, terms[(at + number) % 3])
+        });
+        let samples = script::load(60_000, series.iter().map(String::as_str));
+        let client = Client::of(store(&samples, layout).await);
+        answers.insert(
+            client.data("query", &[("query", "sum(m)"), ("time", "600")]).await.to_string(),
+        );
+    }
+    assert_eq!(answers.len(), 1, "{answers:#?}");
+}
+
+#[tokio::test]
+async fn metadata_that_many_gateways_stored_takes_the_memory_of_one_copy() {
+    let local =
+        Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
+    let (now, help) = (treering_eval::http::now(), "Words. ".repeat(20));
+    for gateway in 0..150 {
+        let mut batch = LogBatchBuilder::new(&Tenant::default().annex(METADATA));
+        batch.stream(Metadata::stream().iter());
+        // The last metric is this gateway's alone.
+        for number in (0..2000).chain([2000 + gateway]) {
+            let metric = &format!("m{number}");
+            let line = Metadata { metric, kind: "gauge", help: &help, unit: "" }.line();
+            batch.push(now.plus_nanos(-gateway * 1_000_000_001), line.packed(), Default::default());
+        }
+        local.write(Arc::new(batch.finish())).await.unwrap();
+        local.flush().await.unwrap();
+    }
+    let mut client = Client::of(local);
+    client.2.memory_bytes = 48 << 20;
+    assert_eq!(client.data("metadata", &[]).await.as_object().unwrap().len(), 2150);
+}
+
+#[tokio::test]
 async fn slow_matchers_stop_with_their_query() {
+    stop_slow_matchers(Layout::Scattered, "!~", "x").await;
+}
+
+#[tokio::test]
+async fn slow_matchers_of_new_series_stop_with_their_query() {
+    stop_slow_matchers(Layout::Head, "!~", "x").await;
+    stop_slow_matchers(Layout::Head, "=~", "|.+|x").await;
+}
+
+async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let mut random = StdRng::seed_from_u64(1);
     let series = [(); 4].map(|()| {
         let value: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
         format!(r#"m{{a="{value}"}} 1x10"#)
     });
     let samples = script::load(60_000, series.iter().map(String::as_str));
-    let client = Client::of(store(&samples, Layout::Scattered).await);
-    let matchers: String = (0..64).map(|n| format!("a!~'.*a{}x{n}',", ".".repeat(18))).collect();
+    let client = Client::of(store(&samples, layout).await);
+    let matchers: String =
+        (0..64).map(|n| format!("a{operator}'.*a{}{end}{n}',", ".".repeat(18))).collect();
     let query = format!("m{{{matchers}}}");
     let params = [("query", &*query), ("time", "600")];
     let mut request = pin!(client.post("query", &params));
@@ -385,5 +435,5 @@ async fn slow_matchers_stop_with_their_query() {
             break;
         }
     }
-    assert!(longest < Duration::from_millis(200), "known issue: no yield for {longest:?}");
+    assert!(longest < Duration::from_millis(200), "no yield for {longest:?}");
 }

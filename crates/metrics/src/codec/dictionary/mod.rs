@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
-use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh};
+use treering_core::{KeySet, Labels, LabelsRef, Matcher, Result, Tenant, Weigh, re2::MatchPacer};
 
 use super::{
     Effort, Encoded, Format, Opened, Value,
@@ -252,10 +252,10 @@ impl Dictionary {
 
     /// The rows of one tenant's series that have one of `prefixes`, pass every matcher, and may have a
     /// sample in `time`.
-    pub fn matching(
+    pub async fn matching(
         &self,
         tenant: &Tenant,
-        matchers: &[Matcher],
+        (matchers, pacer): (&[Matcher], &mut MatchPacer),
         prefixes: &KeySet,
         time: Millis,
     ) -> Vec<u32> {
@@ -266,13 +266,10 @@ impl Dictionary {
         let (mut needed, mut passes_all) = (0, true);
         // The pairs of which a row must have one, from the test that leaves least of its column.
         let (mut rare, mut rare_share) = (None, MAX_RARE_SHARE);
-        let mut apply = |pairs: Range<u32>, test: &dyn Fn(&str) -> bool| {
-            let (absent_passes, mut passing) = (test(""), Vec::new());
+        let mut apply = |pairs: Range<u32>, absent_passes: bool, passing: Vec<u32>| {
+            let mut rest = passing.iter().peekable();
             for pair in pairs.clone() {
-                let passes = test(self.label(pair).1);
-                if passes {
-                    passing.push(pair);
-                }
+                let passes = rest.next_if_eq(&&pair).is_some();
                 if passes != absent_passes {
                     let score = &mut scores[pair as usize];
                     *score = (*score + if passes { 1 } else { FATAL }).max(FATAL);
@@ -294,10 +291,20 @@ impl Dictionary {
             true
         };
         let tenants = self.columns.get(TENANT_COLUMN).map_or(0..0, |column| column.1.clone());
-        if !apply(tenants, &|value| value == tenant.as_str())
-            || !matchers.iter().all(|m| apply(self.column(m.name()), &|value| m.matches(value)))
-        {
+        let own = tenants.clone().filter(|&pair| self.label(pair).1 == tenant.as_str()).collect();
+        if !apply(tenants, tenant.as_str().is_empty(), own) {
             return Vec::new();
+        }
+        for matcher in matchers {
+            let (pairs, mut passing) = (self.column(matcher.name()), Vec::new());
+            for pair in pairs.clone() {
+                if pacer.matches(matcher, self.label(pair).1).await {
+                    passing.push(pair);
+                }
+            }
+            if !apply(pairs, pacer.matches(matcher, "").await, passing) {
+                return Vec::new();
+            }
         }
         let (mut rows, rare) = (Vec::new(), rare.map(|pairs| self.stretches_of(pairs)));
         for range in prefixes.ranges() {
