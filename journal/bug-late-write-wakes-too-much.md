@@ -15,7 +15,7 @@ could wake as many at once.
   two epochs load before anything is known of them, and one database may always wake (`coordinator/wakes.rs`).
 - With that alone the request is never acknowledged, since each retry needs all nine awake together. So a gateway remembers which parts of such
   a request are stored, by a hash of their bytes, and its retry sends only the rest (`gateway/receipts.rs`). It forgets them when the request
-  succeeds, after 10 minutes with no retry, and whenever the floor falls or may have unseen, since a resend after a deletion must be stored again.
+  succeeds, after 10 minutes with no retry, and [whenever records may have been removed](bug-resend-skips-lost-part.md).
 
 **Result.** In the script's 7 minutes none of 527 live writes is refused, and the peak is 311 MiB, not 811. The late request was still waiting then.
 With `--quiet-after 3s --query-timeout 1s` it is acknowledged after 170 s, in five turns.
@@ -28,7 +28,7 @@ for as long as its databases take turns, and a turn is 2 to 5 minutes, until the
 each must see every part stored. The map is written about once a second meanwhile.
 
 **Left.** The estimate is wrong where old epochs are far larger than any that is open: two of them still load together. A part that has refused
-records gets no receipt. A receipt does not know of a loss that is accepted between two retries. The root is that a late sample needs its
+records gets no receipt. The root is that a late sample needs its
 database's every series in memory.
 
 **Rejected without building.**

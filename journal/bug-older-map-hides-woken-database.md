@@ -20,4 +20,16 @@ acknowledgment.
 **What did not work.** Looking at every dormant manifest at a start was set aside: it takes thousands of GETs, and misses a rollback of
 settings or tokens.
 
-**Still open** if the spare is rolled back too. `sim::lost_manifests::known_issue_a_rollback_of_the_map_and_its_spare_is_noticed` is expected to fail.
+## With the spare rolled back too
+
+**Fix.** The database's own manifest shows the waking. A reader that finds a later one than the map's, which lists a log, has the database woken and asks
+its owner. It now also looks for the manifest of a database that the map calls never opened. The coordinator keeps a log that has sections of a
+dormant database under a later token than its manifest's, since it would otherwise delete them within minutes. And a token that a rolled-back map grants
+again claims no manifest that has it from another log.
+
+**Test.** `sim::lost_manifests::a_rollback_of_the_map_and_its_spare_hides_no_woken_database` replaces the test that was expected to fail.
+
+**Cost.** Each node makes one GET for each never-opened database that it reads, and the coordinator reads a log's footers before it deletes it. The database
+opens only once the map's generation has passed its token. Until then queries fail, and name the cure. Settings that were rolled back stay so.
+
+Reading every log at a start was set aside: each of 480 nodes would read 480 logs.

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::{join_all, try_join_all};
+use itertools::Itertools;
 use object_store::path::Path;
 use tokio::time::timeout;
 use treering_core::{DatabaseId, Error, Result, TimeRange, Timestamp};
@@ -80,16 +81,20 @@ async fn ask(
     join_all(addresses.map(|address| cx.call(address, &request, limit))).await
 }
 
-/// One database's refusal must not hide what another has given up: a slot may be sound in part.
+/// No refusal or failure may hide what has been given up elsewhere: a slot may be sound in part.
 pub(crate) fn gather_losses(answers: Vec<Result<Vec<String>>>) -> Result<Vec<String>> {
-    let (mut losses, mut refusal) = (Vec::new(), None);
-    for answer in answers {
-        match answer {
-            Err(error @ Error::Invalid(_)) => refusal = Some(error),
-            answer => losses.extend(answer?),
+    let (losses, errors): (Vec<_>, Vec<_>) = answers.into_iter().partition_result();
+    let (losses, is_refusal) = (losses.concat(), |own: &Error| matches!(own, Error::Invalid(_)));
+    let (mut refusals, failures): (Vec<_>, Vec<_>) = errors.into_iter().partition(is_refusal);
+    match (&failures[..], losses.is_empty()) {
+        ([], true) => refusals.pop().map_or(Ok(losses), Err),
+        ([], false) => Ok(losses),
+        ([only], true) => Err(only.clone()),
+        _ => {
+            let gone = losses.iter().map(|loss| format!("already given up: {loss}"));
+            Err(Error::Unavailable(failures.iter().map(Error::to_string).chain(gone).join("; ")))
         }
     }
-    refusal.filter(|_| losses.is_empty()).map_or(Ok(losses), Err)
 }
 
 /// Fails unless the manifest is lost and even its spare cannot stand in for it.
@@ -165,4 +170,19 @@ async fn replace_manifest(cx: &Context, id: DatabaseId) -> Result<String> {
         Some(at) => format!("the records of database {id} that had not been flushed by {at} ms"),
         None => format!("every record of database {id}"),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_owners_failure_hides_nothing_that_others_gave_up() {
+        let (busy, lost) = (Error::Stale("it is opening".into()), |own: &str| Ok(vec![own.into()]));
+        let of_one = gather_losses(vec![lost("the first"), Err(busy.clone())]);
+        let error = gather_losses(vec![of_one, lost("the second")]).unwrap_err();
+        let says = |text| error.to_string().contains(text);
+        assert!(error.is_transient() && ["opening", "first", "second"].into_iter().all(says));
+        assert_eq!(gather_losses(vec![Ok(Vec::new()), Err(busy.clone())]), Err(busy));
+    }
 }

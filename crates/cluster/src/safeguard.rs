@@ -14,7 +14,8 @@ pub(crate) enum Safeguard {
     Wait,
     /// An owner without a read lease reads the map again before it answers.
     ReadLease,
-    /// Beside each read, a querier asks the bucket whether its map is out of date.
+    /// Beside each read, a querier asks the bucket whether its map is out of date, and it heeds a
+    /// manifest that says so.
     Confirmation,
     /// A slot is acknowledged only when all before it are stored.
     StoredPrefix,

@@ -59,6 +59,12 @@ impl Changes {
             .map(|index| self.time_of(index))
     }
 
+    /// The last revision that may have taken records away. Such a change is marked from the start of time.
+    pub fn last_removal(&self) -> Revision {
+        let first = self.stretches.first().filter(|(start, _)| *start == Timestamp::MIN);
+        first.map_or_else(Revision::default, |first| first.1)
+    }
+
     fn time_of(&self, index: usize) -> TimeRange {
         let end = self.stretches.get(index + 1).map_or(Timestamp::MAX, |next| next.0);
         TimeRange::new(self.stretches[index].0, end)

@@ -11,6 +11,7 @@ use tokio::time::sleep;
 use super::{Coordinator, roster::Roster};
 use crate::{
     Lease, Map, MemberId, Token,
+    database::restore_lost_claims,
     protocol::{
         heartbeat::Ballot,
         message::Request,
@@ -210,6 +211,12 @@ impl Coordinator {
     /// Serves one term, if the first write succeeds. Returns how long to leave the office to others.
     async fn take_office(self: &Arc<Self>, base: Seen, mut roster: Roster) -> Duration {
         let lease = Lease { member: self.cx.id, token: Token(base.map.generation + 1) };
+        // Only a newcomer can follow the death of every node.
+        if !base.map.members.contains_key(&self.cx.id)
+            && let Err(error) = restore_lost_claims(&self.cx, &base.map).await
+        {
+            tracing::warn!(%error, "cannot compare the manifests with the logs");
+        }
         roster.resume(self.cx.now());
         *self.office.lock() = Some((lease, roster));
         let outcome = self.serve(lease, base).await;

@@ -9,18 +9,18 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, path::Path};
 use tokio::time::sleep;
-use treering_core::{DatabaseId, Result, Timestamp};
+use treering_core::{Result, Timestamp};
 
 use super::{
     Shared,
     manifest::{Manifest, listed_logs},
 };
 use crate::{
-    Holding, Map, Token,
+    Holding, Map,
     context::Context,
     layout,
     protocol::{message::Target, view::nanos},
-    wal::{LogId, Scanner, Source, is_seal},
+    wal::{LogId, Scanner, Source, is_seal, owners_in},
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
@@ -86,9 +86,8 @@ pub(crate) async fn seal_abandoned_logs(
         if ended.contains(&log) || !objects.iter().all(is_seal) {
             let from = objects.iter().rfind(|object| !is_seal(object));
             let from = from.and_then(|last| layout::parse_slot(&last.location)).unwrap_or(0);
-            let nobody = Target { database: DatabaseId { epoch: 0, range: 0 }, token: Token(0) };
             let source = Source::Shared { log, from };
-            Scanner::new(cx.data.clone(), source, nobody, from).seal().await?;
+            Scanner::new(cx.data.clone(), source, Target::NOBODY, from).seal().await?;
             let slots = objects.into_iter().filter(|object| !is_seal(object));
             let garbage = [log.end()].into_iter().chain(slots.map(|slot| slot.location));
             sealed.push((log, garbage.collect()));
@@ -116,10 +115,21 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
         .map(|database| listed_logs(&cx.data, database.id, map.least_version(database.id)));
     let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
     let needed: BTreeSet<_> = listed.iter().filter_map(|entry| entry.source.log()).collect();
-    for (_, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        cx.delete(garbage).await;
+    for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
+        if !is_needed_unknown_to(cx, &map, log).await {
+            cx.delete(garbage).await;
+        }
     }
     Ok(())
+}
+
+/// Whether a log has records of a waking that `map` lacks for having been rolled back.
+async fn is_needed_unknown_to(cx: &Context, map: &Map, log: LogId) -> bool {
+    let Ok(owners) = owners_in(&cx.data, log).await else { return true };
+    owners.into_iter().any(|Target { database, token }| {
+        matches!(map.holding(database), Some(Holding::Dormant(_)))
+            && map.least_version(database) < Manifest::first_version(token)
+    })
 }
 
 /// By this floor, retention has dropped any record that a paused writer could still have in hand.

@@ -1,14 +1,14 @@
 //! An owner's side of `accept-loss`. It looks at the object again, and gives up only what needs it.
 
 use object_store::path::Path;
-use treering_core::{Error, FileMeta, Result, Signal, TimeRange};
+use treering_core::{Error, FileMeta, Result, Signal, TimeRange, Timestamp};
 
 use super::{
     Database,
     manifest::{FileSet, Gap, Manifest, Stored},
     mend::reopen_if_sequential,
 };
-use crate::{Holding, layout};
+use crate::{Holding, accept_loss::gather_losses, layout};
 
 /// Whether a database's own objects are at fault. An outdated map must open no epoch.
 pub(crate) fn is_damage(error: &Error) -> bool {
@@ -35,29 +35,34 @@ impl Database {
         }
         let _turn = self.mending.lock().await;
         let (mut losses, mut is_needed, mut goes_on) = (Vec::new(), false, Ok(()));
-        for signal in Signal::ALL {
-            let verdict = match self.give_up_slot(signal, object).await? {
-                None => self.give_up_file(signal, object).await?,
-                verdict => verdict,
-            };
-            is_needed |= verdict.is_some();
-            if let None | Some(Verdict::Sound { was_missed: false }) = verdict {
-                continue;
+        let give_up = async {
+            for signal in Signal::ALL {
+                let verdict = match self.give_up_slot(signal, object).await? {
+                    None => self.give_up_file(signal, object).await?,
+                    verdict => verdict,
+                };
+                is_needed |= verdict.is_some();
+                if let None | Some(Verdict::Sound { was_missed: false }) = verdict {
+                    continue;
+                }
+                if let Some(Verdict::GivenUp(time)) = verdict {
+                    let (signal, [from, to]) =
+                        (signal.as_str(), [time.start, time.end].map(|time| time.millis()));
+                    tracing::warn!(%database, %object, signal, "a loss has been accepted");
+                    let times = format!("between {from} and {to} ms");
+                    losses.push(format!("{signal} of database {database}, {times}"));
+                }
+                self.or_fail(self.write_spare().await)?;
+                goes_on = goes_on.clone().and(reopen_if_sequential(signal));
+                if self.state.read(|state| state.tables[signal as usize].is_damaged) {
+                    goes_on = Err(Error::Stale("a table must load without the lost file".into()));
+                }
             }
-            self.or_fail(self.write_spare().await)?;
-            goes_on = goes_on.and(reopen_if_sequential(signal));
-            if self.state.read(|state| state.tables[signal as usize].is_damaged) {
-                goes_on = Err(Error::Stale("a table must load without the lost file".into()));
-            }
-            if let Some(Verdict::GivenUp(time)) = verdict {
-                let (signal, [from, to]) =
-                    (signal.as_str(), [time.start, time.end].map(|time| time.millis()));
-                tracing::warn!(%database, %object, signal, "a loss has been accepted");
-                losses.push(format!("{signal} of database {database}, between {from} and {to} ms"));
-            }
-        }
+            if is_needed { Err(is_sound(object)) } else { Ok(Vec::new()) }
+        };
+        let rest = give_up.await;
         let _ = self.or_fail(goes_on);
-        if is_needed && losses.is_empty() { Err(is_sound(object)) } else { Ok(losses) }
+        gather_losses(vec![Ok(losses), rest])
     }
 
     /// For a commit, whose outcome an error leaves unknown.
@@ -114,7 +119,7 @@ impl Database {
             drop_from(&mut table.files);
             table.gaps.iter_mut().for_each(|gap| drop_from(&mut gap.files));
         };
-        self.or_fail(self.commit_repair(signal, TimeRange::ALL, let_go).await)?;
+        self.or_fail(self.commit_repair(signal, Timestamp::MAX, let_go).await)?;
         Ok(Some(Verdict::GivenUp(file.time)))
     }
 

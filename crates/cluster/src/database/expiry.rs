@@ -3,7 +3,7 @@
 //! A file goes once all its records have expired. One that also has newer records is rewritten only
 //! for the floor with which its database was opened, and a shorter retention has that opened anew.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tokio::{sync::Mutex, time::sleep};
 use treering_core::{Job, Result, Signal, TimeRange, Timestamp};
@@ -11,7 +11,7 @@ use treering_core::{Job, Result, Signal, TimeRange, Timestamp};
 use super::{Database, Manifest, compaction::Site};
 use crate::Lane;
 
-/// How long a damaged file holds up the rewriting.
+/// How long a damaged file waits for its next rewriting.
 const RETRY_AFTER: Duration = Duration::from_secs(300);
 
 /// The rewriting of files without their records from before a floor.
@@ -50,18 +50,18 @@ impl Database {
     /// Starts the jobs that are due, and returns whether there are none.
     pub(super) fn go_on_purging(self: &Arc<Self>, &Purge { floor, ref turn }: &Purge) -> bool {
         let Ok(turn) = turn.clone().try_lock_owned() else { return false };
-        if self.next_purge(floor).is_none() {
+        if self.next_purge(floor, &BTreeSet::new()).is_none() {
             return true;
         }
         let database = self.clone();
         self.spawn(Lane::Flush, async move {
-            let _turn = turn;
-            while let Some((signal, job)) = database.next_purge(floor) {
+            let (_turn, mut damaged) = (turn, BTreeSet::new());
+            while let Some((signal, job)) = database.next_purge(floor, &damaged) {
                 let rewrite = database.compact(signal, job, Site::Owner);
-                let (_, damaged) = database.deleting_below(floor, rewrite).await?;
-                if !damaged.is_empty() {
-                    sleep(RETRY_AFTER).await;
-                }
+                damaged.extend(database.deleting_below(floor, rewrite).await?.1);
+            }
+            if !damaged.is_empty() {
+                sleep(RETRY_AFTER).await;
             }
             Ok(())
         });
@@ -69,7 +69,7 @@ impl Database {
     }
 
     /// A table that lacks records is left as it is, so that they can be restored.
-    fn next_purge(&self, floor: Timestamp) -> Option<(Signal, Job)> {
+    fn next_purge(&self, floor: Timestamp, damaged: &BTreeSet<String>) -> Option<(Signal, Job)> {
         let (manifest, floor) = (self.manifest(), self.unless_fallen(floor));
         Signal::ALL.into_iter().find_map(|signal| {
             let table = manifest.table(signal);
@@ -78,7 +78,8 @@ impl Database {
                 return None;
             }
             let jobs = self.cx.engine(signal).plan_expiry(table.files.list(), floor);
-            Some((signal, jobs.into_iter().next()?))
+            let is_sound = |job: &Job| job.inputs.iter().all(|file| !damaged.contains(&file.name));
+            Some((signal, jobs.into_iter().find(is_sound)?))
         })
     }
 

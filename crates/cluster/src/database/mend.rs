@@ -3,18 +3,20 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange};
+use treering_core::{Error, FileMeta, Result, Signal, Table, TimeRange, Timestamp};
 
 use super::{
     Database,
     fill::is_sequential,
     manifest::{Gap, Manifest},
 };
-use crate::wal::{self, Record, Slot};
+use crate::wal::{self, LogId, Record, Slot};
 
 /// How often a lost object is looked for: at first, and at last.
 pub(super) const FIRST_LOOK: Duration = Duration::from_secs(10);
 pub(super) const LAST_LOOK: Duration = Duration::from_secs(160);
+/// How long a log that had lost its end must have gained no slot.
+const WHOLE_AFTER: Duration = Duration::from_secs(60);
 const SLOTS_AT_ONCE: usize = 16;
 
 /// A slot's path, and what is wrong with it.
@@ -36,6 +38,10 @@ impl Database {
     pub(super) async fn keep_mending(self: Arc<Self>, signal: Signal) -> Result<()> {
         let mut look_after = FIRST_LOOK;
         while !self.manifest().table(signal).gaps.is_empty() {
+            if self.manifest().table(signal).gaps.iter().any(|gap| gap.open_ends().next().is_some())
+            {
+                look_after = look_after.min(WHOLE_AFTER);
+            }
             tokio::time::sleep(look_after).await;
             look_after = (look_after * 2).min(LAST_LOOK);
             let _turn = self.mending.lock().await;
@@ -72,10 +78,26 @@ impl Database {
         {
             return Ok(Err((gap.object.clone(), cause)));
         }
+        for log in Vec::from_iter(gap.open_ends()) {
+            self.check_has_stopped_growing(log).await?;
+        }
         match self.salvage(signal, gap, slots).await? {
             Salvage { lost: Some(lost), .. } => Ok(Err(lost)),
             whole => self.write_salvage(whole).await.map(Ok),
         }
+    }
+
+    /// Nothing says where such a log ended, so it counts as whole once no more of it is coming back.
+    async fn check_has_stopped_growing(&self, log: LogId) -> Result<()> {
+        let (listed_at, objects) = (self.cx.now(), self.cx.data.list(&log.folder()).await?);
+        let slots = objects.iter().filter(|object| !wal::is_seal(object)).count();
+        let mut all = self.shared.restored_logs.lock();
+        match all.get(&log).filter(|(known, _)| *known == slots) {
+            Some(&(_, since)) if listed_at >= since + WHOLE_AFTER => return Ok(()),
+            Some(_) => {}
+            None => _ = all.insert(log, (slots, self.cx.now())),
+        }
+        Err(Error::Unavailable(format!("more of log {log} may yet be restored")))
     }
 
     /// Replays a gap into a table of its own, as the one that took its place has moved on.
@@ -157,20 +179,20 @@ impl Database {
             table.files.set(treering_core::with_flushed(table.files.list(), files, &stem));
             next.next_sequence = next.next_sequence.max(next_sequence);
         };
-        self.commit_repair(signal, gap.time, change).await?;
+        self.commit_repair(signal, gap.time.end, change).await?;
         self.release_stem(&stem, true);
         tracing::info!(database = %self.target.database, object = gap.object, "a gap is closed");
         Ok(())
     }
 
-    /// A commit that changes answers, as no other does.
+    /// A commit that changes answers before `end`, as no other does. It counts as a removal.
     pub(super) async fn commit_repair(
         &self,
         signal: Signal,
-        time: TimeRange,
+        end: Timestamp,
         change: impl FnOnce(&mut Manifest),
     ) -> Result<()> {
-        let changes = &self.changes[signal as usize];
+        let (changes, time) = (&self.changes[signal as usize], TimeRange::new(Timestamp::MIN, end));
         // Before, for the manifest's copy, and after, since any write may publish the first.
         changes.lock().mark(self.target.token.0, time);
         self.commit(change, None).await?;

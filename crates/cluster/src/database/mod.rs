@@ -11,6 +11,7 @@ mod expiry;
 mod fill;
 mod flush;
 mod handoff;
+mod lost_claims;
 pub(crate) mod manifest;
 mod memory;
 mod mend;
@@ -21,11 +22,12 @@ mod state;
 mod sweep;
 mod write;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub(crate) use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs};
 pub(crate) use compaction::Compactor;
+pub(crate) use lost_claims::restore_lost_claims;
 use manifest::{Manifest, Position, Spare, Stored};
 pub(crate) use memory::Budget;
 pub(crate) use open::{Opening, explain};
@@ -41,7 +43,7 @@ use crate::{
     context::Context,
     protocol::message::Target,
     rate::Rate,
-    wal::{Stream, Wal},
+    wal::{LogId, Stream, Wal},
     watched::Watched,
 };
 
@@ -53,6 +55,8 @@ pub(crate) struct Shared {
     pub compactor: Compactor,
     /// When the next flush that only its age calls for may start.
     timed_flush_at: tokio::sync::Mutex<Duration>,
+    /// How many slots of a lost log are back, and since when.
+    restored_logs: Mutex<BTreeMap<LogId, (usize, Duration)>>,
 }
 
 impl Shared {
@@ -61,6 +65,7 @@ impl Shared {
             wal: Wal::new(cx.clone()),
             budget: Arc::new(Budget::new(cx.config.memory_bytes, cx.config.headroom.clone())),
             compactor: Compactor::new(cx.clone()),
+            restored_logs: Mutex::default(),
             timed_flush_at: Default::default(),
             cx,
         }

@@ -24,11 +24,12 @@ use sampler::Sampler;
 use tally::Tally;
 use tokio::time::{Instant, sleep_until, timeout_at};
 use treering_core::{
-    Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, Timestamp,
+    Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
+    Timestamp,
 };
 
 use crate::{
-    Holding, Lane, Lease, Map,
+    Holding, Lease, Map,
     context::{Context, within},
     database::damage::is_damage,
     membership::Membership,
@@ -38,6 +39,7 @@ use crate::{
         timers::{MAP_WRITE_GAP, WRITE_DEADLINE},
         view::nanos,
     },
+    reader::Reader,
     wal::Packed,
     writer::Writer,
 };
@@ -77,17 +79,22 @@ pub(crate) struct Gateway {
     sampler: Mutex<Sampler>,
     brakes: Brakes,
     damaged: Sightings,
-    receipts: Arc<Receipts>,
+    reader: Arc<Reader>,
+    receipts: Receipts,
 }
 
 impl Gateway {
-    pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
+    pub fn new(
+        cx: Arc<Context>,
+        writer: Arc<Writer>,
+        membership: Arc<Membership>,
+        reader: Arc<Reader>,
+    ) -> Self {
         let sampler = Mutex::new(Sampler::new(cx.now(), cx.random()));
         let outbox = Outbox::start(cx.clone(), writer.clone());
-        let receipts = Arc::new(Receipts::default());
-        cx.spawn(Lane::Control, receipts.clone().keep_following(cx.clone()));
         Self {
-            receipts,
+            receipts: Receipts::default(),
+            reader,
             outbox,
             writer,
             cx,
@@ -115,7 +122,7 @@ impl Gateway {
         let is_dormant =
             |part: &Part| matches!(map.holding(part.database), Some(Holding::Dormant(_)));
         if parts.len() > 1 && parts.iter().any(is_dormant) {
-            refusals.merge(self.write_waking(&map, batch, &parts, deadline).await?);
+            refusals.merge(self.write_waking(batch, &parts, deadline).await?);
             return refusals.unless_deferred();
         }
 
@@ -160,25 +167,32 @@ impl Gateway {
     /// Delivers the parts that no earlier attempt at the request has stored.
     async fn write_waking(
         &self,
-        map: &Arc<Map>,
         batch: &dyn Batch,
         parts: &[Part],
         deadline: Instant,
     ) -> Result<Refusals> {
-        let names = Vec::from_iter(parts.iter().map(|part| self.receipts.name(map, batch, part)));
-        let deliver = async |part, receipt: &Receipt| {
+        let names = Vec::from_iter(parts.iter().map(|part| Receipt::of(batch, part)));
+        let deliver = async |part: &Part, receipt: &Receipt| {
+            let stored_after = self.receipts.renew(receipt, self.cx.now());
+            if stored_after.is_some() {
+                self.cx.current_map().await?;
+            }
+            let wanted = (batch.signal(), TimeRange::inclusive(part.oldest, part.newest));
+            let changes = self.reader.changes_of(None, part.database, wanted).await;
+            let removal = changes.ok().map(|changes| changes.last_removal());
+            let is_retained = part.oldest >= self.cx.view.map().floor;
+            if is_retained && removal.is_some() && removal <= stored_after {
+                return Ok(Refusals::default());
+            }
             let refusals = self.deliver(batch, part, None, deadline - BRAKE_MARGIN).await?;
-            if refusals.is_empty() {
-                self.receipts.keep(receipt.clone(), self.cx.now());
+            if let Some(removal) = removal.filter(|_| refusals.is_empty()) {
+                self.receipts.keep(receipt.clone(), removal, self.cx.now());
             }
             Result::<_>::Ok(refusals)
         };
-        let (mut refusals, mut deliveries) = (Refusals::default(), FuturesUnordered::new());
-        for (part, receipt) in parts.iter().zip(&names) {
-            if !self.receipts.renew(receipt, self.cx.now()) {
-                deliveries.push(deliver(part, receipt));
-            }
-        }
+        let deliveries = parts.iter().zip(&names).map(|(part, receipt)| deliver(part, receipt));
+        let (mut refusals, mut deliveries) =
+            (Refusals::default(), FuturesUnordered::from_iter(deliveries));
         while !deliveries.is_empty() {
             let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
                 return Err(Error::Unavailable(format!(

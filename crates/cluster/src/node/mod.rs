@@ -49,7 +49,7 @@ struct Parts {
     membership: Arc<Membership>,
     coordinator: Arc<Coordinator>,
     gateway: Gateway,
-    reader: Reader,
+    reader: Arc<Reader>,
     was_ready: AtomicBool,
     _stop_on_drop: DropGuard,
 }
@@ -99,9 +99,10 @@ impl Node {
         let writer = Arc::new(Writer::new(cx.clone()));
         let membership = Arc::new(Membership::new(cx.clone(), writer.clone()));
         let coordinator = Arc::new(Coordinator::new(cx.clone(), membership.clone()));
+        let reader = Arc::new(Reader::new(cx.clone(), writer.clone(), membership.clone()));
         let parts = Arc::new(Parts {
-            gateway: Gateway::new(cx.clone(), writer.clone(), membership.clone()),
-            reader: Reader::new(cx.clone(), writer.clone()),
+            gateway: Gateway::new(cx.clone(), writer.clone(), membership.clone(), reader.clone()),
+            reader,
             was_ready: AtomicBool::new(false),
             _stop_on_drop: cx.stop.clone().drop_guard(),
             cx: cx.clone(),

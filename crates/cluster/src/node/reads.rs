@@ -48,6 +48,14 @@ impl Node {
     }
 }
 
+impl Reading {
+    /// On this, another node sees all that this one has seen so far, which may be more than the
+    /// query must. Kept results, and queries that share its run, rest on that.
+    pub fn basis(&self) -> Basis {
+        Basis(self.0.map().changed)
+    }
+}
+
 #[async_trait]
 impl Databases for Reading {
     async fn snapshots(&self, query: &Query, selection: Selection) -> Result<Vec<Snapshot>> {

@@ -145,6 +145,9 @@ pub(crate) struct Target {
 }
 
 impl Target {
+    /// No lease has its token.
+    pub const NOBODY: Self = Self { database: DatabaseId { epoch: 0, range: 0 }, token: Token(0) };
+
     /// Tells a gateway or querier to look for the database elsewhere.
     pub fn moved(self) -> Error {
         Error::Stale(format!("database {} is changing owner", self.database))

@@ -17,11 +17,13 @@ use crate::{
     Holding, Lane, Lease, Map, Placement,
     context::Context,
     database::manifest::{Delta, Manifest, Stored, TableEntry},
+    membership::Membership,
     owners::Attempts,
     protocol::{
         message::{Listed, Request, Target, Vouched},
         timers::READ_DEADLINE,
     },
+    safeguard::{self, Safeguard},
     writer::{Contents, Writer},
 };
 
@@ -33,14 +35,15 @@ type Lists = [Option<(u64, FileList)>; 3];
 pub(crate) struct Reader {
     cx: Arc<Context>,
     writer: Arc<Writer>,
+    membership: Arc<Membership>,
     /// With the generation of the map by which it was last pruned.
     known: Mutex<(u64, BTreeMap<DatabaseId, Lists>)>,
     ownerless: ownerless::Looks,
 }
 
 impl Reader {
-    pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
-        Self { cx, writer, known: Mutex::default(), ownerless: Default::default() }
+    pub fn new(cx: Arc<Context>, writer: Arc<Writer>, membership: Arc<Membership>) -> Self {
+        Self { cx, writer, membership, known: Mutex::default(), ownerless: Default::default() }
     }
 
     pub async fn snapshots(
@@ -80,7 +83,7 @@ impl Reader {
         };
         let owned = |lease, target| self.ask_owner(lease, target, selection, query);
         let Contents { list, unflushed, view } =
-            self.ask(query, id, (selection.signal, selection.time), stored, owned).await?;
+            self.ask(Some(query), id, (selection.signal, selection.time), stored, owned).await?;
         query.charge(unflushed.len())?;
         // Readers of files never see the selection, and learn of the floor from this alone.
         let time = database.bounds.time.intersect(retained);
@@ -89,7 +92,27 @@ impl Reader {
     }
 
     pub async fn changes(&self, query: &Query, scope: &Scope) -> Result<Survey> {
-        let (signal, time) = (scope.signal, scope.time);
+        let of = move |id| async move {
+            Result::<_>::Ok((
+                id,
+                self.changes_of(Some(query), id, (scope.signal, scope.time)).await?,
+            ))
+        };
+        let map = self.cx.fresh_map().await?;
+        let ids = Vec::from_iter(map.overlapping(&scope.keys, scope.time).map(|found| found.id));
+        let databases =
+            stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
+        let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
+        Ok(Survey { floor: map.floor, first_epoch, databases })
+    }
+
+    /// As of this node's map or a later one. It wakes no database that is rightly dormant.
+    pub async fn changes_of(
+        &self,
+        query: Option<&Query>,
+        id: DatabaseId,
+        wanted @ (signal, _): (Signal, TimeRange),
+    ) -> Result<Changes> {
         let owned = move |lease: Lease, target| async move {
             let vouched = Vouched::by_own_querier();
             if lease.member == self.cx.id {
@@ -100,16 +123,7 @@ impl Reader {
                 self.cx.exchange(&self.address(lease, target)?, &request, None).await?;
             wire::decode::<Changes>(&changes)
         };
-        let of = move |id| async move {
-            let stored = |table: &TableEntry| Ok(table.changes.clone());
-            Result::<_>::Ok((id, self.ask(query, id, (signal, time), stored, owned).await?))
-        };
-        let map = self.cx.fresh_map().await?;
-        let ids = Vec::from_iter(map.overlapping(&scope.keys, time).map(|found| found.id));
-        let databases =
-            stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
-        let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
-        Ok(Survey { floor: map.floor, first_epoch, databases })
+        self.ask(query, id, wanted, |table| Ok(table.changes.clone()), owned).await
     }
 
     /// Asks a database's owner, unless its manifest has all the `wanted` records.
@@ -117,7 +131,7 @@ impl Reader {
     /// The caller has seen a fresh map since the query began, so any later map will do as well.
     async fn ask<T, F: Future<Output = Result<T>>>(
         &self,
-        query: &Query,
+        query: Option<&Query>,
         id: DatabaseId,
         wanted: (Signal, TimeRange),
         stored: impl Fn(&TableEntry) -> Result<T>,
@@ -134,9 +148,13 @@ impl Reader {
                 let map = self.cx.view.map();
                 match map.holding(id) {
                     Some(Holding::Dormant(dormant)) => {
-                        let manifest =
-                            self.manifest(id, dormant.manifest_version, Some(query)).await?;
-                        return stored(manifest.table(wanted.0));
+                        let manifest = self.manifest(id, dormant.manifest_version, query).await?;
+                        if manifest.is_at_rest(dormant)
+                            || !safeguard::holds(Safeguard::Confirmation)
+                        {
+                            return stored(manifest.table(wanted.0));
+                        }
+                        self.membership.ask_to_wake(id);
                     }
                     None => return stored(&TableEntry::default()),
                     Some(Holding::Vacant | Holding::Owned { .. }) => {}
@@ -189,17 +207,13 @@ impl Reader {
         Ok(Contents { list, unflushed, view: None })
     }
 
-    /// A dormant database's manifest. If it has been woken meanwhile a later version is found,
-    /// whose files hold the same records or more.
+    /// A dormant database's manifest. If it has been woken meanwhile a later version is found.
     pub async fn manifest(
         &self,
         id: DatabaseId,
         version: u64,
         query: Option<&Query>,
     ) -> Result<Arc<Manifest>> {
-        if version == 0 {
-            return Ok(Arc::default());
-        }
         // Never on disk: a bucket that is restored from a copy gives versions new meanings.
         let identity =
             u128::from(id.epoch) << 96 | u128::from(id.range) << 64 | u128::from(version);

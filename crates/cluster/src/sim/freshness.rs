@@ -2,14 +2,15 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::try_join_all;
 use tokio::time::sleep;
-use treering_core::{KeySet, Signal, TimeRange};
+use treering_core::{Databases, KeySet, Query, Signal, TimeRange};
 
 use super::{
     chaos::hurried,
     clients::selection,
     cluster::{Cluster, DAY, SEEDS, seconds},
-    simulate,
+    simulate, toy,
     world::Host,
 };
 use crate::{
@@ -169,5 +170,36 @@ fn an_owner_that_is_cut_off_stops_answering_before_its_heir_skips_the_wait() {
         };
         futures::join!(lose_bucket, write_then_read);
         cluster
+    });
+}
+
+/// A task keeps its helper's answer as true up to the changes that its own node has seen.
+#[test]
+fn a_helper_with_an_old_map_reads_all_that_its_worker_has_seen() {
+    simulate(async {
+        let (cluster, _) = Cluster::with_dormant_epoch(0).await;
+        let (world, clients, past) = (&cluster.world, &cluster.clients, cluster.ago(2 * DAY));
+        let (worker, helper) = (world.coordinator().unwrap(), cluster.other_than_coordinator());
+        let wanted = selection(Signal::Logs, KeySet::all(), TimeRange::inclusive(past, past));
+        let (node, helping) = (worker.node().unwrap(), helper.node().unwrap());
+        let begin = async move {
+            let basis = node.read(&Query::default(), async |basis| Ok(basis)).await.unwrap();
+            node.reading(basis).await.unwrap()
+        };
+        let reading = worker.run(begin).await.unwrap();
+        clients.avoided.lock().insert(helper.machine);
+        helper.freeze();
+        world.firewalled.lock().insert(helper.machine);
+        cluster.keep_days(3).await;
+        clients.send(Signal::Logs, clients.records(20, 64, past)).await;
+        sleep(seconds(60)).await;
+        let basis = reading.basis();
+        helper.resume();
+        let help = helper.run(async move {
+            let reading = helping.reading(basis).await?;
+            let snapshots = reading.snapshots(&Query::default(), wanted.clone()).await?;
+            try_join_all(snapshots.iter().map(|snapshot| toy::read(snapshot, &wanted))).await
+        });
+        assert_eq!(help.await.unwrap().unwrap().concat().len(), 20);
     });
 }

@@ -29,7 +29,7 @@ impl Cluster {
         Bucket::data(Client::new(&self.world, None, false))
     }
 
-    async fn manifest(&self, id: DatabaseId) -> Manifest {
+    pub(super) async fn manifest(&self, id: DatabaseId) -> Manifest {
         Manifest::clone(&Stored::load(&self.bucket(), id, 1).await.unwrap().manifest)
     }
 
@@ -164,6 +164,22 @@ fn a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored() {
             cluster.clients.audit(&cluster.world.hosts()[0]).await;
             cluster.assert_only_queries_failed();
             assert_eq!(cluster.problems().await, "");
+        });
+    }
+}
+
+#[test]
+fn a_busy_log_may_be_copied_back_slot_by_slot() {
+    for seed in 0..4 {
+        simulate(async {
+            let (cluster, slots) = lose_a_busy_log(seed, Config::new("")).await;
+            for slot in slots {
+                cluster.put_back(vec![slot]);
+                sleep(seconds(30)).await;
+            }
+            sleep(seconds(135)).await;
+            cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            assert_eq!(cluster.world.violations(), Vec::<String>::new());
         });
     }
 }

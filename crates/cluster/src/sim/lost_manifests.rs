@@ -8,10 +8,11 @@ use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange};
 
 use super::{
     chaos::hurried,
-    clients::selection,
+    clients::{Clients, selection},
     cluster::{Cluster, DAY, SEEDS, seconds},
     damage::count,
     simulate,
+    world::World,
 };
 use crate::{Config, layout};
 
@@ -35,15 +36,15 @@ impl Cluster {
         sleep(seconds(1)).await;
     }
 
-    /// A query may fail, but must not be short.
-    async fn assert_a_start_hides_nothing(&self) {
-        for machine in 0..self.world.hosts().len() {
-            self.world.boot(machine);
-        }
+    /// It is named only if the map knows of a later version.
+    async fn assert_a_start_has_all_or_names_the_manifest(&self, records: u64) {
+        let is_known = self.problems().await.contains(manifest().as_ref());
+        self.world.boot(0);
         sleep(seconds(15)).await;
-        let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
-        let _ = self.clients.query_any_node(all).await;
-        self.assert_only_queries_failed();
+        match is_known {
+            true => self.assert_queries_of(Signal::Metrics, &manifest()).await,
+            false => assert_eq!(self.audit(0).await as u64, records),
+        }
     }
 }
 
@@ -212,36 +213,60 @@ fn an_owner_that_slept_through_the_command_acknowledges_nothing_after_it() {
 }
 
 #[test]
-#[should_panic(expected = "lacks the acknowledged")]
-fn known_issue_a_rollback_of_both_to_before_a_takeover_is_noticed_after_any_crash() {
+fn a_rollback_to_before_takeovers_that_no_map_recorded_loses_nothing() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 1, Config::new("")).await;
-            cluster.send_now(Signal::Logs, 4).await;
+            cluster.send_now(Signal::Metrics, 4).await;
             cluster.kill(0).await;
-            let older = cluster.world.store.find("0-0/manifest");
-            cluster.world.boot(0);
-            cluster.send_now(Signal::Logs, 1).await;
-            cluster.kill(0).await;
+            let (older, takeovers) = (cluster.world.store.find("0-0/manifest"), 1 + seed % 2);
+            for _ in 0..takeovers {
+                cluster.world.boot(0);
+                cluster.send_now(Signal::Metrics, 1).await;
+                cluster.kill(0).await;
+            }
             cluster.put_back(older);
-            cluster.assert_a_start_hides_nothing().await;
+            cluster.assert_a_start_has_all_or_names_the_manifest(20 + 5 * takeovers).await;
         });
     }
 }
 
 #[test]
-#[should_panic(expected = "lacks the acknowledged")]
-fn known_issue_a_rollback_of_the_map_and_its_spare_is_noticed() {
-    simulate(async {
-        let (cluster, past) = Cluster::with_dormant_epoch(0).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
-        let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
-        clients.send(Signal::Logs, clients.records(10, 64, past)).await;
-        world.hosts().iter().for_each(|host| host.kill());
-        sleep(seconds(1)).await;
-        world.store.tamper(&layout::map(), Some(map));
-        cluster.take_away("spare/");
-        cluster.put_back(spares);
-        cluster.assert_a_start_hides_nothing().await;
-    });
+fn the_loss_of_a_folder_that_no_map_recorded_loses_nothing() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let world = World::new(seed, Config::new(""), 20..200);
+            world.add_machines(1);
+            let cluster = Cluster { clients: Clients::new(&world), world };
+            cluster.send_now(Signal::Metrics, 1).await;
+            cluster.kill(0).await;
+            cluster.take_away("db/");
+            cluster.assert_a_start_has_all_or_names_the_manifest(5).await;
+        });
+    }
+}
+
+#[test]
+fn a_rollback_of_the_map_and_its_spare_hides_no_woken_database() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let (cluster, past) = Cluster::with_dormant_epoch(seed).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            let (map, spares) = (world.store.map().unwrap().encode(), world.store.find("spare/"));
+            clients.send(Signal::Logs, clients.records(10, 64, past)).await;
+            world.hosts().iter().for_each(|host| host.kill());
+            sleep(seconds(1)).await;
+            world.store.tamper(&layout::map(), Some(map));
+            cluster.take_away("spare/");
+            cluster.put_back(spares);
+            (0..3).for_each(|machine| drop(world.boot(machine)));
+            // Long enough for unlisted logs to be deleted, or not.
+            sleep(seconds(if seed % 2 == 0 { 120 } else { 2 })).await;
+            let all = selection(Signal::Logs, KeySet::all(), TimeRange::ALL);
+            let _ = clients.query_any_node(all.clone()).await;
+            sleep(seconds(60)).await;
+            assert_eq!(clients.query_any_node(all).await, Ok(10), "seed {seed}");
+            cluster.assert_only_queries_failed();
+        });
+    }
 }

@@ -5,7 +5,7 @@ use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
-use treering_core::{KeySet, Signal, TimeRange};
+use treering_core::{DatabaseId, KeySet, Signal, TimeRange};
 
 use super::{
     changes::{since, survey},
@@ -195,5 +195,33 @@ fn the_same_retention_with_consent_deletes_what_expired_during_a_stop() {
         let change = retention(seconds(3600), Some(cluster.ago(seconds(3600))));
         cluster.node(0).configure(change).await.unwrap();
         assert_eq!(cluster.audit(0).await, 0);
+    });
+}
+
+#[test]
+fn a_lost_file_holds_up_the_deletion_of_no_other_files_records() {
+    simulate(async {
+        let cluster = Cluster::start(8, 1, hurried(30 * DAY)).await;
+        let (clients, store) = (&cluster.clients, &cluster.world.store);
+        let mut lost = Vec::new();
+        for signal in [Signal::Metrics, Signal::Logs] {
+            lost = store.find("segments/");
+            let ages = [20 * DAY, 2 * DAY];
+            let records = ages.map(|age| clients.records(5, 64, cluster.ago(age))).concat();
+            clients.send(signal, records).await;
+            sleep(seconds(30)).await;
+        }
+        store.tamper(&lost[0].0, None);
+        cluster.keep_days(7).await;
+        sleep(seconds(60)).await;
+        let mixed = async |signal| {
+            let manifest = cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await;
+            let files = manifest.table(signal).files.list().iter();
+            files.filter(|file| file.time.start < cluster.ago(7 * DAY)).count()
+        };
+        assert_eq!([mixed(Signal::Metrics).await, mixed(Signal::Logs).await], [1, 0]);
+        cluster.put_back(lost);
+        sleep(seconds(320)).await;
+        assert_eq!(mixed(Signal::Metrics).await, 0);
     });
 }

@@ -1,11 +1,13 @@
 //! Late records for more dormant databases than a writer can hold.
 
 use tokio::time::sleep;
-use treering_core::Signal;
+use treering_core::{KeySet, Signal, TimeRange};
 
 use super::{
     chaos::hurried,
+    clients::selection,
     cluster::{Cluster, DAY, seconds},
+    settings::retention,
     simulate, toy,
 };
 use crate::{Config, Scaling};
@@ -60,5 +62,49 @@ fn small_databases_wake_together() {
             cluster.world.elapsed() - began
         );
         cluster.audit(0).await;
+    });
+}
+
+#[test]
+fn a_resend_stores_again_a_part_whose_loss_was_accepted() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+        let earlier = cluster.world.store.find("segments/");
+        clients.expect(Signal::Logs, &late);
+        assert!(clients.try_send(host, Signal::Logs, &late).await.is_err());
+        sleep(seconds(120)).await;
+        let mut files = cluster.world.store.find("segments/").into_iter();
+        let (path, _) = files.find(|file| !earlier.contains(file)).unwrap();
+        cluster.world.store.tamper(&path, None);
+        cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+        while clients.try_send(host, Signal::Logs, &late).await.is_err() {}
+        assert_eq!(cluster.audit(0).await, 59);
+    });
+}
+
+#[test]
+fn a_resend_stores_again_a_part_that_a_shorter_retention_deleted() {
+    simulate(async {
+        let (cluster, mut late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+        late[0].time = cluster.ago(DAY / 2);
+        clients.expect(Signal::Logs, &late);
+        let is_stored = async || {
+            let time = TimeRange::inclusive(late[0].time, late[0].time);
+            clients.query(host, selection(Signal::Logs, KeySet::all(), time)).await.unwrap() == 1
+        };
+        while !is_stored().await {
+            assert!(clients.try_send(host, Signal::Logs, &late).await.is_err());
+        }
+        sleep(seconds(60)).await;
+        cluster.node(0).configure(retention(DAY / 4, Some(cluster.ago(DAY / 4)))).await.unwrap();
+        sleep(seconds(60)).await;
+        clients.forget_expired();
+        cluster.node(0).configure(retention(DAY, None)).await.unwrap();
+        assert!(!is_stored().await);
+        clients.expect(Signal::Logs, &late);
+        while clients.try_send(host, Signal::Logs, &late).await.is_err() {}
+        assert_eq!(cluster.audit(0).await, 59);
     });
 }

@@ -22,7 +22,7 @@ use pace::Pace;
 pub(crate) use packed::{Packed, is_text};
 use parking_lot::Mutex;
 pub(crate) use queue::Landing;
-pub(crate) use scan::{Scanner, Slot, is_seal};
+pub(crate) use scan::{Scanner, Slot, is_seal, owners_in};
 use serde::{Deserialize, Serialize};
 pub(crate) use slot::Record;
 pub(crate) use stream::{Landings, Stream};

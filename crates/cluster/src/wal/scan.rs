@@ -85,6 +85,14 @@ pub(crate) fn is_seal(object: &ObjectMeta) -> bool {
     [SEAL_BYTES, format1::HEADER_BYTES].contains(&object.size)
 }
 
+/// Whose sections a log has, as far as its footers say, among the slots that its writer has kept.
+pub(crate) async fn owners_in(bucket: &Bucket, log: LogId) -> Result<BTreeSet<Target>> {
+    let scanner = Scanner::new(bucket.clone(), Source::Shared { log, from: 0 }, Target::NOBODY, 0);
+    let Index { directories, needed_from, .. } = scanner.look().await?;
+    let sections = directories.range(needed_from..).flat_map(|(_, own)| &own.sections);
+    Ok(sections.map(|section| section.target).collect())
+}
+
 /// Reads on from where it last stopped. If a call is cancelled, nothing is skipped.
 pub(crate) struct Scanner {
     bucket: Bucket,

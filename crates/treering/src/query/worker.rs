@@ -65,7 +65,7 @@ impl Worker {
     async fn run_on(&self, basis: Basis, query: &Query, assignment: &Assignment) -> Result<Bytes> {
         // Before the task can join another's run, which then has that map too.
         let reading = self.node.reading(basis).await?;
-        let assignment = Assignment { basis: Some(basis), ..assignment.clone() };
+        let assignment = assignment.clone();
         let surroundings = Arc::new(Surroundings { worker: self.clone(), reading, assignment });
         let (Surroundings { worker, assignment, .. }, mut restarts) = (&*surroundings, 0);
         loop {
@@ -115,12 +115,13 @@ impl Helpers for Surroundings {
 
     async fn run(&self, helper: usize, query: &Query, task: Bytes) -> Result<Bytes> {
         metrics::counter!("treering_query_tasks_shared_total").increment(1);
-        let Self { worker: Worker { node, peers, .. }, assignment, .. } = self;
+        let Self { worker: Worker { node, peers, .. }, reading, assignment } = self;
         // The whole reply is kept here.
         let piece = Assignment {
             task,
             may_reuse_results: false,
             helpers: Vec::new(),
+            basis: Some(reading.basis()),
             ..assignment.clone()
         };
         piece.send(node, peers, assignment.helpers[helper], query).await

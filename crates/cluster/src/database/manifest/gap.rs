@@ -9,7 +9,7 @@ use super::{FileSet, LogEntry};
 use crate::{
     protocol::message::Target,
     store::Bucket,
-    wal::{Scanner, Slot},
+    wal::{LogId, Scanner, Slot},
 };
 
 /// In the number of a gap's slot: that slot and all later ones of its log.
@@ -74,6 +74,12 @@ impl Gap {
         self.slots.iter().map(move |&(LogEntry { token, source }, number)| {
             Slot::at(source, Target { database, token }, number)
         })
+    }
+
+    /// The logs of which it takes in all the rest, however long they were.
+    pub fn open_ends(&self) -> impl Iterator<Item = LogId> {
+        let open = self.slots.iter().filter(|(_, number)| number & AND_THE_REST != 0);
+        open.filter_map(|(log, _)| log.source.log())
     }
 
     /// Finds the rest of a log, and leaves out the slots that their writer has said that nothing needs. A slot that no footer

@@ -134,6 +134,12 @@ impl Manifest {
         Dormant { manifest_version: self.version, expires }
     }
 
+    /// Whether its files have all records, as a map with `dormant` takes them to. If not, it has been
+    /// woken since that map, which may have been put back from a copy and so never get to know.
+    pub fn is_at_rest(&self, dormant: Dormant) -> bool {
+        self.version == dormant.manifest_version || self.logs.is_empty()
+    }
+
     pub fn usage(&self) -> Usage {
         let lists = self.tables.each_ref().map(|table| table.files.list());
         Usage {

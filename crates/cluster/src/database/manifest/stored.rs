@@ -125,12 +125,11 @@ impl Stored {
 
     /// A manifest of at least this version, in one request unless it is damaged.
     pub async fn at_least(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<Arc<Manifest>> {
-        if let Some((Ok(own), _)) = read(bucket, layout::manifest(id)).await?
-            && own.version >= version
-        {
-            return resolve(own, bucket, id).await;
+        match read(bucket, layout::manifest(id)).await? {
+            Some((Ok(own), _)) if own.version >= version => resolve(own, bucket, id).await,
+            None if version == 0 => Ok(Arc::default()),
+            _ => Ok(Self::load(bucket, id, version).await?.manifest),
         }
-        Ok(Self::load(bucket, id, version).await?.manifest)
     }
 
     /// Swaps a new owner's token and log into the manifest. It may be repeated.
@@ -155,6 +154,9 @@ impl Stored {
                 next.version = Manifest::first_version(token).max(next.version + 1);
                 next.token = token;
                 next.logs.push(LogEntry { token, source });
+            } else if next.logs.iter().all(|log| log.source.log() != source.log()) {
+                // A map that was rolled back has granted this token again.
+                return Err(superseded(owner));
             } else if self.damage.is_none() {
                 return Ok(self);
             }
