@@ -19,3 +19,5 @@ file is loaded again, and series with such labels then get the right ones. A `Pr
 Nine real rule files and 36 odd ones were loaded into d01889f and this build. Two differ for the worse, where the library follows YAML 1.2 and has no option:
 a comment with no space before it (`{a: b}#c`) is refused, and a `|` text that ends a file with no final newline gains one. That comparison also showed that
 errors had lost the place of the rule, which `serde_path_to_error` now gives.
+
+Those differences were [fixed by another reader](bug-rule-file-syntax-changed.md).

@@ -313,20 +313,38 @@ fn decode(bytes: &[u8]) -> Result<Groups> {
 
 #[cfg(test)]
 mod tests {
-    use serde_json::json;
+    use serde_json::{Value, json};
 
     use super::*;
+    use crate::text::Texts;
 
-    #[test]
-    fn a_long_text_that_stored_rules_repeat_is_held_once() {
-        let rule = json!({"alert": "A", "expr": "up", "annotations": {"a": "x".repeat(1000)}});
+    fn stored_annotations(both: [Value; 2]) -> [Texts; 2] {
+        let rules = both.map(|own| json!({"alert": "A", "expr": "up", "annotations": own}));
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
-        let group = json!({"name": "g", "rules": [rule, rule]});
+        let group = json!({"name": "g", "rules": rules});
         let object =
             json!({"format": 1, "groups": [{"key": key, "created_ms": 1, "group": group}]});
         let groups = decode(&zstd::encode_all(object.to_string().as_bytes(), 1).unwrap()).unwrap();
         let rules = &groups.values().next().unwrap().group.rules;
-        assert_eq!(rules[0].annotations["a"].as_ptr(), rules[1].annotations["a"].as_ptr());
+        [0, 1].map(|place| rules[place].annotations.clone())
+    }
+
+    #[test]
+    fn a_long_text_that_stored_rules_repeat_is_held_once() {
+        let [a, b] =
+            stored_annotations([0, 1].map(|n| json!({"a": "x".repeat(1000), "b": n.to_string()})));
+        assert_eq!(a.get("a").unwrap().as_ptr(), b.get("a").unwrap().as_ptr());
+    }
+
+    #[test]
+    fn short_labels_that_stored_rules_repeat_are_held_once_even_beside_others() {
+        let many = |own: &str| {
+            (0..3000).map(|n| n.to_string()).chain([own.into()]).map(|name| (name, "x")).collect()
+        };
+        let [a, b] = stored_annotations(["15a", "27b"].map(many));
+        let places = |texts: &Texts| Vec::from_iter(texts.iter().map(|own| own.1.as_ptr()));
+        let (a, b) = (places(&a), places(&b));
+        assert!(a.iter().filter(|own| b.contains(own)).count() > 2700);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     rule::Rule,
-    text::{Texts, nullable, shared, texts},
+    text::{Texts, nullable, shared},
 };
 
 const DEFAULT_INTERVAL_MS: i64 = 60_000;
@@ -16,8 +16,6 @@ const MIN_INTERVAL_MS: i64 = 1000;
 const MAX_NAME_BYTES: usize = 1024;
 /// Every node that answers queries holds all of them.
 const MAX_TENANT_BYTES: usize = 128 << 20;
-/// What a label or annotation takes beside its text.
-const ENTRY_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -53,7 +51,7 @@ pub struct Group {
     /// The most series or alerts that one rule may give. Zero is no limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub limit: Option<usize>,
-    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "Texts::is_empty")]
     pub labels: Texts,
     /// Thanos's. No answer here is ever partial.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -75,9 +73,9 @@ pub struct Definition {
     pub hold: Option<Period>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub keep_firing_for: Option<Period>,
-    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "Texts::is_empty")]
     pub labels: Texts,
-    #[serde(default, deserialize_with = "texts", skip_serializing_if = "BTreeMap::is_empty")]
+    #[serde(default, skip_serializing_if = "Texts::is_empty")]
     pub annotations: Texts,
 }
 
@@ -148,7 +146,7 @@ impl Group {
             both.into_iter().flatten().map(|period| period.0.len()).sum()
         };
         let own = |rule: &Definition| {
-            let texts = bytes_of(&rule.labels) + bytes_of(&rule.annotations);
+            let texts = rule.labels.bytes() + rule.annotations.bytes();
             rule.name().len()
                 + rule.expr.len()
                 + texts
@@ -156,7 +154,7 @@ impl Group {
         };
         let settings = periods([&self.interval, &self.query_offset])
             + self.partial_response_strategy.as_ref().map_or(0, String::len);
-        let labels = bytes_of(&self.labels) * self.rules.len().max(1);
+        let labels = self.labels.bytes() * self.rules.len().max(1);
         settings + labels + self.rules.iter().map(own).sum::<usize>()
     }
 
@@ -189,8 +187,4 @@ pub fn check_tenant_bytes<'a>(groups: impl IntoIterator<Item = &'a Group>) -> Re
         MAX_TENANT_BYTES >> 20,
         bytes.div_ceil(1 << 20)
     )))
-}
-
-fn bytes_of(texts: &Texts) -> usize {
-    texts.iter().map(|(name, text)| ENTRY_BYTES + name.len() + text.len()).sum()
 }

@@ -27,6 +27,7 @@ mod rule;
 mod schedule;
 mod text;
 mod upload;
+mod yaml;
 
 use std::sync::{Arc, atomic::AtomicUsize};
 

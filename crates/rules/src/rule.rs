@@ -14,6 +14,7 @@ use crate::{
     Config,
     alert::NAME_LABEL,
     group::{Definition, Group, Language, millis},
+    text::Texts,
 };
 
 /// Whatever its group's limit. Each alert is in every checkpoint.
@@ -32,8 +33,9 @@ pub struct Rule {
     pub alerting: Option<Alerting>,
     /// The metrics that it reads, or `None` if that may be any.
     reads: Option<Vec<String>>,
-    labels: Vec<(String, Text)>,
-    annotations: Vec<(String, Text)>,
+    /// Its group's, and then its own.
+    labels: [Texts; 2],
+    annotations: Texts,
     limit: usize,
 }
 
@@ -41,12 +43,6 @@ pub struct Rule {
 pub struct Alerting {
     pub hold_ms: i64,
     pub keep_firing_ms: i64,
-}
-
-enum Text {
-    Plain(Arc<str>),
-    /// It takes many times its length once parsed, so only an evaluation that needs it does that.
-    Template(Arc<str>),
 }
 
 pub enum Found {
@@ -73,17 +69,6 @@ impl Rule {
         } else if rule.record.contains(['{', '}']) {
             return Err("`record` is a metric's name, and its labels go in `labels`".into());
         }
-        let compile = |(name, text): (&String, &Arc<str>)| {
-            if name.is_empty() || name == METRIC_NAME {
-                return Err(format!("{name:?} cannot be a label's name"));
-            } else if !is_alerting || !text.contains("{{") {
-                return Ok((name.clone(), Text::Plain(text.clone())));
-            } else if text.len() > MAX_TEMPLATE_BYTES {
-                return Err(format!("{name}: a template may have {MAX_TEMPLATE_BYTES} bytes"));
-            }
-            AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
-            Ok((name.clone(), Text::Template(text.clone())))
-        };
         let limits = &QueryLimits::default();
         let reads = match language {
             Language::Promql => treering_promql::metrics_read(&rule.expr, limits),
@@ -91,12 +76,20 @@ impl Rule {
                 treering_logql::check_metric_query(&rule.expr, limits).map(|()| Some(Vec::new()))
             }
         };
-        let labels: BTreeMap<_, _> = group.labels.iter().chain(&rule.labels).collect();
         let reads = reads.map_err(|error| format!("in {language:?}, {error}"))?;
-        // A template's `query` may read anything.
-        let mut texts = labels.values().copied().chain(rule.annotations.values());
-        let may_query =
-            is_alerting && texts.any(|text| text.contains("{{") && text.contains("query"));
+        let (labels, mut may_query) = ([group.labels.clone(), rule.labels.clone()], false);
+        for (name, text) in merged(&labels).into_iter().chain(rule.annotations.iter()) {
+            if name.is_empty() || name == METRIC_NAME {
+                return Err(format!("{name:?} cannot be a label's name"));
+            } else if !is_alerting || !is_template(text) {
+                continue;
+            } else if text.len() > MAX_TEMPLATE_BYTES {
+                return Err(format!("{name}: a template may have {MAX_TEMPLATE_BYTES} bytes"));
+            }
+            AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
+            // A template's `query` may read anything.
+            may_query |= text.contains("query");
+        }
         let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
         Ok(Self {
             name: rule.name().into(),
@@ -104,8 +97,8 @@ impl Rule {
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
             reads: reads.filter(|_| !may_query),
-            labels: labels.into_iter().map(compile).collect::<Result<_, _>>()?,
-            annotations: rule.annotations.iter().map(compile).collect::<Result<_, _>>()?,
+            labels,
+            annotations: rule.annotations.clone(),
             limit: if is_alerting { limit.min(MAX_ALERTS) } else { limit },
         })
     }
@@ -134,9 +127,10 @@ impl Rule {
         };
         let (mut outcomes, mut seen, mut pacer) =
             (Vec::new(), HashSet::default(), Pacer::default());
+        let texts = [merged(&self.labels), self.annotations.iter().collect()];
         for (labels, value) in series {
-            let added = expander.expand(&self.labels, &labels, &value).await?;
-            let annotations = expander.expand(&self.annotations, &labels, &value).await?;
+            let added = expander.expand(&texts[0], &labels, &value).await?;
+            let annotations = expander.expand(&texts[1], &labels, &value).await?;
             let own = labels.iter().filter(|(name, _)| *name != METRIC_NAME);
             let added = added.iter().map(|(name, value)| (*name, value.as_str()));
             let labels = Labels::from_pairs(own.chain(added).chain([(name_label, &*self.name)]));
@@ -174,6 +168,14 @@ impl Rule {
     }
 }
 
+fn merged(labels: &[Texts; 2]) -> BTreeMap<&str, &Arc<str>> {
+    labels.iter().flat_map(Texts::iter).collect()
+}
+
+fn is_template(text: &str) -> bool {
+    text.contains("{{")
+}
+
 /// Of a histogram, its count.
 pub fn number(value: &Value) -> f64 {
     match value {
@@ -194,23 +196,24 @@ struct Expander<'a> {
 impl Expander<'_> {
     async fn expand<'t>(
         &mut self,
-        texts: &'t [(String, Text)],
+        texts: &BTreeMap<&'t str, &Arc<str>>,
         labels: &Labels,
         value: &Value,
     ) -> Result<Vec<(&'t str, String)>> {
         let (mut expanded, mut charge) = (Vec::new(), Charge::new(self.query));
-        for (name, text) in texts {
-            let text = match text {
-                Text::Plain(text) => text.to_string(),
-                Text::Template(template) => (self.run(template, labels, number(value)).await?)
+        for (&name, text) in texts {
+            let text = match self.rule.alerting.is_some() && is_template(text) {
+                false => text.to_string(),
+                true => (self.run(text, labels, number(value)).await?)
                     .unwrap_or_else(|cause| format!("<error expanding template: {cause}>")),
             };
             charge.add(text.len())?;
-            expanded.push((name.as_str(), text));
+            expanded.push((name, text));
         }
         Ok(expanded)
     }
 
+    /// It takes many times its length once parsed, so only an evaluation that needs it does that.
     fn parse(&mut self, source: &Arc<str>) -> Result<Arc<AlertTemplate>> {
         if let Some(template) = self.parsed.get(source) {
             return Ok(template.clone());

@@ -94,7 +94,7 @@ async fn rules(
         wanted.peek().is_none() || wanted.any(|wanted| wanted == name)
     };
     let is_wanted = |rule: &Definition| {
-        let label = |name: &str| rule.labels.get(name).map_or("", |text| text);
+        let label = |name: &str| rule.labels.get(name).unwrap_or_default();
         let matches =
             |all: &Vec<treering_core::Matcher>| all.iter().all(|m| m.matches(label(m.name())));
         kind.is_none_or(|kind| (kind == "alert") == rule.record.is_empty())

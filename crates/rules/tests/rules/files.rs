@@ -75,3 +75,43 @@ async fn a_template_of_many_large_patterns_fails_alone() {
     let shown: Value = cluster.alerts().await[0]["annotations"].take();
     assert!(shown["many"].as_str().unwrap().contains("CPU time") && shown["one"] == "2", "{shown}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn yaml_is_read_as_prometheus_reads_it() {
+    let cluster = Cluster::start(1).await;
+    let head = "name: g\nrules:\n- alert: A\n  expr: up\n  annotations:";
+    let mut faults = Vec::new();
+    for (rest, expected) in [
+        ("\n    a: \"x\"#comment\n", "x"),
+        (" {a: x}#comment\n", "x"),
+        ("\n    a: |#comment\n      x\n", "x\n"),
+        ("\n    a: |\n      x", "x"),
+        ("\n    a: |+\n      x", "x"),
+        ("\n    a: >\n      x\n      y", "x y"),
+        ("\n    a: |\r\n      x\r\n      y\r\n", "x\ny\n"),
+        ("\n    a: 'x\ny'\n", "x y"),
+        ("\n    a: !!str null\n", "null"),
+        ("\n    a: !mine x\n", "x"),
+        ("\n    a: x\n    <<: {a: y}\n", "x"),
+        ("\n    <<: [{a: x}, {a: y}]\n", "x"),
+        (" {b: &n y, c: &n x, a: *n}", "x"),
+    ] {
+        let (status, reply) =
+            cluster.call("POST", "/config/v1/rules/ns", &format!("{head}{rest}")).await;
+        let found = cluster.groups().await[0]["rules"][0]["annotations"]["a"].clone();
+        faults.extend((status != 202 || found != expected).then_some((rest, reply, found)));
+    }
+    assert_eq!(faults, []);
+    cluster.store("ns", "mine: 1\nspec: {groups: [{name: g, limit: 0x10}]}").await;
+    for (rest, cause) in [
+        (" {a: x, a: y}", "`a` is there twice at line 5"),
+        (" {<<: x}", "only maps"),
+        (" &n {a: *n}", "unknown anchor"),
+        (" {a: [x]}", "in `rules[0].annotations.a`"),
+        (" {a: 'x}", "line 5"),
+    ] {
+        let (status, reply) =
+            cluster.call("POST", "/config/v1/rules/ns", &format!("{head}{rest}")).await;
+        assert!(status == 400 && reply.contains(cause), "{rest}: {reply}");
+    }
+}
