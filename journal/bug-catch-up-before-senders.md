@@ -13,11 +13,17 @@ not yet have met the outage of writes that hides its data.
 
 **Test.** `after_an_outage_rules_wait_for_senders_and_end_nothing_that_went_on`, with senders that take 5 and 40 s.
 
-**Cost.** Those waits, and one small write in each pass that ends something. The store cannot know that every sender has caught up. A sum
-that is evaluated after 8 s lacks a slower sender's part, and a sender that takes over 60 s still leaves a hole. `query_offset` remains the
-cure for those.
+**Cost.** Those waits, and one small write in each pass that ends something. The store cannot know that every sender has caught up. `query_offset` remains the
+cure for slower ones.
 
 **What did not work.** Two ideas were dropped on paper. Going by the gateway's own 503s would let one tenant's overload stop all rules.
 Evaluating again later cannot mend a time, since the first sample stays.
 
-**Still open** for those slow senders. No test shows that.
+**Second fix.** A sum that was evaluated after 8 s lacked a slower sender's part for good. Groups now wait as long as the outage lasted, up to 48 s, before they record.
+Endings wait twice as long, up to 60 s: with only a quarter more, an alert on a recorded series was resolved while that series's group still waited.
+A group that reads only what it gives itself does not wait. `a_sum_waits_for_the_slower_of_its_senders` failed before.
+
+**Its cost.** Recorded series come up to 48 s late after an outage, and once after their node starts. Alerts still fire on time.
+
+**Still open** for a sender that takes longer, and no fix is possible. A sender that has died and one that has yet to resend leave the same records, and
+the first needs an answer. `known_issue_a_sum_has_the_part_of_a_sender_that_resends_after_two_minutes` shows it.

@@ -12,7 +12,11 @@ written only if the group is still the node's.
 
 **Test.** `a_former_evaluator_delivers_nothing_that_it_had_queued`.
 
-**Cost.** Without a map, sending waits about 20 s. It then goes on, or every alert would lapse in an outage of the store. So a node that
-reaches Alertmanager and nothing else can still have a stale word.
+**Cost.** Without a map, sending waits about 20 s. It then goes on, or every alert would lapse in an outage of the store.
 
-**Still open** for a node that reaches only Alertmanager. No test shows that.
+**Second fix.** A node that reached Alertmanager and nothing else could still resolve an alert that had fired again elsewhere. Without a map, the words that
+would end an alert now wait. `a_node_with_no_map_renews_alerts_and_resolves_none_until_it_has_one` failed before. An alert that ended just before an outage of
+the store is resolved after it, or lapses.
+
+**Still open.** Such a node renews, for up to an hour, an alert that has ended elsewhere. No fix is possible: it sees the same when the store is down for all,
+and then nobody else will renew it. `known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended` shows it.

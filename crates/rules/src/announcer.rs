@@ -73,6 +73,10 @@ impl Announcer {
         }
     }
 
+    pub fn swap(&self, ids: [u64; 2]) {
+        crate::swap_entries(&mut self.rules.lock(), ids);
+    }
+
     /// Stops renewing a rule's alerts, with no word on them.
     pub fn forget(&self, id: u64) {
         self.rules.lock().remove(&id);

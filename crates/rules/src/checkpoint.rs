@@ -3,7 +3,7 @@
 //! The lines share the writers' logs with all other records, so they cost no request of their own.
 //! Many alerts or series overflow into a stream of their own, so that the rest stays quick to list.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{
@@ -20,6 +20,9 @@ const ANNEX: &str = "rules";
 const PIECE_BYTES: usize = 256 << 10;
 /// Past this, the rules' alerts and series overflow.
 const INLINE_BYTES: usize = 16 << 10;
+/// Release 0.3.0 reads no overflow. So for an hour after one of its nodes had the group, only this
+/// much overflows.
+const OLD_INLINE_BYTES: usize = 1 << 20;
 /// How many lines of an overflow are written, or read, at once.
 const PIECES_PER_WRITE: usize = 16;
 const PIECES_PER_READ: usize = 4;
@@ -40,6 +43,12 @@ pub struct Checkpoint {
     pub evaluator: String,
     /// By [`crate::group::Group::rule_ids`].
     pub rules: BTreeMap<u64, RuleState>,
+    /// Holds the earlier times at which recording rules were skipped or refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub owed_ms: Option<Range<i64>>,
+    /// The last time that release 0.3.0 evaluated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    old_release_ms: Option<i64>,
     /// Present until the rules' alerts and series have been read.
     #[serde(skip_serializing_if = "Option::is_none")]
     overflow: Option<Overflow>,
@@ -63,6 +72,8 @@ pub struct RuleState {
     /// Whether that error stops its alerts from being sent.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_silent: bool,
+    /// [`crate::group::Definition::fingerprint`]. Release 0.3.0 wrote none.
+    pub definition: Option<u64>,
     /// The time of its last samples.
     pub sampled_ms: Option<i64>,
     #[serde(skip_serializing_if = "Alerts::is_empty")]
@@ -137,7 +148,8 @@ impl Checkpoint {
         let lists = lists.filter(|(_, alerts, series)| !alerts.is_empty() || !series.is_empty());
         let json = to_json(&Vec::from_iter(lists));
         head.overflow = None;
-        if json.len() > INLINE_BYTES {
+        head.old_release_ms.take_if(|at| *at + OUTAGE_TOLERANCE_MS < time.millis());
+        if json.len() > head.old_release_ms.map_or(INLINE_BYTES, |_| OLD_INLINE_BYTES) {
             let (name, pieces) = (overflow_name(stored), pieces(&json));
             let line = |(place, piece)| (time.plus_nanos(place), format!("{nonce} {piece}"));
             let mut lines = (0..).zip(&pieces).map(line).peekable();
@@ -257,8 +269,37 @@ fn assemble(lines: &[(Labels, Timestamp, String)]) -> BTreeMap<String, Checkpoin
         pieces.insert(index.parse::<usize>().ok(), piece);
         if count.parse() == Ok(pieces.len()) {
             let json: String = std::mem::take(pieces).into_values().collect();
-            whole.extend(serde_json::from_str(&json).ok().map(|found| (name.to_owned(), found)));
+            whole.extend(parse(&json).map(|found| (name.to_owned(), found)));
         }
     }
     whole
+}
+
+fn parse(json: &str) -> Option<Checkpoint> {
+    let mut found: Checkpoint = serde_json::from_str(json).ok()?;
+    if found.rules.values().map(|rule| rule.definition).max() == Some(None) {
+        found.old_release_ms = found.time_ms;
+    }
+    Some(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn alerts_stay_where_the_release_before_reads_them_for_an_hour_after_its_turn() {
+        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
+        let stored = json!({"key": key, "created_ms": 1, "group": {"name": "g"}});
+        let stored: Stored = serde_json::from_value(stored).unwrap();
+        let mut state = parse(r#"{"time_ms": 1000, "rules": {"7": {"seconds": 1}}}"#).unwrap();
+        let alert = |pod: i32| (Labels::from_pairs([("pod", pod.to_string())]), Default::default());
+        let rule = state.rules.get_mut(&7).unwrap();
+        (rule.definition, rule.alerts) = (Some(1), Arc::new((0..1000).map(alert).collect()));
+        let state = parse(&to_json(&state)).unwrap();
+        let writes = |secs| state.to_batches(&stored, Timestamp::from_secs(secs)).len();
+        assert_eq!([writes(3600), writes(3700)], [1, 2]);
+    }
 }

@@ -111,6 +111,12 @@ impl Definition {
     pub fn name(&self) -> &str {
         if self.record.is_empty() { &self.alert } else { &self.record }
     }
+
+    /// Tells apart the rules that share a name and labels. Part of the storage format.
+    pub fn fingerprint(&self) -> u64 {
+        let parts = serde_json::to_vec(&(&self.record, &self.alert, &self.labels, &self.expr));
+        xxh3_64(&parts.expect("strings are JSON"))
+    }
 }
 
 impl Group {

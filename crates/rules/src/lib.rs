@@ -29,7 +29,11 @@ mod text;
 mod upload;
 mod yaml;
 
-use std::sync::{Arc, atomic::AtomicUsize};
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{Arc, atomic::AtomicUsize},
+};
 
 use async_trait::async_trait;
 use futures::future::BoxFuture;
@@ -80,6 +84,8 @@ pub struct Ruler {
     started_ms: i64,
     /// When this node could get no fresh map.
     outages: Mutex<Outages>,
+    /// When one of its groups last could not write, for the groups that start after that.
+    failed_writes: Mutex<Option<Range<i64>>>,
     /// What the alerts of its groups take.
     alert_bytes: AtomicUsize,
     /// YAML takes many times its size to read or write, so a node does one at a time.
@@ -89,10 +95,19 @@ pub struct Ruler {
 impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
         let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
-        let (started_ms, (outages, alert_bytes)) =
+        let (started_ms, (outages, failed_writes, alert_bytes)) =
             (config.host.time().millis(), Default::default());
         let yaml_turn = Arc::new(Semaphore::new(1));
-        Arc::new(Self { config, catalog, notifier, started_ms, outages, alert_bytes, yaml_turn })
+        Arc::new(Self {
+            config,
+            catalog,
+            notifier,
+            started_ms,
+            outages,
+            failed_writes,
+            alert_bytes,
+            yaml_turn,
+        })
     }
 
     /// Evaluates this node's groups and sends their alerts, until it is dropped.
@@ -127,6 +142,11 @@ impl Ruler {
 pub fn check_file(text: &str, is_logql: bool) -> Result<Option<String>> {
     let language = if is_logql { group::Language::Logql } else { group::Language::Promql };
     Ok(upload::Upload::parse(text, language)?.namespace)
+}
+
+fn swap_entries<T>(map: &mut BTreeMap<u64, T>, [a, b]: [u64; 2]) {
+    let swapped = [(b, map.remove(&a)), (a, map.remove(&b))];
+    map.extend(swapped.into_iter().filter_map(|(id, value)| Some((id, value?))));
 }
 
 fn rfc3339(millis: i64) -> String {

@@ -6,11 +6,13 @@
 use std::ops::Range;
 
 /// A takeover is shorter, and senders' requests wait through it.
-const SHORTEST_MS: i64 = 4000;
-/// Prometheus tries again within 5 s. This and the next are never longer than the outage itself.
-const RESEND_MS: i64 = 8000;
-/// The OpenTelemetry Collector tries again within 45 s.
-pub const SLOW_RESEND_MS: i64 = 60_000;
+pub const SHORTEST_MS: i64 = 4000;
+/// Prometheus tries again within 5 s, and the OpenTelemetry Collector within 45 s. A shorter outage
+/// is waited for as long as it lasted.
+const RESEND_MS: i64 = 48_000;
+/// Nothing ends for this long, or twice as long as a shorter outage, since the groups whose series
+/// a rule reads have to catch up too.
+pub const SETTLE_MS: i64 = 60_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Trust {
@@ -40,13 +42,28 @@ impl Outages {
         }
         let worked_at = self.worked_at.replace(attempt.end).unwrap_or(start);
         if has_failed || attempt.end - start >= SHORTEST_MS {
-            self.recent.retain(|outage| attempt.end < after(outage, SLOW_RESEND_MS));
+            self.recent.retain(|outage| attempt.end < settled_at(outage));
             match self.recent.last_mut() {
-                Some(last) if start <= last.end => *last = last.start.min(start)..attempt.end,
+                // Senders may not have got through between the two.
+                Some(last) if start <= last.end || has_failed && worked_at <= last.end => {
+                    *last = last.start.min(start)..attempt.end;
+                }
                 _ if attempt.end - worked_at.min(start) < SHORTEST_MS => {}
                 _ => self.recent.push(worked_at.min(start)..attempt.end),
             }
         }
+    }
+
+    /// When to try a write, so as to meet any outage that senders may not have got over by `time`.
+    /// A later one may be shorter, so each attempt halves what is left.
+    pub fn probe_at(&self, time: i64) -> Option<i64> {
+        let worked_at = self.worked_at.unwrap_or_default();
+        let at = worked_at.midpoint(time).max(worked_at + SHORTEST_MS).max(time - SETTLE_MS);
+        (at + SHORTEST_MS / 2 < time).then_some(at)
+    }
+
+    pub fn failing_since(&self) -> Option<i64> {
+        self.failing_since
     }
 
     pub fn is_failing(&self) -> bool {
@@ -55,7 +72,7 @@ impl Outages {
 
     /// Whether one has ended so lately that others may still be catching up.
     pub fn is_recent(&self, now: i64) -> bool {
-        self.recent.iter().any(|outage| now < after(outage, SLOW_RESEND_MS))
+        self.recent.iter().any(|outage| now < settled_at(outage))
     }
 
     pub fn overlaps(&self, time: Range<i64>) -> bool {
@@ -64,9 +81,9 @@ impl Outages {
 
     pub fn trust(&self, time: i64, now: i64) -> Trust {
         let trust = |outage: &Range<i64>| match now {
-            _ if !(outage.start..after(outage, RESEND_MS)).contains(&time) => Trust::Full,
-            now if now < after(outage, RESEND_MS) => Trust::None,
-            now if now < after(outage, SLOW_RESEND_MS) => Trust::Present,
+            _ if !(outage.start..settled_at(outage)).contains(&time) => Trust::Full,
+            now if now < resent_at(outage) => Trust::None,
+            now if now < settled_at(outage) => Trust::Present,
             _ => Trust::Full,
         };
         let ongoing = self.is_failing().then_some(Trust::None);
@@ -74,6 +91,10 @@ impl Outages {
     }
 }
 
-fn after(outage: &Range<i64>, most_ms: i64) -> i64 {
-    outage.end + most_ms.min(outage.end - outage.start)
+fn resent_at(outage: &Range<i64>) -> i64 {
+    outage.end + RESEND_MS.min(outage.end - outage.start)
+}
+
+fn settled_at(outage: &Range<i64>) -> i64 {
+    outage.end + SETTLE_MS.min(2 * (outage.end - outage.start))
 }

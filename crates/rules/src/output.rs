@@ -52,12 +52,13 @@ impl Output {
     }
 
     /// Stores what was added, but for the stale markers of series that a later rule `may_give`.
+    /// Returns whether that took a write.
     pub async fn store(
         &mut self,
         sink: &dyn Sink,
         tenant: &Tenant,
         mut may_give: impl FnMut(&Labels) -> bool,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (mut batch, mut rules) = (SampleBatch::new(tenant), Vec::new());
         for (rule, labels, value) in std::mem::take(&mut self.samples) {
             batch.series(labels.iter());
@@ -75,7 +76,7 @@ impl Output {
         self.metrics =
             self.ended.iter().filter_map(|own| own.get(METRIC_NAME)).map(Into::into).collect();
         if batch.is_empty() {
-            return Ok(());
+            return Ok(false);
         }
         let refusals = sink.write(Arc::new(batch)).await?;
         // A conflict is another evaluator's sample for the same time, which stays.
@@ -85,7 +86,7 @@ impl Output {
                 self.refusals.entry(rule).or_insert_with(|| refusal(first.reason, &first.example));
             }
         }
-        Ok(())
+        Ok(true)
     }
 }
 

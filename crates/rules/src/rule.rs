@@ -103,6 +103,12 @@ impl Rule {
         })
     }
 
+    /// Whether it may read anything but these metrics.
+    pub fn reads_beyond(&self, metrics: &HashSet<&str>) -> bool {
+        let is_beyond = |names: &Vec<String>| names.iter().any(|own| !metrics.contains(&**own));
+        self.language == Language::Logql || self.reads.as_ref().is_none_or(is_beyond)
+    }
+
     pub fn may_read(&self, metric: &str) -> bool {
         self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
     }

@@ -21,7 +21,7 @@ use crate::{
     checkpoint::OUTAGE_TOLERANCE_MS,
     evaluator::Evaluator,
     group::GroupKey,
-    outage::{SLOW_RESEND_MS, Trust},
+    outage::{SETTLE_MS, Trust},
 };
 
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
@@ -30,9 +30,11 @@ const WAKE_EVERY_MS: i64 = 5000;
 /// Groups that start together are this far apart, or else spread over their interval. Their queries
 /// go before all others, so a burst would stall dashboards.
 const START_SPACING: Duration = Duration::from_millis(25);
-/// Missed times are made up for, unless the group has gained nothing in this long.
+/// A group that has gained nothing in this long goes to the present, and owes the times between.
 const CATCH_UP_FOR: Duration = Duration::from_secs(30);
 const MAX_CATCH_UP: i64 = 60;
+/// A deleted group that is behind has this long for the times before its deletion.
+const FINISH_MS: i64 = 2 * SETTLE_MS;
 /// An evaluation that is later than this, beyond its interval, is no news for Alertmanagers.
 const NEWS_MS: i64 = 60_000;
 /// A group that is catching up stores a checkpoint this often.
@@ -144,32 +146,30 @@ impl Turn {
             *evaluator = Some(Evaluator::resume(&self.ruler, announcer, stored).await?);
             return Ok(true);
         };
-        if !Arc::ptr_eq(&self.stored, &group.stored) && self.stored != group.stored {
+        let Stored { is_deleted, changed_ms, .. } = *self.stored;
+        let last = group.time_at(changed_ms - 1);
+        let is_finishing = is_deleted
+            && now < changed_ms + FINISH_MS
+            && next_time(group, now) <= last
+            && !group.stored.is_deleted;
+        if !is_finishing && !Arc::ptr_eq(&self.stored, &group.stored) && self.stored != group.stored
+        {
             group.replace(self.stored.clone());
         }
         if !group.writes_are_failing() && group.retire_removed_rules().await? {
             group.checkpoint().await?;
         }
-        self.step(group).await.map(|()| true)
+        self.step(group, if is_finishing { last } else { group.time_at(now) }).await.map(|()| true)
     }
 
     /// Evaluates the next time that is due, or else waits a while.
-    async fn step(&mut self, group: &mut Evaluator) -> Result<()> {
-        let Stored { created_ms, revived_ms, is_deleted, .. } = *self.stored;
-        let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
-        let phase = (self.id % interval as u64) as i64;
-        let latest_at = |now: i64| now - (now - phase).rem_euclid(interval);
-        let (latest, first) =
-            (latest_at(now), latest_at(created_ms.max(revived_ms) - 1) + interval);
-        let next = match group.state.time_ms {
-            Some(last) => first.max(latest_at(last) + interval),
-            None if now - first <= OUTAGE_TOLERANCE_MS => first,
-            None => latest,
-        };
+    async fn step(&mut self, group: &mut Evaluator, latest: i64) -> Result<()> {
+        let (interval, now) = (group.stored.group.interval_ms(), self.ruler.now_millis());
+        let (next, is_deleted) = (next_time(group, now), group.stored.is_deleted);
         let is_due = next <= latest && !is_deleted;
         let is_recent = |time| now - time <= interval + NEWS_MS;
         // The wait for senders comes on top of an outage.
-        let mut time = next.max(latest_at(latest - MAX_CATCH_UP * interval - SLOW_RESEND_MS));
+        let mut time = next.max(group.time_at(latest - MAX_CATCH_UP * interval - SETTLE_MS));
         if is_due && (group.trust(time) == Trust::None || !is_recent(time)) {
             group.preview(latest).await?;
         }
@@ -177,12 +177,18 @@ impl Turn {
             return group.probe().await;
         } else if !is_due || group.trust(time) == Trust::None {
             self.behind = None;
+            let probe_at = group.probe_at(next);
+            if probe_at.is_some_and(|at| at <= now) && !is_due {
+                return group.probe().await;
+            } else if !is_due && group.make_up().await? {
+                return Ok(());
+            }
             let wait = if is_deleted {
                 WAKE_EVERY_MS
             } else if is_due {
                 500
             } else {
-                next - now
+                probe_at.unwrap_or(next) - now
             };
             sleep(Duration::from_millis(wait.clamp(10, WAKE_EVERY_MS) as u64)).await;
             return Ok(());
@@ -194,17 +200,33 @@ impl Turn {
         } else if time < latest {
             self.behind.get_or_insert((Instant::now(), latest - time));
         }
+        let previous = group.state.time_ms.unwrap_or(next);
         let outcome = group.evaluate(time, is_recent(time)).await;
         if outcome.is_err() {
             group.preview(latest).await?;
         }
         outcome?;
         let missed = (time - next) / interval;
+        if missed > 0 {
+            group.owe(previous.max(time - 2 * (MAX_CATCH_UP * interval + SETTLE_MS)), time);
+        }
         counter!("treering_rule_group_times_missed_total").increment(missed as u64);
         if time == latest || self.checkpointed.elapsed() > CHECKPOINT_EVERY {
             group.checkpoint().await?;
             self.checkpointed = Instant::now();
         }
         Ok(())
+    }
+}
+
+/// The first time that a group has not evaluated.
+fn next_time(group: &Evaluator, now: i64) -> i64 {
+    let Stored { created_ms, revived_ms, .. } = *group.stored;
+    let interval = group.stored.group.interval_ms();
+    let first = group.time_at(created_ms.max(revived_ms) - 1) + interval;
+    match group.state.time_ms {
+        Some(last) => first.max(group.time_at(last) + interval),
+        None if now - first <= OUTAGE_TOLERANCE_MS => first,
+        None => group.time_at(now),
     }
 }

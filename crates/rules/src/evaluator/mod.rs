@@ -1,5 +1,7 @@
 //! One group on its evaluator: its state, and the queries and writes that every step needs.
 
+mod arrears;
+mod inheritance;
 mod pass;
 mod recorded;
 mod retirement;
@@ -10,9 +12,11 @@ use std::{
     time::Duration,
 };
 
+use foldhash::HashSet;
 use tokio::time::sleep;
 use treering_core::{Error, Query, Result, Timestamp};
 
+use self::arrears::Arrears;
 use crate::{
     Ruler,
     alert::{self, Alerts},
@@ -20,7 +24,7 @@ use crate::{
     catalog::Stored,
     checkpoint::{self, Checkpoint},
     notifier::Source,
-    outage::{Outages, Trust},
+    outage::{Outages, SETTLE_MS, SHORTEST_MS, Trust},
     rule::{Found, Rule},
 };
 
@@ -28,6 +32,9 @@ use crate::{
 /// last for as long as its rule has patience.
 const RETRY_WAITS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
+
+/// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
+const LOST_TIME_MS: i64 = 15_000;
 
 pub struct Evaluator {
     ruler: Arc<Ruler>,
@@ -40,6 +47,7 @@ pub struct Evaluator {
     pub state: Checkpoint,
     /// While that lags: the alerts at a later time, as far as they could be told.
     preview: Option<(i64, BTreeMap<u64, Arc<Alerts>>)>,
+    arrears: Arrears,
     /// Of this group's own writes.
     outages: parking_lot::Mutex<Outages>,
     /// Its part of [`Ruler::alert_bytes`].
@@ -83,6 +91,7 @@ impl Evaluator {
             rules: compile(&stored),
             state: Checkpoint::default(),
             preview: None,
+            arrears: Arrears::default(),
             outages: Default::default(),
             alert_bytes: 0,
             checkpointed_at: Timestamp::MIN,
@@ -91,9 +100,8 @@ impl Evaluator {
             stored,
         };
         this.commit(state);
-        // All nodes may have been down from the last evaluation until this one started.
-        let since = this.state.time_ms.unwrap_or(this.stored.created_ms);
-        this.outages.get_mut().note(since..ruler.started_ms.max(since), true);
+        this.follow_twins();
+        this.suspect_outage(now);
         let Some(time) = this.state.time_ms else { return Ok(this) };
         let exprs: BTreeMap<_, _> = this.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
         for (&id, state) in this.state.rules.iter().filter(|rule| !rule.1.is_silent) {
@@ -106,13 +114,56 @@ impl Evaluator {
         Ok(this)
     }
 
+    /// Since the last evaluation, all nodes may have been down, or writes have failed. If anything
+    /// points to that, it counts as an outage until the next write works.
+    fn suspect_outage(&mut self, now: i64) {
+        let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
+        let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
+        let failed =
+            self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
+        let is_suspected = failed.is_some()
+            || last < self.ruler.started_ms
+            || last + group.interval_ms() + LOST_TIME_MS < now;
+        let since = failed.map_or(last, |failed| failed.start.min(last));
+        self.outages.get_mut().note(since..since, !is_suspected);
+    }
+
     pub fn replace(&mut self, stored: Arc<Stored>) {
         (self.rules, self.stored, self.retire_at) = (compile(&stored), stored, 0);
+        self.arrears = Arrears::default();
+        self.follow_twins();
+    }
+
+    /// The group's last time that is not after `millis`.
+    pub fn time_at(&self, millis: i64) -> i64 {
+        let interval = self.stored.group.interval_ms();
+        millis - (millis - (self.id % interval as u64) as i64).rem_euclid(interval)
     }
 
     pub fn trust(&self, time: i64) -> Trust {
+        if !self.writes_are_failing() && !self.reads_records() {
+            return Trust::Full;
+        }
         let now = self.ruler.now_millis();
         self.outages.lock().trust(time, now).min(self.ruler.outages.lock().trust(time, now))
+    }
+
+    /// Whether the group reads anything that it does not give itself.
+    fn reads_records(&self) -> bool {
+        let mut given = HashSet::default();
+        self.compiled().any(|(_, rule)| {
+            let reads = rule.reads_beyond(&given);
+            given.extend(rule.alerting.is_none().then_some(&*rule.name));
+            reads
+        })
+    }
+
+    /// When to [`Self::probe`] before the next time, if an outage could spoil that time.
+    pub fn probe_at(&self, time: i64) -> Option<i64> {
+        let has_alerts = |id| self.state.rules.get(&id).is_some_and(|own| own.worst().is_some());
+        let is_exposed =
+            self.compiled().any(|(id, rule)| rule.alerting.is_none() || has_alerts(id));
+        self.outages.lock().probe_at(time).filter(|_| is_exposed && self.reads_records())
     }
 
     pub fn writes_are_failing(&self) -> bool {
@@ -146,7 +197,15 @@ impl Evaluator {
 
     async fn writing<T>(&self, write: impl Future<Output = Result<T>>) -> Result<T> {
         let (started, outcome) = (self.ruler.now_millis(), write.await);
-        self.outages.lock().note(started..self.ruler.now_millis(), outcome.is_ok());
+        self.note_write(started, outcome)
+    }
+
+    fn note_write<T>(&self, started: i64, outcome: Result<T>) -> Result<T> {
+        let (mut outages, now) = (self.outages.lock(), self.ruler.now_millis());
+        outages.note(started..now, outcome.is_ok());
+        if let Some(since) = outages.failing_since().filter(|since| since + SHORTEST_MS <= now) {
+            *self.ruler.failed_writes.lock() = Some(since..now);
+        }
         outcome
     }
 

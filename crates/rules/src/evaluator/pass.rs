@@ -23,36 +23,44 @@ const PATIENCE_MS: i64 = 60_000;
 /// A rule's alerts may always take this much, so that one storm silences no other rule.
 const SMALL_ALERTS_BYTES: usize = 64 << 10;
 
-struct Pass {
+pub(super) struct Pass {
     time: i64,
     /// Whether Alertmanagers hear of it.
     is_news: bool,
-    output: Output,
+    /// Whether a recording rule has failed for a passing reason.
+    was_refused: bool,
+    pub output: Output,
     has_probed: bool,
     /// What its rules' alerts have grown by.
     grown_bytes: usize,
 }
 
 impl Evaluator {
+    pub(super) fn pass(&self, time: i64, is_news: bool) -> Pass {
+        let output = Output::new(self.sample_time(time));
+        Pass { time, is_news, was_refused: false, output, has_probed: false, grown_bytes: 0 }
+    }
+
     /// Fails if the cluster cannot answer or store, or senders may still owe what the time needs.
     pub async fn evaluate(&mut self, time: i64, is_recent: bool) -> Result<()> {
         let (started, mut next) = (Instant::now(), self.state.clone());
         let is_news = is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time);
-        let output = Output::new(self.sample_time(time));
-        let mut pass = Pass { time, is_news, output, has_probed: false, grown_bytes: 0 };
+        let mut pass = self.pass(time, is_news);
+        // A new rule may have moved here, and what it does not find then ends.
+        if self.compiled().any(|(id, _)| !next.rules.contains_key(&id)) && self.reads_records() {
+            self.confirm_ending(&mut pass).await?;
+        }
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());
             state.error = match rule {
                 Ok(rule) => {
-                    // A rule sees what those before it gave. Only one that may read it waits for the store.
-                    if pass.output.unstored_metrics().any(|name| rule.may_read(name)) {
-                        self.store(&mut pass.output, place).await?;
-                    }
+                    self.store_inputs(&mut pass, rule, place).await?;
                     let outcome = self.evaluate_rule(&mut pass, *id, rule, state).await?;
                     outcome.err().map(|error| error.to_string())
                 }
                 Err(cause) => Some(cause.clone()),
             };
+            state.definition.get_or_insert_with(|| self.stored.group.rules[place].fingerprint());
             state.seconds = started.elapsed().as_secs_f32();
         }
         self.store(&mut pass.output, self.rules.len()).await?;
@@ -62,7 +70,11 @@ impl Evaluator {
         (next.time_ms, next.seconds) = (Some(time), started.elapsed().as_secs_f64());
         self.report(&next);
         histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
+        let previous = self.state.time_ms;
         self.commit(next);
+        if pass.was_refused {
+            self.owe(previous.unwrap_or(time), time + self.stored.group.interval_ms());
+        }
         self.preview.take_if(|_| is_news);
         Ok(())
     }
@@ -113,7 +125,10 @@ impl Evaluator {
                 pass.output.add(id, Vec::new(), alert::series(&alerts).collect());
                 Err(Error::Execution(cause))
             }
-            (Err(error), _) => Err(error),
+            (Err(error), alerting) => {
+                pass.was_refused |= alerting.is_none() && error.is_transient();
+                Err(error)
+            }
         };
         state.is_silent = matches!(outcome, Err(Error::Execution(_) | Error::Invalid(_)));
         if outcome.is_ok() {
@@ -124,7 +139,7 @@ impl Evaluator {
         Ok(outcome)
     }
 
-    async fn record(
+    pub(super) async fn record(
         &self,
         pass: &mut Pass,
         id: u64,
@@ -155,8 +170,14 @@ impl Evaluator {
         state: &mut RuleState,
     ) -> Result<Result<()>> {
         let mut before = state.alerts.clone();
-        if state.sampled_ms.is_none() && !outcomes.is_empty() {
+        if state.sampled_ms.is_none() && (!outcomes.is_empty() || alerting.keep_firing_ms > 0) {
             let starts = self.recorded_starts(&rule.name, pass.time).await?;
+            let holding = outcomes.iter().filter(|own| starts.contains_key(&own.labels));
+            if alerting.keep_firing_ms > 0 && holding.count() < starts.len() {
+                let mut former = self.former_alerts(id).await?;
+                former.retain(|labels, _| starts.contains_key(labels));
+                Arc::make_mut(&mut before).append(&mut former);
+            }
             alert::inherit(Arc::make_mut(&mut before), &outcomes, &starts);
         }
         let after = alert::advance(&before, alerting, outcomes, pass.time);
@@ -205,6 +226,19 @@ impl Evaluator {
         }
     }
 
+    /// A rule sees what those before it gave. Only one that may read it waits for the store.
+    pub(super) async fn store_inputs(
+        &self,
+        pass: &mut Pass,
+        rule: &Rule,
+        place: usize,
+    ) -> Result<()> {
+        if pass.output.unstored_metrics().any(|name| rule.may_read(name)) {
+            self.store(&mut pass.output, place).await?;
+        }
+        Ok(())
+    }
+
     /// Stores what the rules before this place gave.
     pub(super) async fn store(&self, output: &mut Output, place: usize) -> Result<()> {
         let mut later = None;
@@ -212,8 +246,11 @@ impl Evaluator {
             let names = || self.stored.group.rules[place..].iter().map(|rule| rule.name());
             later.get_or_insert_with(|| HashSet::from_iter(names())).contains(rule_name(labels))
         };
-        let sink = &*self.ruler.config.sink;
-        self.writing(output.store(sink, &self.stored.key.tenant, may_give)).await
+        let (sink, started) = (&*self.ruler.config.sink, self.ruler.now_millis());
+        match output.store(sink, &self.stored.key.tenant, may_give).await {
+            Ok(false) => Ok(()),
+            outcome => self.note_write(started, outcome).map(drop),
+        }
     }
 
     fn report(&self, next: &Checkpoint) {

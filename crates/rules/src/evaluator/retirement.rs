@@ -19,7 +19,7 @@ const DELETION_GRACE_MS: i64 = 10_000;
 /// For a changed group to reach its evaluator, and for its first samples to be stored.
 const START_MARGIN_MS: i64 = 20_000;
 /// A group that is changed this long after the removal is not waited for.
-const MAX_MOVE_MS: i64 = 300_000;
+pub const MAX_MOVE_MS: i64 = 300_000;
 /// A group that stays behind while writes work is waited for this long, and looked at this often.
 const MAX_LATE_MS: i64 = 300_000;
 const LOOK_EVERY_MS: i64 = 5000;
@@ -37,7 +37,8 @@ impl Evaluator {
             true => now >= changed + DELETION_GRACE_MS,
             false => self.state.time_ms >= Some(changed),
         };
-        if !may_begin || now < self.retire_at || self.ruler.outages.lock().is_recent(now) {
+        let was_out = [&self.outages, &self.ruler.outages].map(|own| own.lock().is_recent(now));
+        if !may_begin || now < self.retire_at || was_out.contains(&true) {
             return Ok(false);
         }
         let kept: HashSet<_> = self.rules.iter().map(|rule| rule.0).collect();
@@ -110,13 +111,16 @@ impl Evaluator {
         ended.extend(alert::series(&state.alerts));
         let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
         let last = state.sampled_ms.unwrap_or(self.sample_time(self.state.time_ms.unwrap_or(now)));
+        // An evaluator that died before its checkpoint has given samples after the last.
+        let removed = self.sample_time(self.stored.changed_ms).min(now);
         if let (Some(example), Some(window_ms)) = (ended.first(), window_ms) {
-            let is_foreign = |millis| millis > last || (last - millis) % interval != 0;
+            let is_foreign =
+                |millis| millis > last.max(removed - 1) || (last - millis) % interval != 0;
             let foreign = self.recorded_by_others(example, window_ms, is_foreign).await?;
             ended.retain(|labels| foreign.as_ref().is_some_and(|all| !all.contains(labels)));
         }
         if !ended.is_empty() {
-            let mut output = Output::new(now.clamp(last + 1, last + interval));
+            let mut output = Output::new(now.clamp(last + 1, last + interval).max(removed));
             output.add(id, Vec::new(), ended.clone());
             self.store(&mut output, self.rules.len()).await?;
         }

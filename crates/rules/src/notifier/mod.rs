@@ -144,13 +144,12 @@ impl Receiver {
                 self.filled.notified().await;
                 continue;
             }
-            let mut is_failing = false;
+            let (mut is_failing, mut is_held) = (false, true);
             for tenant in tenants {
                 let evaluators = evaluators(ruler, &mut map_failures).await;
-                // A group's new evaluator sends all its alerts again, and may know better.
-                let is_ours =
-                    |group| evaluators.as_ref().is_none_or(|all| is_own(ruler, all, group));
-                if let Err(error) = self.post(&ruler.config, &tenant, is_ours).await {
+                let batch = self.take(ruler, &tenant, evaluators.as_deref());
+                is_held &= batch.is_empty() && evaluators.is_none();
+                if let Err(error) = self.post(&ruler.config, &tenant, batch).await {
                     counter!("treering_alert_send_failures_total").increment(1);
                     if !std::mem::replace(&mut is_failing, true) && !was_failing {
                         tracing::warn!(alertmanager = host, %tenant, error, "cannot send alerts");
@@ -158,25 +157,43 @@ impl Receiver {
                 }
             }
             was_failing = is_failing;
-            if is_failing {
+            if is_failing || is_held {
                 sleep(RETRY_AFTER).await;
             }
         }
+    }
+
+    /// A group's new evaluator sends all its alerts again, and may know better. While it is not
+    /// known whether there is one, the words that would end an alert wait.
+    fn take(
+        &self,
+        ruler: &Ruler,
+        tenant: &Tenant,
+        evaluators: Option<&[String]>,
+    ) -> Vec<(Labels, Message)> {
+        let (mut queues, mut batch, now) = (self.queues.lock(), Vec::new(), ruler.now_millis());
+        let queue = queues.entry(tenant.clone()).or_default();
+        for _ in 0..queue.len() {
+            let Some((labels, message)) = queue.pop() else { break };
+            let would_end = message.notice.resolved_at.is_some() || message.lapses_at <= now;
+            match evaluators {
+                Some(all) if !is_own(ruler, all, message.source.group_id) => {}
+                None if would_end => _ = queue.push(labels, message, self.room_bytes),
+                _ => batch.push((labels, message)),
+            }
+            if batch.len() == BATCH {
+                break;
+            }
+        }
+        batch
     }
 
     async fn post(
         &self,
         config: &Config,
         tenant: &Tenant,
-        is_ours: impl Fn(u64) -> bool,
+        batch: Vec<(Labels, Message)>,
     ) -> Result<(), String> {
-        let batch: Vec<_> = {
-            let mut queues = self.queues.lock();
-            let queue = queues.entry(tenant.clone()).or_default();
-            let ours =
-                std::iter::from_fn(|| queue.pop()).filter(|own| is_ours(own.1.source.group_id));
-            ours.take(BATCH).collect()
-        };
         if batch.is_empty() {
             return Ok(());
         }

@@ -126,7 +126,9 @@ impl<'a> Reader<'a> {
                 return Err(Error::new("a key must be text").at(key.line));
             };
             match node.value.clone() {
-                Value::List(maps) if meaning == Meaning::MergeKey => merged.extend_from_slice(&maps),
+                Value::List(maps) if meaning == Meaning::MergeKey => {
+                    merged.extend_from_slice(&maps)
+                }
                 _ if meaning == Meaning::MergeKey => merged.push(node),
                 _ if entries.insert(name.clone(), node).is_none() => {}
                 _ => return Err(Error::new(format!("`{name}` is there twice")).at(key.line)),

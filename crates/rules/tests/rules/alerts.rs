@@ -5,17 +5,7 @@ use std::{sync::atomic::Ordering::Relaxed, time::Duration};
 use serde_json::{Value, json};
 use treering_core::Tenant;
 
-use crate::{between, cluster::Cluster};
-
-const NONE: [String; 0] = [];
-
-fn group(name: &str, interval: &str, rules: Value) -> Value {
-    json!({"name": name, "interval": interval, "rules": rules})
-}
-
-fn file(groups: impl IntoIterator<Item = Value>) -> String {
-    json!({"groups": Vec::from_iter(groups)}).to_string()
-}
+use crate::{NONE, between, cluster::Cluster, file, group};
 
 #[tokio::test(start_paused = true)]
 async fn a_renamed_or_moved_group_ends_only_what_has_ended() {
@@ -261,33 +251,6 @@ async fn a_storm_past_the_nodes_room_fails_its_own_rule_and_says_why() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn after_an_outage_rules_wait_for_senders_and_end_nothing_that_went_on() {
-    for (is_total, resend_secs) in [(true, 5), (true, 40), (false, 5), (false, 40)] {
-        let cluster = Cluster::start(1).await;
-        let expr = "max_over_time(up[20s])";
-        let rules = json!([{"record": "seen", "expr": expr}, {"alert": "Up", "expr": expr}]);
-        cluster.store("ns", &group("g", "5s", rules).to_string()).await;
-        let mut backlog = Vec::new();
-        for second in 0..300 {
-            let is_out = (40..100).contains(&second);
-            cluster.faults.writes.store(is_out, Relaxed);
-            cluster.faults.reads.store(is_out && is_total, Relaxed);
-            backlog.push((cluster.now_ms(), 1.0));
-            if !(40..100 + resend_secs).contains(&second) {
-                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
-            }
-            cluster.wait(1).await;
-        }
-        let seen = cluster.samples("seen").await;
-        assert!(seen.len() > 55 && crate::steps(&seen) == [5000], "{is_total} {resend_secs}");
-        assert_eq!(
-            (cluster.alertmanager.is_firing("Up"), cluster.alertmanager.ended()),
-            (true, vec![])
-        );
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn resolved_alerts_wait_for_an_alertmanager_only_within_their_room() {
     let cluster = Cluster::start(1).await;
     cluster.write_pods(100).await;
@@ -306,54 +269,40 @@ async fn resolved_alerts_wait_for_an_alertmanager_only_within_their_room() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_rename_just_before_an_outage_ends_nothing() {
-    for outage_secs in [45, 400] {
-        let cluster = Cluster::start(1).await;
-        let rules =
-            json!([{"record": "one", "expr": "vector(1)"}, {"alert": "On", "expr": "vector(1)"}]);
-        cluster.store("ns", &file([group("old", "10s", rules.clone())])).await;
-        cluster.wait(40).await;
-        cluster.store("ns", &file([group("new", "10s", rules)])).await;
-        cluster.wait(3).await;
-        cluster.faults.writes.store(true, Relaxed);
-        cluster.wait(outage_secs).await;
-        cluster.faults.writes.store(false, Relaxed);
-        cluster.wait(150).await;
-        assert_eq!(cluster.alertmanager.ended(), NONE, "{outage_secs}");
-        assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
-        cluster.wait(300).await;
-        assert_eq!(cluster.alertmanager.firing(), NONE);
-    }
+async fn an_alert_keeps_firing_for_its_time_through_a_rename() {
+    let cluster = Cluster::start(2).await;
+    let rules = json!([{"alert": "Kept", "expr": between(0, 30), "keep_firing_for": "5m"}]);
+    cluster.store("ns", &file([group("old", "10s", rules.clone())])).await;
+    cluster.wait(60).await;
+    cluster.store("ns", &file([group("new", "10s", rules)])).await;
+    cluster.wait(260).await;
+    assert_eq!((cluster.alertmanager.ended(), cluster.now("ALERTS").await), (vec![], 1));
+    cluster.wait(35).await;
+    assert_eq!((cluster.alertmanager.firing(), cluster.now("ALERTS").await), (vec![], 0));
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_outage_that_began_between_two_times_ends_nothing() {
-    assert_eq!(ended_by_an_outage_within_an_interval(&[0, 2, 3, 4, 5, 6, 7, 8, 9]).await, NONE);
-}
-
-/// This group's time falls after the outage and before the resend, so none of its writes fails.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Up1")]
-async fn known_issue_an_outage_that_a_group_never_meets_ends_nothing() {
-    assert_eq!(ended_by_an_outage_within_an_interval(&[1]).await, NONE);
-}
-
-/// A group's number decides its times.
-async fn ended_by_an_outage_within_an_interval(groups: &[usize]) -> Vec<String> {
-    let cluster = Cluster::start(1).await;
-    let rules = |n: usize| json!([{"alert": format!("Up{n}"), "expr": "max_over_time(up[10s])"}]);
-    cluster
-        .store("ns", &file(groups.iter().map(|&n| group(&format!("g{n}"), "1m", rules(n)))))
-        .await;
-    let mut backlog = Vec::new();
-    for second in 0..300 {
-        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
-        backlog.push((cluster.now_ms(), 1.0));
-        if !(100..155).contains(&second) {
-            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
-        }
-        cluster.wait(1).await;
+async fn rules_of_one_name_keep_their_own_alerts_when_they_change_places() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.write_pods(3).await;
+    let down = |pods: &[u32]| {
+        let expr = |pod| format!("last_over_time(up{{pod='{pod}'}}[1h])");
+        let rule = |pod| json!({"alert": "Down", "expr": expr(pod), "for": "1m"});
+        group("g", "10s", pods.iter().map(rule).collect()).to_string()
+    };
+    cluster.store("ns", &down(&[0, 1])).await;
+    cluster.wait(90).await;
+    for pods in [&[1, 0][..], &[2, 1, 0]] {
+        cluster.store("ns", &down(pods)).await;
+        cluster.wait(90).await;
+        assert_eq!(cluster.alertmanager.ended(), NONE);
     }
-    assert_eq!(cluster.alertmanager.firing().len(), groups.len());
-    cluster.alertmanager.ended()
+    let evaluator = cluster.groups().await[0]["evaluator"].take();
+    cluster.kill(evaluator.as_str().unwrap(), 0).await;
+    cluster.store("ns", &down(&[0])).await;
+    cluster.wait(60).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Down","pod":"0"}"#]);
+    assert_eq!(cluster.now("ALERTS").await, 1);
+    let starts = cluster.samples(r#"ALERTS_FOR_STATE{pod="0"}"#).await;
+    assert!(starts.len() > 30 && starts.iter().all(|start| start.1 == starts[0].1), "{starts:?}");
 }

@@ -14,6 +14,7 @@ use axum::{
     body::{Body, Bytes},
     http::Request,
 };
+use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
@@ -36,6 +37,10 @@ pub struct Faults {
     pub writes: AtomicBool,
     /// Reads of samples time out after 100 s.
     pub slow_samples: AtomicBool,
+    /// Reads of samples take 3 s.
+    pub late_samples: AtomicBool,
+    /// Reads of samples are refused as too many.
+    pub refused_samples: AtomicBool,
     /// A query may hold only 6 MiB.
     pub little_memory: AtomicBool,
 }
@@ -45,6 +50,8 @@ struct World {
     logs: Local,
     started: Instant,
     members: Mutex<Vec<String>>,
+    /// The nodes that get no map.
+    cut_off: Mutex<Vec<String>>,
     faults: Arc<Faults>,
 }
 
@@ -84,6 +91,25 @@ impl Host for World {
     }
 }
 
+/// The world as the node of an address sees it.
+struct Node(Arc<World>, String);
+
+#[async_trait]
+impl Host for Node {
+    fn time(&self) -> Timestamp {
+        self.0.time()
+    }
+
+    async fn evaluators(&self) -> Result<Vec<String>> {
+        unless(&self.0.cut_off.lock().contains(&self.1).into())?;
+        self.0.evaluators().await
+    }
+
+    async fn run(&self, tenant: Tenant, job: Job) -> Result<()> {
+        self.0.run(tenant, job).await
+    }
+}
+
 #[async_trait]
 impl Sink for World {
     async fn write(&self, batch: Arc<dyn Batch>) -> Result<Refusals> {
@@ -100,6 +126,12 @@ impl Backend for World {
             tokio::time::sleep(Duration::from_secs(100)).await;
             return Err(Error::Timeout("the query ran for too long".into()));
         }
+        if scope.signal == Signal::Metrics {
+            if self.faults.late_samples.load(Relaxed) {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+            }
+            unless(&self.faults.refused_samples)?;
+        }
         self.local(scope.signal).scatter(query, scope, task).await
     }
 }
@@ -107,6 +139,7 @@ impl Backend for World {
 pub struct Cluster {
     world: Arc<World>,
     nodes: Vec<(String, Arc<Ruler>, JoinHandle<()>)>,
+    store: Arc<InMemory>,
     calls: AtomicUsize,
     pub faults: Arc<Faults>,
     pub alertmanager: Alertmanager,
@@ -127,27 +160,39 @@ impl Cluster {
             logs: logs.with_worker(treering_logql::work),
             started: Instant::now(),
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
+            cut_off: Mutex::default(),
             faults: Arc::default(),
         });
-        let store = Arc::new(object_store::memory::InMemory::new());
         let alertmanager = Alertmanager::start(world.clone()).await;
-        let start = |&address: &&str| {
-            let ruler = Ruler::new(Config {
-                host: world.clone(),
-                backend: world.clone(),
-                sink: world.clone(),
-                store: store.clone(),
-                address: address.into(),
-                external_url: String::new(),
-                alertmanagers: vec![alertmanager.url.clone()],
-                http: reqwest::Client::builder().no_proxy().build().unwrap(),
-                alert_bytes: 64 << 20,
-            });
-            (address.into(), ruler.clone(), tokio::spawn(ruler.run()))
-        };
-        let nodes = addresses.iter().map(start).collect();
-        let (calls, tenant) = Default::default();
-        Self { nodes, calls, faults: world.faults.clone(), world, alertmanager, tenant }
+        let (nodes, store, calls, tenant) = Default::default();
+        let faults = world.faults.clone();
+        let mut this = Self { nodes, store, calls, faults, world, alertmanager, tenant };
+        addresses.iter().for_each(|address| this.start_node(address));
+        this
+    }
+
+    pub fn start_node(&mut self, address: &str) {
+        let ruler = Ruler::new(Config {
+            host: Arc::new(Node(self.world.clone(), address.into())),
+            backend: self.world.clone(),
+            sink: self.world.clone(),
+            store: self.store.clone(),
+            address: address.into(),
+            external_url: String::new(),
+            alertmanagers: vec![self.alertmanager.url.clone()],
+            http: reqwest::Client::builder().no_proxy().build().unwrap(),
+            alert_bytes: 64 << 20,
+        });
+        self.nodes.push((address.into(), ruler.clone(), tokio::spawn(ruler.run())));
+    }
+
+    pub fn cut_off(&self, address: &str) {
+        self.world.cut_off.lock().push(address.into());
+    }
+
+    /// It stays a member.
+    pub fn stop(&mut self, address: &str) {
+        self.nodes.extract_if(.., |node| node.0 == address).for_each(|node| node.2.abort());
     }
 
     pub async fn wait(&self, secs: u64) {
@@ -156,7 +201,7 @@ impl Cluster {
 
     /// The others learn of it only after so many seconds.
     pub async fn kill(&mut self, address: &str, secs: u64) {
-        self.nodes.extract_if(.., |node| node.0 == address).for_each(|node| node.2.abort());
+        self.stop(address);
         self.wait(secs).await;
         self.world.members.lock().retain(|member| member != address);
     }

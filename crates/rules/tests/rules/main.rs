@@ -4,10 +4,11 @@ mod alertmanager;
 mod alerts;
 mod cluster;
 mod files;
+mod outages;
 mod series;
 
 use cluster::{Cluster, START_MS};
-use serde_json::json;
+use serde_json::{Value, json};
 
 const COUNTING: &str = "
 name: counting
@@ -17,6 +18,16 @@ rules:
 - {record: twice, expr: 'clock * 2', labels: {copy: 2}}
 - {alert: Always, expr: 'twice > 0', for: 2m}
 ";
+
+const NONE: [String; 0] = [];
+
+fn group(name: &str, interval: &str, rules: Value) -> Value {
+    json!({"name": name, "interval": interval, "rules": rules})
+}
+
+fn file(groups: impl IntoIterator<Item = Value>) -> String {
+    json!({"groups": Vec::from_iter(groups)}).to_string()
+}
 
 /// Holds in these seconds after the start.
 fn between(from: i64, to: i64) -> String {

@@ -1,0 +1,67 @@
+//! Finds the state of a rule that has changed its place, in its group or to another.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use treering_core::Result;
+
+use super::{Evaluator, retirement::MAX_MOVE_MS};
+use crate::{alert::Alerts, checkpoint::Checkpoint, swap_entries};
+
+impl Evaluator {
+    /// Rules of one name and labels get their ids by their order. If that has changed, each takes
+    /// the state that its own expression gave.
+    pub(super) fn follow_twins(&mut self) {
+        let definitions = self.stored.group.rules.iter().map(|rule| rule.fingerprint());
+        let wanted = Vec::from_iter(self.rules.iter().map(|rule| rule.0).zip(definitions));
+        let by_id = HashMap::from_iter(wanted.iter().copied());
+        let held = self.state.rules.iter().filter_map(|(&id, own)| Some((own.definition?, id)));
+        let mut misplaced = HashMap::from_iter(held.filter(|(own, id)| by_id.get(id) != Some(own)));
+        for (id, definition) in wanted {
+            let displaced = self.state.rules.get(&id).and_then(|own| own.definition);
+            if displaced != Some(definition)
+                && let Some(from) = misplaced.remove(&definition)
+            {
+                swap_entries(&mut self.state.rules, [from, id]);
+                self.announcer.swap([from, id]);
+                if let Some((_, previewed)) = &mut self.preview {
+                    swap_entries(previewed, [from, id]);
+                }
+                misplaced.extend(displaced.map(|own| (own, from)));
+            }
+        }
+        for (id, state) in &mut self.state.rules {
+            state.definition = by_id.get(id).copied().or(state.definition);
+        }
+    }
+
+    /// The alerts that a rule had in the groups that lost it about when this group gained it.
+    pub(super) async fn former_alerts(&self, id: u64) -> Result<Alerts> {
+        let own = &self.stored;
+        let donors = Arc::new(self.ruler.catalog.with_deleted(|other| {
+            other.key.tenant == own.key.tenant
+                && (other.changed_ms - own.changed_ms).abs() <= MAX_MOVE_MS
+                && !other.group.rule_ids().contains(&id)
+        }));
+        let Some(changed) = donors.iter().map(|donor| donor.changed_ms).min() else {
+            return Ok(Alerts::new());
+        };
+        let answer = self.retrying(0, move |ruler, query| {
+            let donors = donors.clone();
+            async move {
+                let (backend, groups) =
+                    (&*ruler.config.backend, Vec::from_iter(donors.iter().map(Arc::as_ref)));
+                let found = Checkpoint::current(backend, &query, &groups, changed).await?;
+                let mut alerts = Alerts::new();
+                for (donor, state) in groups.iter().zip(found) {
+                    if let Some(mut state) = state.filter(|own| own.rules.contains_key(&id)) {
+                        state.read_overflow(backend, &query, donor).await?;
+                        alerts.extend(Alerts::clone(&state.rules[&id].alerts));
+                    }
+                }
+                Ok(alerts)
+            }
+        });
+        Ok(answer.await?.unwrap_or_default())
+    }
+}

@@ -1,0 +1,298 @@
+//! What an outage does to rules: senders resend late, and nothing that went on may end.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::json;
+
+use crate::{NONE, between, cluster::Cluster, file, group, steps};
+
+#[tokio::test(start_paused = true)]
+async fn after_an_outage_rules_wait_for_senders_and_end_nothing_that_went_on() {
+    for (is_total, resend_secs) in [(true, 5), (true, 40), (false, 5), (false, 40)] {
+        let cluster = Cluster::start(1).await;
+        let expr = "max_over_time(up[20s])";
+        let rules = json!([{"record": "seen", "expr": expr}, {"alert": "Up", "expr": expr}]);
+        cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+        let mut backlog = Vec::new();
+        for second in 0..300 {
+            let is_out = (40..100).contains(&second);
+            cluster.faults.writes.store(is_out, Relaxed);
+            cluster.faults.reads.store(is_out && is_total, Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(40..100 + resend_secs).contains(&second) {
+                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+            }
+            cluster.wait(1).await;
+        }
+        let seen = cluster.samples("seen").await;
+        assert!(seen.len() > 55 && steps(&seen) == [5000], "{is_total} {resend_secs}");
+        assert_eq!(
+            (cluster.alertmanager.is_firing("Up"), cluster.alertmanager.ended()),
+            (true, vec![])
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_just_before_an_outage_ends_nothing() {
+    for outage_secs in [45, 400] {
+        let cluster = Cluster::start(1).await;
+        let rules =
+            json!([{"record": "one", "expr": "vector(1)"}, {"alert": "On", "expr": "vector(1)"}]);
+        cluster.store("ns", &file([group("old", "10s", rules.clone())])).await;
+        cluster.wait(40).await;
+        cluster.store("ns", &file([group("new", "10s", rules)])).await;
+        cluster.wait(3).await;
+        cluster.faults.writes.store(true, Relaxed);
+        cluster.wait(outage_secs).await;
+        cluster.faults.writes.store(false, Relaxed);
+        cluster.wait(150).await;
+        assert_eq!(cluster.alertmanager.ended(), NONE, "{outage_secs}");
+        assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+        cluster.wait(300).await;
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_began_between_two_times_ends_nothing() {
+    assert_eq!(ended_by_an_outage_within_an_interval(&[0, 2, 3, 4, 5, 6, 7, 8, 9]).await, NONE);
+}
+
+/// This group's time falls after the outage and before the resend.
+#[tokio::test(start_paused = true)]
+async fn an_outage_that_lies_wholly_between_two_times_ends_nothing() {
+    assert_eq!(ended_by_an_outage_within_an_interval(&[1]).await, NONE);
+}
+
+/// A group's number decides its times.
+async fn ended_by_an_outage_within_an_interval(groups: &[usize]) -> Vec<String> {
+    let cluster = Cluster::start(1).await;
+    let rules = |n: usize| json!([{"alert": format!("Up{n}"), "expr": "max_over_time(up[10s])"}]);
+    cluster
+        .store("ns", &file(groups.iter().map(|&n| group(&format!("g{n}"), "1m", rules(n)))))
+        .await;
+    let mut backlog = Vec::new();
+    for second in 0..300 {
+        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+        backlog.push((cluster.now_ms(), 1.0));
+        if !(100..155).contains(&second) {
+            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.firing().len(), groups.len());
+    cluster.alertmanager.ended()
+}
+
+/// Two senders write each second. They are held from second 100, and resend at these seconds.
+/// `event` is called before each second.
+async fn assert_nothing_is_missed(
+    interval: &str,
+    resend_at: [u32; 2],
+    event: impl AsyncFn(&mut Cluster, u32),
+) {
+    let mut cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    let seen = "max_over_time(up[10s])";
+    let groups = (0..10).flat_map(|n| {
+        let labels = json!({"n": n.to_string()});
+        let sum = json!([{"record": "sum", "expr": format!("sum({seen})"), "labels": labels}]);
+        let alerts = json!([
+            {"alert": "Up", "expr": seen, "labels": labels},
+            {"alert": "Sum", "expr": format!("last_over_time(sum{{n='{n}'}}[70s])")},
+        ]);
+        [group(&format!("s{n}"), interval, sum), group(&format!("a{n}"), interval, alerts)]
+    });
+    let mut backlogs = [Vec::new(), Vec::new()];
+    for second in 0..330 {
+        event(&mut cluster, second).await;
+        for (sender, backlog) in backlogs.iter_mut().enumerate() {
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(100..resend_at[sender]).contains(&second) {
+                let labels = [("__name__", "up"), ("sender", &sender.to_string())];
+                cluster.write(&labels, &std::mem::take(backlog)).await;
+            }
+        }
+        if second == 0 {
+            cluster.store("ns", &file(groups.clone())).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 30));
+    for n in 0..10 {
+        let sums = cluster.samples(&format!("sum{{n='{n}'}}")).await;
+        assert!(sums.len() >= 5 && steps(&sums).len() == 1, "{sums:?}");
+        assert!(sums.iter().all(|sum| sum.1 == 2.0), "{sums:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_sum_waits_for_the_slower_of_its_senders() {
+    for (interval, is_total) in [("5s", true), ("5s", false), ("1m", true), ("1m", false)] {
+        assert_nothing_is_missed(interval, [155, 190], async |cluster, second| {
+            cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+            cluster.faults.reads.store((100..150).contains(&second) && is_total, Relaxed);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stop_of_the_only_node_ends_nothing() {
+    assert_nothing_is_missed("30s", [130, 130], async |cluster, second| match second {
+        100 => cluster.stop("a"),
+        125 => cluster.start_node("a"),
+        _ => {}
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restart_just_before_or_during_an_outage_ends_nothing() {
+    for restart_at in [95, 99, 120, 149, 152] {
+        assert_nothing_is_missed("30s", [155, 155], async |cluster, second| {
+            cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+            if second == restart_at {
+                cluster.stop("a");
+                cluster.start_node("a");
+            }
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_moves_as_an_outage_ends_still_waits_for_senders() {
+    assert_nothing_is_missed("30s", [160, 160], async |cluster, second| {
+        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+        if second == 150 {
+            cluster.set_members(&["b"]);
+        }
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn times_that_were_skipped_or_refused_are_made_up_for_by_any_node() {
+    for (is_refused, moves) in [(false, false), (false, true), (true, false)] {
+        let cluster = Cluster::start(2).await;
+        cluster.set_members(&["a"]);
+        cluster.write_pods(1).await;
+        let rules = json!([
+            {"record": "copy", "expr": "up"},
+            {"record": "brief", "expr": between(60, 70)},
+        ]);
+        cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+        cluster.wait(20).await;
+        let faults = &cluster.faults;
+        let fault = if is_refused { &faults.refused_samples } else { &faults.late_samples };
+        fault.store(true, Relaxed);
+        cluster.wait(100).await;
+        fault.store(false, Relaxed);
+        cluster.set_members(&[if moves { "b" } else { "a" }]);
+        cluster.wait(100).await;
+        let copy = cluster.samples("copy").await;
+        assert!(copy.len() > 105 && steps(&copy) == [2000], "{is_refused} {moves}: {copy:?}");
+        assert_eq!((cluster.samples("brief").await.len(), cluster.now("brief").await), (5, 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_with_no_map_renews_alerts_and_resolves_none_until_it_has_one() {
+    let cluster = Cluster::start(1).await;
+    let rules =
+        json!([{"alert": "Over", "expr": between(0, 30)}, {"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.alertmanager.state.lock().is_down = true;
+    cluster.wait(20).await;
+    // For all that this node knows, another has seen the alert fire again.
+    cluster.faults.reads.store(true, Relaxed);
+    cluster.wait(5).await;
+    cluster.alertmanager.state.lock().is_down = false;
+    cluster.wait(150).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    cluster.faults.reads.store(false, Relaxed);
+    cluster.wait(5).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"On"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rename_at_any_point_of_an_outage_loses_no_time_and_no_start() {
+    for rename_at in [95, 120, 152] {
+        let cluster = Cluster::start(1).await;
+        let groups = |name| {
+            file((0..5).map(|n| {
+                let (expr, labels) = ("max_over_time(up[10s])", json!({"n": n.to_string()}));
+                let rules = json!([
+                    {"record": "seen", "expr": expr, "labels": labels},
+                    {"alert": "Up", "expr": expr, "for": "1m", "labels": labels},
+                ]);
+                group(&format!("{name}{n}"), "30s", rules)
+            }))
+        };
+        let mut backlog = Vec::new();
+        for second in 0..350 {
+            cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(100..185).contains(&second) {
+                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+            }
+            if [0, rename_at].contains(&second) {
+                cluster.store("ns", &groups(second)).await;
+            }
+            cluster.wait(1).await;
+        }
+        assert_eq!(
+            (cluster.alertmanager.ended(), cluster.alertmanager.firing().len()),
+            (vec![], 5)
+        );
+        assert_eq!(cluster.now("changes(ALERTS_FOR_STATE[1h]) > 0").await, 0, "{rename_at}");
+        for n in 0..5 {
+            // The two groups' times differ, so one step may be up to two intervals.
+            let steps = steps(&cluster.samples(&format!("seen{{n='{n}'}}")).await);
+            assert!(steps.iter().all(|&step| step < 60_000), "{rename_at}: {steps:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Brief")]
+async fn known_issue_an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Brief", "expr": between(30, 9999)}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(20).await;
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    cluster.stop("a");
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.start_node("a");
+    cluster.wait(120).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sender")]
+async fn known_issue_a_sum_has_the_part_of_a_sender_that_resends_after_two_minutes() {
+    assert_nothing_is_missed("30s", [155, 270], async |cluster, second| {
+        cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Over")]
+async fn known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": between(0, 60)}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(20).await;
+    cluster.cut_off("a");
+    cluster.start_node("b");
+    cluster.set_members(&["b"]);
+    cluster.wait(130).await;
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}

@@ -1,0 +1,13 @@
+# A rule that changed its place lost its alerts
+
+**Found by.** Leads from reading the code, shown in simulated time. Prometheus has the first two faults as well.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A rename resolved an alert that `keep_firing_for` held | A new rule took over only the alerts whose condition held | It reads the others from the checkpoint of the group that lost the rule |
+| Two rules of one name and labels changed places, their alerts were resolved, and `for` began again | Their states went by their order | A state names its expression, and follows it |
+| A rule was removed as its evaluator died, and its alerts were left to lapse | Its own samples after the last checkpoint were taken for another rule's | On its own times, only samples since the removal are another's |
+
+**Test.** `an_alert_keeps_firing_for_its_time_through_a_rename` and `rules_of_one_name_keep_their_own_alerts_when_they_change_places`, which failed before.
+
+**Cost.** 35 bytes for each rule in a checkpoint, and a query or two when a rule with `keep_firing_for` is new.
