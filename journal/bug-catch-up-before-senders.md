@@ -19,11 +19,13 @@ cure for slower ones.
 **What did not work.** Two ideas were dropped on paper. Going by the gateway's own 503s would let one tenant's overload stop all rules.
 Evaluating again later cannot mend a time, since the first sample stays.
 
-**Second fix.** A sum that was evaluated after 8 s lacked a slower sender's part for good. Groups now wait as long as the outage lasted, up to 48 s, before they record.
-Endings wait twice as long, up to 60 s: with only a quarter more, an alert on a recorded series was resolved while that series's group still waited.
+**Second fix.** A sum that was evaluated after 8 s lacked a slower sender's part for good. Groups now wait up to 48 s, while any series of a metric that they read has no sample since
+the outage, or fewer from it than from the time before. Always waiting that long was tried first, and kept series late behind the quickest senders.
+Endings wait twice as long as the outage, up to 60 s: with only a quarter more, an alert on a recorded series was resolved while that series's group still waited.
 A group that reads only what it gives itself does not wait. `a_sum_waits_for_the_slower_of_its_senders` failed before.
 
-**Its cost.** Recorded series come up to 48 s late after an outage, and once after their node starts. Alerts still fire on time.
+**Its cost.** Recorded series come up to 48 s late after an outage, and once after their node starts. They take all of that after an outage of over 5 minutes,
+and in groups that read lines or any metric. Alerts still fire on time. Each metric that a group reads is counted once, and one that lags every 1.5 s.
 
 **Still open** for a sender that takes longer, and no fix is possible. A sender that has died and one that has yet to resend leave the same records, and
 the first needs an answer. `known_issue_a_sum_has_the_part_of_a_sender_that_resends_after_two_minutes` shows it.

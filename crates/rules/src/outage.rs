@@ -7,9 +7,10 @@ use std::ops::Range;
 
 /// A takeover is shorter, and senders' requests wait through it.
 pub const SHORTEST_MS: i64 = 4000;
-/// Prometheus tries again within 5 s, and the OpenTelemetry Collector within 45 s. A shorter outage
-/// is waited for as long as it lasted.
-const RESEND_MS: i64 = 48_000;
+/// Prometheus tries again within 5 s. This and the next are never longer than the outage itself.
+const RESEND_MS: i64 = 8000;
+/// The OpenTelemetry Collector tries again within 45 s. This is waited for only while records lack.
+const SLOW_RESEND_MS: i64 = 48_000;
 /// Nothing ends for this long, or twice as long as a shorter outage, since the groups whose series
 /// a rule reads have to catch up too.
 pub const SETTLE_MS: i64 = 60_000;
@@ -79,20 +80,25 @@ impl Outages {
         self.recent.iter().any(|outage| outage.start <= time.end && time.start <= outage.end)
     }
 
-    pub fn trust(&self, time: i64, now: i64) -> Trust {
+    /// Senders are known to have caught up with the outages that ended by `resent_until`.
+    pub fn trust(&self, time: i64, now: i64, resent_until: i64) -> Trust {
         let trust = |outage: &Range<i64>| match now {
-            _ if !(outage.start..settled_at(outage)).contains(&time) => Trust::Full,
-            now if now < resent_at(outage) => Trust::None,
+            now if now < after(outage, RESEND_MS) => Trust::None,
+            now if now < after(outage, SLOW_RESEND_MS) && resent_until < outage.end => Trust::None,
             now if now < settled_at(outage) => Trust::Present,
             _ => Trust::Full,
         };
         let ongoing = self.is_failing().then_some(Trust::None);
-        self.recent.iter().map(trust).chain(ongoing).min().unwrap_or(Trust::Full)
+        self.affecting(time).map(trust).chain(ongoing).min().unwrap_or(Trust::Full)
+    }
+
+    pub fn affecting(&self, time: i64) -> impl Iterator<Item = &Range<i64>> {
+        self.recent.iter().filter(move |outage| (outage.start..settled_at(outage)).contains(&time))
     }
 }
 
-fn resent_at(outage: &Range<i64>) -> i64 {
-    outage.end + RESEND_MS.min(outage.end - outage.start)
+fn after(outage: &Range<i64>, most_ms: i64) -> i64 {
+    outage.end + most_ms.min(outage.end - outage.start)
 }
 
 fn settled_at(outage: &Range<i64>) -> i64 {

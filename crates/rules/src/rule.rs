@@ -103,10 +103,9 @@ impl Rule {
         })
     }
 
-    /// Whether it may read anything but these metrics.
-    pub fn reads_beyond(&self, metrics: &HashSet<&str>) -> bool {
-        let is_beyond = |names: &Vec<String>| names.iter().any(|own| !metrics.contains(&**own));
-        self.language == Language::Logql || self.reads.as_ref().is_none_or(is_beyond)
+    /// `None` if it may read any, or lines.
+    pub fn metrics_read(&self) -> Option<&[String]> {
+        self.reads.as_deref().filter(|_| self.language == Language::Promql)
     }
 
     pub fn may_read(&self, metric: &str) -> bool {

@@ -173,6 +173,9 @@ impl Turn {
         if is_due && (group.trust(time) == Trust::None || !is_recent(time)) {
             group.preview(latest).await?;
         }
+        if is_due && group.trust(time) == Trust::None {
+            group.look_for_senders(time).await?;
+        }
         if group.writes_are_failing() {
             return group.probe().await;
         } else if !is_due || group.trust(time) == Trust::None {

@@ -5,6 +5,7 @@ mod inheritance;
 mod pass;
 mod recorded;
 mod retirement;
+mod senders;
 
 use std::{
     collections::BTreeMap,
@@ -12,11 +13,10 @@ use std::{
     time::Duration,
 };
 
-use foldhash::HashSet;
 use tokio::time::sleep;
 use treering_core::{Error, Query, Result, Timestamp};
 
-use self::arrears::Arrears;
+use self::{arrears::Arrears, senders::Senders};
 use crate::{
     Ruler,
     alert::{self, Alerts},
@@ -24,7 +24,7 @@ use crate::{
     catalog::Stored,
     checkpoint::{self, Checkpoint},
     notifier::Source,
-    outage::{Outages, SETTLE_MS, SHORTEST_MS, Trust},
+    outage::{Outages, SHORTEST_MS},
     rule::{Found, Rule},
 };
 
@@ -32,9 +32,6 @@ use crate::{
 /// last for as long as its rule has patience.
 const RETRY_WAITS: [Duration; 3] =
     [Duration::from_millis(250), Duration::from_secs(1), Duration::from_secs(4)];
-
-/// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
-const LOST_TIME_MS: i64 = 15_000;
 
 pub struct Evaluator {
     ruler: Arc<Ruler>,
@@ -48,6 +45,7 @@ pub struct Evaluator {
     /// While that lags: the alerts at a later time, as far as they could be told.
     preview: Option<(i64, BTreeMap<u64, Arc<Alerts>>)>,
     arrears: Arrears,
+    senders: Senders,
     /// Of this group's own writes.
     outages: parking_lot::Mutex<Outages>,
     /// Its part of [`Ruler::alert_bytes`].
@@ -92,6 +90,7 @@ impl Evaluator {
             state: Checkpoint::default(),
             preview: None,
             arrears: Arrears::default(),
+            senders: Senders::default(),
             outages: Default::default(),
             alert_bytes: 0,
             checkpointed_at: Timestamp::MIN,
@@ -114,20 +113,6 @@ impl Evaluator {
         Ok(this)
     }
 
-    /// Since the last evaluation, all nodes may have been down, or writes have failed. If anything
-    /// points to that, it counts as an outage until the next write works.
-    fn suspect_outage(&mut self, now: i64) {
-        let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
-        let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
-        let failed =
-            self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
-        let is_suspected = failed.is_some()
-            || last < self.ruler.started_ms
-            || last + group.interval_ms() + LOST_TIME_MS < now;
-        let since = failed.map_or(last, |failed| failed.start.min(last));
-        self.outages.get_mut().note(since..since, !is_suspected);
-    }
-
     pub fn replace(&mut self, stored: Arc<Stored>) {
         (self.rules, self.stored, self.retire_at) = (compile(&stored), stored, 0);
         self.arrears = Arrears::default();
@@ -138,32 +123,6 @@ impl Evaluator {
     pub fn time_at(&self, millis: i64) -> i64 {
         let interval = self.stored.group.interval_ms();
         millis - (millis - (self.id % interval as u64) as i64).rem_euclid(interval)
-    }
-
-    pub fn trust(&self, time: i64) -> Trust {
-        if !self.writes_are_failing() && !self.reads_records() {
-            return Trust::Full;
-        }
-        let now = self.ruler.now_millis();
-        self.outages.lock().trust(time, now).min(self.ruler.outages.lock().trust(time, now))
-    }
-
-    /// Whether the group reads anything that it does not give itself.
-    fn reads_records(&self) -> bool {
-        let mut given = HashSet::default();
-        self.compiled().any(|(_, rule)| {
-            let reads = rule.reads_beyond(&given);
-            given.extend(rule.alerting.is_none().then_some(&*rule.name));
-            reads
-        })
-    }
-
-    /// When to [`Self::probe`] before the next time, if an outage could spoil that time.
-    pub fn probe_at(&self, time: i64) -> Option<i64> {
-        let has_alerts = |id| self.state.rules.get(&id).is_some_and(|own| own.worst().is_some());
-        let is_exposed =
-            self.compiled().any(|(id, rule)| rule.alerting.is_none() || has_alerts(id));
-        self.outages.lock().probe_at(time).filter(|_| is_exposed && self.reads_records())
     }
 
     pub fn writes_are_failing(&self) -> bool {

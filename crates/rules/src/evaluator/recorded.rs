@@ -19,7 +19,7 @@ pub fn rule_name(labels: &Labels) -> &str {
 }
 
 /// A JSON string is a PromQL string too.
-fn equal(label: &str, value: &str) -> String {
+pub fn equal(label: &str, value: &str) -> String {
     format!("{label}={}", serde_json::Value::from(value))
 }
 
@@ -92,7 +92,7 @@ impl Evaluator {
     }
 
     /// `None` if the query itself fails, which must not stop the group.
-    async fn read(&self, text: String, timing: Timing) -> Result<Option<Data>> {
+    pub(super) async fn read(&self, text: String, timing: Timing) -> Result<Option<Data>> {
         let answer = self.retrying(0, move |ruler, query| {
             let text = text.clone();
             async move {

@@ -293,6 +293,34 @@ async fn known_issue_a_node_that_is_cut_off_renews_no_alert_that_has_ended() {
     cluster.cut_off("a");
     cluster.start_node("b");
     cluster.set_members(&["b"]);
-    cluster.wait(130).await;
-    assert_eq!(cluster.alertmanager.firing(), NONE);
+    cluster.wait(50).await;
+    for _ in 0..120 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_waits_until_its_senders_have_resent_in_any_order_and_no_longer() {
+    for (resend_at, is_in_order) in [(152, true), (180, true), (180, false)] {
+        let cluster = Cluster::start(1).await;
+        let rules = json!([{"record": "beats", "expr": "count_over_time(beat[10s])"}]);
+        let mut backlog = Vec::new();
+        for second in 0..resend_at + 17 {
+            cluster.faults.writes.store((100..150).contains(&second), Relaxed);
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(100..resend_at).contains(&second) {
+                cluster.write(&[("__name__", "beat")], &std::mem::take(&mut backlog)).await;
+            } else if second >= 150 && !is_in_order {
+                cluster.write(&[("__name__", "beat")], &[backlog.pop().unwrap()]).await;
+            }
+            if second == 20 {
+                cluster.store("ns", &group("g", "5s", rules.clone()).to_string()).await;
+            }
+            cluster.wait(1).await;
+        }
+        let beats = cluster.samples("beats").await;
+        assert!(beats.iter().all(|own| own.1 == 10.0) && steps(&beats) == [5000], "{beats:?}");
+        assert!(cluster.now_ms() - beats.last().unwrap().0 < 6000, "{resend_at}: {beats:?}");
+    }
 }

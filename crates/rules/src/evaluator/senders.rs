@@ -1,0 +1,126 @@
+//! Whether the senders of what a group reads may still owe records after an outage.
+
+use std::{collections::BTreeSet, ops::Range};
+
+use foldhash::HashSet;
+use treering_core::{METRIC_NAME, Result};
+use treering_promql::{Data, Timing};
+
+use super::{Evaluator, recorded::equal};
+use crate::{
+    catalog::Stored,
+    outage::{SETTLE_MS, Trust},
+};
+
+/// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
+const LOST_TIME_MS: i64 = 15_000;
+const LOOK_EVERY_MS: i64 = 1500;
+/// The samples of a longer outage are too many to count, so its senders get their whole time.
+const MAX_COUNTED_MS: i64 = 300_000;
+
+#[derive(Default)]
+pub struct Senders {
+    /// The end of the last outage that they were seen to have caught up with.
+    resent_until: i64,
+    look_at: i64,
+    /// The end of an outage, and the first metric that lacked samples of it.
+    lagging: (i64, String),
+}
+
+impl Evaluator {
+    /// Since the last evaluation, all nodes may have been down, or writes have failed. If anything
+    /// points to that, it counts as an outage until the next write works.
+    pub(super) fn suspect_outage(&mut self, now: i64) {
+        let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
+        let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
+        let failed =
+            self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
+        let is_suspected = failed.is_some()
+            || last < self.ruler.started_ms
+            || last + group.interval_ms() + LOST_TIME_MS < now;
+        let since = failed.map_or(last, |failed| failed.start.min(last));
+        self.outages.get_mut().note(since..since, !is_suspected);
+    }
+
+    pub fn trust(&self, time: i64) -> Trust {
+        if !self.writes_are_failing() && !self.reads_records() {
+            return Trust::Full;
+        }
+        self.trust_after(time, self.senders.resent_until)
+    }
+
+    fn trust_after(&self, time: i64, resent_until: i64) -> Trust {
+        let now = self.ruler.now_millis();
+        let own = self.outages.lock().trust(time, now, resent_until);
+        own.min(self.ruler.outages.lock().trust(time, now, resent_until))
+    }
+
+    /// When to [`Self::probe`] before the next time, if an outage could spoil that time.
+    pub fn probe_at(&self, time: i64) -> Option<i64> {
+        let has_alerts = |id| self.state.rules.get(&id).is_some_and(|own| own.worst().is_some());
+        let is_exposed =
+            self.compiled().any(|(id, rule)| rule.alerting.is_none() || has_alerts(id));
+        self.outages.lock().probe_at(time).filter(|_| is_exposed && self.reads_records())
+    }
+
+    pub(super) fn reads_records(&self) -> bool {
+        self.inputs().is_none_or(|names| !names.is_empty())
+    }
+
+    /// The metrics that the group reads and does not give itself. `None` if that may be anything.
+    fn inputs(&self) -> Option<BTreeSet<&str>> {
+        let (mut given, mut inputs) = (HashSet::default(), BTreeSet::new());
+        for (_, rule) in self.compiled() {
+            let read = rule.metrics_read()?.iter().map(String::as_str);
+            inputs.extend(read.filter(|name| !given.contains(name)));
+            given.extend(rule.alerting.is_none().then_some(&*rule.name));
+        }
+        Some(inputs)
+    }
+
+    /// Ends a time's wait for slow senders, if all that the group reads has caught up.
+    pub async fn look_for_senders(&mut self, time: i64) -> Result<()> {
+        if self.ruler.now_millis() < self.senders.look_at
+            || self.trust_after(time, i64::MAX) == Trust::None
+        {
+            return Ok(());
+        }
+        let outages = [&self.outages, &self.ruler.outages]
+            .map(|own| Vec::from_iter(own.lock().affecting(time).cloned()));
+        let hull = |a: Range<i64>, b: Range<i64>| a.start.min(b.start)..a.end.max(b.end);
+        let (Some(outage), Some(inputs)) =
+            (outages.concat().into_iter().reduce(hull), self.inputs())
+        else {
+            return Ok(());
+        };
+        let (end, name) = &self.senders.lagging;
+        let first = if *end == outage.end { &**name } else { "" };
+        for name in Vec::from_iter(inputs.range(first..).map(|&name| name.to_owned())) {
+            if !self.has_caught_up(&name, &outage).await? {
+                self.senders.lagging = (outage.end, name);
+                self.senders.look_at = self.ruler.now_millis() + LOOK_EVERY_MS;
+                return Ok(());
+            }
+        }
+        self.senders.resent_until = outage.end;
+        Ok(())
+    }
+
+    /// Whether each series that has not ended has a sample since the outage. Some senders resend out
+    /// of order, so it must also have about as many from the outage as from the time before.
+    async fn has_caught_up(&self, metric: &str, outage: &Range<i64>) -> Result<bool> {
+        if outage.end - outage.start > MAX_COUNTED_MS {
+            return Ok(false);
+        }
+        let (all, now) = (format!("{{{}}}", equal(METRIC_NAME, metric)), self.ruler.now_millis());
+        let [start, end] = [outage.start, outage.end].map(|millis| millis as f64 / 1000.0);
+        let window = format!("{all}[{}ms]", outage.end - outage.start);
+        let text = format!(
+            "count(timestamp({all}) < {end} or ({all} and (count_over_time({window} @ {end}) \
+             or 0 * timestamp({all})) < count_over_time({window} @ {start}) - 1))"
+        );
+        let mut timing = Timing::instant(now);
+        timing.lookback += now - outage.start;
+        Ok(matches!(self.read(text, timing).await?, Some(Data::Vector(late)) if late.is_empty()))
+    }
+}
