@@ -11,7 +11,11 @@ but nodes of the release before could not have read it, and their list of servic
 
 **Test.** `spans_without_a_service_are_listed_and_found_under_the_name_that_they_are_shown_with`, which failed before.
 
-**Still open.** A name that is null, bytes, an array or a map is shown under `OTLPResourceNoServiceName` and not found under it.
-`known_issue_a_service_whose_name_is_an_array_is_found_under_the_name_that_is_shown` is expected to fail.
+**Second fix.** A name that is null, bytes, an array or a map was shown under `OTLPResourceNoServiceName` and not found under it. An array is now shown
+under its first plain element, where it was already found. For the others, a search under that name scans, if the list of services has a name that
+nothing is found under. `a_service_whose_name_is_no_text_is_listed_and_found_under_the_name_that_is_shown` failed before.
 
-**Cost.** The list of services is two look-ups. A worker of the release before answers the second by a scan.
+**Still open** for an empty array, which leaves no trace in that list. Always scanning would find it, and would make every list of nameless operations read all
+retained spans. `known_issue_a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown` is expected to fail.
+
+**Cost.** The list of services is two look-ups, and a third for the names that read as base64 or JSON. A worker of the release before answers the second by a scan.

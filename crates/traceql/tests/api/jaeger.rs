@@ -244,13 +244,35 @@ async fn spans_without_a_service_are_listed_and_found_under_the_name_that_they_a
 }
 
 #[tokio::test]
+async fn a_service_whose_name_is_no_text_is_listed_and_found_under_the_name_that_is_shown() {
+    assert_found_as_shown(&[json!(["cart"]), json!([{}, 7]), json!({"a": 1}), json!({})]).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "is not found under")]
-async fn known_issue_a_service_whose_name_is_an_array_is_found_under_the_name_that_is_shown() {
-    let server = Server::new().await;
-    let resource = json!({ "service.name": ["cart"] });
-    server.write(&[Span { resource, ..span(1, 1, 0, "", "add") }]).await;
-    let trace = server.json("/jaeger/api/traces/1", &[]).await;
-    let shown = trace["data"][0]["processes"]["p1"]["serviceName"].as_str().unwrap();
-    let found = server.json("/jaeger/api/traces", &[("service", shown), ("start", "1")]).await;
-    assert_eq!(items(&found["data"]).len(), 1, "the trace is not found under {shown}");
+async fn known_issue_a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown()
+{
+    assert_found_as_shown(&[json!([])]).await;
+}
+
+async fn assert_found_as_shown(names: &[serde_json::Value]) {
+    for name in names {
+        let server = Server::new().await;
+        let data = async |path: &str, params: &[(&str, &str)]| {
+            server.json(&format!("/jaeger/api/{path}"), params).await["data"].take()
+        };
+        let resource = json!({ "service.name": name });
+        server.write(&[Span { resource, ..span(1, 1, 0, "", "add") }]).await;
+        server.write(&[span(2, 2, 0, "other", "pay")]).await;
+        for _ in 0..2 {
+            let trace = data("traces/1", &[]).await;
+            let shown = trace[0]["processes"]["p1"]["serviceName"].as_str().unwrap();
+            let found = data("traces", &[("service", shown), ("start", "1")]).await;
+            assert_eq!(items(&found).len(), 1, "{name} is not found under {shown}");
+            assert_eq!(data(&format!("services/{shown}/operations"), &[]).await, json!(["add"]));
+            let services = data("services", &[]).await;
+            assert!(items(&services).contains(&json!(shown)), "{name}: {services}");
+            server.local.flush().await.unwrap();
+        }
+    }
 }

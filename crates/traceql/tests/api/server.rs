@@ -8,7 +8,9 @@ use axum::{
 };
 use bytes::Bytes;
 use opentelemetry_proto::tonic::{
-    common::v1::{AnyValue, ArrayValue, InstrumentationScope, KeyValue, any_value::Value},
+    common::v1::{
+        AnyValue, ArrayValue, InstrumentationScope, KeyValue, KeyValueList, any_value::Value,
+    },
     resource::v1::Resource,
     trace::v1::{self as otlp, ResourceSpans, ScopeSpans, Status, TracesData},
 };
@@ -137,6 +139,9 @@ fn any_value(json: &Json) -> AnyValue {
         Json::Array(list) => {
             Value::ArrayValue(ArrayValue { values: list.iter().map(any_value).collect() })
         }
+        // Null stands for no attribute, so this stands for an attribute with no value.
+        Json::Object(fields) if fields.is_empty() => return AnyValue::default(),
+        Json::Object(_) => Value::KvlistValue(KeyValueList { values: attributes(json) }),
         other => Value::StringValue(other.as_str().unwrap().into()),
     };
     AnyValue { value: Some(value) }

@@ -1,16 +1,16 @@
 //! Jaeger's query APIs: the one that its UI and Grafana use, and version 3.
 
 mod model;
+mod services;
 mod v1;
 mod v3;
 
-use std::collections::BTreeSet;
-
 use axum::{Router, routing::get};
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
 use treering_core::{Error, Result, TimeRange};
 use treering_traces::TraceId;
 
+use self::services::{is_service, services};
 use super::{
     Shared, check_trace_limit,
     search::{check_tags_length, typed_readings},
@@ -45,15 +45,6 @@ fn is_text(field: impl Into<Field>, text: &str) -> Expr {
     is(field, Literal::Text(text.into()))
 }
 
-/// The spans of a service, by the name under which it is listed.
-fn is_service(name: &str) -> Expr {
-    let others = match name {
-        model::NO_SERVICE => Some(Expr::lacks_service()),
-        _ => typed_readings(name).map(|literal| is(Field::service_name(), literal)),
-    };
-    Expr::Any([is_text(Field::service_name(), name)].into_iter().chain(others).collect())
-}
-
 async fn texts(
     querier: &Querier,
     field: Field,
@@ -69,15 +60,6 @@ async fn span_names(querier: &Querier, condition: Expr) -> Result<Vec<String>> {
     texts(querier, Intrinsic::Name.into(), condition, usize::MAX).await
 }
 
-async fn services(querier: &Querier) -> Result<BTreeSet<String>> {
-    let (named, nameless) = futures::try_join!(
-        texts(querier, Field::service_name(), Expr::TRUE, usize::MAX),
-        texts(querier, Intrinsic::Name.into(), Expr::lacks_service(), 1),
-    )?;
-    let nameless = nameless.iter().map(|_| model::NO_SERVICE.into());
-    Ok(named.into_iter().filter(|name| !name.is_empty()).chain(nameless).collect())
-}
-
 /// Jaeger has no name for a span of unspecified kind.
 fn kind_name(code: i64) -> &'static str {
     if code == 0 { "" } else { crate::value::keyword(&KINDS, code) }
@@ -89,10 +71,10 @@ async fn operations(
     service: Option<&str>,
     kind: Option<&str>,
 ) -> Result<Vec<(String, &'static str)>> {
-    let service = service.ok_or_else(service_required)?;
+    let service = &is_service(querier, service.ok_or_else(service_required)?).await?;
     let codes = (0..KINDS.len() as i64).filter(|&code| kind.is_none_or(|k| k == kind_name(code)));
     let of_kind = |code| async move {
-        let tests = vec![is_service(service), is(Intrinsic::Kind, Literal::Kind(code))];
+        let tests = vec![service.clone(), is(Intrinsic::Kind, Literal::Kind(code))];
         let names = span_names(querier, Expr::All(tests)).await?;
         Ok::<_, Error>(names.into_iter().map(move |name| (name, kind_name(code))))
     };
@@ -120,8 +102,9 @@ impl Criteria<'_> {
     async fn find(self, querier: &Querier) -> Result<Vec<TraceId>> {
         check_tags_length(&self.tags, querier.query.limits())?;
         let limit = check_trace_limit(self.limit.filter(|&n| n > 0).unwrap_or(DEFAULT_TRACES))?;
+        let service = OptionFuture::from(self.service.map(|name| is_service(querier, name)));
         let conditions = itertools::chain!(
-            self.service.map(is_service),
+            service.await.transpose()?,
             self.operation.map(|operation| is_text(Intrinsic::Name, operation)),
             self.durations,
             self.tags.iter().map(|(key, value)| has_tag(key, value)),

@@ -81,17 +81,26 @@ fn text_of<'a>(attributes: &'a [KeyValue], key: &str) -> Option<&'a str> {
     }
 }
 
-fn process(attributes: &[KeyValue]) -> Json {
-    let first = attributes.iter().position(|pair| pair.key == SERVICE);
-    let service = first.and_then(|at| match attributes[at].value.as_ref()?.value.as_ref()? {
+fn scalar(value: &AnyValue) -> Option<Value<'_>> {
+    match value.value.as_ref()? {
         Otlp::StringValue(text) => Some(Value::Text(text)),
         Otlp::IntValue(int) => Some(Value::Int(*int)),
-        Otlp::DoubleValue(float) => Some(Value::Float(*float)),
+        Otlp::DoubleValue(float) if !float.is_nan() => Some(Value::Float(*float)),
         Otlp::BoolValue(truth) => Some(Value::Bool(*truth)),
         _ => None,
-    });
+    }
+}
+
+fn process(attributes: &[KeyValue]) -> Json {
+    let first = attributes.iter().position(|pair| pair.key == SERVICE);
+    let name = first.and_then(|at| attributes[at].value.as_ref());
     // Any other name, or a second one, stays among the tags.
-    let shown = service.and(first);
+    let shown = name.and_then(scalar).and(first);
+    // An array is listed and found under each of its elements.
+    let service = name.and_then(|name| match &name.value {
+        Some(Otlp::ArrayValue(array)) => array.values.iter().find_map(scalar),
+        _ => scalar(name),
+    });
     let service = service.map(|name| name.to_string());
     let others = attributes.iter().enumerate().filter(|&(position, _)| Some(position) != shown);
     let tags: Json = others.map(|(_, pair)| tag(pair)).collect();

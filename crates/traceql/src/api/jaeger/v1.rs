@@ -51,7 +51,7 @@ pub async fn services(querier: Querier) -> Reply {
 }
 
 pub async fn operation_names(querier: Querier, Path(service): Path<String>) -> Reply {
-    listing(span_names(&querier, is_service(&service)).await?)
+    listing(span_names(&querier, is_service(&querier, &service).await?).await?)
 }
 
 pub async fn operations(querier: Querier, params: Params) -> Reply {

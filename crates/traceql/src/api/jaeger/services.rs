@@ -1,0 +1,75 @@
+//! Services by the names that Jaeger's API shows, which are always text.
+
+use std::collections::BTreeSet;
+
+use base64::{Engine, prelude::BASE64_STANDARD};
+use futures::future::try_join_all;
+use treering_core::Result;
+
+use super::{is, is_text, model::NO_SERVICE, texts};
+use crate::{
+    api::search::typed_readings,
+    syntax::{Comparison, Expr, Field, Intrinsic},
+    task::Querier,
+    value::Literal,
+};
+
+/// Few enough for storage to answer without a scan.
+const NAMES_PER_LOOK: usize = 32;
+
+pub async fn services(querier: &Querier) -> Result<BTreeSet<String>> {
+    let ((mut names, has_odd), nameless) = futures::try_join!(
+        stored_names(querier),
+        texts(querier, Intrinsic::Name.into(), Expr::lacks_service(), 1),
+    )?;
+    names.remove("");
+    names.extend((has_odd || !nameless.is_empty()).then(|| NO_SERVICE.into()));
+    Ok(names)
+}
+
+/// The spans of a service, by the name under which it is listed.
+pub async fn is_service(querier: &Querier, name: &str) -> Result<Expr> {
+    if name != NO_SERVICE {
+        return Ok(is_named(name));
+    }
+    // That takes a scan, so it is asked only where it may find something.
+    let (_, has_odd) = stored_names(querier).await?;
+    let others = if has_odd { Expr::Not(Box::new(has_name())) } else { Expr::lacks_service() };
+    Ok(Expr::Any(vec![is_named(name), others]))
+}
+
+fn is_named(name: &str) -> Expr {
+    let typed = typed_readings(name).map(|literal| is(Field::service_name(), literal));
+    Expr::Any([is_text(Field::service_name(), name)].into_iter().chain(typed).collect())
+}
+
+/// Holds for a number, a boolean or text that is not empty.
+fn has_name() -> Expr {
+    let tests = [
+        (Comparison::Greater, Literal::Text(String::new())),
+        (Comparison::Less, Literal::Int(0)),
+        (Comparison::GreaterOrEqual, Literal::Int(0)),
+        (Comparison::Equal, Literal::Bool(false)),
+        (Comparison::Equal, Literal::Bool(true)),
+    ];
+    Expr::Any(tests.map(|(how, value)| Expr::compare(Field::service_name(), how, value)).into())
+}
+
+/// The names that spans are found under, and whether there are others: null, bytes or a map.
+/// Look-ups give those as text too, but they equal nothing.
+async fn stored_names(querier: &Querier) -> Result<(BTreeSet<String>, bool)> {
+    let names_if = |condition| texts(querier, Field::service_name(), condition, usize::MAX);
+    let may_be_odd = |name: &String| {
+        name.starts_with(['{', '[']) || BASE64_STANDARD.decode(name).is_ok() || name == "NaN"
+    };
+    let (doubtful, mut names): (Vec<_>, Vec<_>) =
+        names_if(Expr::TRUE).await?.into_iter().partition(may_be_odd);
+    let finds =
+        |name: &String| if name.is_empty() { Expr::lacks_service() } else { is_named(name) };
+    let looks = doubtful.chunks(NAMES_PER_LOOK);
+    let looks = looks.map(|some| names_if(Expr::Any(some.iter().map(finds).collect())));
+    let found = BTreeSet::from_iter(try_join_all(looks).await?.into_iter().flatten());
+    let has_odd = doubtful.iter().any(|name| !found.contains(name));
+    names.extend(doubtful.into_iter().filter(|name| found.contains(name)));
+    Ok((names.into_iter().collect(), has_odd))
+}
