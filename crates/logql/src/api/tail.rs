@@ -4,7 +4,8 @@
 //! counts the stored lines of every recent second, which needs little more than the indexes.
 //! Lines are only ever added, so a second whose count is unchanged holds nothing new. The others
 //! are read again, and the lines that were not sent before go out. Each poll also counts a
-//! stretch of older seconds, in turn, so that no line is too late to be noticed.
+//! stretch of older seconds, in turn, so that no line is too late to be noticed. What is dated over
+//! an hour before the tail opened is counted less often, in longer stretches that each stand for a second.
 //!
 //! The first poll sends only the newest of what it finds, so the socket opens after it: whatever
 //! is acknowledged once the client is connected is then news.
@@ -48,8 +49,11 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// Every poll counts the seconds this near to the node's clock, and this many older ones.
 const REACH_SECONDS: i64 = 300;
-/// Lines that are dated longer than this before the tail's opening are not followed.
-const FOLLOWED_PAST_SECONDS: i64 = 3600;
+/// This many seconds before the tail's opening are counted singly, and the rest in as many stretches.
+const PAST_COUNTS: i64 = 3600;
+/// Those stretches may hold weeks of lines, so counting them rests this many times as long as it took.
+const DISTANT_REST: u32 = 20;
+const LEAST_DISTANT_REST: Duration = Duration::from_secs(2);
 /// Past this many, the lines of the oldest seconds that are out of reach are forgotten.
 const MAX_REMEMBERED_LINES: usize = 256 << 10;
 const SECOND_BYTES: usize = 96;
@@ -126,6 +130,10 @@ struct Tail {
     /// The time that the request starts at, and the time from which lines are followed.
     start: Timestamp,
     floor: Timestamp,
+    /// Before this second lie stretches of `stretch` seconds, which go by their first.
+    distant_end: i64,
+    stretch: i64,
+    distant_due: Instant,
     /// The next poll counts the older seconds that come before this one.
     swept_down_to: i64,
     seconds: BTreeMap<i64, Second>,
@@ -141,13 +149,17 @@ impl Tail {
             None => request.time()?.start,
         };
         let history = Some(request.entry_limit("limit")?);
+        let (floor, distant_end) = (start.max(Timestamp(0)), now().0 / SECOND - PAST_COUNTS);
         Ok(Self {
             request,
             logs,
             history,
             asked_at: now(),
             start,
-            floor: start.max(now().plus_nanos(-FOLLOWED_PAST_SECONDS * SECOND)),
+            floor,
+            distant_end,
+            stretch: (distant_end - floor.0 / SECOND).max(0) / PAST_COUNTS + 1,
+            distant_due: Instant::now(),
             swept_down_to: i64::MAX,
             seconds: BTreeMap::new(),
         })
@@ -237,23 +249,27 @@ impl Tail {
 
     /// What is new since the last poll. A failed poll changes nothing.
     async fn poll(&mut self) -> Result<News> {
-        let (present, first) = (now().0.div_euclid(SECOND), self.floor.0.div_euclid(SECOND));
+        let (present, oldest) = (now().0.div_euclid(SECOND), self.second_of(self.floor));
+        let (first, started) = (oldest.max(self.distant_end), Instant::now());
+        let distant = if started < self.distant_due { 0..0 } else { oldest..self.distant_end };
         let reach = (present - REACH_SECONDS).max(first);
         let is_opening = self.history.is_some();
         let end = if self.swept_down_to > first { self.swept_down_to.min(reach) } else { reach };
         let older = if is_opening { first..reach } else { first.max(end - REACH_SECONDS)..end };
-        let (mut changed, recent) = futures::try_join!(
+        let changed: [_; 3] = futures::try_join!(
+            self.changed_seconds(distant.clone()),
             self.changed_seconds(older.clone()),
             self.changed_seconds(reach..present + REACH_SECONDS)
-        )?;
-        changed.extend(recent);
+        )?
+        .into();
+        let (changed, rest) = (changed.concat(), started.elapsed() * DISTANT_REST);
 
         // The first poll only counts what is out of reach.
         let mut read_from =
             if is_opening { self.floor.max(Timestamp::from_secs(reach)) } else { self.floor };
         let known = changed.iter().map(|&(second, _)| {
             let from = self.known_from(second).unwrap_or(Timestamp::from_secs(second));
-            TimeRange::new(from.max(read_from), Timestamp::from_secs(second + 1))
+            TimeRange::new(from.max(read_from), self.end_of(second))
         });
         let remembered: usize = self.seconds.values().map(|second| second.seen.len()).sum();
         let bytes = remembered * REMEMBERED_LINE_BYTES + self.seconds.len() * SECOND_BYTES;
@@ -290,7 +306,7 @@ impl Tail {
         };
         let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
         for id in ids {
-            self.seconds.entry(id.0.0.div_euclid(SECOND)).or_default().seen.insert(id);
+            self.seconds.entry(self.second_of(id.0)).or_default().seen.insert(id);
         }
         for (number, stored) in changed {
             let second = self.seconds.entry(number).or_default();
@@ -303,6 +319,9 @@ impl Tail {
         let needed_from = reach - PATIENCE.as_secs() as i64;
         self.forget(remembered.saturating_sub(MAX_REMEMBERED_LINES), needed_from);
         self.swept_down_to = older.start;
+        if !distant.is_empty() {
+            self.distant_due = Instant::now() + rest.max(LEAST_DISTANT_REST);
+        }
         if let Some(limit) = self.history.take() {
             // What was logged while the client waited for this poll is no history.
             let waited = TimeRange::inclusive(self.asked_at, now());
@@ -311,6 +330,20 @@ impl Tail {
         }
         entries.reverse();
         Ok(News { entries, dropped })
+    }
+
+    /// How many seconds are counted with this one.
+    fn width(&self, second: i64) -> i64 {
+        if second < self.distant_end { self.stretch } else { 1 }
+    }
+
+    fn second_of(&self, time: Timestamp) -> i64 {
+        let second = time.0.div_euclid(SECOND);
+        second - (second - self.distant_end).rem_euclid(self.width(second))
+    }
+
+    fn end_of(&self, second: i64) -> Timestamp {
+        Timestamp::from_secs(second + self.width(second))
     }
 
     fn known_from(&self, second: i64) -> Option<Timestamp> {
@@ -329,7 +362,7 @@ impl Tail {
             }
             let copy = *copies.entry(origin).and_modify(|copy| *copy += 1).or_insert(0);
             let id = (time, origin.wrapping_add(copy));
-            let is_new = self.seconds.get(&time.0.div_euclid(SECOND)).is_none_or(|second| {
+            let is_new = self.seconds.get(&self.second_of(time)).is_none_or(|second| {
                 second.known_from.is_none_or(|from| from <= time) && !second.seen.contains(&id)
             });
             ids.extend(is_new.then_some(id));
@@ -340,13 +373,15 @@ impl Tail {
 
     /// Forgets about this many lines, of the oldest seconds before `end`.
     fn forget(&mut self, mut lines: usize, end: i64) {
-        for (&number, second) in self.seconds.range_mut(..end) {
+        let mut seconds = std::mem::take(&mut self.seconds);
+        for (&number, second) in seconds.range_mut(..end) {
             if lines == 0 {
                 break;
             }
             lines = lines.saturating_sub(std::mem::take(&mut second.seen).len());
-            second.known_from = Some(Timestamp::from_secs(number + 1));
+            second.known_from = Some(self.end_of(number));
         }
+        self.seconds = seconds;
     }
 
     /// Each of these seconds whose count has changed, with the new count.
@@ -354,10 +389,13 @@ impl Tail {
         if seconds.is_empty() {
             return Ok(Vec::new());
         }
-        let (first, len) = (seconds.start, (seconds.end - seconds.start) as usize);
-        let grid = Grid { start: (first + 1) * SECOND, step: SECOND, len };
+        let (first, width) = (seconds.start, self.width(seconds.start));
+        let len = ((seconds.end - first) / width) as usize;
+        let grid = Grid { start: self.end_of(first).0, step: width * SECOND, len };
         // Leading line filters narrow the count, and cannot fail as the other stages can.
         let filters = self.logs.stages.iter().take_while(|stage| matches!(stage, Stage::Line(_)));
+        // Over long stretches they would take a scan of every line.
+        let filters = filters.filter(|_| width == 1);
         let logs =
             LogQuery { matchers: self.logs.matchers.clone(), stages: filters.cloned().collect() };
         let count =
@@ -366,7 +404,7 @@ impl Tail {
             return Ok(Vec::new());
         };
         let counts = (0..grid.len)
-            .filter_map(|step| Some((first + step as i64, series.values.float(step)?)));
+            .filter_map(|step| Some((first + step as i64 * width, series.values.float(step)?)));
         Ok(counts
             .filter(|(second, count)| {
                 self.seconds.get(second).is_none_or(|known| known.stored != *count)

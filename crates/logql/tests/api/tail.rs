@@ -210,3 +210,33 @@ async fn lines_under_five_minutes_late_are_sent_however_busy_the_stream() {
     store.write(&[Line::new(r#"app="a""#, now().0, "last", "")]).await;
     assert_eq!(until(&mut socket, "last").await, [&["last"][..], &["late"; 42]].concat());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lines_are_followed_from_the_start_however_long_ago_that_is() {
+    let present = now().0;
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
+    let follow = async |since| {
+        let store = Store::new(Layout::Head, &[line(9000, "history"), line(9, "recent")]).await;
+        let params = [("query", "{app=`a`} != `skip`"), ("since", since)];
+        let mut socket = open(store.router(), &params).await;
+        assert_eq!(until(&mut socket, "recent").await, ["history", "recent"]);
+        store.write(&[line(9000, "beside"), line(8000, "skip"), line(3700, "late")]).await;
+        assert_eq!(until(&mut socket, "late").await, ["beside", "late"]);
+        store.write(&[line(3700, "again")]).await;
+        assert_eq!(until(&mut socket, "again").await, ["again"]);
+    };
+    join_all(["3h", "2d", "900d"].map(follow)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "dropped_entries")]
+async fn known_issue_a_late_line_is_sent_although_its_second_has_unread_ones() {
+    let present = now().0;
+    let line = |age: i64, text: &str| Line::new(r#"app="a""#, present - age * SECOND, text, "");
+    let store = Store::new(Layout::Head, &[line(400, "unread"), line(9, "recent")]).await;
+    let mut socket = open(store.router(), &[("query", "{app=`a`}"), ("limit", "1")]).await;
+    until(&mut socket, "recent").await;
+    store.write(&[line(400, "late")]).await;
+    let frame = next_frame(&mut socket).await;
+    assert!(frame["streams"][0]["values"][0][1] == "late", "{frame}");
+}
