@@ -214,6 +214,9 @@ fn equals_any<'a>(call: &Call<'_, 'a>) -> Outcome<Value<'a>> {
 }
 
 fn ordered<'a>(call: &Call<'_, 'a>, test: fn(Ordering) -> bool) -> Outcome<Value<'a>> {
+    if call.arguments.iter().any(|value| matches!(value, Value::Nil | Bool(_))) {
+        Err("invalid type for comparison".to_owned())?;
+    }
     Ok(Bool(call.arguments[0].compare(call.arguments[1])?.is_some_and(test)))
 }
 

@@ -330,3 +330,16 @@ async fn a_field_called_error_hides_no_failure_from_a_count() {
     let whole = r#"{"__error__":"none","c":"x"}"#;
     counts_only_whole_lines(whole, &whole[..whole.len() - 2], "__error__=``").await;
 }
+
+#[tokio::test]
+async fn a_missing_or_null_field_has_no_order() {
+    let store =
+        Store::new(Layout::Head, &[Line::new(r#"app="a""#, START, r#"{"a":null}"#, "")]).await;
+    for function in ["lt", "le", "gt", "ge"] {
+        for operands in ["$j.a 1.0", "1.0 $j.b", "$j.a $j.b", "true false"] {
+            let template = format!("{{{{$j := fromJson __line__}}}}{{{{{function} {operands}}}}}");
+            let found = store.range(&format!("{{app=`a`}} | line_format `{template}`"), &[]).await;
+            assert_eq!(found.unwrap()[0]["stream"]["__error__"], "TemplateFormatErr", "{template}");
+        }
+    }
+}
