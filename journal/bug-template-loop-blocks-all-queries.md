@@ -23,7 +23,11 @@ searches may read the rest of the text, and charging for that would refuse ordin
 
 Attacking this fix showed the same with no template: 64 filters like `[ab]*a[ab]{900}[cd]` on eight stored lines of 200 KB kept a thread for over 25 s
 after a time-out of 2 s. So a pipeline whose filters have over 1,024 parts is timed too. Its searches are not judged beforehand, since that would refuse a
-long list of words on an ordinary long line. So one search of a stored line, or one label filter's `or`, can still take seconds.
+long list of words on an ordinary long line.
+
+That left one search of a stored line, and one label filter's `or`, which could take many seconds. A filter's search that may make over 2²⁷ comparisons now steps
+through a lazy automaton and looks at the clock as it goes, so a list of words still passes. `regexp`, `drop` and `keep` cannot do that, and are judged beforehand.
+`one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refused` failed before. A search just under the limit of 2³⁰ can still take seconds.
 
 **Test.** `the_work_for_one_line_is_bounded_over_all_its_stages`. All five of its queries ran to their end without the fix. `wide_patterns_on_a_stored_line_are_bounded_too` has the filters, and ran for 27 s without it.
 

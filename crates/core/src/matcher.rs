@@ -103,6 +103,12 @@ impl Matcher {
         found == matches!(self.op, MatchOp::Equal | MatchOp::Regex)
     }
 
+    /// See [`Regex::is_match_checked`].
+    pub fn matches_checked(&self, value: &str, check: impl Fn() -> Result<()>) -> Result<bool> {
+        let Test::Regex(regex) = &self.test else { return Ok(self.matches(value)) };
+        Ok(regex.is_match_checked(value, check)? == (self.op == MatchOp::Regex))
+    }
+
     pub fn matches_labels(&self, labels: &LabelsRef<'_>) -> bool {
         self.matches(labels.get(&self.name).unwrap_or_default())
     }

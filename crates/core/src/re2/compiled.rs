@@ -7,15 +7,15 @@ use std::{
     cell::RefCell,
     collections::BTreeMap,
     sync::{
-        Arc, LazyLock,
+        Arc, LazyLock, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 use quick_cache::Weighter;
 use regex_automata::{
-    Input, meta,
-    nfa::thompson::WhichCaptures,
+    Input, hybrid, meta,
+    nfa::thompson::{self, WhichCaptures},
     util::{captures::Captures, iter::Searcher},
 };
 use regex_syntax::hir::{Hir, HirKind};
@@ -34,6 +34,8 @@ const KEPT_BYTES: u64 = 32 << 20;
 const THREAD_SCRATCH_BYTES: usize = 8 << 20;
 /// What a pattern and its scratch each take beyond what they report.
 const OVERHEAD_BYTES: usize = 4096;
+/// At most about a tenth of a second.
+const COMPARISONS_PER_CHECK: usize = 1 << 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Form {
@@ -51,6 +53,8 @@ struct Compiled {
     translated: String,
     engine: meta::Regex,
     width: usize,
+    /// For the few searches that go a byte at a time.
+    stepper: OnceLock<Option<Box<hybrid::dfa::DFA>>>,
 }
 
 #[derive(Clone)]
@@ -110,7 +114,8 @@ impl Regex {
             ));
         }
         let id = COUNT.fetch_add(1, Ordering::Relaxed);
-        Ok(Self(Arc::new(Compiled { id, translated, engine, width: width(&hir) })))
+        let (width, stepper) = (width(&hir), OnceLock::new());
+        Ok(Self(Arc::new(Compiled { id, translated, engine, width, stepper })))
     }
 
     /// The pattern in the syntax of `regex_syntax`.
@@ -127,6 +132,24 @@ impl Regex {
     pub fn is_match(&self, text: &str) -> bool {
         let input = Input::new(text).earliest(true);
         self.search(|engine, cache| engine.search_half_with(cache, &input).is_some())
+    }
+
+    /// The same, but a search that may take long calls `check` as it goes, which can stop it.
+    #[inline]
+    pub fn is_match_checked(&self, text: &str, check: impl Fn() -> Result<()>) -> Result<bool> {
+        let is_long = text.len().saturating_mul(self.width()) > 8 * COMPARISONS_PER_CHECK;
+        let build = || {
+            let mut builder = hybrid::dfa::DFA::builder();
+            builder.configure(hybrid::dfa::Config::new().skip_cache_capacity_check(true));
+            builder.thompson(thompson::Config::new().which_captures(WhichCaptures::None));
+            builder.build(self.translated()).ok().map(Box::new)
+        };
+        match is_long.then(|| self.0.stepper.get_or_init(build)) {
+            Some(Some(dfa)) => {
+                step(dfa, text, COMPARISONS_PER_CHECK.div_ceil(self.width()), &check)
+            }
+            _ => Ok(self.is_match(text)),
+        }
     }
 
     /// The groups of the first match.
@@ -169,6 +192,27 @@ impl Regex {
             found
         })
     }
+}
+
+fn step(
+    dfa: &hybrid::dfa::DFA,
+    text: &str,
+    bytes_per_check: usize,
+    check: &dyn Fn() -> Result<()>,
+) -> Result<bool> {
+    const SURE: &str = "the automaton is set never to give up";
+    let mut cache = dfa.create_cache();
+    let mut state = dfa.start_state_forward(&mut cache, &Input::new(text)).expect(SURE);
+    for part in text.as_bytes().chunks(bytes_per_check) {
+        check()?;
+        for &byte in part {
+            state = dfa.next_state(&mut cache, state, byte).expect(SURE);
+            if state.is_match() || state.is_dead() {
+                return Ok(state.is_match());
+            }
+        }
+    }
+    Ok(dfa.next_eoi_state(&mut cache, state).expect(SURE).is_match())
 }
 
 /// By pattern, what searches have built, with its size.

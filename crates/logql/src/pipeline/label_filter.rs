@@ -1,5 +1,6 @@
 //! The filters on a line's labels.
 
+use itertools::Itertools;
 use treering_core::Matcher;
 use treering_eval::BinaryOp;
 
@@ -36,10 +37,14 @@ impl LabelTest {
     }
 
     /// A value that cannot be converted passes, and marks the line unless it is marked already.
-    pub fn passes(&self, record: &mut Record<'_>) -> bool {
-        match self {
+    pub fn passes(&self, record: &mut Record<'_>) -> treering_core::Result<bool> {
+        record.work.check_if_timed()?;
+        Ok(match self {
             Self::Text(matcher) if matcher.name() == ERROR => matcher.matches(record.error),
-            Self::Text(matcher) => matcher.matches(record.get(matcher.name()).unwrap_or_default()),
+            Self::Text(matcher) => {
+                let value = record.get(matcher.name()).unwrap_or_default();
+                matcher.matches_checked(value, || record.work.check_time())?
+            }
             Self::Number { label, op, unit, value } => {
                 record.get(label).is_some_and(|text| match unit.read(text) {
                     Ok(own) => op.apply(own, *value) == 1.0,
@@ -56,9 +61,14 @@ impl LabelTest {
                 !record.error.is_empty() || record.get(label).is_some_and(passes)
             }
             // Every operand runs, since its failure shows if an `or` then passes the line.
-            Self::And(tests) => tests.iter().filter(|test| !test.passes(record)).count() == 0,
-            Self::Or(tests) => tests.iter().any(|test| test.passes(record)),
-        }
+            Self::And(tests) => {
+                tests.iter().map(|test| test.passes(record)).fold_ok(true, |all, own| all & own)?
+            }
+            Self::Or(tests) => tests
+                .iter()
+                .map(|test| test.passes(record))
+                .process_results(|mut each| each.any(|own| own))?,
+        })
     }
 
     /// See [`Matcher::width`].

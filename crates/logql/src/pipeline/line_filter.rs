@@ -65,10 +65,12 @@ impl LineTest {
     #[inline]
     pub fn passes_in_time(&self, line: &str, work: &Work) -> treering_core::Result<bool> {
         for test in &self.any {
-            if work.is_timed() {
-                work.check_time()?;
-            }
-            if test.finds(line) {
+            work.check_if_timed()?;
+            let is_found = match test {
+                Test::Regex(regex) => regex.is_match_checked(line, || work.check_time())?,
+                _ => test.finds(line),
+            };
+            if is_found {
                 return Ok(!self.negated);
             }
         }

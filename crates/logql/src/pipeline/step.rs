@@ -91,10 +91,15 @@ impl Step {
         if record.work.has_run_template() {
             // A template's text may be far longer than any stored line.
             record.work.may_search(self.text_bytes(record), self.width())?;
+        } else if record.work.is_timed()
+            && matches!(self, Self::Regexp(_) | Self::Drop(_) | Self::Keep(_))
+        {
+            // Unlike filters, these cannot be stopped as they search.
+            record.work.may_search(record.line.len().max(record.added_bytes()), self.width())?;
         }
         match self {
             Self::Line(test) => return test.passes_in_time(record.line, &record.work),
-            Self::Filter(test) => return Ok(test.passes(record)),
+            Self::Filter(test) => return test.passes(record),
             Self::Unwrap(label, unit) => match record.get(label).unwrap_or_default() {
                 "" => return Ok(false),
                 text => match unit.read(text) {

@@ -57,12 +57,18 @@ impl Work {
         Err(Error::Limit(format!("the stages take over {MAX_CPU_TIME:?} of CPU time for a line")))
     }
 
+    /// Checks the time only of a line that is timed already.
+    #[inline]
+    pub fn check_if_timed(&self) -> Result<()> {
+        if self.is_timed() { self.check_time() } else { Ok(()) }
+    }
+
     /// Comes before a search that may make `width` comparisons for each byte.
     pub fn may_search(&self, text_bytes: usize, width: usize) -> Result<()> {
         if text_bytes.saturating_mul(width) > MAX_COMPARISONS {
             return Err(Error::Limit(format!(
                 "{text_bytes} bytes are too long a text for a filter or regular expression of \
-                 {width} parts, in or after a template"
+                 {width} parts, in or after a template, or in `regexp`, `drop` or `keep`"
             )));
         }
         self.check_time()

@@ -139,6 +139,31 @@ async fn wide_patterns_on_a_stored_line_are_bounded_too() {
 }
 
 #[tokio::test]
+async fn one_search_of_a_stored_line_is_bounded_but_a_list_of_words_is_not_refused() {
+    let mut random = StdRng::seed_from_u64(1);
+    let text: String = (0..250_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+    let line = Line::new(r#"app="a""#, START, &format!("long={text} word77"), "");
+    let store = Store::new(Layout::Head, &[line]).await;
+    let wide = format!("[ab]*a{}[cd]", "[ab]{1000}".repeat(10));
+    let either = Vec::from_iter((400..464).map(|n| format!("long=~`[ab]*a[ab]{{{n}}}[cd]`")));
+    for stages in [
+        format!("!~ `{wide}`"),
+        format!("| logfmt | long!~`{wide}`"),
+        format!("| logfmt | {}", either.join(" or ")),
+        format!("| regexp `(?P<found>{wide})`"),
+        format!("| logfmt | drop long=~`{wide}`"),
+    ] {
+        let refusal = store.range(&format!("{{app=`a`}} {stages}"), &[]).await.err();
+        assert_eq!(refusal.map(|own| own.0), Some(422), "{stages}");
+    }
+    let words = |first| Vec::from_iter((first..5000).map(|n| format!("word{n}"))).join("|");
+    for (first, count) in [(77, 1), (78, 0)] {
+        let found = store.range(&format!(r"{{app=`a`}} |~ `\b({})$`", words(first)), &[]).await;
+        assert_eq!(items(&found.unwrap()).len(), count);
+    }
+}
+
+#[tokio::test]
 async fn thousands_of_line_filters_all_apply() {
     let line = |n: i64| Line::new(r#"app="a""#, START + n, &format!("id={n}."), "");
     let store = Store::new(Layout::Flushed, &(0..3002).map(line).collect::<Vec<_>>()).await;
