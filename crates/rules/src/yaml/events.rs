@@ -6,7 +6,13 @@ use std::{
     mem::MaybeUninit,
 };
 
-use unsafe_libyaml_norway as libyaml;
+use unsafe_libyaml_norway::{
+    YAML_ALIAS_EVENT, YAML_DOCUMENT_END_EVENT, YAML_DOCUMENT_START_EVENT, YAML_MAPPING_START_EVENT,
+    YAML_PLAIN_SCALAR_STYLE, YAML_READER_ERROR, YAML_SCALAR_EVENT, YAML_SEQUENCE_START_EVENT,
+    YAML_STREAM_START_EVENT, YAML_UTF8_ENCODING, yaml_event_delete, yaml_event_t,
+    yaml_parser_delete, yaml_parser_initialize, yaml_parser_parse, yaml_parser_set_encoding,
+    yaml_parser_set_input_string, yaml_parser_t,
+};
 
 use super::Error;
 
@@ -31,18 +37,18 @@ pub struct Event {
 
 pub struct Events<'a> {
     /// It points to itself, and so is reached only through this pointer, until it is dropped.
-    parser: *mut libyaml::yaml_parser_t,
+    parser: *mut yaml_parser_t,
     text: PhantomData<&'a str>,
 }
 
 impl<'a> Events<'a> {
     pub fn new(text: &'a str) -> Self {
-        let parser = Box::into_raw(Box::<libyaml::yaml_parser_t>::new_uninit()).cast();
+        let parser = Box::into_raw(Box::<yaml_parser_t>::new_uninit()).cast();
         // SAFETY: The first call fills the parser, and `text` outlives it.
         unsafe {
-            assert!(libyaml::yaml_parser_initialize(parser).ok);
-            libyaml::yaml_parser_set_encoding(parser, libyaml::YAML_UTF8_ENCODING);
-            libyaml::yaml_parser_set_input_string(parser, text.as_ptr(), text.len() as u64);
+            assert!(yaml_parser_initialize(parser).ok);
+            yaml_parser_set_encoding(parser, YAML_UTF8_ENCODING);
+            yaml_parser_set_input_string(parser, text.as_ptr(), text.len() as u64);
         }
         Self { parser, text: PhantomData }
     }
@@ -54,18 +60,18 @@ impl<'a> Events<'a> {
             // SAFETY: The parser is initialised. On success it has filled the event, which is
             // copied before it is freed. On failure, its problem is null or a static C string.
             unsafe {
-                if !libyaml::yaml_parser_parse(self.parser, event.as_mut_ptr()).ok {
+                if !yaml_parser_parse(self.parser, event.as_mut_ptr()).ok {
                     let parser = &*self.parser;
                     let problem = copy_text(parser.problem.cast()).unwrap_or_default();
                     return Err(match parser.error {
-                        libyaml::YAML_READER_ERROR => {
+                        YAML_READER_ERROR => {
                             Error::new(format!("{problem} at byte {}", parser.problem_offset))
                         }
                         _ => Error::new(problem).at(parser.problem_mark.line + 1),
                     });
                 }
                 let copied = copy(event.assume_init_ref());
-                libyaml::yaml_event_delete(event.as_mut_ptr());
+                yaml_event_delete(event.as_mut_ptr());
                 if let Some(event) = copied {
                     return Ok(event);
                 }
@@ -78,7 +84,7 @@ impl Drop for Events<'_> {
     fn drop(&mut self) {
         // SAFETY: `new` made it from a box and initialised it, and nothing else holds it.
         unsafe {
-            libyaml::yaml_parser_delete(self.parser);
+            yaml_parser_delete(self.parser);
             drop(Box::from_raw(self.parser));
         }
     }
@@ -86,27 +92,27 @@ impl Drop for Events<'_> {
 
 /// # Safety
 /// The parser has given `event`, and it has not been freed.
-unsafe fn copy(event: &libyaml::yaml_event_t) -> Option<Event> {
+unsafe fn copy(event: &yaml_event_t) -> Option<Event> {
     // SAFETY: The type says which part of the union is set, and that part owns its texts.
     let (kind, anchor) = unsafe {
         match event.type_ {
-            libyaml::YAML_ALIAS_EVENT => (Kind::Alias(copy_text(event.data.alias.anchor)?), None),
-            libyaml::YAML_SCALAR_EVENT => {
+            YAML_ALIAS_EVENT => (Kind::Alias(copy_text(event.data.alias.anchor)?), None),
+            YAML_SCALAR_EVENT => {
                 let scalar = &event.data.scalar;
                 let bytes = std::slice::from_raw_parts(scalar.value, scalar.length as usize);
                 let (text, tag) = (String::from_utf8_lossy(bytes).into(), copy_text(scalar.tag));
-                let is_plain = scalar.style == libyaml::YAML_PLAIN_SCALAR_STYLE;
+                let is_plain = scalar.style == YAML_PLAIN_SCALAR_STYLE;
                 (Kind::Scalar { text, tag, is_plain }, copy_text(scalar.anchor))
             }
-            libyaml::YAML_SEQUENCE_START_EVENT => {
+            YAML_SEQUENCE_START_EVENT => {
                 (Kind::ListStart, copy_text(event.data.sequence_start.anchor))
             }
-            libyaml::YAML_MAPPING_START_EVENT => {
+            YAML_MAPPING_START_EVENT => {
                 (Kind::MapStart, copy_text(event.data.mapping_start.anchor))
             }
-            libyaml::YAML_STREAM_START_EVENT
-            | libyaml::YAML_DOCUMENT_START_EVENT
-            | libyaml::YAML_DOCUMENT_END_EVENT => return None,
+            YAML_STREAM_START_EVENT | YAML_DOCUMENT_START_EVENT | YAML_DOCUMENT_END_EVENT => {
+                return None;
+            }
             _ => (Kind::End, None),
         }
     };
