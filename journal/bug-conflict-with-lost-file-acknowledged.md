@@ -21,6 +21,7 @@ the two histories leave the same bytes. They wait for a minute, and are then ref
 
 **Rejected.** Storing each series' newest time a second time at every flush: it takes a new kind of file, which would end rolling upgrades.
 
-**Still open.** A table does not know of [a lost slot](../docs/log.md#damage), so a sample that conflicts with one in it is stored, and hides the first once the slot is back.
-A gap with no footer covers times that are yet to come, so deferring by its times would refuse current samples.
+**Still open.** A table does not know of [a lost slot](../docs/log.md#damage), so a sample that conflicts with one in it is stored, and is hidden once the slot is back.
+A gap with no footer covers all times up to the takeover, so deferring by its times would refuse every sender's backlog. The same goes for a sample
+dated after an opening without the newest file, which only a fast clock can have put there: deferring those would stop all current samples.
 `gaps::known_issue_a_sample_that_a_gap_contradicts_is_not_stored` is expected to fail.

@@ -1,12 +1,16 @@
-# A gauge of an HA pair can lose the samples that fill a short gap (open)
+# A gauge of an HA pair lost the samples that fill a short gap
 
-**Found by** the outside check's probe of a failover. [The fix that keeps counters from stepping back](bug-ha-restart-after-switch-steps-counter-back.md) caused it.
+**Found by** the outside check's `failover` probe. [The fix that keeps counters from stepping back](bug-ha-restart-after-switch-steps-counter-back.md) had caused it, so no release has it.
 
-**How it shows.** The first replica has 5, a gap, and 5 again. The second has 9 in that gap, and nothing else. Its samples within 200 s of a switch are not shown.
+**How it showed.** One replica had some of the values 1 to 8, and the other 101 to 108. The second's samples before a sample of the first were left out.
 
-**Cause.** Showing them would add a fall that neither replica saw. A counter that one replica reads with a lead leaves such samples too, and there that fall is a false reset.
+**Cause.** Two replicas were taken for unrelated only if one stayed above the other for over 200 s. A shorter series was always guarded as a counter.
 
-**Not fixed.** The two histories have the same samples. Judging by the name alone would take the protection from every counter that lacks `_total`, as those of OTLP and of recording
-rules often do. A selector that names the replica label shows all samples.
+**Fix.** Replicas that lie far apart, by four times what either moved, are unrelated however short their time. That is unless the series is a histogram, is named like a counter, or rose eight times.
 
-**Test.** `pairs::known_issue_a_gauge_that_falls_only_at_a_switch_has_its_gap_filled` is expected to fail.
+**First attempt.** It asked only for one of those three signs. In 68 of 60,000 generated histories a counter without a suffix then stepped back, where outages left few samples in sight. With the
+distance as well, 100,000 passed once.
+
+**Test.** `pairs::replicas_with_a_few_unlike_values_fill_each_others_gaps` and `a_gauge_that_falls_only_at_a_switch_has_its_gap_filled`, which failed before the fix.
+
+**Cost.** None that a test shows.

@@ -162,7 +162,7 @@ fn plan_samples<V: Value>(list: &[FileMeta], phase: Phase) -> Vec<Vec<FileMeta>>
         return SAMPLE_TIERS.plan(all, phase);
     }
     let mut runs = Vec::from_iter(all.clone());
-    runs.sort_by_key(|file| file.sequence);
+    runs.sort_by_key(|file| (file.sequence, file.level));
     let fresh_since = all.map(|file| file.time.end).max().map(|end| end.plus_nanos(-FRESH_NANOS));
     let newest = runs.iter().rev().filter(|file| file.level == 0).take(MAX_FRESH_FILES);
     let fresh = newest.take_while(|file| Some(file.time.end) > fresh_since).last();

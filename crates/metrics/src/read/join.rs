@@ -73,7 +73,7 @@ impl Pass {
 
 /// What one pass over a slice found.
 pub struct Joined {
-    /// By series, in the order of their ids, and then by replica and source.
+    /// By series, in the order of their ids, and then by replica, source and age.
     pub hits: Vec<Hit>,
     labels: String,
     /// Where each text of labels ends.
@@ -340,7 +340,9 @@ impl<'a> Joiner<'a> {
             joined.hits.iter_mut().for_each(|hit| hit.replica = ranks[hit.replica as usize]);
         }
         // Each file's hits are a sorted run.
-        joined.hits.sort_by_key(|hit| (hit.id.family, hit.group, hit.series, hit.replica));
+        joined.hits.sort_by_key(|hit| {
+            (hit.id.family, hit.group, hit.series, hit.replica, hit.source, hit.id.ordinal)
+        });
         if joined.hits.len() > self.hashes.len() {
             // A flush can put a series in both a file and the unflushed data.
             joined.hits.dedup_by_key(|hit| (hit.source, hit.id));

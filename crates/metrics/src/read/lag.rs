@@ -18,6 +18,10 @@ const MAX_LAG_MS: i64 = 200_000;
 pub const REACH_MS: i64 = 3 * MAX_LAG_MS;
 /// What falls twice in this time is a gauge, unless something else shows it to be a counter.
 const GAUGE_MS: i64 = 300_000;
+/// What rises so often within reach is taken for a counter, whatever its name.
+const COUNTER_RISES: usize = 8;
+/// Replicas are far apart if that is so many times what either has moved.
+const FAR_TRAVELS: f64 = 4.0;
 
 pub fn names_counter(name: &str) -> bool {
     ["_total", "_count", "_sum", "_bucket"].iter().any(|suffix| name.ends_with(suffix))
@@ -102,7 +106,8 @@ impl<'a> Stretch<'a> {
     fn judge(&self, is_counter: bool, is_shown: &mut [bool]) {
         let is_shown = &mut is_shown[self.positions.clone()];
         let is_counter = is_counter || self.points.iter().any(|point| point.is_histogram);
-        if !is_shown.contains(&true) || self.is_gauge(is_counter) || self.are_unrelated() {
+        if !is_shown.contains(&true) || self.is_gauge(is_counter) || self.are_unrelated(is_counter)
+        {
             return;
         }
         let (before, after) = (self.side(false), self.side(true));
@@ -200,14 +205,21 @@ impl<'a> Stretch<'a> {
         })
     }
 
-    /// Whether one replica stays above the other for longer than a lag or a reset can explain.
-    fn are_unrelated(&self) -> bool {
+    /// Whether one replica stays above the other for longer than a lag or a reset can explain, or far
+    /// above it while nothing shows that they read a counter.
+    fn are_unrelated(&self, is_counter: bool) -> bool {
+        let rises =
+            |all: &[Point]| all.windows(2).filter(|own| own[0].value < own[1].value).count();
+        let may_count = is_counter || rises(self.own).max(rises(self.theirs)) >= COUNTER_RISES;
         let stays_above = |high: &[Point], low: &[Point]| {
             let (high_last, low_last) = (high[high.len() - 1], low[low.len() - 1]);
+            let overlap_ms =
+                (low_last.time_ms - high[0].time_ms).min(high_last.time_ms - low[0].time_ms);
+            let travel = (high_last.value - high[0].value).max(low_last.value - low[0].value);
+            let is_far = high[0].value - low_last.value > FAR_TRAVELS * travel;
             [high, low].iter().all(|points| points.is_sorted_by_key(|point| point.value))
                 && high[0].value > low_last.value
-                && high[0].time_ms + MAX_LAG_MS < low_last.time_ms
-                && low[0].time_ms + MAX_LAG_MS < high_last.time_ms
+                && (overlap_ms > MAX_LAG_MS || overlap_ms >= 0 && is_far && !may_count)
         };
         stays_above(self.own, self.theirs) || stays_above(self.theirs, self.own)
     }

@@ -8,13 +8,11 @@
 //! A sample that might step a counter back, which `rate` takes for a reset, is left out: see
 //! [`super::lag`].
 
-use std::time::UNIX_EPOCH;
-
 use itertools::Itertools;
 use treering_core::{Error, Result, budget::give_way};
 
 use super::lag::{REACH_MS, hide_out_of_step};
-use crate::samples::Millis;
+use crate::samples::{Millis, clock_ms};
 
 /// How far beyond its range a query reads replicas.
 pub const MARGIN_MS: i64 = REACH_MS;
@@ -68,7 +66,7 @@ pub struct Sight {
 impl Sight {
     /// With the start of the latest epoch that was read. Just after that, a slow series looks like a new one.
     pub fn new(margin_ms: i64, epoch_ms: i64) -> Self {
-        let young_ms = UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as i64 - NEAR_MS;
+        let young_ms = clock_ms() - NEAR_MS;
         let hides_past = margin_ms == MARGIN_MS && epoch_ms > young_ms - SLOW_INTERVALS_MS[0];
         Self { margin_ms, young_ms: if hides_past { i64::MAX } else { young_ms } }
     }

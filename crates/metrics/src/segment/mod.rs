@@ -60,7 +60,8 @@ impl Segment {
         let is_wanted =
             |file: &&FileMeta| V::holds(file) && file.size > 0 && prefixes.overlaps(file.keys);
         let mut list: Vec<_> = list.into_iter().filter(is_wanted).collect();
-        list.sort_by_key(|file| file.sequence);
+        // A restored gap's files may share the sequence 0 with merged ones.
+        list.sort_by_key(|file| (file.sequence, file.level));
         list
     }
 

@@ -3,6 +3,9 @@
 //! The database has gone on without them: it may have ended their series, or given them other ids.
 //! So this table knows nothing of which series live, and says nothing of it. It writes the samples,
 //! and their series' labels again as if those had begun and ended with the gap.
+//!
+//! Its samples contradict none that came before them, and must win over any that came since. So
+//! their files get the lowest sequence.
 
 use std::{collections::BTreeMap, slice};
 
@@ -184,7 +187,7 @@ impl Table for GapTable {
             write(&mut known, id, &values[0]).await?;
         }
         let labels = [new.finish().await?, known.finish().await?].concat();
-        Ok([labels, flush::write(&samples, &[], &adopted, sequence, out).await?].concat())
+        Ok([labels, flush::write(&samples, &[], &adopted, 0, out).await?].concat())
     }
 
     fn committed(&self, _: FileList, _: bool) {}

@@ -92,6 +92,10 @@ struct State {
     /// How many series gateways have been asked to introduce to the next epoch.
     introduced: usize,
     losses: Losses,
+    has_gap: bool,
+    /// The times that lay ahead at the opening, and yet had to be taken for every series' newest. A lost
+    /// file defers no sample of these, or one fast clock would stop all current ones.
+    ahead: Millis,
 }
 
 pub struct SampleTable {
@@ -199,6 +203,7 @@ impl SampleTable {
         if let Some(hidden) = &*self.hidden.load() {
             findings.note_orphans(&survey, hidden);
         }
+        findings.unsure.retain(|&row, _| !state.ahead.contains(part.rows[row as usize].time_ms));
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
         let introduce = state.choose_introductions(share, part, &admitted.slots);
@@ -307,8 +312,9 @@ impl Table for SampleTable {
     }
 
     fn skip_ids(&self, log_bytes: u64) {
-        let next = &mut self.state.lock().next_ordinal;
-        *next = next.saturating_add(log_bytes.min(MAX_UNFLUSHED_SERIES) as u32);
+        let mut state = self.state.lock();
+        let skipped = log_bytes.min(MAX_UNFLUSHED_SERIES) as u32;
+        (state.next_ordinal, state.has_gap) = (state.next_ordinal.saturating_add(skipped), true);
     }
 
     fn freeze(&self) {
@@ -335,10 +341,12 @@ impl Table for SampleTable {
     async fn flush(&self, sequence: u64, out: &FileWriter) -> Result<Vec<FileMeta>> {
         let all = self.generations.load_full();
         let Some(frozen) = &all.frozen else { return Ok(Vec::new()) };
-        let (marks, (cut_off, orphans)) = {
+        let (marks, (cut_off, orphans), has_gap) = {
             let state = self.state.lock();
-            (state.ending.frozen.clone(), state.losses.frozen.clone())
+            (state.ending.frozen.clone(), state.losses.frozen.clone(), state.has_gap)
         };
+        // The lowest is for the gap's own files.
+        let sequence = sequence.max(has_gap.into());
         let adopted = loss::adopt(&self.files.passing(), &all.list, &orphans).await?;
         Ok([cut_off, flush::write(frozen, &marks, &adopted, sequence, out).await?].concat())
     }

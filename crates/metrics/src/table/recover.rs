@@ -23,7 +23,7 @@ use crate::{
     id::Id,
     identity::{ShortHash, unpack_stored},
     life::holds_ended,
-    samples::Millis,
+    samples::{Millis, clock_ms},
     stored,
 };
 
@@ -127,6 +127,8 @@ async fn state_without(
         pasts: Pasts::default(),
         introduced: 0,
         losses,
+        has_gap: false,
+        ahead: Millis::EMPTY,
     };
     let sound = Vec::from_iter(list.iter().filter(|file| !state.losses.has(file)).cloned());
     let (mut names, newest) =
@@ -136,6 +138,7 @@ async fn state_without(
         // Only speed rests on these files. Whatever needs a damaged one will name it.
         newest => newest.unwrap_or((now_ms, Vec::new())),
     };
+    state.ahead = Millis { first: clock_ms(), last: unread_ms };
     for slot in 0..state.series.count() as u32 {
         let hot = state.series.hot_mut(slot);
         hot.set_newest_ms(hot.newest_ms().max(unread_ms));

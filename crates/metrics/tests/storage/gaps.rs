@@ -104,6 +104,47 @@ async fn a_restored_gap_adds_its_samples_and_takes_none_while_series_end_and_com
 }
 
 #[tokio::test]
+async fn a_restored_gaps_values_win_over_those_that_came_since() {
+    for case in 0..16 {
+        let [had_flushed, is_flushed, was_merged, is_merged] =
+            [1, 2, 4, 8].map(|bit| case & bit > 0);
+        let bucket = Bucket(Arc::new(InMemory::new()));
+        let first = bucket.open(&[]).await;
+        if had_flushed {
+            send_of(&first, 0..5, 1000).await;
+            flush(&first, 0).await;
+        }
+        // Some of these are new, and so get other ids from the heir.
+        let gap = [send_of(&first, 0..10, 2000).await];
+        let (then, heir) = (list(&first), bucket.open(&list(&first)).await);
+        heir.table.skip_ids(gap[0].len() as u64);
+        let second = heir.start(&scrape(0..10, 2000, 0.5));
+        let mut log = vec![heir.waiting.lock()[0].0.clone()];
+        heir.store_next();
+        second.await.unwrap();
+        if is_flushed {
+            flush(&heir, had_flushed.into()).await;
+            send_of(&heir, 0..10, 3000).await;
+            flush(&heir, 2).await;
+            log.clear();
+        }
+
+        let mut files = list(&heir);
+        if was_merged {
+            files = compacted(&heir.files, files, Phase::Closed, None).await;
+        }
+        let restored = replay(&heir.files, &then, &gap).await.unwrap();
+        files = with_flushed(&files, restored, "gap").to_vec();
+        if is_merged {
+            files = compacted(&heir.files, files, Phase::Closed, None).await;
+        }
+        let third = bucket.open(&files).await;
+        log.into_iter().for_each(|record| third.table.apply(record).unwrap());
+        assert_eq!(count(&third, 2000).await.unwrap(), (10, if is_flushed { 20 } else { 10 }));
+    }
+}
+
+#[tokio::test]
 async fn a_gap_waits_for_labels_that_were_lost_with_it_unless_they_are_given_up() {
     let bucket = Bucket(Arc::new(InMemory::new()));
     let first = bucket.open(&[]).await;

@@ -358,6 +358,20 @@ async fn a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict()
 }
 
 #[tokio::test]
+async fn a_fast_clocks_sample_in_a_lost_file_stops_no_current_one() {
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as i64;
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let database = bucket.open(&[]).await;
+    send_of(&database, 0..1, now_ms - HOUR_MS).await;
+    send_of(&database, 1..2, now_ms + 2 * HOUR_MS).await;
+    flush(&database, 1).await;
+    let lost = list(&database).into_iter().find(|file| file.records > 0).unwrap();
+    bucket.remove(&lost).await;
+    let rows = [now_ms - HOUR_MS, now_ms + HOUR_MS].map(|ms| scrape(0..1, ms, 0.5)).concat();
+    assert_eq!(deferred(&*bucket.open(&list(&database)).await, &rows, &lost).await, [0]);
+}
+
+#[tokio::test]
 async fn lost_labels_defer_only_the_samples_that_their_series_may_have() {
     let (bucket, database, labels) = with_two_flushes().await;
     let record = send(&database, PODS, 3000).await;

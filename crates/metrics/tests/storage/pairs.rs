@@ -391,12 +391,22 @@ async fn merging_many_replicas_can_be_stopped() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a gap was left")]
-async fn known_issue_a_gauge_that_falls_only_at_a_switch_has_its_gap_filled() {
+async fn a_gauge_that_falls_only_at_a_switch_has_its_gap_filled() {
     let first = [0, 15, 90, 105].map(|secs| (secs, 5.0)).into();
     let second = [30, 45, 60, 75].map(|secs| (secs, 9.0)).into();
     let shown = shown(&local().await, &rows("queued", [first, second], false)).await;
     assert_eq!(shown.len(), 8, "a gap was left");
+}
+
+#[tokio::test]
+async fn replicas_with_a_few_unlike_values_fill_each_others_gaps() {
+    for (step, kept) in [1, 40].into_iter().flat_map(|step| (0..256).map(move |kept| (step, kept)))
+    {
+        let scrape = |base: i64| move |n: i64| (n * step, (base + n) as f64);
+        let first = (0..8).filter(|n| kept >> n & 1 == 1).map(scrape(1)).collect();
+        let rows = rows("level", [first, (0..8).map(scrape(101)).collect()], false);
+        assert_eq!(shown(&local().await, &rows).await.len(), 8, "{step} s, {kept:08b}");
+    }
 }
 
 #[tokio::test]
