@@ -191,6 +191,21 @@ async fn a_storm_of_identical_lines_with_milliseconds_counts_exactly() {
 }
 
 #[tokio::test]
+async fn stack_traces_with_a_frame_twice_count_exactly_when_they_are_batched_anew() {
+    let trace = |n: i64| [1, 2, 3, 2, 4].map(|frame| (0, 11 + 137 * n, frame));
+    let log: Vec<Line> = (0..20).flat_map(trace).collect();
+    for cut in 10..90 {
+        let (head, rest) = log.split_at(cut);
+        assert_eq!(count([head, rest]).await, 100, "sent once, and cut at {cut}");
+    }
+    for cut in (10..90).step_by(5) {
+        let (head, rest) = log.split_at(cut);
+        assert_eq!(count([head, &log]).await, 100, "resent with more after {cut}");
+        assert_eq!(count([&log, head, rest]).await, 100, "resent in two at {cut}");
+    }
+}
+
+#[tokio::test]
 async fn two_senders_that_log_the_same_whole_seconds_in_one_stream_both_count() {
     let log = access_log();
     assert_eq!(count([&log[..], &log[..3050], &log[3050..]]).await, 12_000);
