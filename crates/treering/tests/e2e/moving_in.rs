@@ -4,6 +4,7 @@ use std::{
     fmt::Write,
     net::TcpListener,
     ops::Range,
+    path::{Path, PathBuf},
     process::{Command, Stdio},
 };
 
@@ -100,6 +101,8 @@ struct Histogram {
     positive_spans: Vec<Span>,
     #[prost(sint64, repeated, tag = "12")]
     positive_deltas: Vec<i64>,
+    #[prost(int32, tag = "14")]
+    hint: i32,
     #[prost(int64, tag = "15")]
     millis: i64,
 }
@@ -125,8 +128,65 @@ fn histogram(step: i64, millis: i64) -> Histogram {
         negative_deltas: vec![level],
         positive_spans: vec![Span { offset: 2, length: length as u32 }],
         positive_deltas: (0..length).map(|place| if place == 0 { level } else { 0 }).collect(),
+        hint: 0,
         millis,
     }
+}
+
+/// A Prometheus that takes remote write, and its address.
+fn receiver(prometheus: PathBuf, dir: &Path, config: &str) -> (Running, String) {
+    let (source, config) =
+        (format!("127.0.0.1:{}", free_ports(1)), write_file(dir, "p.yml", config));
+    let mut command = Command::new(prometheus);
+    command.args(["--config.file", &config, "--web.listen-address", &source]);
+    command.args(["--web.enable-remote-write-receiver", "--enable-feature=native-histograms"]);
+    command.arg("--storage.tsdb.path").arg(dir.join("tsdb"));
+    let (running, source) =
+        (Running::start(command.stderr(Stdio::null())), format!("http://{source}"));
+    await_ready(&format!("{source}/-/ready"));
+    (running, source)
+}
+
+fn send_mixed(url: &str, name: &str, samples: Vec<Sample>, histograms: Vec<Histogram>) {
+    let labels = series(&[("__name__", name), ("kind", name)], &[]).labels;
+    let body = MixedWrite { series: vec![MixedSeries { labels, samples, histograms }] };
+    let write = remote_write(url, Vec::new()).body(snappy(&body.encode_to_vec()));
+    assert_eq!(deliver(write), (204, String::new()));
+}
+
+#[test]
+fn an_import_copies_all_but_a_gauge_histograms_open_chunk_and_names_that() {
+    let Some(prometheus) = client("prometheus") else { return };
+    let cluster = Cluster::start(1, &[]);
+    let config = "storage: {tsdb: {out_of_order_time_window: 1d}}";
+    let (_prometheus, source) = receiver(prometheus, cluster.dir.path(), config);
+    // Ten minutes on each side of a block's border.
+    let border = (now_millis() - 3_600_000) / 7_200_000 * 7_200_000;
+    let gauge = |step: i64| Histogram {
+        hint: 3,
+        ..histogram(step * 7 % 10, border - 600_000 + step * 15_000)
+    };
+    let float = |millis| vec![Sample { value: 1.0, millis }];
+    send_mixed(&source, "gauge", Vec::new(), (0..80).map(gauge).collect());
+    send_mixed(&source, "float", float(border + 1000), Vec::new());
+    send_mixed(&source, "late", float(border - 5 * 3_600_000), Vec::new());
+    let import = |first: i64, last: i64| {
+        let [start, end] = [first, last].map(|millis| (millis / 1000).to_string());
+        let arguments =
+            ["import", &source, "--start", &start, "--end", &end, "--url", cluster.url(0)];
+        let outcome = Command::new(TREERING).args(arguments).output().unwrap();
+        (outcome.status.success(), String::from_utf8(outcome.stderr).unwrap())
+    };
+    let count = |name| {
+        let query = format!("count_over_time({name}[1d]) or vector(0)");
+        only_value(&promql(cluster.url(0), &format!("max({query})"), now_millis()))
+    };
+
+    assert_eq!(import(border - 6 * 3_600_000, border - 300_000), (true, String::new()));
+    assert_eq!([count("gauge"), count("late")], [21.0, 1.0]);
+    let (succeeded, said) = import(border, border + 600_000);
+    assert!(!succeeded && said.contains("cannot read gauge") && said.contains("reset"), "{said}");
+    assert_eq!(count("float"), 1.0);
 }
 
 #[test]
@@ -138,24 +198,11 @@ fn native_histograms_are_imported_from_a_prometheus_that_sends_them_only_in_chun
     let rules = "groups: [{name: g, interval: 1s, rules: [{record: summed, expr: sum(whole), \
                  labels: {kind: floats}}]}]";
     let config = format!("rule_files: [{}]", write_file(dir, "rules.yml", rules));
-    let (source, config) =
-        (format!("127.0.0.1:{}", free_ports(1)), write_file(dir, "p.yml", &config));
-    let mut command = Command::new(prometheus);
-    command.args(["--config.file", &config, "--web.listen-address", &source]);
-    command.args(["--web.enable-remote-write-receiver", "--enable-feature=native-histograms"]);
-    command.arg("--storage.tsdb.path").arg(dir.join("tsdb"));
-    let (_prometheus, source) =
-        (Running::start(command.stderr(Stdio::null())), format!("http://{source}"));
-    await_ready(&format!("{source}/-/ready"));
+    let (_prometheus, source) = receiver(prometheus, dir, &config);
 
     let (first, stale) = (now_millis() - 700_000, f64::from_bits(0x7ff0_0000_0000_0002));
     let time = |step: i64| first + step * 2000 + step * step % 701;
-    let send = |name, samples: Vec<Sample>, histograms: Vec<Histogram>| {
-        let labels = series(&[("__name__", name), ("kind", name)], &[]).labels;
-        let body = MixedWrite { series: vec![MixedSeries { labels, samples, histograms }] };
-        let write = remote_write(&source, Vec::new()).body(snappy(&body.encode_to_vec()));
-        assert_eq!(deliver(write), (204, String::new()));
-    };
+    let send = |name, samples, histograms| send_mixed(&source, name, samples, histograms);
     let floats = |steps: Range<i64>| {
         let value = |step| if step == 20 { stale } else { (step / 3) as f64 / 7.0 };
         steps.map(|step| Sample { value: value(step), millis: time(step) }).collect()

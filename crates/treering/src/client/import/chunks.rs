@@ -15,7 +15,8 @@ const MAX_BUCKETS: u64 = 1 << 20;
 
 #[derive(Message)]
 pub struct Sample {
-    #[prost(double, tag = "1")]
+    // Otherwise -0 would be left out, as the default.
+    #[prost(double, required, tag = "1")]
     value: f64,
     #[prost(int64, tag = "2")]
     pub millis: i64,
@@ -235,5 +236,16 @@ impl<'a> Bits<'a> {
             Ok(Span { length, offset: self.signed(&WIDTHS)? as i32 })
         });
         each.collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_negative_zero_keeps_its_sign() {
+        let sent = Sample { value: -0.0, millis: 1 }.encode_to_vec();
+        assert!(Sample::decode(&sent[..]).unwrap().value.is_sign_negative());
     }
 }

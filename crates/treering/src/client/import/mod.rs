@@ -8,13 +8,14 @@ mod chunks;
 mod streamed;
 
 use std::{
+    collections::BTreeSet,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use prost::Message;
 use reqwest::{Client, Method, RequestBuilder, Response, StatusCode};
 use serde::Deserialize;
@@ -98,6 +99,7 @@ struct Import {
     reads_chunks: bool,
     series: AtomicU64,
     refused_requests: AtomicU64,
+    failed_reads: AtomicU64,
 }
 
 pub async fn run(args: Args) -> Result<()> {
@@ -106,16 +108,21 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(start <= end, "--start is after the end");
     let write = protobuf(args.target.request(Method::POST, "/api/v1/write")?).timeout(TIMEOUT);
     let (source, write) = (Client::builder().timeout(TIMEOUT).build()?, args.as_tenant(write));
-    let (series, refused_requests) = Default::default();
-    let mut import = Import { args, source, write, reads_chunks: false, series, refused_requests };
+    let (series, refused_requests, failed_reads) = Default::default();
+    let mut import =
+        Import { args, source, write, reads_chunks: false, series, refused_requests, failed_reads };
     let version = import.version().await.context("cannot learn the source's version")?;
     import.reads_chunks = READ_BY_CHUNKS.iter().any(|release| version.starts_with(release));
+    // In a range, Prometheus does not list a name that it has only out of order.
+    let all_names = import.names(&[]).await?;
     for first in (start..=end).step_by(WINDOW_MS as usize) {
         let from = show_time(Timestamp::from_millis(first));
-        let copied = import.copy(first, end.min(first + WINDOW_MS - 1)).await;
+        let copied = import.copy(all_names.clone(), first, end.min(first + WINDOW_MS - 1)).await;
         copied.with_context(|| format!("stopped: to go on, give --start {from}"))?;
         print(format!("{from}: {} series", import.series.swap(0, Relaxed)))?;
     }
+    let failed = import.failed_reads.into_inner();
+    ensure!(failed == 0, "{failed} reads failed, as shown above; the other metrics are copied");
     match import.refused_requests.into_inner() {
         0 => print("All samples are stored."),
         count => bail!("{count} requests had samples refused, as shown above; the rest are stored"),
@@ -140,9 +147,12 @@ async fn reach(request: RequestBuilder) -> Result<Response> {
 
 async fn body(reply: Response) -> Result<Bytes> {
     let (status, body) = (reply.status(), reply.bytes().await?);
-    let text = String::from_utf8_lossy(&body[..body.len().min(500)]);
-    ensure!(status.is_success(), "the source answered {status}: {}", text.trim());
+    ensure!(status.is_success(), "the source answered {status}: {}", excerpt(&body));
     Ok(body)
+}
+
+fn excerpt(body: &[u8]) -> String {
+    String::from_utf8_lossy(&body[..body.len().min(500)]).trim().into()
 }
 
 impl Args {
@@ -164,19 +174,23 @@ impl Import {
         Ok(info["data"]["version"].as_str().unwrap_or_default().into())
     }
 
-    async fn copy(&self, first_ms: i64, last_ms: i64) -> Result<()> {
+    async fn names(&self, range: &[(&str, i64)]) -> Result<BTreeSet<String>> {
         #[derive(Deserialize)]
         struct Names {
-            data: Vec<String>,
+            data: BTreeSet<String>,
             #[serde(default)]
             warnings: Vec<String>,
         }
-        let range = [("start", first_ms / 1000), ("end", last_ms / 1000 + 1)];
-        let names = self.source(Method::GET, "label/__name__/values").query(&range);
+        let names = self.source(Method::GET, "label/__name__/values").query(range);
         let Names { data, warnings } =
             serde_json::from_slice(&ask(names).await?).context(NOT_PROMETHEUS)?;
         ensure!(warnings.is_empty(), "the source may have left out names: {}", warnings.join("; "));
-        let reads = stream::iter(data).map(|name| self.read(name, first_ms, last_ms));
+        Ok(data)
+    }
+
+    async fn copy(&self, mut names: BTreeSet<String>, first_ms: i64, last_ms: i64) -> Result<()> {
+        names.extend(self.names(&[("start", first_ms / 1000), ("end", last_ms / 1000 + 1)]).await?);
+        let reads = stream::iter(names).map(|name| self.read(name, first_ms, last_ms));
         let series =
             reads.buffer_unordered(READS_AT_ONCE).map_ok(|all| stream::iter(all).map(anyhow::Ok));
         let requests =
@@ -194,19 +208,12 @@ impl Import {
     }
 
     async fn read(&self, name: String, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        if self.reads_chunks {
+            return self.read_chunks(&name, first_ms, last_ms).await;
+        }
         let (mut series, mut pending) = (Vec::new(), vec![(first_ms, last_ms)]);
         while let Some((first_ms, last_ms)) = pending.pop() {
-            let equals = vec![Equal { name: METRIC_NAME.into(), value: name.clone() }];
-            let query = ReadRequest {
-                queries: vec![ReadQuery { first_ms, last_ms, equals }],
-                reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
-            };
-            let request = protobuf(self.source(Method::POST, "read")).body(compressed(&query)?);
-            match ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await {
-                Ok(reply) if self.reads_chunks => series.extend(
-                    streamed::series(reply, first_ms..=last_ms)
-                        .with_context(|| format!("cannot read {name}"))?,
-                ),
+            match self.ask_for(&name, first_ms, last_ms).await {
                 Ok(reply) => {
                     let reply = Bytes::from(snap::raw::Decoder::new().decompress_vec(&reply)?);
                     for result in List::decode(reply)?.items {
@@ -221,6 +228,36 @@ impl Import {
             }
         }
         Ok(series)
+    }
+
+    async fn ask_for(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Bytes> {
+        let equals = vec![Equal { name: METRIC_NAME.into(), value: name.into() }];
+        let query = ReadRequest {
+            queries: vec![ReadQuery { first_ms, last_ms, equals }],
+            reply_types: self.reads_chunks.then_some(CHUNKS_REPLY).into_iter().collect(),
+        };
+        let request = protobuf(self.source(Method::POST, "read")).body(compressed(&query)?);
+        ask(request.header("x-prometheus-remote-read-version", "0.1.0")).await
+    }
+
+    /// These releases cannot send part of a gauge histogram's chunk, or one that is still open. No
+    /// chunk crosses a block's border.
+    async fn read_chunks(&self, name: &str, first_ms: i64, last_ms: i64) -> Result<Vec<Bytes>> {
+        let read = async |from, to| {
+            streamed::series(self.ask_for(name, from, to).await?, first_ms..=last_ms)
+        };
+        let [from, to] = [first_ms, last_ms + WINDOW_MS].map(|ms| ms - ms.rem_euclid(WINDOW_MS));
+        match read(first_ms, last_ms).or_else(|_| read(from, to - 1)).await {
+            // The source answered, so the other metrics may well be read.
+            Err(error) if !error.is::<reqwest::Error>() => {
+                let [from, to] =
+                    [first_ms, last_ms].map(|ms| show_time(Timestamp::from_millis(ms)));
+                eprintln!("cannot read {name} from {from} to {to}: {error:#}");
+                self.failed_reads.fetch_add(1, Relaxed);
+                Ok(Vec::new())
+            }
+            outcome => outcome.with_context(|| format!("cannot read {name}")),
+        }
     }
 
     fn source(&self, method: Method, path: &str) -> RequestBuilder {

@@ -45,8 +45,14 @@ struct Series {
 pub fn series(mut reply: Bytes, millis: RangeInclusive<i64>) -> Result<Vec<Bytes>> {
     let mut all = Vec::new();
     while !reply.is_empty() {
+        let rest = reply.clone();
         let (length, sum) = (prost::decode_length_delimiter(&mut reply)?, reply.try_get_u32()?);
-        ensure!(length <= reply.len(), "the source's reply is cut short");
+        // An error that comes after the reply's head follows its frames as text.
+        ensure!(
+            length <= reply.len(),
+            "the source's reply breaks off with {:?}",
+            super::excerpt(&rest)
+        );
         let frame = reply.split_to(length);
         ensure!(checksum(Crc32Iscsi, &frame) == u64::from(sum), "the source's reply is damaged");
         for ChunkedSeries { labels, chunks } in Frame::decode(frame)?.series {
