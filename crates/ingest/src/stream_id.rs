@@ -36,6 +36,7 @@ pub(crate) fn stream_id(context: &Context<'_>, labels: &mut LabelSet) -> Option<
     let spelled = Spelled {
         source,
         names,
+        version: 0,
         series,
         spelling: [0, spelling as u32],
         stream: spelling,

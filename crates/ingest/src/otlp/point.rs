@@ -259,14 +259,16 @@ impl<'a> Points<'a> {
     /// Labels a stream that differs from the first of its series only in what the translation drops,
     /// such as `a.b` for `a_b`, or 1 for "1".
     fn keep_apart(&mut self, instrument: &Instrument, sent: Sent) -> Result<()> {
-        let (source, names) = translation_hashes(LabelsRef::from_packed(&self.common));
-        let (labels, of_source) = (xxh3_64(self.common.as_bytes()), self.source.spelling());
+        let [source, names, version] = translation_hashes(LabelsRef::from_packed(&self.common));
+        let (labels, [of_source, with_version]) =
+            (xxh3_64(self.common.as_bytes()), self.source.spelling());
         let mut spelled = Spelled {
             source,
             names,
+            version,
             series: labels,
             spelling: [instrument.sent_hash as u32, (sent.spelling ^ of_source) as u32],
-            stream: sent.hash ^ instrument.sent_hash ^ of_source,
+            stream: sent.hash ^ instrument.sent_hash ^ with_version,
             is_lossy: sent.is_joined || self.common.contains(char::REPLACEMENT_CHARACTER),
         };
         let mut difference = Difference::default();

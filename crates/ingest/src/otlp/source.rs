@@ -18,6 +18,8 @@ const RESOURCE_ID: &str = "otel_resource_id";
 /// What begins the `instance` of a resource that states none, best first.
 const PLACES: [&str; 2] = ["k8s_pod_name", "host_name"];
 const INSTANCE: &str = "instance";
+const VERSION: &str = "otel_scope_version";
+const SCHEMA: &str = "otel_scope_schema_url";
 
 #[derive(Default)]
 pub(super) struct Source {
@@ -34,6 +36,8 @@ pub(super) struct Source {
     pub shared_count: usize,
     /// Of the scope as it was sent.
     scope_hash: u64,
+    /// The part of that which is of its version and schema.
+    version_hash: u64,
     /// Of the attributes in `job` and `instance` that were not strings.
     typed_hash: u64,
 }
@@ -97,15 +101,14 @@ impl Source {
     pub fn read_scope(&mut self, scope_metrics: &Fields<'_>) -> Result<()> {
         let scope = Fields(scope_metrics.bytes(1)?);
         self.push_identity();
-        self.scope_hash = 0;
-        for (name, value) in [
-            ("otel_scope_name", scope.bytes(1)?),
-            ("otel_scope_version", scope.bytes(2)?),
-            ("otel_scope_schema_url", scope_metrics.bytes(3)?),
-        ] {
+        let mut push = |name, value| {
             self.labels.push(name, &field_text(value));
-            self.scope_hash = self.scope_hash.wrapping_add(text_hash(name.as_bytes(), value));
-        }
+            text_hash(name.as_bytes(), value)
+        };
+        let (name, version) =
+            (push("otel_scope_name", scope.bytes(1)?), push(VERSION, scope.bytes(2)?));
+        self.version_hash = version.wrapping_add(push(SCHEMA, scope_metrics.bytes(3)?));
+        self.scope_hash = name.wrapping_add(self.version_hash);
         for attribute in scope.repeated(3) {
             let hash = push_identifying(&mut self.labels, "otel_scope_", attribute?)?;
             self.scope_hash = self.scope_hash.wrapping_add(hash);
@@ -117,9 +120,11 @@ impl Source {
         Ok(())
     }
 
-    /// A hash of what the labels drop of the resource and the scope. It never changes.
-    pub fn spelling(&self) -> u64 {
-        self.scope_hash.rotate_left(1) ^ self.typed_hash
+    /// Hashes of what the labels drop of the resource and the scope: without its version, and with
+    /// it. They never change.
+    pub fn spelling(&self) -> [u64; 2] {
+        let scope = [self.scope_hash.wrapping_sub(self.version_hash), self.scope_hash];
+        scope.map(|scope| scope.rotate_left(1) ^ self.typed_hash)
     }
 
     pub fn shared_bytes(&self) -> usize {
@@ -155,19 +160,37 @@ impl Source {
     }
 }
 
-/// Hashes of a point's job, and of its job, its scope and the names of its other labels. They
-/// never change.
-pub(super) fn translation_hashes(labels: LabelsRef<'_>) -> (u64, u64) {
-    let (mut job, mut names) = (0, 0);
+/// Hashes of a point's job; of its job, its scope and the names and looks of its other labels; and of
+/// its scope's version. They never change.
+pub(super) fn translation_hashes(labels: LabelsRef<'_>) -> [u64; 3] {
+    let (mut job, mut names, mut version) = (0, 0, 0);
     for (name, value) in labels {
         names = xxh3_64_with_seed(name.as_bytes(), names);
-        if name == "job" {
-            job = xxh3_64(value.as_bytes());
-        } else if name.starts_with("otel_scope_") {
-            names = xxh3_64_with_seed(value.as_bytes(), names);
+        match name {
+            "job" => job = xxh3_64(value.as_bytes()),
+            VERSION | SCHEMA => version = xxh3_64_with_seed(value.as_bytes(), version),
+            _ if name.starts_with("otel_scope_") => {
+                names = xxh3_64_with_seed(value.as_bytes(), names)
+            }
+            _ => names = names.wrapping_add(look(value) << 32),
         }
     }
-    (job, names ^ job.rotate_left(1))
+    [job, names ^ job.rotate_left(1), version]
+}
+
+/// Which type but text a value could have had. Values that look unlike never share a series, so an
+/// attribute may be 200 or "timeout" without either being a second spelling.
+fn look(value: &str) -> u64 {
+    let is_made_of =
+        |marks: &[u8]| value.bytes().all(|byte| byte.is_ascii_digit() || marks.contains(&byte));
+    match value {
+        _ if is_made_of(b"-") => 1,
+        _ if is_made_of(b"-.") => 2,
+        "true" | "false" => 3,
+        _ if value.starts_with('[') => 4,
+        _ if value.starts_with('{') => 5,
+        _ => 0,
+    }
 }
 
 /// Joins a sender's labels with those that the translation makes. Where both have a name, with two

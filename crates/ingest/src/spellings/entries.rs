@@ -4,20 +4,23 @@ use foldhash::HashMap;
 use treering_core::{Error, Result};
 
 const MAGIC: &[u8; 8] = b"TRSPEL\x01\x00";
-/// Every addition rewrites the object. Series may fill only half, so that names keep some room.
-const MAX_ENTRIES: usize = 1 << 16;
+/// How many entries an object may have for each [`Level`] to find room. Every addition rewrites it.
+const ROOM: [usize; 3] = [1 << 13, 1 << 15, 1 << 16];
+const LEVEL_BITS: u64 = 3;
 /// In place of a first: several came at once, or there was no room for one.
 pub(super) const SEVERAL: u64 = u64::MAX;
 
 #[derive(Clone, Copy)]
 pub(super) enum Level {
-    Names,
+    /// Names with their scope's version, which every release adds to.
+    Versioned,
     Series,
+    Names,
 }
 
 impl Level {
     pub fn key(self, translation: u64) -> u64 {
-        translation & !1 | self as u64
+        translation & !LEVEL_BITS | self as u64
     }
 }
 
@@ -31,8 +34,12 @@ impl Entries {
 
     /// An object never shrinks, so a key that it has no room for is settled too.
     pub fn first(&self, key: u64) -> Option<u64> {
-        let is_full = self.len() >= MAX_ENTRIES >> (key & 1);
-        self.0.get(&key).copied().or(is_full.then_some(SEVERAL))
+        self.0.get(&key).copied().or(self.has_no_room_for(key).then_some(SEVERAL))
+    }
+
+    pub fn has_no_room_for(&self, key: u64) -> bool {
+        let room = ROOM.get((key & LEVEL_BITS) as usize);
+        room.is_none_or(|&room| self.len() >= room) && !self.0.contains_key(&key)
     }
 
     pub fn settles(&self, met: &Self) -> bool {
@@ -43,6 +50,13 @@ impl Entries {
     pub fn propose(&mut self, key: u64, first: u64) {
         let known = self.0.entry(key).or_insert(first);
         *known = if *known == first { first } else { SEVERAL };
+    }
+
+    /// Puts back what a lost object had. Each of those found room once.
+    pub fn restore(&mut self, known: &Self) {
+        for (&key, &first) in &known.0 {
+            self.0.entry(key).or_insert(first);
+        }
     }
 
     /// Takes those of `more` that are not settled here.
@@ -87,16 +101,13 @@ mod tests {
     }
 
     #[test]
-    fn what_finds_no_room_has_no_first_and_series_leave_room_for_names() {
-        let many = |level: Level| {
-            Entries((0..2 * MAX_ENTRIES as u64).map(|n| (level.key(2 * n), 7)).collect())
-        };
+    fn what_finds_no_room_has_no_first_and_each_level_leaves_room_for_the_next() {
         let (mut entries, new) = (Entries::default(), u64::MAX);
-        entries.add(&many(Level::Series));
-        assert_eq!(entries.first(Level::Series.key(new)), Some(SEVERAL));
-        assert_eq!(entries.first(Level::Names.key(new)), None);
-        entries.add(&many(Level::Names));
-        assert_eq!(entries.first(Level::Names.key(new)), Some(SEVERAL));
-        assert_eq!(entries.len(), MAX_ENTRIES);
+        for level in [Level::Versioned, Level::Series, Level::Names] {
+            assert_eq!(entries.first(level.key(new)), None);
+            entries.add(&Entries((0..1 << 17).map(|n| (level.key(4 * n), 7)).collect()));
+            assert_eq!(entries.first(level.key(new)), Some(SEVERAL));
+            assert_eq!(entries.len(), ROOM[level as usize]);
+        }
     }
 }

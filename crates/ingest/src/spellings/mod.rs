@@ -7,17 +7,21 @@
 mod entries;
 mod stored;
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use foldhash::HashMap;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::Instant;
 use treering_core::{Result, Tenant};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::entries::{Entries, Level, SEVERAL};
 pub(crate) use self::stored::Spellings;
 
+const SHARDS: u64 = 256;
 const SHARDS_AT_ONCE: usize = 32;
+/// As long as a write waits for the bucket.
+const SETTLE_WITHIN: Duration = Duration::from_millis(4500);
 
 /// A stream as it was sent, in hashes that are part of the storage format.
 #[derive(Clone, Copy)]
@@ -26,6 +30,8 @@ pub(crate) struct Spelled {
     pub source: u64,
     /// Of that, and of the names that it translates to.
     pub names: u64,
+    /// Of its scope's version.
+    pub version: u64,
     /// Of all that it translates to.
     pub series: u64,
     /// Of how its metric is spelled, and its labels without their values.
@@ -61,20 +67,37 @@ pub(crate) struct Judge<'a> {
     spellings: &'a Spellings,
     tenant: Tenant,
     /// By shard.
-    known: HashMap<u8, Arc<Entries>>,
-    met: HashMap<u8, Entries>,
+    known: HashMap<u16, Arc<Entries>>,
+    met: HashMap<u16, Entries>,
+    /// For all of the request's rounds.
+    settle_by: Option<Instant>,
 }
 
 impl<'a> Judge<'a> {
     pub fn new(spellings: &'a Spellings, tenant: Tenant) -> Self {
-        Self { spellings, tenant, known: HashMap::default(), met: HashMap::default() }
+        Self {
+            spellings,
+            tenant,
+            known: HashMap::default(),
+            met: HashMap::default(),
+            settle_by: None,
+        }
     }
 
     /// Adds to `difference`. The answer holds only if the request is still settled afterwards.
     pub fn compare(&mut self, spelled: &Spelled, difference: &mut Difference) {
-        let (shard, [metric, labels]) = (spelled.source as u8, spelled.spelling.map(u64::from));
-        let spelling = metric << 32 | labels;
-        match self.first(shard, Level::Names, spelled.names, spelling) {
+        let (shard, [metric, labels]) =
+            ((spelled.source % SHARDS) as u16, spelled.spelling.map(u64::from));
+        let (spelling, versioned) = (metric << 32 | labels, spelled.names ^ spelled.version);
+        let first = match self.known(shard).has_no_room_for(Level::Versioned.key(versioned)) {
+            false => self.first(shard, Level::Versioned, versioned, spelling),
+            // These are spread by name, so that a job with runaway names fills no object.
+            true => {
+                let further = SHARDS + (spelled.names >> 8) % SHARDS;
+                self.first(further as u16, Level::Names, spelled.names, spelling)
+            }
+        };
+        match first {
             None => {}
             Some(first) if first == spelling && !spelled.is_lossy => {}
             // Spellings that came together need not be of one series, so each series has a first.
@@ -89,10 +112,12 @@ impl<'a> Judge<'a> {
         }
     }
 
-    fn first(&mut self, shard: u8, level: Level, translation: u64, own: u64) -> Option<u64> {
-        let known = self.known.entry(shard);
-        let known = known.or_insert_with(|| self.spellings.known(&self.tenant, shard));
-        let first = known.first(level.key(translation));
+    fn known(&mut self, shard: u16) -> &Entries {
+        self.known.entry(shard).or_insert_with(|| self.spellings.known(&self.tenant, shard))
+    }
+
+    fn first(&mut self, shard: u16, level: Level, translation: u64, own: u64) -> Option<u64> {
+        let first = self.known(shard).first(level.key(translation));
         if first.is_none() {
             self.met.entry(shard).or_default().propose(level.key(translation), own);
         }
@@ -104,11 +129,12 @@ impl<'a> Judge<'a> {
     }
 
     /// Has the bucket decide all that was met. The request must then be decoded again, which may
-    /// meet new series once more, but no new names.
+    /// meet new keys of the next level.
     pub async fn settle(&mut self) -> Result<()> {
         let (spellings, tenant) = (self.spellings, &self.tenant);
+        let by = *self.settle_by.get_or_insert_with(|| Instant::now() + SETTLE_WITHIN);
         let settle = move |(shard, met)| async move {
-            spellings.settle(tenant, shard, met).await.map(|known| (shard, known))
+            spellings.settle(tenant, shard, met, by).await.map(|known| (shard, known))
         };
         let all = Vec::from_iter(self.met.drain().map(settle));
         let settled: Vec<_> =

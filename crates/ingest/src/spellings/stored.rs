@@ -8,7 +8,7 @@ use std::{
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion, path::Path};
 use parking_lot::Mutex;
 use quick_cache::{Weighter, sync::Cache};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use treering_core::{Error, Result, Tenant};
 
 use super::entries::Entries;
@@ -20,8 +20,6 @@ const EMPTY_WEIGHT: u64 = 16;
 /// An attempt's time doubles with each time-out, so that a slow store is waited for.
 const FIRST_ATTEMPT_WITHIN: Duration = Duration::from_secs(2);
 const MAX_DOUBLINGS: u32 = 5;
-/// As long as a write waits for the bucket.
-const SETTLE_WITHIN: Duration = Duration::from_millis(4500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -39,8 +37,8 @@ type Weighed = (Arc<Shard>, usize);
 #[derive(Clone)]
 struct ByEntries;
 
-impl Weighter<(u64, u8), Weighed> for ByEntries {
-    fn weight(&self, _: &(u64, u8), &(_, entries): &Weighed) -> u64 {
+impl Weighter<(u64, u16), Weighed> for ByEntries {
+    fn weight(&self, _: &(u64, u16), &(_, entries): &Weighed) -> u64 {
         EMPTY_WEIGHT + entries as u64
     }
 }
@@ -48,7 +46,7 @@ impl Weighter<(u64, u8), Weighed> for ByEntries {
 pub(crate) struct Spellings {
     store: Arc<dyn ObjectStore>,
     /// By the tenant's seed, and the shard.
-    shards: Cache<(u64, u8), Weighed, ByEntries>,
+    shards: Cache<(u64, u16), Weighed, ByEntries>,
 }
 
 impl Spellings {
@@ -61,7 +59,7 @@ impl Spellings {
         Self { store, shards: Cache::with_options(options, ByEntries, hasher, lifecycle) }
     }
 
-    pub(super) fn known(&self, tenant: &Tenant, shard: u8) -> Arc<Entries> {
+    pub(super) fn known(&self, tenant: &Tenant, shard: u16) -> Arc<Entries> {
         let cached = self.shards.get(&(tenant.seed(), shard));
         cached.map(|(shard, _)| shard.known.lock().clone()).unwrap_or_default()
     }
@@ -70,8 +68,9 @@ impl Spellings {
     pub(super) async fn settle(
         &self,
         tenant: &Tenant,
-        number: u8,
+        number: u16,
         met: Entries,
+        by: Instant,
     ) -> Result<Arc<Entries>> {
         let (key, met) = ((tenant.seed(), number), Arc::new(met));
         let (shard, _) =
@@ -108,7 +107,7 @@ impl Spellings {
         };
         let late =
             |_| Error::Unavailable(format!("the object store did not take new names in {path}"));
-        timeout(SETTLE_WITHIN, settle).await.map_err(late)?
+        timeout_at(by, settle).await.map_err(late)?
     }
 }
 
@@ -117,8 +116,7 @@ async fn add(store: &dyn ObjectStore, path: &Path, shard: &Shard) -> Result<()> 
     shard.waiting.lock().retain(|met| met.strong_count() > 0);
     let (mut entries, mode) = read(store, path).await?;
     let stored = entries.len();
-    // This puts back what a lost object had, as far as this gateway knows it.
-    entries.add(&shard.known.lock().clone());
+    entries.restore(&shard.known.lock().clone());
     if entries.len() == stored {
         *shard.known.lock() = Arc::new(entries.clone());
     }
@@ -157,7 +155,14 @@ mod tests {
         throttle::{ThrottleConfig, ThrottledStore},
     };
 
-    use super::*;
+    use super::{
+        super::{Difference, Judge, SETTLE_WITHIN, Spelled},
+        *,
+    };
+
+    fn by() -> Instant {
+        Instant::now() + SETTLE_WITHIN
+    }
 
     fn met(pairs: &[(u64, u64)]) -> Entries {
         let mut met = Entries::default();
@@ -174,7 +179,8 @@ mod tests {
             (Tenant::default(), [(); 8].map(|()| Spellings::new(store.clone())));
         let race = (0..24).map(async |own| {
             let gateway = &gateways[own as usize % 8];
-            let known = gateway.settle(&tenant, 0, met(&[(0, own), (2 * own + 2, own)])).await;
+            let known =
+                gateway.settle(&tenant, 0, met(&[(0, own), (4 * own + 4, own)]), by()).await;
             known.unwrap().first(0).unwrap()
         });
         let firsts = futures::future::join_all(race).await;
@@ -185,13 +191,70 @@ mod tests {
         store.config_mut(|slow| slow.wait_put_per_call = Duration::from_secs(7));
         for attempt in 0.. {
             let start = tokio::time::Instant::now();
-            let settled = gateways[1].settle(&tenant, 0, met(&[(100, 5)])).await;
+            let settled = gateways[1].settle(&tenant, 0, met(&[(100, 5)]), by()).await;
             assert!(start.elapsed() < Duration::from_secs(5) && attempt < 5);
             if settled.is_ok() {
                 break;
             }
         }
-        let anew = Spellings::new(store).settle(&tenant, 0, met(&[(0, 99)])).await.unwrap();
+        let anew = Spellings::new(store).settle(&tenant, 0, met(&[(0, 99)]), by()).await.unwrap();
         assert_eq!([anew.first(0), anew.first(100)], [Some(firsts[0]), Some(5)]);
+    }
+
+    fn named(source: u64, name: u64) -> Spelled {
+        let names = xxhash_rust::xxh3::xxh3_64(&name.to_le_bytes());
+        Spelled {
+            source,
+            names,
+            version: 0,
+            series: names,
+            spelling: [1, 1],
+            stream: 1,
+            is_lossy: false,
+        }
+    }
+
+    /// How many of a request's streams are marked.
+    async fn marked(spellings: &Spellings, request: &[Spelled]) -> Result<usize> {
+        let mut judge = Judge::new(spellings, Tenant::default());
+        loop {
+            let is_marked = |spelled: &&Spelled| {
+                let mut difference = Difference::default();
+                judge.compare(spelled, &mut difference);
+                difference.id(spelled).is_some()
+            };
+            let marked = request.iter().filter(is_marked).count();
+            if judge.is_settled() {
+                return Ok(marked);
+            }
+            judge.settle().await?;
+        }
+    }
+
+    #[tokio::test]
+    async fn after_runaway_names_only_lookalikes_are_marked() {
+        let spellings = Spellings::new(Arc::new(InMemory::new()));
+        let runaway = Vec::from_iter((0..100_000).map(|name| named(0, name)));
+        assert_eq!(marked(&spellings, &runaway).await.unwrap(), 0);
+        let plain = named(0, 100_000);
+        assert_eq!(marked(&spellings, &[plain]).await.unwrap(), 0);
+        let lookalike = Spelled { spelling: [1, 2], stream: 2, ..plain };
+        assert_eq!(marked(&spellings, &[plain, lookalike]).await.unwrap(), 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_with_many_jobs_is_refused_in_time_on_a_slow_store_and_its_retries_get_on() {
+        let wait_put_per_call = Duration::from_millis(1600);
+        let slow = ThrottleConfig { wait_put_per_call, ..Default::default() };
+        let spellings = Spellings::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)));
+        let request = Vec::from_iter((0..256).map(|job| named(job, job)));
+        for attempt in 0.. {
+            let start = Instant::now();
+            let outcome = marked(&spellings, &request).await;
+            assert!(start.elapsed() < Duration::from_secs(5) && attempt < 5);
+            if outcome.is_ok() {
+                break;
+            }
+        }
     }
 }

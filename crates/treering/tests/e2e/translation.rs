@@ -179,6 +179,63 @@ fn only_a_later_spelling_is_marked_and_its_metrics_still_match() {
 }
 
 #[test]
+fn an_attribute_that_is_a_number_or_a_word_marks_nothing() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let send = |name, code: &Value, value| {
+        let metric = gauge(name, now, &[(json!([{"key": "code", "value": code}]), value)]);
+        export(url, json!([resource(&[("service.name", "shop")], json!([metric]))]));
+    };
+    send("calls", &json!({"intValue": 200}), 4);
+    for code in
+        [json!({"stringValue": "timeout"}), json!({"doubleValue": 0.5}), json!({"boolValue": true})]
+    {
+        send("calls", &code, 4);
+        send("errors", &code, 1);
+    }
+    assert_eq!(only_value(&promql(url, r#"count(calls{otel_stream_id=""})"#, now)), 4.0);
+    assert_eq!(only_value(&promql(url, "sum(errors / calls)", now)), 0.75);
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_metric_that_begins_after_a_change_of_spelling_matches_an_older_one() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (pod, name, key) in [("a", "calls", "k.k"), ("b", "calls", "k_k"), ("b", "errors", "k_k")] {
+        let metrics = json!([gauge(name, now, &[(attributes(&[(key, "1")]), 1)])]);
+        let source = [("service.name", "shop"), ("service.instance.id", pod)];
+        export(url, json!([resource(&source, metrics)]));
+    }
+    let matched = only_value(&promql(url, "count(errors / calls) or vector(0)", now));
+    assert_eq!(matched, 1.0, "known issue: only one of them is marked");
+}
+
+#[test]
+fn many_releases_of_a_service_mark_only_lookalikes() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let send = |versions: std::ops::Range<u32>, metrics: Value| {
+        let scope =
+            |n| json!({"scope": {"name": "shop", "version": format!("{n}")}, "metrics": metrics});
+        let resource = json!({"attributes": attributes(&[("service.name", "shop")])});
+        export(
+            url,
+            json!([{"resource": resource, "scopeMetrics": Vec::from_iter(versions.map(scope))}]),
+        );
+    };
+    let one = |name: &str, key| gauge(name, now, &[(attributes(&[(key, "1")]), 1)]);
+    for first in (0..700).step_by(100) {
+        send(first..first + 100, (0..100).map(|n| one(&format!("m{n}"), "k.k")).collect());
+    }
+    send(700..702, json!([one("errors", "k.k"), one("calls", "k.k")]));
+    send(701..702, json!([one("calls", "k_k")]));
+    assert_eq!(only_value(&promql(url, "count(errors / calls)", now)), 2.0);
+    assert_eq!(only_value(&promql(url, "count(calls)", now)), 3.0);
+    assert_eq!(only_value(&promql(url, r#"count({otel_stream_id!=""})"#, now)), 1.0);
+}
+
+#[test]
 fn lokis_streams_that_translate_alike_stay_apart_and_count_once_in_any_requests() {
     let cluster = Cluster::start(2, &[]);
     let time = nanos(now_millis() / 1000 * 1000 - 1);
