@@ -7,7 +7,9 @@
 | A rename resolved an alert that `keep_firing_for` held | A new rule took over only the alerts whose condition held | It reads the others from the checkpoint of the group that lost the rule |
 | Two rules of one name and labels changed places, their alerts were resolved, and `for` began again | Their states went by their order | A state names its expression, and follows it |
 | A rule was removed as its evaluator died, and its alerts were left to lapse | Its own samples after the last checkpoint were taken for another rule's | On its own times, only samples since the removal are another's |
+| A group was deleted as its evaluator left, and one series of twelve showed for 5 minutes more (seen on real nodes) | Such a sample had the time of the stale marker | A second marker, at the present |
 
-**Test.** `an_alert_keeps_firing_for_its_time_through_a_rename` and `rules_of_one_name_keep_their_own_alerts_when_they_change_places`, which failed before.
+**Test.** `an_alert_keeps_firing_for_its_time_through_a_rename`, `rules_of_one_name_keep_their_own_alerts_when_they_change_places` and
+`a_deleted_group_ends_although_its_evaluator_stopped_between_samples_and_checkpoint`, which failed before.
 
 **Cost.** 35 bytes for each rule in a checkpoint, and a query or two when a rule with `keep_firing_for` is new.

@@ -26,6 +26,8 @@ with no checkpoint counts from its creation: without that, a renamed group still
 | A renamed group that found nothing wrote nothing, and that counted as a write that worked. It then began `for` afresh. | It counts as no write, and a new rule's first time is checked like an ending | `a_rename_at_any_point_of_an_outage_loses_no_time_and_no_start` |
 | A deleted group dropped the times that it was behind | It has 2 minutes for them | The same |
 
+With these, none of the ten cases resolves an alert, ends a series or records a short sum.
+
 **Cost of those.** Four more small writes a minute for a group of the default interval, which are PUTs of their own on an idle cluster.
 
 **What did not work.** Dropped on paper: one record of outages for all of a tenant's groups. A group whose writes always fail would have held the others for ever.

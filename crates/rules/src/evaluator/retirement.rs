@@ -1,7 +1,7 @@
 //! Ends the series and alerts of rules that were removed, unless another rule now gives them, as
 //! after a rename or a move.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use foldhash::HashSet;
 use treering_core::{Labels, METRIC_NAME, Result};
@@ -112,15 +112,17 @@ impl Evaluator {
         let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
         let last = state.sampled_ms.unwrap_or(self.sample_time(self.state.time_ms.unwrap_or(now)));
         // An evaluator that died before its checkpoint has given samples after the last.
-        let removed = self.sample_time(self.stored.changed_ms).min(now);
+        let removed = self.sample_time(self.stored.changed_ms);
         if let (Some(example), Some(window_ms)) = (ended.first(), window_ms) {
             let is_foreign =
                 |millis| millis > last.max(removed - 1) || (last - millis) % interval != 0;
             let foreign = self.recorded_by_others(example, window_ms, is_foreign).await?;
             ended.retain(|labels| foreign.as_ref().is_some_and(|all| !all.contains(labels)));
         }
-        if !ended.is_empty() {
-            let mut output = Output::new(now.clamp(last + 1, last + interval).max(removed));
+        // Such samples may lie at or after the first marker, so there is a second.
+        let due = now.clamp(last + 1, last + interval);
+        for millis in BTreeSet::from([due, due.max(self.sample_time(now))]) {
+            let mut output = Output::new(millis);
             output.add(id, Vec::new(), ended.clone());
             self.store(&mut output, self.rules.len()).await?;
         }

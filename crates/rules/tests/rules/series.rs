@@ -107,3 +107,21 @@ async fn the_wait_for_senders_takes_nothing_from_the_sixty_times_that_are_made_u
     cluster.wait(150).await;
     assert_eq!(steps(&cluster.samples("clock").await), [1000]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_ends_although_its_evaluator_stopped_between_samples_and_checkpoint() {
+    let mut cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    cluster.store("ns", "{name: g, interval: 2s, rules: [{record: clock, expr: time()}]}").await;
+    cluster.wait(22).await;
+    // This goes to the other node, so the evaluator does not know of it yet.
+    assert_eq!(cluster.call("DELETE", "/config/v1/rules/ns", "").await.0, 202);
+    let deleted = cluster.now_ms();
+    while cluster.samples("clock").await.last().unwrap().0 < deleted {
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    cluster.stop("a");
+    cluster.set_members(&["b"]);
+    cluster.wait(30).await;
+    assert_eq!(cluster.now("clock").await, 0);
+}
