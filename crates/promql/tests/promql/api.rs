@@ -1,11 +1,6 @@
 //! The requests that Grafana's data source makes, and the shapes of the replies.
 
-use std::{
-    collections::BTreeSet,
-    pin::pin,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeSet, pin::pin, sync::Arc, time::Duration};
 
 use axum::{Extension, Router, body::Body, http::Request};
 use rand::prelude::*;
@@ -427,7 +422,7 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     // A query is stopped only where it yields, and this thread runs nothing else meanwhile.
     let mut longest = Duration::ZERO;
     loop {
-        let started = Instant::now();
+        let started = cpu_time::ThreadTime::now();
         let reply = tokio::time::timeout(Duration::from_millis(1), &mut request).await;
         longest = longest.max(started.elapsed());
         if let Ok((status, _)) = reply {
