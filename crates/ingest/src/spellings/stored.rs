@@ -91,7 +91,7 @@ impl Spellings {
                 let attempt = tokio::spawn(async move {
                     let (store, path, shard, _still_waiting) = own;
                     let patience = FIRST_ATTEMPT_WITHIN * (1 << MAX_DOUBLINGS.min(*turn));
-                    let outcome = timeout(patience, add(&*store, &path, &shard)).await;
+                    let outcome = timeout(patience, add(&store, &path, &shard)).await;
                     *turn = if outcome.is_ok() { 0 } else { *turn + 1 };
                     outcome
                 });
@@ -112,10 +112,13 @@ impl Spellings {
 }
 
 /// Reads the object, and adds what is waited for unless another gateway changes it first.
-async fn add(store: &dyn ObjectStore, path: &Path, shard: &Shard) -> Result<()> {
+async fn add(store: &Arc<dyn ObjectStore>, path: &Path, shard: &Shard) -> Result<()> {
     shard.waiting.lock().retain(|met| met.strong_count() > 0);
-    let (mut entries, mode) = read(store, path).await?;
+    let spare = Path::from(format!("{path}-spare"));
+    let ((mut entries, mode), (spared, _)) =
+        tokio::try_join!(read(&**store, path), read(&**store, &spare))?;
     let stored = entries.len();
+    entries.restore(&spared);
     entries.restore(&shard.known.lock().clone());
     if entries.len() == stored {
         *shard.known.lock() = Arc::new(entries.clone());
@@ -124,9 +127,31 @@ async fn add(store: &dyn ObjectStore, path: &Path, shard: &Shard) -> Result<()> 
     waiting.iter().filter_map(Weak::upgrade).for_each(|met| entries.add(&met));
     if entries.len() > stored {
         store.put_opts(path, entries.encode().into(), mode.into()).await?;
-        *shard.known.lock() = Arc::new(entries);
+        *shard.known.lock() = Arc::new(entries.clone());
+    }
+    if entries.len() > spared.len() {
+        tokio::spawn(add_to_spare(store.clone(), spare, entries));
     }
     Ok(())
+}
+
+/// No write waits for this. If it fails, the next gateway that reads the object tries again.
+async fn add_to_spare(store: Arc<dyn ObjectStore>, path: Path, entries: Entries) {
+    let attempt = async || {
+        let (mut spared, mode) = read(&*store, &path).await?;
+        let stored = spared.len();
+        spared.restore(&entries);
+        if spared.len() > stored {
+            store.put_opts(&path, spared.encode().into(), mode.into()).await?;
+        }
+        Result::<_>::Ok(())
+    };
+    for doublings in 0..MAX_DOUBLINGS {
+        if let Ok(Ok(())) = timeout(FIRST_ATTEMPT_WITHIN * (1 << doublings), attempt()).await {
+            return;
+        }
+        sleep(RETRY_AFTER * (1 << doublings)).await;
+    }
 }
 
 /// A damaged object counts as empty, so that the tenant can still write.
@@ -140,7 +165,7 @@ async fn read(store: &dyn ObjectStore, path: &Path) -> Result<(Entries, PutMode)
     let (e_tag, version) = (reply.meta.e_tag.clone(), reply.meta.version.clone());
     let entries = match Entries::decode(&reply.bytes().await?) {
         Err(Error::Corrupt(cause)) => {
-            tracing::error!(%path, cause, "an object of spellings is damaged, and is begun anew");
+            tracing::error!(%path, cause, "an object of spellings is damaged, and is written anew");
             Entries::default()
         }
         entries => entries?,
@@ -255,6 +280,26 @@ mod tests {
             if outcome.is_ok() {
                 break;
             }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_loss_of_any_one_object_changes_no_first_though_no_gateway_remembers_it() {
+        let (store, tenant) = (Arc::new(InMemory::new()), Tenant::default());
+        let first_after = async |own| {
+            let known =
+                Spellings::new(store.clone()).settle(&tenant, 0, met(&[(0, own)]), by()).await;
+            sleep(Duration::from_secs(1)).await;
+            known.unwrap().first(0)
+        };
+        assert_eq!(first_after(1).await, Some(1));
+        for (name, is_deleted) in [("00", true), ("00-spare", false), ("00", false)] {
+            let path = Path::from(format!("spellings/{:016x}/{name}", tenant.seed()));
+            match is_deleted {
+                true => store.delete(&path).await.unwrap(),
+                false => drop(store.put(&path, "junk".into()).await.unwrap()),
+            }
+            assert_eq!(first_after(2).await, Some(1), "{name}");
         }
     }
 }
