@@ -16,4 +16,7 @@ Building the index again would need a job that reads segments without replacing 
 
 **Cost.** About three more requests for each such segment in a look-up, until it expires.
 
+Asking each segment whose times no index covers was considered too. It finds nothing once indexes have been merged across the hole, or if the lost file was
+one of a run: the list then looks like a sound one. Only asking every segment would do, which is what the index is there to avoid.
+
 **Still open** where the release before gave up a later index. `known_issue_a_segment_whose_later_index_left_no_tombstone_is_found` is expected to fail.

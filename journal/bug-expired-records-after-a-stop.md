@@ -1,6 +1,4 @@
-# After a stop, records past the retention stay visible for as long as it lasted
-
-**This is open.**
+# After a stop, records past the retention stayed visible for as long as it lasted
 
 **Found by.** A lead from reading the code, which a later test of the operator's tools showed.
 
@@ -9,16 +7,21 @@ acknowledged.
 
 **Cause.** The floor rises at most twice as fast as the coordinator's elapsed time, so that no wrong clock deletes data.
 
-**Why it stays.** These two histories leave the same bucket and the same readings of every clock:
+**Fix.** The floor still does, but nodes hide and refuse ahead of it: whatever is past the retention by cluster time, the store's clock and their own. That
+deletes nothing, and is undone once a wrong clock is put right. It leads the floor by at most half the retention, or an hour if that is more.
+
+**Tests.** In `sim::retention`, `what_expired_during_a_stop_is_hidden_within_seconds_of_the_start` and
+`clocks_that_are_all_a_year_fast_delete_nothing_and_hide_half_at_most` failed before. The simulation's clients used to be owed every record above the
+floor. They are now owed those that are also within the retention.
+
+**Cost.** While the store's clock and most nodes' are all ahead, as they can be on one machine, records are hidden and refused early by as much, up to that lead.
+
+**Still open** after a longer stop. These two histories leave the same bucket and the same readings of every clock:
 
 1. The cluster is stopped for a year.
 2. It is stopped for a minute, and the machine that runs both the node and the store comes back with its clock a year ahead.
 
-The first calls for hiding every record and refusing any that is a year old. In the second those records are current, and a wrong clock must
-neither delete nor refuse anything. A floor that jumps would destroy all data in the second. A second floor that only hides and refuses
-was designed and not built: it would give empty answers there, and final refusals that make senders drop current data. Showing expired records
-for longer is the least harm.
-
-**The way out.** An operator can tell the two apart. `treering settings --retention` with the present value and `--delete-older` moves the floor at once.
-
-**Test.** `sim::retention::what_expired_during_a_stop_is_hidden_within_seconds_of_the_start`, which is expected to fail.
+The first calls for hiding every record and refusing any that is a year old. In the second that would give empty answers, and final refusals that make
+senders drop current data. Showing expired records for longer is the least harm. An operator can tell the two apart: `treering settings --retention` with the
+present value and `--delete-older` moves the floor at once.
+`known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_start` is expected to fail.

@@ -32,6 +32,6 @@ claimed again in order. The heir then replays them all, and nothing is lost.
 `the_loss_of_a_folder_that_no_map_recorded_loses_nothing`. Both failed before.
 
 **Cost.** An election after such a crash takes one more round trip, and about four if a lease was never used. Until it, `fsck` sees nothing wrong, and a
-query of old times that is answered without an owner can lack late records of those 3 s.
+new node answers no query of such a database without its owner.
 
 A marker for each opening was set aside. It would be lost with the folder, and would add a round trip to every takeover, or else refuse a sound spare.

@@ -33,3 +33,6 @@ again claims no manifest that has it from another log.
 opens only once the map's generation has passed its token. Until then queries fail, and name the cure. Settings that were rolled back stay so.
 
 Reading every log at a start was set aside: each of 480 nodes would read 480 logs.
+
+The same check cures a find of the outside test of the core. A querier that had been frozen read the later manifest on its old map, and kept a result that
+bore that manifest's revision but lacked its unflushed lines.

@@ -23,7 +23,8 @@ pub(crate) fn damaged_map(cause: impl Display) -> Error {
 }
 
 pub(crate) fn outdated_map() -> Error {
-    damaged_map("it is older than the databases")
+    let backup = "if a backup has been copied here, empty the prefix and copy it again";
+    damaged_map(format!("it is older than the databases ({backup}, and do nothing else)"))
 }
 
 /// Holds what can stand in for a lost map.

@@ -15,7 +15,7 @@ use crate::{
         message::Target,
         store_clock::PRECISION_NANOS,
         timers::{FRESH_FOR, GRANT_WAIT, READ_DEADLINE},
-        view::Seen,
+        view::{Seen, nanos},
     },
     safeguard::{self, Safeguard},
 };
@@ -25,6 +25,7 @@ const CONFIRMATION_PACE: (Duration, Duration) =
     (Duration::from_millis(2), Duration::from_millis(50));
 /// The same for probes of the store's clock, each of which is a PUT.
 const CLOCK_PROBE_PACE: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(1));
+const LEAST_FLOOR_LEAD: Duration = Duration::from_secs(3600);
 const CONFIRMATION: &str = "the object store to confirm the map";
 
 /// What reads and final refusals ask the bucket.
@@ -62,6 +63,19 @@ impl Context {
                 && (is_confirmed || is_leased && now < seen.confirmed_at + FRESH_FOR)
         };
         self.view.poll_until(suffices).await
+    }
+
+    /// By both this node's clock and the store's.
+    pub fn surely_reached(&self) -> Timestamp {
+        self.view.store_time().start.min(self.env.clock.wall())
+    }
+
+    /// Records below this are hidden and refused. After a stop it is above the floor, which deletes
+    /// and so never jumps. In case every clock is wrong, it leads that only so far.
+    pub fn retained_from(&self, map: &Map) -> Timestamp {
+        let due = map.time.min(self.surely_reached()).plus_nanos(-nanos(map.retention));
+        let most = map.floor.plus_nanos(nanos(LEAST_FLOOR_LEAD.max(map.retention / 2)));
+        due.clamp(map.floor, most)
     }
 
     /// Takes in a renewal of this node's read lease.

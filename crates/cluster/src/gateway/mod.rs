@@ -112,9 +112,9 @@ impl Gateway {
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
         let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
-        let map = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
+        let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
         let mut refusals = Refusals::default();
-        let routed = route::route(&map, batch.places(), &mut refusals).into_iter();
+        let routed = route::route(&map, writable, batch.places(), &mut refusals).into_iter();
         let parts: Vec<_> = routed.map(|(id, rows)| Part::new(batch, id, rows)).collect();
         // A lone part's refusal wastes nothing that another writer has stored.
         let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
@@ -251,8 +251,8 @@ impl Gateway {
         self.sampler.lock().sample(self.cx.now(), limit as usize)
     }
 
-    /// Waits for a map that can route each record or refuse it for good.
-    async fn deciding_map(&self, batch: &dyn Batch) -> Result<Arc<Map>> {
+    /// Waits for a map that can route each record or refuse it for good, and gives the times that it takes.
+    async fn deciding_map(&self, batch: &dyn Batch) -> Result<(Arc<Map>, TimeRange)> {
         let (cx, view) = (&self.cx, &self.cx.view);
         let times = || batch.places().iter().map(|&(_, time)| time);
         let newest_between = |map: &Map, last| {
@@ -263,9 +263,13 @@ impl Gateway {
         // After a long shutdown the map's own time is far behind, until a coordinator writes it.
         let (mut store_time, mut is_probed) = (view.store_time().end, false);
         loop {
-            let writable = map.writable();
+            let with_times = |map: Arc<Map>| {
+                let writable = TimeRange::new(cx.retained_from(&map), map.writable().end);
+                (map, writable)
+            };
+            let (known, writable) = with_times(map);
             if times().all(|time| writable.contains(time)) {
-                return Ok(map);
+                return Ok((known, writable));
             }
             let limit =
                 |map: &Map, now: Timestamp| map.time.max(now).plus_nanos(nanos(map.max_future));
@@ -275,7 +279,7 @@ impl Gateway {
             store_time = store_time.max(view.store_time().end);
             let Some(waiting) = newest_between(&map, limit(&map, store_time)) else {
                 if is_probed || newest_between(&map, Timestamp::MAX).is_none() {
-                    return Ok(map);
+                    return Ok(with_times(map));
                 }
                 (store_time, is_probed) = (store_time.max(cx.latest_store_time().await?), true);
                 continue;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use treering_core::{DatabaseId, Key, Reason, Refusals, Timestamp};
+use treering_core::{DatabaseId, Key, Reason, Refusals, TimeRange, Timestamp};
 
 use crate::{Epoch, Map};
 
@@ -32,14 +32,14 @@ impl<'a> Split<'a> {
     }
 }
 
-/// Gives each database its rows. Rows outside [`Map::writable`] are refused, so the caller must
+/// Gives each database its rows. Rows that are not `writable` are refused, so the caller must
 /// first be sure that the horizon is not merely lagging.
 pub(super) fn route(
     map: &Map,
+    writable: TimeRange,
     places: &[(Key, Timestamp)],
     refusals: &mut Refusals,
 ) -> Vec<(DatabaseId, Vec<u32>)> {
-    let writable = map.writable();
     let mut by_epoch = BTreeMap::new();
     let mut row = 0;
     while let Some(&(_, time)) = places.get(row) {
@@ -59,9 +59,9 @@ pub(super) fn route(
     by_epoch.into_values().flat_map(Split::finish).collect()
 }
 
-/// Refuses a record that is outside [`Map::writable`].
+/// Refuses a record that is too old, or past the horizon.
 pub(super) fn refuse(map: &Map, row: u32, time: Timestamp, refusals: &mut Refusals) {
-    let (reason, side, limit) = if time < map.floor {
+    let (reason, side, limit) = if time < map.horizon {
         (Reason::TooOld, "behind the cluster's time, past the retention", map.retention)
     } else {
         (Reason::TooNew, "ahead of the cluster's time, past the limit", map.max_future)

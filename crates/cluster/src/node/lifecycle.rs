@@ -53,7 +53,7 @@ impl Node {
             "the map lists a member that has not been seen to use this bucket"
         } else if !current.is_some_and(|mut databases| databases.all(is_open)) {
             "the current epoch has a range whose writer is missing or still opening it"
-        } else if map.horizon <= self.surely_reached() {
+        } else if map.horizon <= self.0.cx.surely_reached() {
             "the horizon is behind: most nodes' clocks must agree with the object store's"
         } else {
             self.0.was_ready.store(true, Ordering::Relaxed);

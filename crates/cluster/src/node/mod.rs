@@ -152,12 +152,7 @@ impl Node {
 
     /// A recent time at which a record is accepted, even if this node's clock is wrong.
     pub fn time(&self) -> Timestamp {
-        self.map().time.max(self.surely_reached())
-    }
-
-    /// By both this node's clock and the store's.
-    fn surely_reached(&self) -> Timestamp {
-        self.0.cx.view.store_time().start.min(self.0.cx.env.clock.wall())
+        self.map().time.max(self.0.cx.surely_reached())
     }
 
     /// Where a member can be called without going through this crate.

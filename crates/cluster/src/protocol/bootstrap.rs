@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use object_store::{ObjectStore, UpdateVersion};
+use object_store::{ObjectStore, UpdateVersion, path::Path};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use treering_core::{Error, Result, Timestamp};
 
 use super::{
     map::{Epoch, Map},
     settings::check_ranges,
-    spare,
+    spare::Spares,
     view::nanos,
 };
 use crate::{
@@ -51,24 +51,32 @@ pub async fn init(
 /// is on that before it has a folder, and a spare is written after it.
 pub(crate) struct Evidence {
     newest_epoch: Option<u64>,
-    last_spare: Option<Map>,
+    spares: Spares,
 }
 
 impl Evidence {
     pub async fn gather(bucket: &Bucket) -> Result<Self> {
-        let databases = layout::databases();
-        let (folders, last_spare) =
-            futures::try_join!(bucket.subfolders(&databases), spare::last(bucket))?;
-        let newest_epoch = folders.iter().filter_map(layout::leading_number).max();
-        Ok(Self { newest_epoch, last_spare })
+        let newest_epoch = async {
+            let mut folders = bucket.subfolders(&layout::databases()).await?;
+            folders.sort_by_key(layout::leading_number);
+            while let Some(folder) = folders.pop() {
+                if bucket.has_objects(&folder).await? {
+                    return Ok(layout::leading_number(&folder));
+                }
+            }
+            Ok(None)
+        };
+        let (newest_epoch, spares) = futures::try_join!(newest_epoch, Spares::read(bucket))?;
+        Ok(Self { newest_epoch, spares })
     }
 
-    pub fn check(&self, map: &Map) -> Result<()> {
+    /// Returns the spares of a later run that a backup has been copied over.
+    pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
         // It would give that epoch's number to another, whose keys and times differ.
         if self.newest_epoch > map.epochs.last().map(|last| last.id.into()) {
             return Err(layout::outdated_map());
         }
-        spare::check_map(map, self.last_spare.as_ref())
+        self.spares.check(map)
     }
 }
 
@@ -80,7 +88,8 @@ pub(crate) async fn load_map(bucket: &Bucket, random: &mut StdRng) -> Result<Obj
             create_map(bucket, &[], random).await?;
             continue;
         };
-        evidence.check(&Map::decode(&object.bytes)?)?;
+        // Or one of them would be taken for the cure, should this map be lost.
+        bucket.delete(evidence.check(&Map::decode(&object.bytes)?)?).await;
         return Ok(object);
     }
 }
@@ -91,7 +100,7 @@ async fn create_map(
     random: &mut StdRng,
 ) -> Result<bool> {
     // In this order, because a racing node writes the map before any database.
-    let has_databases = !bucket.subfolders(&layout::databases()).await?.is_empty();
+    let has_databases = bucket.has_objects(&layout::databases()).await?;
     if bucket.get(&layout::map()).await?.is_some() {
         return Ok(false);
     }

@@ -42,11 +42,40 @@ pub(crate) async fn write(bucket: &Bucket, map: &Map) -> Result<Path> {
     Ok(path)
 }
 
-/// The newest spare, unless that is damaged or has just been replaced.
-pub(crate) async fn last(bucket: &Bucket) -> Result<Option<Map>> {
-    let paths = bucket.list(&layout::spares()).await?.into_iter().map(|spare| spare.location);
-    let Some(path) = paths.max() else { return Ok(None) };
-    Ok(bucket.get(&path).await?.and_then(|object| Map::decode(&object.bytes).ok()))
+pub(crate) struct Spares {
+    /// The newest, unless that is damaged or has just been replaced.
+    pub last: Option<Map>,
+    /// An earlier one that was stored after it, as a backup's is, and the paths of all that follow that.
+    put_back: Option<(Map, Vec<Path>)>,
+}
+
+impl Spares {
+    pub async fn read(bucket: &Bucket) -> Result<Self> {
+        let mut all = bucket.list(&layout::spares()).await?;
+        all.sort_by(|a, b| a.location.cmp(&b.location));
+        let Some(last) = all.last() else { return Ok(Self { last: None, put_back: None }) };
+        let get = async |path| {
+            let object = bucket.get(path).await?;
+            Result::<_>::Ok(object.and_then(|object| Map::decode(&object.bytes).ok()))
+        };
+        let mut put_back = None;
+        if let Some(at) = all.iter().rposition(|own| own.last_modified > last.last_modified) {
+            let later = all[at + 1..].iter().map(|own| own.location.clone()).collect();
+            put_back = get(&all[at].location).await?.map(|spare| (spare, later));
+        }
+        Ok(Self { last: get(&last.location).await?, put_back })
+    }
+
+    /// A map that was put back with its own spare is a backup's. The later spares are then returned.
+    pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
+        let Err(outdated) = check_map(map, self.last.as_ref()) else { return Ok(Vec::new()) };
+        let is_its_own = |spare: &Map| {
+            let of = spare.generation.saturating_sub(GENERATION_LEAP);
+            spare.secret == map.secret && (map.changed..=map.generation).contains(&of)
+        };
+        let own = self.put_back.as_ref().filter(|(spare, _)| is_its_own(spare));
+        own.map(|(_, later)| later.clone()).ok_or(outdated)
+    }
 }
 
 /// Whether a spare has been restored between two generations.

@@ -232,7 +232,7 @@ impl View {
         let object = bucket.get(&layout::map()).await?.ok_or_else(missing)?;
         let map = self.decode(&object, known)?;
         if spare::is_leap(known, map.generation) {
-            spare::check_map(&map, spare::last(bucket).await?.as_ref())?;
+            spare::check_map(&map, spare::Spares::read(bucket).await?.last.as_ref())?;
         }
         self.install_decoded(map, object, sent_at);
         Ok(())

@@ -52,8 +52,8 @@ impl Reader {
         mut selection: Selection,
     ) -> Result<Vec<Snapshot>> {
         let map = self.cx.fresh_map().await?;
-        query.record(|stats| stats.note_floor(map.floor));
-        let retained = TimeRange::new(map.floor, Timestamp::MAX);
+        let retained = TimeRange::new(self.cx.retained_from(&map), Timestamp::MAX);
+        query.record(|stats| stats.note_floor(retained.start));
         // An owner may send only some of the records that match, and none of those may be expired.
         selection.time = selection.time.intersect(retained);
         self.forget_unowned(&map);
@@ -103,7 +103,7 @@ impl Reader {
         let databases =
             stream::iter(ids).map(of).buffered(PARALLEL_DATABASES).try_collect().await?;
         let first_epoch = map.epochs.first().map_or(0, |epoch| epoch.id);
-        Ok(Survey { floor: map.floor, first_epoch, databases })
+        Ok(Survey { floor: self.cx.retained_from(&map), first_epoch, databases })
     }
 
     /// As of this node's map or a later one. It wakes no database that is rightly dormant.

@@ -146,7 +146,12 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
     let later = load().await?.manifest;
     let stood =
         manifest.tables.iter().zip(&later.tables).all(|(a, b)| a.replay_from == b.replay_from);
-    if !stood || damage.is_some() || manifest.version == 0 {
+    // After a crash of every node, the election may yet find a claim that this manifest has lost.
+    let map = cx.view.map();
+    let mut leases = map.holding(database).into_iter().flat_map(Holding::leases);
+    let is_doubtful = !map.members.contains_key(&cx.id)
+        && leases.any(|lease| manifest.version < Manifest::first_version(lease.token));
+    if !stood || is_doubtful || damage.is_some() || manifest.version == 0 {
         return Err(Error::Stale("the manifest has changed".into()));
     }
     let unflushed = Signal::ALL.map(|signal| {

@@ -55,6 +55,11 @@ pub fn selection(signal: Signal, keys: KeySet, time: TimeRange) -> Selection {
     Selection { signal, tenant: Tenant::default(), keys, time, filter: Bytes::new() }
 }
 
+/// The floor may lag the retention, as after a stop.
+fn owed_from(map: &crate::Map) -> Timestamp {
+    map.floor.max(map.time.plus_nanos(-nanos(map.retention)))
+}
+
 impl Clients {
     pub fn new(world: &Arc<World>) -> Arc<Self> {
         Arc::new(Self {
@@ -160,7 +165,7 @@ impl Clients {
                 }
                 Fate::Acknowledged(history.events)
             }
-            Some(Reason::TooOld) if time < map.floor => return,
+            Some(Reason::TooOld) if time < owed_from(&map) => return,
             Some(Reason::TooNew) if time > newest => Fate::RefusedAsTooNew,
             Some(_) => return world.violate(format!("{time:?} was wrongly refused: {refusals}")),
         };
@@ -189,7 +194,7 @@ impl Clients {
         history.checked_reads += 1;
         found.sort_unstable();
         let fates = &history.fates[selection.signal as usize];
-        let floor = world.store.map().expect("a node has started").floor;
+        let floor = owed_from(&world.store.map().expect("a node has started"));
         let first = Record { time: selection.time.start.max(floor), key: Key(0), number: 0 };
         let mut due =
             fates.range(first..).take_while(|(record, _)| record.time < selection.time.end);

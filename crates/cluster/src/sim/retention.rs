@@ -1,11 +1,13 @@
 //! Changes of retention, and what is written and read just after them.
 
+use std::time::Duration;
+
 use futures::future::join_all;
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
 };
-use treering_core::{DatabaseId, KeySet, Signal, TimeRange};
+use treering_core::{DatabaseId, KeySet, Signal, Sink, TimeRange};
 
 use super::{
     changes::{since, survey},
@@ -15,7 +17,7 @@ use super::{
     settings::retention,
     simulate, toy,
 };
-use crate::{Config, Roles, Scaling};
+use crate::{Config, Roles, Scaling, protocol::view::nanos};
 
 impl Cluster {
     async fn with_records_that_expired_in_a_stop() -> Self {
@@ -178,13 +180,50 @@ fn the_longest_retention_and_max_future_stop_no_node() {
     });
 }
 
-/// A known issue: see `journal/bug-expired-records-after-a-stop.md`.
 #[test]
-#[should_panic(expected = "expired records are shown")]
 fn what_expired_during_a_stop_is_hidden_within_seconds_of_the_start() {
     simulate(async {
         let cluster = Cluster::with_records_that_expired_in_a_stop().await;
         assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+        for (age, refused) in [(3605, 5), (3595, 0)] {
+            let records = cluster.clients.records(5, 64, cluster.ago(seconds(age)));
+            let (node, batch) = (cluster.node(0), toy::ToyBatch::new(Signal::Logs, records));
+            let write = cluster.world.any_host().run(async move { node.write(batch).await });
+            assert_eq!(write.await.unwrap().unwrap().count(), refused);
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "expired records are shown")]
+fn known_issue_what_expired_during_a_long_stop_is_hidden_within_seconds_of_the_start() {
+    simulate(async {
+        let cluster = Cluster::start(6, 1, hurried(DAY)).await;
+        cluster.send_aged(seconds(60)).await;
+        cluster.kill(0).await;
+        sleep(2 * DAY).await;
+        cluster.world.boot(0);
+        sleep(seconds(30)).await;
+        assert_eq!(cluster.audit(0).await, 0, "expired records are shown");
+    });
+}
+
+#[test]
+fn clocks_that_are_all_a_year_fast_delete_nothing_and_hide_half_at_most() {
+    simulate(async {
+        let cluster = Cluster::start(9, 1, Config::new("")).await;
+        for age in [DAY, 29 * DAY] {
+            cluster.send_aged(age).await;
+        }
+        let records_with_clocks_ahead = async |skew| {
+            cluster.kill(0).await;
+            cluster.world.store.faults.lock().clock_skew_nanos = nanos(skew);
+            *cluster.world.boot(0).skew_nanos.lock() = nanos(skew);
+            sleep(seconds(600)).await;
+            cluster.clients.audit(&cluster.world.any_host()).await
+        };
+        assert_eq!(records_with_clocks_ahead(365 * DAY).await, 10);
+        assert_eq!(records_with_clocks_ahead(Duration::ZERO).await, 20);
     });
 }
 

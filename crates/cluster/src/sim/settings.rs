@@ -250,3 +250,19 @@ fn a_sender_nine_minutes_fast_is_accepted_and_only_its_first_request_waits() {
         assert_eq!(cluster.audit(0).await, 400);
     });
 }
+
+/// The record stays in the epoch that took it, so no later one can start before it.
+#[test]
+#[should_panic(expected = "the cutover is late")]
+fn known_issue_a_fast_sender_holds_no_cutover_back() {
+    simulate(async {
+        let cluster = Cluster::start(35, 3, Config::new("")).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let fast = world.now().plus_nanos(nanos(seconds(540)));
+        clients.send(Signal::Logs, clients.records(10, 64, fast)).await;
+        let map = cluster.node(0).scale(Scaling::Fixed(6)).await.unwrap();
+        let start = map.epochs.last().unwrap().start;
+        assert!(fast < start && start <= fast.plus_nanos(nanos(seconds(35))));
+        assert!(start <= world.now().plus_nanos(nanos(seconds(135))), "the cutover is late");
+    });
+}

@@ -165,3 +165,45 @@ fn a_map_that_is_stored_again_with_a_new_tag_stops_neither_its_coordinator_nor_a
         });
     }
 }
+
+#[test]
+fn a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare() {
+    simulate(async {
+        let cluster = Cluster::start(47, 1, Config::new("")).await;
+        let world = &cluster.world;
+        cluster.send_now(Signal::Logs, 4).await;
+        cluster.kill(0).await;
+        let backup = world.store.find("");
+        for _ in 0..2 {
+            world.boot(0);
+            sleep(seconds(15)).await;
+        }
+        cluster.kill(0).await;
+        let (later_spare, _) = world.store.find("spare/").pop().unwrap();
+        for (path, bytes) in backup {
+            world.store.tamper(&path, Some(bytes));
+            let copied_at = chrono::DateTime::from_timestamp_millis(world.now().millis());
+            world.store.objects.lock().get_mut(&path).unwrap().1.last_modified = copied_at.unwrap();
+        }
+        assert_eq!(cluster.problems().await, "");
+        world.boot(0);
+        sleep(seconds(2)).await;
+        assert!(world.store.find("spare/").pop().unwrap().0 < later_spare);
+        assert_eq!(cluster.audit(0).await, 20);
+    });
+}
+
+#[test]
+fn a_folder_of_deleted_objects_is_no_trace_of_a_database() {
+    simulate(async {
+        let world = super::world::World::new(48, Config::new(""), 20..200);
+        let deleted = ["db/0-0/opened/once", "db/3-0/manifest"];
+        world.store.faults.lock().delete_markers = deleted.map(Into::into).into();
+        world.add_machines(1);
+        sleep(seconds(12)).await;
+        assert_eq!(world.violations(), Vec::<String>::new());
+        let cluster = Cluster { clients: super::clients::Clients::new(&world), world };
+        cluster.send_now(Signal::Logs, 1).await;
+        assert_eq!((cluster.audit(0).await, cluster.problems().await), (5, String::new()));
+    });
+}

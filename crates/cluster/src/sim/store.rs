@@ -39,6 +39,8 @@ pub struct Faults {
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
     pub clock_skew_nanos: i64,
+    /// Their folders are listed, as by MinIO with versioning.
+    pub delete_markers: Vec<Path>,
     pub ignores_conditions: bool,
     /// That an object is absent is checked when a write is sent, and not again when it lands.
     pub checks_conditions_early: bool,
@@ -396,8 +398,12 @@ impl ObjectStore for Client {
         let all: Vec<_> = self.list(prefix).try_collect().await?;
         let (objects, deeper): (Vec<_>, Vec<_>) =
             all.into_iter().partition(|object| object.location.parts().count() == depth);
+        let mut paths = self.world.store.faults.lock().delete_markers.clone();
+        paths.retain(|path| prefix.is_none_or(|own| path.prefix_matches(own)));
+        paths.retain(|path| path.parts().count() > depth);
+        paths.extend(deeper.into_iter().map(|object| object.location));
         let folders: BTreeSet<Path> =
-            deeper.iter().map(|object| object.location.parts().take(depth).collect()).collect();
+            paths.iter().map(|path| path.parts().take(depth).collect()).collect();
         Ok(ListResult {
             common_prefixes: Vec::from_iter(folders),
             objects,

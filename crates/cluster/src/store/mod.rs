@@ -182,6 +182,13 @@ impl Bucket {
         self.list_after(folder, None).await
     }
 
+    pub async fn has_objects(&self, folder: &Path) -> Result<bool> {
+        let attempt =
+            || async { self.store.list(Some(folder)).try_next().await.map_err(unavailable) };
+        Ok(self.persist(Transfer::Long, attempt).await?.is_some())
+    }
+
+    /// With versioning, MinIO also lists those whose objects have all been deleted.
     pub async fn subfolders(&self, folder: &Path) -> Result<Vec<Path>> {
         let attempt = || async {
             let listing = self.store.list_with_delimiter(Some(folder)).await;

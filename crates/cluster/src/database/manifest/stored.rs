@@ -93,13 +93,16 @@ impl Stored {
     /// manifest, of version zero.
     pub async fn load(bucket: &Bucket, id: DatabaseId, least_version: u64) -> Result<Self> {
         let (mut found, mut least_version) = (Self::as_found(bucket, id).await?, least_version);
-        if found.manifest.version.max(least_version) == 0
-            && !bucket.subfolders(&layout::database(id)).await?.is_empty()
-        {
+        if found.manifest.version.max(least_version) == 0 && Self::has_trace(bucket, id).await? {
             // Its first owner may have written all of that since.
             (found, least_version) = (Self::as_found(bucket, id).await?, 1);
         }
         if found.manifest.version >= least_version { Ok(found) } else { Err(out_of_date(id)) }
+    }
+
+    async fn has_trace(bucket: &Bucket, id: DatabaseId) -> Result<bool> {
+        let folder = layout::database(id);
+        Ok(!bucket.subfolders(&folder).await?.is_empty() && bucket.has_objects(&folder).await?)
     }
 
     /// The newer of the two copies, however old that is, or an empty manifest if there is neither.
