@@ -3,7 +3,7 @@
 **Found by.** A comparison of odd files between 0.3.0 and the build that [changed the YAML reader](bug-rule-file-values-changed.md).
 
 **How it showed.** A comment with no space before it, as in `"x"#c`, was refused. A `|` text that ended a file with no last newline gained one.
-A `PrometheusRule` had to start with one of its own five keys.
+A `PrometheusRule` had to start with one of its own five keys. The outside test of the operator's tools added `{team: -}`, `!!int 5` and an alert called `Null`.
 
 **Cause.** `serde-saphyr` follows YAML 1.2. Prometheus's reader and 0.3.0's both descend from libyaml, which differs from that in many small ways.
 

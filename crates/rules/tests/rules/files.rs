@@ -102,6 +102,10 @@ async fn yaml_is_read_as_prometheus_reads_it() {
         faults.extend((status != 202 || found != expected).then_some((rest, reply, found)));
     }
     assert_eq!(faults, []);
+    cluster
+        .store("ns", "{name: g, rules: [{alert: Null, expr: up, labels: {a: -, b: !!int 5}}]}")
+        .await;
+    assert_eq!(cluster.groups().await[0]["rules"][0]["name"], "Null");
     cluster.store("ns", "mine: 1\nspec: {groups: [{name: g, limit: 0x10}]}").await;
     for (rest, cause) in [
         (" {a: x, a: y}", "`a` is there twice at line 5"),
