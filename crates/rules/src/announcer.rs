@@ -10,12 +10,14 @@ use treering_core::Labels;
 
 use crate::{
     Ruler,
-    alert::Alerts,
+    alert::{Alert, Alerts},
     checkpoint::OUTAGE_TOLERANCE_MS,
     notifier::{Notice, RESEND_MS, Source},
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A renewal by a removed rule may undo its heir's word, so it comes only in time to stop a lapse.
+const REMOVED_RESEND_MS: i64 = 3 * RESEND_MS;
 
 pub struct Announcer {
     ruler: Arc<Ruler>,
@@ -27,6 +29,7 @@ struct Announced {
     /// Each with when it was last sent.
     alerts: BTreeMap<Labels, (Notice, Option<i64>)>,
     next_resend: i64,
+    resend_ms: i64,
     /// Past this, nothing is known of the rule's condition, and its alerts lapse.
     renewed_until: i64,
 }
@@ -68,7 +71,13 @@ impl Announcer {
         }
         if !after.is_empty() {
             let renewed_until = time + source.interval_ms + OUTAGE_TOLERANCE_MS;
-            let rule = Announced { source, alerts: after, next_resend: now, renewed_until };
+            let rule = Announced {
+                source,
+                alerts: after,
+                next_resend: now,
+                resend_ms: RESEND_MS,
+                renewed_until,
+            };
             self.send_due(rules.entry(id).or_insert(rule), now);
         }
     }
@@ -80,6 +89,25 @@ impl Announcer {
     /// Stops renewing a rule's alerts, with no word on them.
     pub fn forget(&self, id: u64) {
         self.rules.lock().remove(&id);
+    }
+
+    /// Notes that rules are removed. Returns the firing alerts of those that had not been noted.
+    pub fn release(&self, is_removed: impl Fn(u64) -> bool) -> Vec<(u64, Alerts)> {
+        let firing = |(labels, (notice, _)): (&Labels, &(Notice, _))| {
+            let Notice { ref annotations, fired_at, resolved_at } = *notice;
+            let (annotations, active_at, fired_at) =
+                (annotations.clone(), fired_at, Some(fired_at));
+            let alert = Alert { annotations, active_at, fired_at, ..Alert::default() };
+            resolved_at.is_none().then(|| (labels.clone(), alert))
+        };
+        let mut released = Vec::new();
+        for (&id, rule) in self.rules.lock().iter_mut() {
+            if is_removed(id) && rule.resend_ms != REMOVED_RESEND_MS {
+                rule.resend_ms = REMOVED_RESEND_MS;
+                released.push((id, rule.alerts.iter().filter_map(firing).collect()));
+            }
+        }
+        released
     }
 
     /// Resolves those alerts of a removed rule that have ended with it.
@@ -108,12 +136,12 @@ impl Announcer {
     fn send_due(&self, rule: &mut Announced, now: i64) {
         rule.next_resend = i64::MAX;
         for (labels, (notice, sent_at)) in &mut rule.alerts {
-            let recent = sent_at.filter(|at| now - at < RESEND_MS);
+            let recent = sent_at.filter(|at| now - at < rule.resend_ms);
             if recent.is_none() {
                 self.ruler.notifier.send(&rule.source, labels, notice, now);
             }
             let sent_at = *sent_at.insert(recent.unwrap_or(now));
-            rule.next_resend = rule.next_resend.min(sent_at + RESEND_MS);
+            rule.next_resend = rule.next_resend.min(sent_at + rule.resend_ms);
         }
     }
 }

@@ -33,6 +33,16 @@ impl Evaluator {
     /// Returns whether it has ended any.
     pub async fn retire_removed_rules(&mut self) -> Result<bool> {
         let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
+        let kept: HashSet<_> = self.rules.iter().map(|rule| rule.0).collect();
+        // Alertmanagers may have heard of alerts that were never stored.
+        for (id, firing) in self.announcer.release(|id| !kept.contains(&id)) {
+            let alerts = Arc::make_mut(&mut self.state.rules.entry(id).or_default().alerts);
+            for (labels, alert) in firing {
+                if alerts.get(&labels).is_none_or(|own| own.state().is_none()) {
+                    alerts.insert(labels, alert);
+                }
+            }
+        }
         let may_begin = match self.rules.is_empty() {
             true => now >= changed + DELETION_GRACE_MS,
             false => self.state.time_ms >= Some(changed),
@@ -41,7 +51,6 @@ impl Evaluator {
         if !may_begin || now < self.retire_at || was_out.contains(&true) {
             return Ok(false);
         }
-        let kept: HashSet<_> = self.rules.iter().map(|rule| rule.0).collect();
         let removed: Vec<_> =
             self.state.rules.iter().filter(|rule| !kept.contains(rule.0)).collect();
         if removed.is_empty() {

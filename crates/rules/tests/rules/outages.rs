@@ -324,3 +324,40 @@ async fn a_group_waits_until_its_senders_have_resent_in_any_order_and_no_longer(
         assert!(cluster.now_ms() - beats.last().unwrap().0 < 6000, "{resend_at}: {beats:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_fired_while_writes_failed_ends_with_its_rule() {
+    for (created_at, has_heir) in [(0, false), (0, true), (25, false), (25, true)] {
+        let cluster = Cluster::start(1).await;
+        let rules = |expr| json!([{"alert": "Brief", "expr": expr}]);
+        let brief = rules(format!("{} or {}", between(0, 15), between(30, 9999)));
+        for second in 0..300 {
+            cluster.faults.writes.store((20..200).contains(&second), Relaxed);
+            if second == created_at {
+                cluster.store("ns", &file([group("old", "2s", brief.clone())])).await;
+            } else if second == 50 {
+                assert!(cluster.alertmanager.is_firing("Brief"));
+                let heir = has_heir.then(|| group("new", "2s", rules(between(0, 0))));
+                cluster.store("ns", &file(heir)).await;
+            }
+            cluster.wait(1).await;
+        }
+        assert_eq!(cluster.alertmanager.firing(), NONE, "{created_at} {has_heir}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_rule_that_waits_does_not_fire_again_what_its_heir_has_resolved() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": between(0, 50)}]);
+    cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+    cluster.wait(30).await;
+    // The slow group has the name too, and so is waited for.
+    let slow = group("slow", "1m", json!([{"alert": "Over", "expr": between(0, 0)}]));
+    cluster.store("ns", &file([group("new", "2s", rules), slow])).await;
+    cluster.wait(25).await;
+    for _ in 0..120 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+    }
+}
