@@ -46,7 +46,7 @@ const HISTORY_FILE: &str = "history.jsonl";
 const LEAST_SERIES_LIMIT: u32 = 30_000;
 const DEFAULT_MAX_FUTURE_MS: i64 = 600_000;
 const DEFAULT_RANGES_PER_WRITER: u32 = 4;
-/// A probe's rounds must fit in half of it.
+/// A probe's rounds span over five minutes.
 const LEAST_RETENTION: Duration = Duration::from_secs(600);
 
 /// Start a store and nodes, inject faults under load, and check the history

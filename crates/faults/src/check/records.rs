@@ -308,12 +308,21 @@ impl Ledger<'_> {
                 fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             }
         }
-        for record in accepted {
+        // A known issue: while the first value's file or slot is lost, a second is acknowledged. It must never show.
+        let is_blind = self
+            .damages
+            .between(entry.start_us, entry.end_us)
+            .any(|it| it.contains("/segments/") || it.contains("/log/"));
+        let accepted =
+            Vec::from_iter(accepted.into_iter().map(|it| (it, !(is_blind && has_rival(it)))));
+        for (record, is_judged) in accepted {
             self.offer(entry, signal, record);
             let fate = self.fates.get_mut(&identity(signal, record))?;
             fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             fate.acknowledgments.push((entry.start_us, entry.end_us));
-            fate.settle(signal, record, entry, self.damages, self.report);
+            if is_judged {
+                fate.settle(signal, record, entry, self.damages, self.report);
+            }
         }
         doubtful.iter().for_each(|record| self.offer(entry, signal, record));
         let stored = most.checked_sub(*refused).filter(|_| !doubtful.is_empty())?;

@@ -288,6 +288,15 @@ fn the_first_value_of_a_sample_stays() {
 }
 
 #[test]
+fn a_second_value_that_a_lost_slot_let_in_never_shows() {
+    let damage = Event::Damage(vec!["writer/a-0/log/1".into()]);
+    let story =
+        || Story::new(Signal::Metrics).acked(&[A]).then(damage.clone()).acked(&[RIVAL_OF_A]);
+    story().lists(&[A]).breaks(&[]);
+    story().lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
+}
+
+#[test]
 fn refusals_come_when_due_and_only_then() {
     let old = Record { time_ms: NOW_MS - 2 * DAY_MS, ..B };
     Story::new(Signal::Metrics).refused(&[A, old], 1).lists(&[A]).breaks(&[]);

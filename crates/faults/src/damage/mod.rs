@@ -269,21 +269,22 @@ impl Round<'_> {
 /// What a line of `accept-loss` says is given up. Outside, a database is known only by its epoch's times.
 fn loss(line: &str, status: &Status) -> Result<Vec<Loss>> {
     let words: Vec<_> = line.split([' ', ',']).filter(|word| !word.is_empty()).collect();
-    let (signals, (from_ms, to_ms)) = match words[..] {
+    let (signals, database, from_ms, to_ms) = match words[..] {
         ["nothing:", ..] => return Ok(Vec::new()),
-        [signal, "of", "database", _, "between", from, "and", to, "ms"] => {
+        [signal, "of", "database", database, "between", from, "and", to, "ms"] => {
             let signals: &[_] = match signal {
                 "metrics" => &[Signal::Metrics],
                 // Lines carry the exemplars.
                 "logs" => &[Signal::Logs, Signal::Exemplars],
                 _ => &[Signal::Traces],
             };
-            (signals, (from.parse()?, to.parse()?))
+            (signals, database, from.parse()?, to.parse()?)
         }
-        [_, _, "of", "database", database, ..] => {
-            (&Signal::ALL[..], status.times_ms(database).context("no such database")?)
-        }
+        [_, _, "of", "database", database, ..] => (&Signal::ALL[..], database, i64::MIN, i64::MAX),
         _ => anyhow::bail!("an unknown kind of loss"),
     };
+    // A database that has expired since has nothing left to lose.
+    let Some((first_ms, last_ms)) = status.times_ms(database) else { return Ok(Vec::new()) };
+    let (from_ms, to_ms) = (from_ms.max(first_ms), to_ms.min(last_ms));
     Ok(signals.iter().map(|&signal| Loss { signal, from_ms, to_ms }).collect())
 }

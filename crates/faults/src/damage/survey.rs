@@ -101,7 +101,7 @@ impl Survey<'_> {
                 };
                 match read(Scope::All).await {
                     // A known issue: a query of an HA pair needs the hour before it too.
-                    Err(Failure::Status(500, _)) if signal == Signal::Metrics => {
+                    Err(Failure::Status(..)) if signal == Signal::Metrics => {
                         let plain = (0..STREAMS).filter(|stream| replicas(*stream).is_empty());
                         try_join_all(plain.map(|stream| read(Scope::Stream(stream))))
                             .await

@@ -119,7 +119,7 @@ impl Prober {
         let earliest_ms = now_ms - self.settings.retention_ms / 2;
         let latest_ms = now_ms + self.settings.max_future_ms - MARGIN_MS - ROUNDS * interval_ms;
         let start_ms = around_ms - random.random_range(1..ROUNDS) * interval_ms;
-        start_ms.min(latest_ms).max(earliest_ms) / 1000 * 1000
+        start_ms.max(earliest_ms).min(latest_ms) / 1000 * 1000
     }
 
     pub async fn play(&self, probe: Probe, mut random: StdRng) {
