@@ -204,7 +204,6 @@ impl Cluster {
     /// The node runs the new binary from its next start on.
     pub fn upgrade(&self, node: usize) {
         self.upgraded.lock().push(node);
-        self.client.history.note(Some(node), Event::Fault("upgrade".into()));
     }
 
     fn command(&self, is_old: bool, store_port: u16, key_id: &str) -> Command {

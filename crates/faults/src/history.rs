@@ -306,7 +306,7 @@ pub enum Event {
     Trial(Trial),
     /// From now on, an operator asks for this shorter retention, in milliseconds.
     Retention(i64),
-    /// Every node of the old version has been killed.
+    /// Every node of format 1 has been killed. With a node: that one has stopped, and returns as a newer version.
     Upgrade,
     /// The address by which the map knows a node.
     Address(String),

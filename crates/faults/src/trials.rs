@@ -106,8 +106,9 @@ pub async fn rolling_upgrade(nemesis: &mut Nemesis) -> Result<()> {
     sleep(REST).await;
     for (index, &node) in order.iter().enumerate() {
         let (start_us, was_in_service) = (client.history.now_us(), client.is_in_service(node));
-        cluster.upgrade(node);
         stop_gently(&cluster, node).await;
+        cluster.upgrade(node);
+        client.history.note(Some(node), Event::Upgrade);
         return_to_service(&cluster, node).await?;
         client.set_drained(node, !was_in_service);
         client.scale(node, nemesis.random.random_range(4..=7)).await;

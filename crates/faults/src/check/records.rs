@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::map::{latest_horizon_ms, statuses};
+use super::whole_seconds::Gateway;
 use super::{CLOCK_MARGIN_MS, Damages, Report, Retention, Violation, time_of_day, whole_seconds};
 use crate::history::{
     Answer, Entry, Event, Failure, Record, SERVICES, Selection, Settings, Signal,
@@ -136,11 +137,18 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
             _ => None,
         })
     };
-    let upgrade = history.iter().find(|entry| matches!(entry.event, Event::Upgrade));
-    let upgraded_us = upgrade.map_or(0, |entry| entry.start_us);
+    let upgrades = Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Upgrade)));
+    let gateway = |request: &Entry| {
+        let mut later = upgrades.iter().filter(|upgrade| upgrade.start_us > request.start_us);
+        match later.find(|upgrade| upgrade.node.is_none() || upgrade.node == request.node) {
+            Some(Entry { node: None, .. }) => Gateway::Format1,
+            Some(_) => Gateway::Earlier,
+            None => Gateway::Current,
+        }
+    };
     let lines = writes()
         .filter(|write| write.1 == Signal::Logs)
-        .map(|(entry, _, records, _)| (&records[..], entry.start_us > upgraded_us));
+        .map(|(entry, _, records, _)| (&records[..], gateway(entry)));
     let floors = statuses(history)
         .map(|(entry, status)| ((entry.node, entry.end_us), status.floor / 1_000_000));
     let mut ledger = Ledger {

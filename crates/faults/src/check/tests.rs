@@ -484,6 +484,14 @@ fn a_resent_line_may_count_again_only_if_its_clock_may_have_whole_seconds_and_it
     sent(&[single], &[single, other]).lists(&[single, single, single, other]).breaks(&[Doubled]);
     sent(&[other, single], &[single, other]).lists(&[single, single, other]).breaks(&[Doubled]);
     sent(&[single], &[single, fine]).lists(&[single, single, fine]).breaks(&[Doubled]);
+    let across_versions = || {
+        Story::new(Signal::Logs)
+            .acked(&[single, other])
+            .then(Event::Upgrade)
+            .acked(&[single, other])
+    };
+    across_versions().lists(&[single, single, other]).breaks(&[]);
+    across_versions().lists(&[single, other, other]).breaks(&[Doubled]);
 }
 
 #[test]
