@@ -56,8 +56,7 @@ impl Samples {
         scrapes.shuffle(random);
         let mut writes: Vec<_> = scrapes[2..].chunks(2).map(<[_]>::to_vec).collect();
         if probe == Probe::Failover {
-            // Both read one counter. A sample that might step it back may be left out.
-            let scrape = |round| Scrape { replica: "b", round, value: Some(round as f64 + 1.5) };
+            let scrape = |round| Scrape { replica: "b", round, value: Some((round + 101) as f64) };
             writes.insert(random.random_range(0..=writes.len()), (0..ROUNDS).map(scrape).collect());
         }
         let lag_ms = random.random_range(0..3) * setting.interval_ms / 5;
