@@ -234,6 +234,10 @@ fn weight(signal: Signal, records: &[&Record]) -> u64 {
 impl Ledger<'_> {
     /// The floor that the entry's node had shown before the entry began.
     fn floor_ms(&self, entry: &Entry) -> i64 {
+        // The map's spare has an older floor.
+        if self.damages.have_map(entry.start_us, entry.end_us) {
+            return i64::MIN;
+        }
         let shown = self.floors_ms.range((entry.node, 0)..(entry.node, entry.start_us)).next_back();
         shown.map_or(i64::MIN, |(_, floor_ms)| *floor_ms)
     }
@@ -316,11 +320,9 @@ impl Ledger<'_> {
                 fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             }
         }
-        // A known issue: while the first value's file or slot is lost, a second is acknowledged. It must never show.
-        let is_blind = self
-            .damages
-            .between(entry.start_us, entry.end_us)
-            .any(|it| it.contains("/segments/") || it.contains("/log/"));
+        // A known issue: while the first value's slot is lost, a second is acknowledged. It must never show.
+        let is_blind =
+            self.damages.between(entry.start_us, entry.end_us).any(|it| it.contains("/log/"));
         let accepted =
             Vec::from_iter(accepted.into_iter().map(|it| (it, !(is_blind && has_rival(it)))));
         for (record, is_judged) in accepted {

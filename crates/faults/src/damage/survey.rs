@@ -125,8 +125,13 @@ impl Survey<'_> {
         client.write_unrecorded(self.any_node(), &tenant, Signal::Traces, &[span]).await;
         let request = client.get(self.any_node(), &format!("/api/traces/{}", trace_id(stream)));
         let (status, text) = exchange(request.header(TENANT_HEADER, tenant)).await?;
-        // A known issue: a lost slot may have had a span of any trace.
-        let lacks_slot = self.named_in(&text).iter().any(|object| object.contains("/log/"));
-        if status == 200 || lacks_slot { Ok(()) } else { Err(Failure::Status(status, text)) }
+        // A known issue: a lost slot, or a database that does not open, may have had a span of any trace.
+        let may_have_span =
+            |object: &String| object.contains("/log/") || object.ends_with("/manifest");
+        if status == 200 || self.named_in(&text).iter().any(may_have_span) {
+            Ok(())
+        } else {
+            Err(Failure::Status(status, text))
+        }
     }
 }
