@@ -333,3 +333,30 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | `4d1984f` | One machine | 17 | 0 | 54 | 1,022,686 | 363,628 | 63,409 | 341 | 487 MiB of 1 GiB |
 | `2811524`, one fix earlier | One machine, with `--explosion` and `--heavy-readers` too | 20 | 2 | 73 | 1,188,145 | 468,848 | 122,246 | 418 | 880 MiB of 1 GiB |
 | `2811524` | Separate machines | 1 | 0 | 5 | 67,394 | 42,020 | 20,685 | 51 | |
+
+## Alerts, damage and what had been loosened
+
+| Change | Why this way |
+| --- | --- |
+| Each condition of an alert has labels of its own, and lasts until its alert has been seen | A rule that catches up after an outage may fire and resolve late. With shared labels, that looks like the loss of the next alert. |
+| Damage aims at files that a manifest names, and at the log of a node that is then killed. Two nodes in three flush every 24 s | The first version took the newest files and slots over 3 s old, which compactions and flushes had mostly made needless. |
+| Only nodes meet the store's latency in those scenarios | `fsck` took 20 to 48 s a run. It now takes about 2. |
+| `accept-loss` has a scenario of its own | Its ranges excuse much, and would blunt the check of restorations. They are cut to their database's epoch. |
+| The rolling upgrade is back as it was, with no error allowed | It had gone with format 2, whose upgrade did not roll. |
+| Refusals and expiry are held to the horizon and to the floor that the node has shown | They had ten minutes and 10 s of slack. Nothing checked that the floor rose at all. |
+| Probes and the crowd know when their records expire | So a retention of 10 minutes can be judged. |
+
+| Control, on 0.3.0 | Reported |
+| --- | --- |
+| `alerts`, seed 1, 100 s | 8 `AlertDropped`, 1 `AlertLingered` |
+| `damage --targets manifest-and-spare,slots --manners deleted,rolled-back`, seed 5, 4 minutes | 61 `Lost`, 466 `WrongTotal`, 1 `DamageUnseen`, and three other kinds |
+
+| Found while the code changed | Seed | Outcome |
+| --- | --- | --- |
+| A restored slot's sample lost to a later, conflicting value | `damage` 3 | Fixed |
+| A lost file of labels made queries blame a sound slot | `loss` 3 | Fixed |
+| An HA pair's gauge lost its second replica's samples | 43001 | Fixed |
+| An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bug-unstored-alert-never-resolved.md), and excused |
+| New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
+| A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
+| A restored spare's horizon was 222 s ahead, where 195 are allowed | `damage` 4 | Seen once, and not explained |

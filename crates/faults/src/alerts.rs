@@ -22,8 +22,8 @@ use crate::send::{exchange, refusals};
 const WINDOW_SECONDS: u64 = 15;
 const POLL: Duration = Duration::from_millis(200);
 const GROUPS: usize = 3;
-/// Past the checker's limits, and short of the four minutes after which a forgotten alert lapses.
-const CHANGED_WITHIN: Duration = Duration::from_secs(150);
+/// Past the checker's limits, and short of the three to four minutes after which a forgotten alert lapses.
+const CHANGED_WITHIN: Duration = Duration::from_secs(170);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Source {

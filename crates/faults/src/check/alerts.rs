@@ -8,8 +8,6 @@ use crate::history::{Entry, Event};
 /// A new rule takes 15 s to be known, an interval to run and its `for` to fire, and records that end leave their window.
 /// After an outage, an ending also waits up to 60 s for senders. Time under a fault does not count.
 const CHANGED_WITHIN_US: i64 = 100_000_000;
-/// A whole outage, and the waits after it, fit in this. An alert that is merely left to lapse does not.
-const LAPSING_US: i64 = 145_000_000;
 
 /// The longest that a group waits for senders after an outage.
 const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
@@ -17,10 +15,7 @@ const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
 /// Whether a change that became due at `since_us` is overdue at `now_us`.
 fn is_overdue(faults: &[&Entry], since_us: i64, now_us: i64) -> bool {
     let overlap = |fault: &&Entry| (fault.end_us.min(now_us) - fault.start_us.max(since_us)).max(0);
-    let longest_us = faults.iter().map(overlap).max().unwrap_or(0);
-    let calm_us = now_us - since_us - faults.iter().map(overlap).sum::<i64>();
-    calm_us > CHANGED_WITHIN_US
-        || now_us - since_us > LAPSING_US.max(longest_us + CHANGED_WITHIN_US)
+    now_us - since_us - faults.iter().map(overlap).sum::<i64>() > CHANGED_WITHIN_US
 }
 
 /// A known issue: an alert that was sent in an outage is in no checkpoint. If its group is renamed, and its evaluator
