@@ -16,9 +16,12 @@ use super::{Bucket, Traffic};
 
 /// For a store that throttles, fails or drops connections.
 const WAIT_FOR_HEALTH: Duration = Duration::from_secs(600);
-/// An address that takes no connection is more likely mistyped than down.
+/// An address that takes no connection, or at which a proxy finds no store, is more likely mistyped
+/// than down.
 const WAIT_FOR_CONNECTION: Duration = Duration::from_secs(15);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// How S3 and GCS, and Azure, say that there is no such bucket.
+const NO_SUCH_BUCKET: [&str; 2] = ["NoSuchBucket", "ContainerNotFound"];
 
 impl Bucket {
     /// Fails, with the fix, if the bucket is absent, closed to these credentials or out of reach.
@@ -32,6 +35,9 @@ impl Bucket {
             Some(400) => {
                 "the store refused the request: check the region, and whether the credentials \
                  have expired"
+            }
+            Some(404) if is_no_store(&cause) => {
+                "no store answers there: check its address (AWS_ENDPOINT on S3), and --store"
             }
             Some(404) => "the bucket does not exist: create it, or correct --store",
             Some(401 | 403) => {
@@ -61,10 +67,12 @@ impl Bucket {
                 },
                 Err(error) => error,
             };
-            if !error.is::<NoConnection>() {
+            let cause = error.to_string();
+            if !error.is::<NoConnection>() && !is_no_store(&cause) {
                 connected_at = Instant::now();
             }
-            if http_status(&error.to_string()).is_some_and(|status| !is_transient(status))
+            if http_status(&cause).is_some_and(|status| !is_transient(status))
+                && !is_no_store(&cause)
                 || connected_at.elapsed() >= WAIT_FOR_CONNECTION
                 || began.elapsed() >= WAIT_FOR_HEALTH
             {
@@ -92,6 +100,11 @@ fn http_status(error: &str) -> Option<u16> {
         return Some(301);
     }
     error.split_once("status code: ")?.1.get(..3)?.parse().ok()
+}
+
+/// A 404 that is not the store's own, such as a proxy gives while it has no backend.
+fn is_no_store(error: &str) -> bool {
+    http_status(error) == Some(404) && !NO_SUCH_BUCKET.iter().any(|code| error.contains(code))
 }
 
 fn is_transient(status: u16) -> bool {

@@ -56,6 +56,14 @@ fn dev_touches_no_store_or_proxy_that_the_users_environment_names() {
     assert_eq!(elsewhere.accept().unwrap_err().kind(), ErrorKind::WouldBlock);
 }
 
+/// Of a node that cannot start on the store at `endpoint`.
+fn last_words(endpoint: &str) -> String {
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://b/p", "--listen", "127.0.0.1:0"]).env_clear();
+    serve.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    String::from_utf8(serve.env("AWS_ENDPOINT_URL_S3", endpoint).output().unwrap().stderr).unwrap()
+}
+
 #[test]
 fn a_bucket_in_another_region_stops_a_node_at_once_with_the_fix() {
     let store = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -66,12 +74,24 @@ fn a_bucket_in_another_region_stops_a_node_at_once_with_the_fix() {
         assert!(socket.read(&mut [0; 4096]).unwrap() > 0);
         socket.write_all(b"HTTP/1.1 301 Moved Permanently\r\ncontent-length: 0\r\n\r\n").unwrap();
     });
-    let mut serve = Command::new(TREERING);
-    serve.args(["serve", "--store", "s3://b/p", "--listen", "127.0.0.1:0"]).env_clear();
-    serve.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
-    let said = serve.env("AWS_ENDPOINT_URL_S3", endpoint).output().unwrap().stderr;
-    let said = String::from_utf8(said).unwrap();
+    let said = last_words(&endpoint);
     assert!(said.starts_with("error: ") && said.contains("another region"), "{said}");
+}
+
+#[test]
+fn a_starting_node_waits_for_a_proxy_with_no_backend_but_not_for_a_missing_bucket() {
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", proxy.local_addr().unwrap());
+    thread::spawn(move || {
+        for body in ["404 page not found", "<Error><Code>NoSuchBucket</Code></Error>"] {
+            let mut socket = proxy.accept().unwrap().0;
+            assert!(socket.read(&mut [0; 4096]).unwrap() > 0);
+            write!(socket, "HTTP/1.1 404 Not Found\r\nconnection: close\r\n\r\n{body}").unwrap();
+        }
+    });
+    let said = last_words(&endpoint);
+    assert!(said.contains("waiting for the object store"), "{said}");
+    assert!(said.contains("error: cannot use s3://b/p: the bucket does not exist"), "{said}");
 }
 
 #[test]
