@@ -22,8 +22,8 @@ nodes and hung PUTs, Store was red from about 4 s on, in each of 29 looks over a
 **Cost.** A timer for each request to the store. A link that uploads under 1 MB/s, or a store that takes over 2 s, now reads as failing even
 if writes get through.
 
-**Not done.** A reply that stalls after its head is not counted here: it shows as a stale map or as failing queries. Counting every dropped
-request as failed was rejected, since the loser of each hedge is dropped. A counter alone was judged too sparse for the page's 10 s, because
-a hung request is sent again only every 10 s or more.
+**A reply that stalls after its head** counted as nothing at first, since the timer ended with the head. Now a body that pauses for 2 s, or breaks, is
+a failure too, once for each request. That takes a timer for each piece of a body. `a_reply_that_stalls_after_its_head_is_a_failure` fails without it.
 
-**Still open** for a reply that stalls after its head. No test shows that.
+**Rejected.** Counting every dropped request as failed, since the loser of each hedge is dropped. A counter alone was judged too sparse for
+the page's 10 s, because a hung request is sent again only every 10 s or more.

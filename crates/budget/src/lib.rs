@@ -8,6 +8,7 @@
 
 mod account;
 mod cores;
+mod crowd;
 mod headroom;
 mod link;
 mod memory;
@@ -86,13 +87,14 @@ struct Shared {
 impl Budget {
     pub fn start(config: Config, transfers: Handle) -> io::Result<Self> {
         let budget = Self(Arc::new(Shared {
-            cores: Cores::new(config.cores, config.write_threads),
+            cores: Cores::new(config.cores, config.write_threads.clone()),
             memory: Memory::new(config.query_bytes, config.headroom),
             downloads: Link::new(config.link_bytes),
             uploads: Link::new(config.link_bytes),
             transfers,
         }));
         budget.start_threads()?;
+        config.write_threads.read_on(budget.background(Class::Takeover));
         Ok(budget)
     }
 }

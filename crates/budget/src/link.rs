@@ -2,7 +2,8 @@
 //! heartbeats, which need no permit, do not queue behind them.
 //!
 //! A node is not told its link's speed. As in LEDBAT, the bound is a window that grows until round
-//! trips to other nodes show a standing queue, and is then cut.
+//! trips to other nodes show a standing queue, and is then cut. The store's own link bounds the
+//! number of requests: see [`Crowd`].
 
 use std::{
     collections::{BTreeMap, HashSet},
@@ -15,14 +16,18 @@ use std::{
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::{Account, Budget, Class, Shared, Task, account::Place};
+use crate::{
+    Account, Budget, Class, Shared, Task, WriteThreads,
+    account::Place,
+    crowd::{Crowd, MOST_REQUESTS},
+};
 
-/// A request counts for at least one part in this many of the window, however small it is.
-const MAX_REQUESTS: u64 = 256;
 const FIRST_WINDOW_BYTES: u64 = 32 << 20;
 const LEAST_WINDOW_BYTES: u64 = 4 << 20;
 /// Every write waits for a takeover, so its window is never less than fills a gigabit link.
 const TAKEOVER_WINDOW_BYTES: u64 = 14 << 20;
+/// And at a crowded store it may have this many times the requests of other work.
+const TAKEOVER_REQUESTS: u64 = 8;
 /// A longer queue on the link cuts the window.
 const TARGET_DELAY: Duration = Duration::from_millis(25);
 /// What was in flight at a cut takes about this long to arrive, and is no reason for another.
@@ -38,8 +43,10 @@ struct State {
     window_bytes: u64,
     most_bytes: u64,
     cut_at: Option<Instant>,
+    crowd: Crowd,
     /// By class.
     flying_bytes: [u64; 5],
+    flying_requests: [u64; 5],
     waiting: [BTreeMap<Ticket, Waiter>; 5],
     last_number: u64,
 }
@@ -81,7 +88,9 @@ async fn transfer<T: Send + 'static>(
     bytes: u64,
     request: impl Future<Output = T> + Send + 'static,
 ) -> T {
-    let Some(account) = Account::current() else { return request.await };
+    let Some(account) = Account::current().or_else(WriteThreads::reading_account) else {
+        return request.await;
+    };
     account.usage().inspect(|usage| usage.fetch(bytes));
     let shared = &*account.budget().0;
     let (permit, start) = link(shared).join(&account, bytes);
@@ -111,12 +120,23 @@ fn place_of(account: &Account) -> Place {
 impl Budget {
     /// Whether any file is on its way.
     pub fn is_transferring(&self) -> bool {
-        [&self.0.downloads, &self.0.uploads].iter().any(|link| link.0.lock().flying_bytes != [0; 5])
+        [&self.0.downloads, &self.0.uploads]
+            .iter()
+            .any(|link| link.0.lock().flying_requests != [0; 5])
     }
 
     /// Takes a measurement, some twenty times a second, of how much longer than usual round trips are.
     pub fn observe_link(&self, delay: Duration) {
         [&self.0.downloads, &self.0.uploads].iter().for_each(|link| link.0.lock().adapt(delay));
+    }
+
+    /// Takes the least time that the store has `taken` to begin a reply, some four times a second.
+    pub fn observe_store(&self, taken: Duration) {
+        for link in [&self.0.downloads, &self.0.uploads] {
+            let state = &mut *link.0.lock();
+            state.crowd.observe(taken, state.flying_requests.iter().sum(), Instant::now());
+            state.admit();
+        }
     }
 
     pub fn download_window_bytes(&self) -> u64 {
@@ -126,16 +146,24 @@ impl Budget {
 
 impl Link {
     pub fn new(most_bytes: u64) -> Self {
-        let (cut_at, flying_bytes, waiting, last_number) = Default::default();
-        let window_bytes = FIRST_WINDOW_BYTES.min(most_bytes);
-        let state = State { window_bytes, most_bytes, cut_at, flying_bytes, waiting, last_number };
+        let (cut_at, flying_bytes, flying_requests, waiting, last_number) = Default::default();
+        let (window_bytes, crowd) = (FIRST_WINDOW_BYTES.min(most_bytes), Crowd::new());
+        let state = State {
+            window_bytes,
+            most_bytes,
+            cut_at,
+            crowd,
+            flying_bytes,
+            flying_requests,
+            waiting,
+            last_number,
+        };
         Self(Arc::new(Mutex::new(state)))
     }
 
     fn join(&self, account: &Account, bytes: u64) -> (Arc<Permit>, oneshot::Receiver<()>) {
         let ((start, started), mut state) = (oneshot::channel(), self.0.lock());
         state.last_number += 1;
-        let bytes = bytes.max(state.window_bytes / MAX_REQUESTS);
         let (ticket, query) =
             ((place_of(account), state.last_number), account.usage().map(|u| u.id));
         state.wait(ticket, Waiter { bytes, query, start });
@@ -175,21 +203,24 @@ impl State {
 
     /// A class may start a request if it has none, or if it and those above it leave room.
     fn admit(&mut self) {
-        let mut ahead = 0;
-        let mut windows = [self.window_bytes; 5];
-        windows[Class::Takeover as usize] =
-            self.window_bytes.max(TAKEOVER_WINDOW_BYTES.min(self.most_bytes));
-        for ((flying, waiting), window_bytes) in
-            self.flying_bytes.iter_mut().zip(&mut self.waiting).zip(windows)
-        {
-            while let Some(next) = waiting.first_entry()
-                && (*flying == 0 || ahead + *flying + next.get().bytes <= window_bytes)
-            {
+        let mut limits = [(self.window_bytes, self.crowd.requests); 5];
+        limits[Class::Takeover as usize] = (
+            self.window_bytes.max(TAKEOVER_WINDOW_BYTES.min(self.most_bytes)),
+            MOST_REQUESTS.min(self.crowd.requests * TAKEOVER_REQUESTS),
+        );
+        for (class, (most_bytes, most_requests)) in limits.into_iter().enumerate() {
+            while let Some(next) = self.waiting[class].first_entry() {
+                let sum = |flying: &[u64; 5]| flying[..=class].iter().sum::<u64>();
+                let fits = sum(&self.flying_bytes) + next.get().bytes <= most_bytes
+                    && sum(&self.flying_requests) < most_requests;
+                if !fits && self.flying_requests[class] > 0 {
+                    break;
+                }
                 let waiter = next.remove();
-                *flying += waiter.bytes;
+                self.flying_bytes[class] += waiter.bytes;
+                self.flying_requests[class] += 1;
                 _ = waiter.start.send(());
             }
-            ahead += *flying;
         }
     }
 }
@@ -212,6 +243,7 @@ impl Drop for Permit {
         let (mut state, ticket) = (self.link.lock(), *self.ticket.get_mut());
         if state.waiting[ticket.0.class as usize].remove(&ticket).is_none() {
             state.flying_bytes[ticket.0.class as usize] -= self.bytes;
+            state.flying_requests[ticket.0.class as usize] -= 1;
         }
         state.admit();
     }

@@ -6,7 +6,12 @@ use std::{
 
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
-use tokio::{sync::oneshot, task::yield_now, time::sleep};
+use tokio::{
+    runtime::Builder,
+    sync::{Semaphore, oneshot},
+    task::yield_now,
+    time::sleep,
+};
 
 use super::*;
 
@@ -224,6 +229,33 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
         budget.download_window_bytes() / MIB
     };
     assert_eq!([after(0, 0), after(10, 1), after(1, 50), after(10, 1)], [32, 64, 32, 35]);
+}
+
+#[tokio::test]
+async fn the_reads_of_writes_are_bounded_too_and_fewer_while_the_store_is_crowded() {
+    let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
+    write_threads.watch(&mut writes, 1);
+    let (budget, writes) = (budget(Config { write_threads, ..Config::default() }), writes.build());
+    let (writes, started) = (writes.unwrap(), Arc::new(AtomicUsize::new(0)));
+    let answers = Arc::new(Semaphore::new(0));
+    for _ in 0..1000 {
+        let (started, answers) = (started.clone(), answers.clone());
+        writes.spawn(download(100, async move {
+            started.fetch_add(1, SeqCst);
+            answers.acquire().await.unwrap().forget();
+        }));
+    }
+    let settles_at = async |count| {
+        eventually(|| started.load(SeqCst) >= count).await;
+        sleep(Duration::from_millis(100)).await;
+        assert_eq!(started.load(SeqCst), count);
+    };
+    settles_at(256).await;
+    budget.observe_store(Duration::from_millis(50));
+    (0..10).for_each(|_| budget.observe_store(Duration::from_secs(2)));
+    answers.add_permits(256);
+    settles_at(256 + 16).await;
+    writes.shutdown_background();
 }
 
 #[tokio::test]

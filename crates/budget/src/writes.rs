@@ -1,19 +1,26 @@
-//! Measures how many cores writes need.
+//! Measures how many cores writes need, and gives their reads of files an account.
 
 use std::{
-    sync::Arc,
+    cell::OnceCell,
+    sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
 
+use crate::Account;
+
 /// Writes come in bursts at each tick of the log, and are averaged over about this long. Following
 /// each burst would put threads to sleep and wake them all the time, which costs more than it saves.
 const AVERAGE_OVER: Duration = Duration::from_millis(100);
 
+thread_local! {
+    static OWN: OnceCell<WriteThreads> = const { OnceCell::new() };
+}
+
 /// Cheap to clone.
 #[derive(Clone, Debug, Default)]
-pub struct WriteThreads(Arc<Mutex<Load>>);
+pub struct WriteThreads(Arc<Mutex<Load>>, Arc<OnceLock<Account>>);
 
 #[derive(Debug, Default)]
 struct Load {
@@ -30,8 +37,19 @@ impl WriteThreads {
         let (parking, unparking) = (self.0.clone(), self.0.clone());
         self.0.lock().busy += threads;
         runtime.worker_threads(threads);
+        let this = self.clone();
+        runtime.on_thread_start(move || OWN.with(|own| _ = own.set(this.clone())));
         runtime.on_thread_unpark(move || unparking.lock().up_to_now().busy += 1);
         runtime.on_thread_park(move || parking.lock().up_to_now().busy -= 1);
+    }
+
+    pub(crate) fn read_on(&self, account: Account) {
+        let _ = self.1.set(account);
+    }
+
+    /// For the files that a write must read, if this is one of their threads.
+    pub(crate) fn reading_account() -> Option<Account> {
+        OWN.with(|own| own.get()?.1.get().cloned())
     }
 
     pub(crate) fn cores_needed(&self) -> f64 {

@@ -1,21 +1,24 @@
 //! Counts every request to the store, retries included, since each is on the bill.
 
-use std::{collections::HashMap, pin::pin, time::Duration};
+use std::{collections::HashMap, pin::pin, sync::Arc, time::Duration};
 
 use async_trait::async_trait;
 use axum::http::{Method, Response};
+use futures::{StreamExt, stream};
+use http_body_util::{BodyExt, StreamBody};
 use metrics::{counter, gauge};
 use object_store::{
     ClientOptions,
     client::{
-        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService,
+        HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse,
+        HttpResponseBody, HttpService,
     },
 };
 use parking_lot::Mutex;
 use scopeguard::defer;
 use tokio::{
     runtime::{Handle, Id},
-    time::timeout,
+    time::{Instant, timeout},
 };
 
 /// A request whose reply has not begun by then, beyond its upload, has failed even if one comes:
@@ -23,12 +26,25 @@ use tokio::{
 const REPLY_TIME: Duration = Duration::from_secs(2);
 const UPLOAD_BYTES_PER_MS: u64 = 1000;
 
-#[derive(Debug)]
-pub struct MeteredConnector;
+/// With the least time that the reply to a read has taken to begin, since that was last taken out.
+#[derive(Clone, Debug, Default)]
+pub struct MeteredConnector(Arc<Mutex<Option<Duration>>>);
+
+impl MeteredConnector {
+    pub fn take_quickest_reply(&self) -> Option<Duration> {
+        self.0.lock().take()
+    }
+
+    fn note_reply(&self, taken: Duration) {
+        let mut quickest = self.0.lock();
+        *quickest = Some(quickest.map_or(taken, |other| other.min(taken)));
+    }
+}
 
 impl HttpConnector for MeteredConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let metered = Metered { options: options.clone(), clients: Mutex::default() };
+        let (connector, options) = (self.clone(), options.clone());
+        let metered = Metered { connector, options, clients: Mutex::default() };
         metered.client()?;
         Ok(HttpClient::new(metered))
     }
@@ -36,6 +52,7 @@ impl HttpConnector for MeteredConnector {
 
 #[derive(Debug)]
 struct Metered {
+    connector: MeteredConnector,
     options: ClientOptions,
     clients: Mutex<HashMap<Id, HttpClient>>,
 }
@@ -69,20 +86,53 @@ impl HttpService for Metered {
             self.client().map_err(|error| HttpError::new(HttpErrorKind::Connect, error))?;
         let upload_millis = request.body().content_length() as u64 / UPLOAD_BYTES_PER_MS;
         let due = REPLY_TIME + Duration::from_millis(upload_millis);
-        let failures = || counter!("treering_store_failures_total", "operation" => operation);
-        let mut reply = pin!(client.execute(request));
-        let Ok(response) = timeout(due, &mut reply).await else {
-            // Counted now, since it may never return, and its caller may drop it at any time.
-            failures().increment(1);
-            let overdue = gauge!("treering_store_overdue_requests", "operation" => operation);
-            overdue.increment(1);
-            defer! { overdue.decrement(1) }
-            return reply.await;
-        };
+        let (mut meter, began) = (Meter { operation, has_failed: false }, Instant::now());
+        let response = meter.expect_within(due, client.execute(request)).await;
         if !response.as_ref().is_ok_and(|response| is_answer(operation, response)) {
-            failures().increment(1);
+            meter.fail();
+        } else if operation == "get" {
+            self.connector.note_reply(began.elapsed());
         }
-        response
+        Ok(response?.map(|body| meter.watch(body)))
+    }
+}
+
+/// Counts one request as failed, at most once.
+struct Meter {
+    operation: &'static str,
+    has_failed: bool,
+}
+
+impl Meter {
+    fn fail(&mut self) {
+        if !std::mem::replace(&mut self.has_failed, true) {
+            counter!("treering_store_failures_total", "operation" => self.operation).increment(1);
+        }
+    }
+
+    async fn expect_within<T>(&mut self, due: Duration, step: impl Future<Output = T>) -> T {
+        let mut step = pin!(step);
+        if let Ok(outcome) = timeout(due, &mut step).await {
+            return outcome;
+        }
+        // Counted now, since it may never return, and its caller may drop it at any time.
+        self.fail();
+        let overdue = gauge!("treering_store_overdue_requests", "operation" => self.operation);
+        overdue.increment(1);
+        defer! { overdue.decrement(1) }
+        step.await
+    }
+
+    /// A body may stall or break too.
+    fn watch(self, body: HttpResponseBody) -> HttpResponseBody {
+        let frames = stream::unfold((self, body), |(mut meter, mut body)| async move {
+            let frame = meter.expect_within(REPLY_TIME, body.frame()).await?;
+            if frame.is_err() {
+                meter.fail();
+            }
+            Some((frame, (meter, body)))
+        });
+        HttpResponseBody::new(StreamBody::new(frames.fuse()))
     }
 }
 
@@ -101,7 +151,45 @@ fn is_answer<B>(operation: &str, response: &Response<B>) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use axum::{Router, body::Body};
+    use metrics_exporter_prometheus::PrometheusBuilder;
+    use tokio::{net::TcpListener, time::sleep};
+    use treering_cluster::Bucket as Retried;
+
     use super::*;
+    use crate::bucket::{Bucket, Traffic};
+
+    #[tokio::test]
+    async fn a_reply_that_stalls_after_its_head_is_a_failure() {
+        let recorder = PrometheusBuilder::new().build_recorder();
+        let _recording = metrics::set_default_local_recorder(&recorder);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        let stall = async || {
+            let start = stream::iter([Ok::<_, std::io::Error>("a")]);
+            ([("content-length", "2")], Body::from_stream(start.chain(stream::pending())))
+        };
+        tokio::spawn(axum::serve(listener, Router::new().fallback(stall)).into_future());
+        let variables =
+            [("ENDPOINT", &*endpoint), ("ACCESS_KEY_ID", "test"), ("SECRET_ACCESS_KEY", "test")];
+        let variables = variables.map(|(name, value)| (format!("AWS_{name}"), value.into()));
+        let bucket = "s3://b/p".parse::<Bucket>().unwrap().with_variables(variables);
+        let store = Retried::data(bucket.connect(Traffic::Data).unwrap());
+        let is_counted = |name| {
+            let (text, start) = (recorder.handle().render(), format!("treering_store_{name}"));
+            text.lines().any(|line| line.starts_with(&start) && !line.ends_with(" 0"))
+        };
+        let counted = async {
+            while !(is_counted("failures_total") && is_counted("overdue_requests")) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        let path = "a".into();
+        tokio::select! {
+            _ = store.get(&path) => panic!("the body never ends"),
+            outcome = timeout(REPLY_TIME * 4, counted) => outcome.expect("it is counted"),
+        }
+    }
 
     #[test]
     fn only_a_reply_that_settles_its_request_is_an_answer() {

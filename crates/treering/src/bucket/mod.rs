@@ -29,6 +29,7 @@ pub struct Bucket {
     url: Url,
     /// S3 settings to use instead of the environment's.
     settings: Option<Arc<AmazonS3Builder>>,
+    connector: MeteredConnector,
 }
 
 /// What a client is for, which decides how it retries.
@@ -54,7 +55,7 @@ impl FromStr for Bucket {
             url.username().is_empty() && url.password().is_none(),
             "credentials go in the environment, not in the URL"
         );
-        Ok(Self { url, settings: None })
+        Ok(Self { url, settings: None, connector: MeteredConnector::default() })
     }
 }
 
@@ -74,6 +75,11 @@ impl Bucket {
             }
         }
         Self { settings: Some(builder.into()), ..self }
+    }
+
+    /// Of all its clients' reads since the last call, the least time that a reply took to begin.
+    pub fn take_quickest_reply(&self) -> Option<Duration> {
+        self.connector.take_quickest_reply()
     }
 
     /// A client with connections of its own.
@@ -96,19 +102,19 @@ impl Bucket {
                 let settings = self.settings.as_deref().cloned();
                 let builder = settings.unwrap_or_else(AmazonS3Builder::from_env);
                 let builder = builder.with_url(url).with_retry(retry);
-                Self::connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
+                self.connect_s3(builder.with_config(AmazonS3ConfigKey::Client(key), timeout))?
             }
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(GoogleConfigKey::Client(key), timeout);
-                let builder = builder.with_http_connector(MeteredConnector);
+                let builder = builder.with_http_connector(self.connector.clone());
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
             _ => {
                 let builder = MicrosoftAzureBuilder::from_env().with_url(url).with_retry(retry);
                 let builder = builder.with_config(AzureConfigKey::Client(key), timeout);
-                let builder = builder.with_http_connector(MeteredConnector);
+                let builder = builder.with_http_connector(self.connector.clone());
                 let credentials = LastGood::wrap(builder.clone().build()?.credentials());
                 Arc::new(builder.with_credentials(credentials).build()?)
             }
@@ -121,9 +127,9 @@ impl Bucket {
         Ok(Arc::new(builder.with_credentials(credentials).build()?))
     }
 
-    fn connect_s3(mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
+    fn connect_s3(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
         // Every object carries its own checksums, so hashing it again for the signature only costs CPU.
-        builder = builder.with_unsigned_payload(true).with_http_connector(MeteredConnector);
+        builder = builder.with_unsigned_payload(true).with_http_connector(self.connector.clone());
         let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
         else {

@@ -1,4 +1,5 @@
-//! Tells the budget how long the queue on this node's link is, from round trips to two other nodes.
+//! Tells the budget how long the queues are: on this node's link, from round trips to two other
+//! nodes, and on the store's, from its replies.
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
@@ -8,6 +9,8 @@ use treering_cluster::Node;
 use treering_core::budget::Budget;
 use treering_rpc::Client;
 
+use crate::bucket::Bucket;
+
 const PING_EVERY: Duration = Duration::from_millis(50);
 /// While no file is on its way, pings only learn what a clear link takes.
 const IDLE_PING_EVERY: Duration = Duration::from_secs(5);
@@ -16,6 +19,14 @@ const PING_TIMEOUT: Duration = Duration::from_secs(1);
 const PINGS: usize = 4;
 /// The quicker answer counts, so that one peer's trouble is not taken for this node's.
 const PEERS: usize = 2;
+const LOOK_AT_STORE_EVERY: Duration = Duration::from_millis(250);
+
+pub async fn keep_timing_store(store: Bucket, budget: Budget) {
+    loop {
+        sleep(LOOK_AT_STORE_EVERY).await;
+        store.take_quickest_reply().inspect(|&taken| budget.observe_store(taken));
+    }
+}
 
 pub async fn keep_measuring(node: Node, peers: Arc<Client>, budget: Budget) {
     let mut quickest = HashMap::<String, Duration>::new();

@@ -91,6 +91,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
     });
     let node = tokio::select! { node = join => node?, () = &mut stop => return Ok(()) };
     peers.join(&node.secret(), &args.store.to_string());
+    threads.control.spawn(link::keep_timing_store(args.store.clone(), threads.budget.clone()));
     threads.control.spawn(link::keep_measuring(
         node.clone(),
         peers.clone(),

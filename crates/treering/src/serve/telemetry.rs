@@ -40,7 +40,7 @@ const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_peer_sent_bytes_total", "Bytes that this node sent to other nodes."),
     ("treering_store_requests_total", "Requests to the object store, retries included."),
     ("treering_store_failures_total", "Requests to the object store that failed, were throttled or denied, or became overdue."),
-    ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent."),
+    ("treering_store_overdue_requests", "Requests to the object store that still have no reply after 2 s, and 1 s for each MB sent, or whose reply has stalled for 2 s."),
     ("treering_query_task_retries_total", "Query tasks sent elsewhere because their worker failed."),
     ("treering_query_tasks_shared_total", "Pieces of heavy tasks that this node gave to others."),
     ("treering_result_cache_hits_total", "Query tasks answered, at least in part, from a kept result or a shared run."),
