@@ -27,7 +27,7 @@ acknowledged without the second. `small_databases_wake_together` bounds the cost
 for as long as its databases take turns, and a turn is 2 to 5 minutes, until the last has gone dormant again. Through several gateways,
 each must see every part stored. The map is written about once a second meanwhile.
 
-**Left.** The estimate is wrong where old epochs are far larger than any that is open: two of them still load together. A part that has refused
+**Left.** A part that has refused
 records gets no receipt. The root is that a late sample needs its
 database's every series in memory.
 
@@ -37,4 +37,15 @@ database's every series in memory.
 - A size for each dormant database in the map. That changes the map's format, and those that are dormant already would have none.
 - Opening an ended table without its series. It is the real cure, but changes how samples get their ids, where a mistake gives wrong answers.
 
-**Still open** for old epochs that are far larger than any open one. No test shows that.
+**Two more cases,** from a reading of the code.
+
+| Case | Fix | Test, which fails without it |
+| --- | --- | --- |
+| Two old epochs that are far larger than any open one loaded together, and held 90% of the share | The coordinator remembers what each database held when it was last open. An epoch that it has not seen open loads beside no other, and one that is closing still counts | `so_do_those_that_are_far_larger_than_any_open_one` |
+| Room went to the oldest epoch that was asked for, so two that took turns kept a third waiting for ever | It goes to the longest waiting, which keeps its place for a minute between retries | `older_epochs_that_are_asked_for_again_and_again_let_a_newer_one_wake` |
+
+After a change of coordinator, a request that spans several dormant epochs now needs a write of the map for each, and may get a 503 meanwhile.
+
+**Still open.** An old epoch that is written without a pause of `--quiet-after` never goes dormant, so one that does not fit beside it gets 503 until those
+writes end. No fix was tried: an owner would have to close a database that is not yet compacted and swept, at the coordinator's word.
+`known_issue_an_old_epoch_that_is_written_without_pause_keeps_its_turn` shows it.

@@ -16,6 +16,7 @@ again. An opening that starts over says why in the log.
 
 **Cost.** A query on a slow link now waits for its reads until its own deadline, where it failed after 10 s.
 
-**Left.** If one read meets only failures for 5 s, the table is still opened again from the start.
-
-**Still open** for a read that only fails for 5 s. No test shows that.
+**A read that only fails.** After 5 s of that, the table was still opened again from the start. Now an opening's reads are tried again one by one, for as
+long as it takes, and it says every 10 s that it is slow (`Files::insisting`). The retry sits above the check for a file that is cut short. In the store's
+client it would have asked for a range past the end for ever. `an_opening_keeps_what_it_has_read_while_one_file_cannot_be` fails without it. A query that
+shares such a read waits until its own deadline.

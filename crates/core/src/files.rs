@@ -9,7 +9,7 @@ use std::{
     iter,
     ops::Range,
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicU64, Ordering},
     },
     time::Duration,
@@ -33,6 +33,7 @@ const PARALLEL_REQUESTS: usize = 64;
 const POPULAR_MISSES: u64 = 16;
 /// How much later a read fails in an outage, for asking whether the file is at fault.
 const DIAGNOSIS_TIME: Duration = Duration::from_secs(1);
+const INSIST_AFTER: Duration = Duration::from_millis(200);
 
 /// Lists the blocks that lie wholly in a range of a file.
 pub type BlocksWithin<'a> = &'a (dyn Fn(Range<u64>) -> Vec<Extent> + Sync);
@@ -63,11 +64,13 @@ pub struct Files {
     folder: Path,
     query: Option<Query>,
     fills_cache: bool,
+    /// While it lives, no read is given up.
+    insistence: Weak<()>,
 }
 
 impl Files {
     pub fn new(store: Arc<dyn ObjectStore>, cache: Cache, folder: Path) -> Self {
-        Self { store, cache, folder, query: None, fills_cache: true }
+        Self { store, cache, folder, query: None, fills_cache: true, insistence: Weak::new() }
     }
 
     /// A handle that counts its requests in the query's statistics.
@@ -80,6 +83,13 @@ impl Files {
     #[must_use]
     pub fn passing(&self) -> Self {
         Self { fills_cache: false, ..self.clone() }
+    }
+
+    /// A handle whose reads outlast any outage until the guard is dropped, for work that would
+    /// otherwise begin again.
+    pub fn insisting(&self) -> (Self, Arc<()>) {
+        let guard = Arc::new(());
+        (Self { insistence: Arc::downgrade(&guard), ..self.clone() }, guard)
     }
 
     /// A writer that names its files `<stem>-<n>`. The stem must never have been used before.
@@ -344,6 +354,17 @@ impl Files {
     }
 
     async fn get(&self, path: &Path, size: u64, range: Range<u64>) -> Result<Bytes> {
+        loop {
+            match self.get_once(path, size, range.clone()).await {
+                Err(Error::Unavailable(_)) if self.insistence.strong_count() > 0 => {
+                    tokio::time::sleep(INSIST_AFTER).await;
+                }
+                got => return got,
+            }
+        }
+    }
+
+    async fn get_once(&self, path: &Path, size: u64, range: Range<u64>) -> Result<Bytes> {
         self.count(|stats| {
             stats.requests += 1;
             stats.bytes_fetched += range.end - range.start;

@@ -30,6 +30,7 @@ use crate::{
     },
     store::Bucket,
     store::FileStore,
+    wal::Heirs,
 };
 
 pub(crate) struct Context {
@@ -39,6 +40,7 @@ pub(crate) struct Context {
     pub control: Bucket,
     pub data: Bucket,
     pub segments: Arc<FileStore>,
+    pub heirs: Heirs,
     pub view: View,
     pub links: Links,
     pub leases: ReadLeases,

@@ -26,6 +26,9 @@ pub(super) fn deal(
     loads.update(map, roster, now);
     let is_uneven = loads.take_lasting_imbalance(map, roster, now);
     roster.loads = loads;
+    let mut sleepers = std::mem::take(&mut roster.sleepers);
+    sleepers.update(map, roster, now);
+    roster.sleepers = sleepers;
     if !is_gathered {
         return settle_all(map, roster);
     }
@@ -74,7 +77,7 @@ pub(super) fn regrant<'a>(
 
 fn settle_all(map: &mut Map, roster: &Roster) {
     let expired_below = map.floor.plus_nanos(-nanos(map.retention / EXPIRY_SLACK_SHARE));
-    let mut room = Room::new(map, roster);
+    let mut wanted = Vec::new();
     for index in 0..map.epochs.len() {
         let time = map.epoch_time(index);
         let is_live =
@@ -95,20 +98,33 @@ fn settle_all(map: &mut Map, roster: &Roster) {
                 true => dormant.expires.is_some_and(|expires| expires <= expired_below),
                 false => roster.requests.wake.contains(&database.id),
             };
-            let holding = match settle(map, roster, database.id, database.holding) {
-                Holding::Dormant(dormant)
-                    if is_live
-                        || roster.requests.cut.contains(&database.id)
-                        || is_wanted(dormant) && (time.end > map.time || room.take(map, index)) =>
-                {
-                    map.epochs[index].woken_from[range] = dormant.manifest_version;
-                    Holding::Vacant
-                }
-                holding => holding,
-            };
+            let holding = settle(map, roster, database.id, database.holding);
             map.epochs[index].holdings[range] = holding;
+            let Holding::Dormant(dormant) = holding else { continue };
+            let asked_since = roster.sleepers.asked_since(database.id);
+            if is_live
+                || roster.requests.cut.contains(&database.id)
+                || is_wanted(dormant) && time.end > map.time
+            {
+                wake(map, index, range, dormant);
+            } else if time.end <= map.time && (is_wanted(dormant) || asked_since.is_some()) {
+                wanted.push((asked_since.unwrap_or(Duration::MAX), index, range, dormant));
+            }
         }
     }
+    // The longest waiting has the first claim to any room.
+    wanted.sort_by_key(|&(since, ..)| since);
+    let mut room = Room::new(map, roster);
+    for (_, index, range, dormant) in wanted {
+        if room.take(map, index, map.placement(index, range).id) {
+            wake(map, index, range, dormant);
+        }
+    }
+}
+
+fn wake(map: &mut Map, index: usize, range: usize, dormant: Dormant) {
+    let epoch = &mut map.epochs[index];
+    (epoch.holdings[range], epoch.woken_from[range]) = (Holding::Vacant, dormant.manifest_version);
 }
 
 pub(super) fn progress(map: &Map, roster: &Roster, id: DatabaseId, lease: Lease) -> Progress {

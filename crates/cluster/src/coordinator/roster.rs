@@ -9,7 +9,7 @@ use std::{
 
 use treering_core::{DatabaseId, Timestamp};
 
-use super::{drains::Drains, loads::Loads};
+use super::{drains::Drains, loads::Loads, wakes::Sleepers};
 use crate::{
     Cordon, Lease, Map, Member, MemberId, SettingsChange, Token,
     protocol::{
@@ -85,6 +85,7 @@ pub(super) struct Roster {
     /// The members that have been told to expect a database.
     pub heirs: BTreeMap<DatabaseId, MemberId>,
     pub loads: Loads,
+    pub sleepers: Sleepers,
     drains: Drains,
     pub requests: Requests,
     /// Since when all members' flags have agreed with the map.

@@ -1,22 +1,76 @@
 //! Which dormant databases may wake now, within the writers' memory.
 //!
-//! A database holds all of its series while it is open, and what a dormant one would hold is not
-//! known. So it is taken to be like the largest that are open, and few wake until those have told.
+//! A database holds all of its series while it is open. A dormant one is taken to be like the largest
+//! that are open, or as large as this coordinator last heard. An epoch of which it has not heard loads
+//! beside no other.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use treering_core::DatabaseId;
 
 use super::roster::Roster;
-use crate::{Holding, Map};
+use crate::{Dormant, Holding, Map};
 
 /// Of the writers' memory for tables. Above it they flush early, and soon refuse writes.
 const ROOMY_SHARE: f32 = 0.625;
 /// So many epochs may load while less is known.
 const FIRST_EPOCHS: f32 = 2.0;
 const ROUNDING: f32 = 1e-4;
+/// Longer than senders back off.
+const KEEP_PLACE_FOR: Duration = Duration::from_secs(60);
+
+/// What a coordinator remembers of databases that are dormant, or may become so.
+#[derive(Default)]
+pub(super) struct Sleepers {
+    /// Of its writer's memory, when it was last open.
+    shares: BTreeMap<DatabaseId, f32>,
+    /// When each was first asked for, and last.
+    asked_at: BTreeMap<DatabaseId, (Duration, Duration)>,
+}
+
+impl Sleepers {
+    pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        for database in map.databases() {
+            let lease = database.holding.leases().next();
+            let report = lease.and_then(|lease| roster.report(database.id, lease));
+            // One that is loading or has closed reports nothing.
+            if let Some(report) = report.filter(|own| own.resident_share > 0.0) {
+                self.shares.insert(database.id, report.resident_share);
+            } else if database.holding == Holding::Dormant(Dormant::default()) {
+                self.shares.insert(database.id, 0.0);
+            } else if report.is_some_and(|own| !own.is_loading) {
+                self.shares.entry(database.id).or_default();
+            }
+        }
+        self.shares.retain(|&id, _| map.holding(id).is_some());
+        for &id in &roster.requests.wake {
+            self.asked_at.entry(id).or_insert((now, now)).1 = now;
+        }
+        self.asked_at.retain(|&id, (_, last)| {
+            matches!(map.holding(id), Some(Holding::Dormant(_))) && now < *last + KEEP_PLACE_FOR
+        });
+    }
+
+    /// Since when records have waited for a database, if they have.
+    pub fn asked_since(&self, id: DatabaseId) -> Option<Duration> {
+        Some(self.asked_at.get(&id)?.0)
+    }
+}
 
 /// For the databases of ended epochs.
-pub(super) struct Room {
+pub(super) struct Room<'a> {
+    shares: &'a BTreeMap<DatabaseId, f32>,
     epochs: f32,
-    /// None is open or loading, so one may wake whatever it needs.
-    is_unused: bool,
+    /// Of one writer's memory, below [`ROOMY_SHARE`].
+    spare_share: f32,
+    /// The epochs with a database that is open or loading, with one that is loading, and with one
+    /// of unknown size that is.
+    awake: BTreeSet<usize>,
+    loading: BTreeSet<usize>,
+    blind: BTreeSet<usize>,
 }
 
 /// A database's share of an epoch. That of a cluster that was larger counts for more than one.
@@ -25,18 +79,22 @@ fn weight(map: &Map, index: usize) -> f32 {
     1.0 / ranges(index).min(ranges(map.epoch_at(map.time).unwrap_or(index))) as f32
 }
 
-impl Room {
-    pub fn new(map: &Map, roster: &Roster) -> Self {
+impl<'a> Room<'a> {
+    pub fn new(map: &Map, roster: &'a Roster) -> Self {
+        let (epochs, spare_share, awake, blind, loading) = Default::default();
+        let shares = &roster.sleepers.shares;
+        let mut room = Self { shares, epochs, spare_share, awake, blind, loading };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
-        let (mut open, mut loading) = (0.0, 0.0);
+        let mut open = 0.0;
         for index in 0..map.epochs.len() {
-            let (mut shares, mut unknown) = (Vec::new(), 0.0);
+            let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
             for database in map.databases_of(index) {
                 let lease = database.holding.leases().next();
                 match lease.and_then(|lease| roster.report(database.id, lease)) {
                     _ if matches!(database.holding, Holding::Dormant(_)) => {}
                     Some(report) if !report.is_loading => shares.push(report.resident_share),
-                    _ => unknown += weight(map, index),
+                    _ if has_ended => room.note_loading(map, index, database.id),
+                    _ => {}
                 }
             }
             // One that holds nothing, as a damaged one does, is in nobody's way.
@@ -44,8 +102,9 @@ impl Room {
             let (sum, known) =
                 (shares.iter().sum::<f32>(), shares.len() as f32 * weight(map, index));
             (held, largest) = (held + sum, largest.max(sum / known.max(ROUNDING)));
-            if map.epoch_time(index).end <= map.time {
-                (open, loading) = (open + known, loading + unknown);
+            if has_ended && known > 0.0 {
+                open += known;
+                room.awake.insert(index);
             }
         }
         let writers = map.members.values().filter(|own| own.roles.writer && !own.leaving).count();
@@ -53,14 +112,34 @@ impl Room {
         // As at a cutover, one epoch beside the live one may use all that there is.
         let assured = fitting(1.0).min(1.0 - open);
         let further = fitting(ROOMY_SHARE).min(FIRST_EPOCHS.max(open * 2.0));
-        Self { epochs: assured.max(further) - loading, is_unused: open + loading == 0.0 }
+        room.epochs += assured.max(further);
+        room.spare_share += writers as f32 * ROOMY_SHARE - held;
+        room
+    }
+
+    fn note_loading(&mut self, map: &Map, index: usize, id: DatabaseId) {
+        self.epochs -= weight(map, index);
+        match self.shares.get(&id) {
+            Some(share) => self.spare_share -= share,
+            None => _ = self.blind.insert(index),
+        }
+        self.awake.insert(index);
+        self.loading.insert(index);
     }
 
     /// Takes the room for one of an epoch's databases, if there is any.
-    pub fn take(&mut self, map: &Map, index: usize) -> bool {
-        let weight = weight(map, index);
-        let fits = std::mem::take(&mut self.is_unused) || weight <= self.epochs + ROUNDING;
-        self.epochs -= if fits { weight } else { 0.0 };
+    pub fn take(&mut self, map: &Map, index: usize, id: DatabaseId) -> bool {
+        let is_alone = |among: &BTreeSet<usize>| among.iter().all(|&other| other == index);
+        let is_safe = match self.shares.get(&id) {
+            Some(&share) => is_alone(&self.blind) && share <= self.spare_share,
+            None => is_alone(&self.loading),
+        };
+        // With none open or loading, one may wake whatever it needs.
+        let fits = self.awake.is_empty()
+            || weight(map, index) <= self.epochs + ROUNDING && (is_safe || is_alone(&self.awake));
+        if fits {
+            self.note_loading(map, index, id);
+        }
         fits
     }
 }

@@ -34,6 +34,8 @@ impl Database {
             return self.write_manifest_anew().await;
         }
         let _turn = self.mending.lock().await;
+        // What is given up may be sent again.
+        self.stream.forget_records();
         let (mut losses, mut is_needed, mut goes_on) = (Vec::new(), false, Ok(()));
         let give_up = async {
             for signal in Signal::ALL {

@@ -16,6 +16,7 @@ use crate::{
 /// Enough to keep a few cores busy.
 const SECTIONS_AHEAD: usize = 4;
 const REOPEN_AFTER: Duration = Duration::from_millis(200);
+const WARN_EVERY: Duration = Duration::from_secs(10);
 
 /// What a table is given, in log order.
 pub(super) enum Feed<R = Vec<Record>> {
@@ -76,6 +77,23 @@ pub(super) fn is_sequential(signal: Signal) -> bool {
     signal == Signal::Metrics
 }
 
+/// A read that fails is tried again by itself, so that what the others have brought is kept.
+async fn load(
+    cx: &Context,
+    id: DatabaseId,
+    signal: Signal,
+    list: FileList,
+) -> Result<Arc<dyn Table>> {
+    let (files, _until_open) = cx.files(id).insisting();
+    let mut opening = cx.engine(signal).open(files, list);
+    loop {
+        match tokio::time::timeout(WARN_EVERY, &mut opening).await {
+            Ok(opened) => return opened,
+            Err(_) => tracing::warn!(database = %id, "a table's files are slow to load"),
+        }
+    }
+}
+
 pub(super) async fn fill(
     cx: Arc<Context>,
     id: DatabaseId,
@@ -84,7 +102,7 @@ pub(super) async fn fill(
     mut feeds: UnboundedReceiver<Feed>,
 ) -> Result<Replayed> {
     let table = loop {
-        match cx.engine(signal).open(cx.files(id), list.clone()).await {
+        match load(&cx, id, signal, list.clone()).await {
             Err(Error::Unavailable(cause)) => {
                 tracing::warn!(database = %id, %cause, "cannot load a table's files yet");
                 tokio::time::sleep(REOPEN_AFTER).await;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use treering_core::{Changes, Error, Result, Signal, wire};
 
-use super::{Database, Opening, Replay, manifest::Spare, write::Tail};
+use super::{Database, Opening, Replay, manifest::Spare, patience::while_at_work, write::Tail};
 use crate::{
     context::{Context, within},
     protocol::{
@@ -86,7 +86,7 @@ impl Opening {
         let (cx, target) = (self.shared.cx.clone(), self.target);
         // A lost slot costs nothing if its writer still has the records, and flushes them.
         for (flushes_first, limit) in [(false, HOLD_WITHIN), (true, HANDOFF_STEP)] {
-            cx.call::<()>(address, &Request::Hold { owner, flushes_first }, limit).await?;
+            ask(&cx, address, owner, &Request::Hold { owner, flushes_first }, limit).await?;
             let load = async {
                 let replay = self.replay.insert(Replay::start(&cx, owner.database).await?);
                 replay.read_ahead().await?;
@@ -123,6 +123,18 @@ impl Opening {
     }
 }
 
+async fn ask(
+    cx: &Context,
+    address: &str,
+    owner: Target,
+    request: &Request,
+    limit: Duration,
+) -> Result<Bytes> {
+    let question = Request::IsServing(owner);
+    let serves = || async { matches!(cx.exchange(address, &question, None).await, Ok((true, _))) };
+    Ok(while_at_work(limit, cx.exchange::<()>(address, request, None), serves).await?.1)
+}
+
 /// Adds the owner's records that the replay lacks. If it `releases`, they are the last.
 async fn ask_for_tail(
     cx: &Context,
@@ -133,8 +145,8 @@ async fn ask_for_tail(
 ) -> Result<Handed> {
     let from_slot = replay.next_slot_of(owner.token).ok_or_else(|| owner.moved())?;
     let request = Request::Follow { owner, from_slot, releases };
-    let reply = within(CALL_TIMEOUT * 2, "the owner", cx.exchange::<()>(address, &request, None));
-    let (records, next_slot, handed): Sent = wire::decode(&reply.await??.1)?;
+    let reply = ask(cx, address, owner, &request, CALL_TIMEOUT * 2).await?;
+    let (records, next_slot, handed): Sent = wire::decode(&reply)?;
     replay.add(records, next_slot);
     Ok(handed)
 }

@@ -16,6 +16,7 @@ pub(crate) mod manifest;
 mod memory;
 mod mend;
 mod open;
+mod patience;
 mod replay;
 mod spares;
 mod state;

@@ -16,9 +16,10 @@ use treering_core::{DatabaseId, Result, Signal};
 use super::{
     fill::{Feed, Replayed, fill},
     manifest::{LogEntry, Manifest, Stored},
+    patience::while_at_work,
 };
 use crate::{
-    Lane, Token,
+    Lane, MemberId, Token,
     context::Context,
     protocol::message::{Request, Target},
     wal::{self, Record, Scanner, Slot},
@@ -77,7 +78,7 @@ impl Replay {
             let from = manifest.first_needed(log.token).into_iter().min().unwrap_or_default();
             let owner = Target { database: id, token: log.token };
             let mut scanner = Scanner::new(cx.data.clone(), log.source, owner, from);
-            scanner.is_for_replay = true;
+            scanner.heir = log.source.log().map(|log| cx.heirs.join(log));
             (log, scanner)
         };
         let logs = manifest.logs.iter().filter(|log| Some(log.token) != own).map(scanner).collect();
@@ -123,9 +124,11 @@ impl Replay {
         for (log, scanner) in self.logs.iter_mut().filter(|(_, scanner)| !scanner.has_ended) {
             // A seal would cost a live writer all its other databases.
             let map = self.cx.view.map();
-            if let Some(address) = log.source.log().and_then(|log| map.address(log.member)) {
-                let request = Request::Release(Target { database: id, token: log.token });
-                let _ = self.cx.call::<()>(address, &request, RELEASE_WITHIN).await;
+            if let Some(writer) = log.source.log().map(|log| log.member)
+                && let Some(address) = map.address(writer)
+            {
+                let target = Target { database: id, token: log.token };
+                ask_for_release(&self.cx, writer, address, target).await;
                 plan(&self.planned, scanner.read_on().await?);
             }
             plan(&self.planned, scanner.seal().await?);
@@ -159,6 +162,16 @@ impl Replay {
         drop(self.planned);
         Ok(futures::try_join!(self.fetching, try_join_all(self.tables))?.1)
     }
+}
+
+async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: Target) {
+    let is_well = || async {
+        cx.exchange::<()>(address, &Request::Ping, None).await.is_ok()
+            && cx.view.map().members.get(&writer).is_some_and(|own| own.cordon.is_none())
+    };
+    let request = Request::Release(target);
+    let _ =
+        while_at_work(RELEASE_WITHIN, cx.exchange::<()>(address, &request, None), is_well).await;
 }
 
 fn plan(planned: &UnboundedSender<Planned>, slots: Vec<Slot>) {

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use treering_core::{Bounds, Changes, Error, Log, Outcome, Result, Signal, TimeRange};
 
-use super::Database;
+use super::{Database, fill::is_sequential};
 use crate::{
     Token,
     context::within,
@@ -55,7 +55,8 @@ impl Log for Appender<'_> {
             false => Some(Packed::plain(record.clone())),
         };
         self.has_logged.store(true, Ordering::Relaxed);
-        self.database.stream.append(self.signal, (record, packed), time)
+        let is_idempotent = !is_sequential(self.signal);
+        self.database.stream.append(self.signal, (record, packed), time, is_idempotent)
     }
 
     fn epoch(&self) -> u32 {
@@ -129,7 +130,8 @@ impl Database {
         loop {
             let landing = landings.recv().await.unwrap_or_else(|| Err(self.target.moved()))?;
             self.apply(&landing)?;
-            landing.records.into_iter().flatten().for_each(|record| _ = record.waiter.send(()));
+            let waiters = landing.records.into_iter().flatten().map(|record| record.waiter);
+            waiters.chain(landing.repeats).for_each(|waiter| _ = waiter.send(()));
             self.measure_memory();
             if landing.is_last {
                 self.state.update(|state| state.is_drained = true);

@@ -38,14 +38,14 @@ pub(super) struct Bundle {
 }
 
 impl Bundle {
-    pub fn new(cx: &Context, mut parcels: Vec<Parcel>) -> Self {
+    pub fn new(cx: &Context, mut parcels: Vec<Parcel>, joins: bool) -> Self {
         let flow = |Parcel { head, loose_rows, .. }: &Parcel| {
             (head.signal, head.target, head.tenant, loose_rows.is_some())
         };
         parcels.sort_by_key(flow);
         let mut bundle = Self::default();
         for alike in parcels.chunk_by_mut(|a, b| flow(a) == flow(b)) {
-            let may_join = alike.len() > 1 && alike[0].loose_rows.is_some();
+            let may_join = joins && alike.len() > 1 && alike[0].loose_rows.is_some();
             let mut parts = alike.iter().map(|parcel| &parcel.part);
             match may_join.then(|| cx.engine(alike[0].head.signal).join(&mut parts)).flatten() {
                 Some(joined) => bundle.push(joined, alike),

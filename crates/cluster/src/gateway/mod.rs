@@ -151,6 +151,7 @@ impl Gateway {
                     }
                 }
                 () = &mut late => {
+                    self.outbox.expect_retries();
                     return Err(Error::Unavailable(format!(
                         "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
                          an owner is changing, or the object store is slow",
@@ -348,6 +349,7 @@ impl Gateway {
                 Err(cause) if cause.is_transient() => {
                     self.brakes.apply((tenant, signal), cause.clone(), self.cx.now());
                     if Instant::now() >= offer_until {
+                        self.outbox.expect_retries();
                         return Err(cause);
                     }
                     tokio::time::sleep(OFFER_AGAIN_AFTER).await;

@@ -29,6 +29,8 @@ const FULL_MESSAGE_BYTES: usize = 128 << 10;
 const HELD_BYTES: usize = 2 << 20;
 /// A part that is not yet packed counts as this many times smaller, if it is text.
 const TEXT_SHRINKAGE: usize = 3;
+/// Longer than senders back off.
+const APART_FOR: Duration = Duration::from_secs(30);
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) struct Outbox {
@@ -37,6 +39,8 @@ pub(super) struct Outbox {
     queues: Mutex<Queues>,
     /// Notified when a message is due before `Queues::next_look`.
     sooner: Notify,
+    /// Until then no parts are joined.
+    apart_until: Mutex<Duration>,
 }
 
 #[derive(Default)]
@@ -72,10 +76,20 @@ impl Queue {
 
 impl Outbox {
     pub fn start(cx: Arc<Context>, own_writer: Arc<Writer>) -> Arc<Self> {
-        let (queues, sooner) = Default::default();
-        let outbox = Arc::new(Self { cx, own_writer, queues, sooner });
+        let (queues, sooner, apart_until) = Default::default();
+        let outbox = Arc::new(Self { cx, own_writer, queues, sooner, apart_until });
         outbox.cx.spawn(Lane::Ingest, outbox.clone().keep_sending());
         outbox
+    }
+
+    /// A log leaves out a part that it already has, which it cannot tell if that comes in other company.
+    pub fn expect_retries(&self) {
+        *self.apart_until.lock() = self.cx.now() + APART_FOR;
+    }
+
+    fn bundle(&self, parcels: Vec<Parcel>) -> Bundle {
+        let joins = self.cx.now() >= *self.apart_until.lock();
+        Bundle::new(&self.cx, parcels, joins)
     }
 
     /// Sends a packed part that is on its second trip, or whose owner is changing.
@@ -132,7 +146,7 @@ impl Outbox {
         }
         drop(guard);
         // Under heavy load most messages leave from here, which keeps packing off the sockets' lane.
-        let bundle = |(trip, parcels)| (trip, Bundle::new(&self.cx, parcels));
+        let bundle = |(trip, parcels)| (trip, self.bundle(parcels));
         for (trip, bundle) in Vec::from_iter(ready.into_iter().map(bundle)) {
             self.cx.spawn(Lane::Ingest, self.clone().deliver(trip, bundle));
         }
@@ -154,7 +168,7 @@ impl Outbox {
             if queue.due_at.is_some_and(|due_at| due_at <= now.monotonic) {
                 let (outbox, (trip, parcels)) = (self.clone(), queue.take(writer, now));
                 self.cx.spawn(Lane::Ingest, async move {
-                    let bundle = Bundle::new(&outbox.cx, parcels);
+                    let bundle = outbox.bundle(parcels);
                     outbox.deliver(trip, bundle).await;
                 });
             }

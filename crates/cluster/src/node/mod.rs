@@ -84,6 +84,7 @@ impl Node {
             id: MemberId(random.random()),
             segments: FileStore::new(&data),
             data,
+            heirs: Default::default(),
             random: Mutex::new(random),
             counters: Mutex::default(),
             stop: CancellationToken::new(),

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::future::{join, join_all};
 use tokio::time::sleep;
 use treering_core::{KeySet, Signal, TimeRange, Timestamp};
 
@@ -39,6 +40,50 @@ impl Cluster {
             .filter(|(_, meta)| meta.location.as_ref().contains("/log/") && !is_seal(meta))
             .count()
     }
+}
+
+#[test]
+fn requests_that_time_out_and_come_again_are_not_logged_again() {
+    let logged = |put_millis: u64| {
+        simulate(async {
+            let cluster = Cluster::usual(1, 3).await;
+            let (clients, faults) = (&cluster.clients, &cluster.world.store.faults);
+            faults.lock().slow.extend((0..3).map(|at| (at, (put_millis..put_millis + 1, false))));
+            let send = async |number: usize| {
+                let signal = [Signal::Logs, Signal::Traces][number % 2];
+                let records = clients.records(600, 1024, cluster.world.now());
+                clients.expect(signal, &records);
+                // Each attempt has other company, at another node.
+                while clients.try_send(&cluster.world.any_host(), signal, &records).await.is_err() {
+                }
+            };
+            let heal = async {
+                sleep(seconds(40)).await;
+                faults.lock().slow.clear();
+            };
+            join(join_all((0..30).map(send)), heal).await;
+            assert_eq!(cluster.audit(0).await, 30 * 600);
+            cluster.total(|counters| counters.log_bytes)
+        })
+    };
+    let (once, retried) = (logged(0), logged(6000));
+    assert!(retried < once * 5 / 2, "{retried} bytes for {once}");
+}
+
+#[test]
+fn but_those_whose_loss_was_accepted_are() {
+    simulate(async {
+        let cluster = Cluster::start(1, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let records = clients.records(200, 64, world.now());
+        clients.send(Signal::Logs, records.clone()).await;
+        sleep(seconds(3)).await;
+        let (path, _) = world.store.find("segments").remove(0);
+        world.store.tamper(&path, None);
+        cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+        clients.send(Signal::Logs, records).await;
+        assert_eq!(cluster.audit(0).await, 200);
+    });
 }
 
 #[test]

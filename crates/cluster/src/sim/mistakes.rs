@@ -50,8 +50,10 @@ fn a_backlog_is_cut_into_slots_that_any_store_takes() {
         let (world, clients, host) = (&cluster.world, &cluster.clients, cluster.world.any_host());
         world.store.faults.lock().is_down = true;
         for round in 0..10 {
-            let records = clients.records(if round < 9 { 1 } else { 40_000 }, 64, world.now());
-            let send = |_| clients.try_send(&host, Signal::Logs, &records);
+            let send = async |_| {
+                let records = clients.records(if round < 9 { 1 } else { 40_000 }, 64, world.now());
+                clients.try_send(&host, Signal::Logs, &records).await
+            };
             assert!(join_all((0..25).map(send)).await.iter().all(Result::is_err));
         }
         world.store.faults.lock().is_down = false;

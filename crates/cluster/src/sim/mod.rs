@@ -20,6 +20,7 @@ mod links;
 mod log;
 mod lost_manifests;
 mod mistakes;
+mod openings;
 mod recovery;
 mod retention;
 mod scale;

@@ -36,6 +36,10 @@ pub struct Faults {
     pub is_read_only: bool,
     /// So does every write of a path that holds the text.
     pub unwritable: Option<&'static str>,
+    /// Machines whose listings fail.
+    pub cannot_list: BTreeSet<usize>,
+    /// Reads of paths that hold the text fail.
+    pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
     pub paces_the_map: bool,
     pub clock_skew_nanos: i64,
@@ -83,13 +87,15 @@ pub struct Store {
     pub objects: Mutex<BTreeMap<Path, (Bytes, ObjectMeta)>>,
     pub faults: Mutex<Faults>,
     pub traffic: Mutex<Traffic>,
+    /// How often each object has been asked for.
+    pub reads: Mutex<BTreeMap<Path, u64>>,
     map: Mutex<Option<Arc<Map>>>,
 }
 
 impl Store {
     pub fn new(latency_millis: Range<u64>) -> Self {
-        let (objects, faults, traffic, map) = Default::default();
-        Self { latency_millis, objects, faults, traffic, map }
+        let (objects, faults, traffic, reads, map) = Default::default();
+        Self { latency_millis, objects, faults, traffic, reads, map }
     }
 
     pub fn map(&self) -> Option<Arc<Map>> {
@@ -315,12 +321,17 @@ impl ObjectStore for Client {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.world.store.traffic.lock().gets += 1;
+        *self.world.store.reads.lock().entry(path.clone()).or_default() += 1;
         let transfer = self.world.store.faults.lock().slot_transfer;
         if !transfer.is_zero() && layout::parse_slot(path).is_some() {
             sleep(transfer).await;
         }
         let path = path.clone();
         let get = move |world: &World| {
+            let unreadable = world.store.faults.lock().unreadable.clone();
+            if unreadable.is_some_and(|text| path.as_ref().contains(&text)) {
+                return Err(Error::Generic { store: "simulated", source: "500".into() });
+            }
             let missing =
                 || Error::NotFound { path: path.to_string(), source: "no such key".into() };
             let (bytes, meta) =
@@ -377,8 +388,14 @@ impl ObjectStore for Client {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         let (client, prefix) = (self.clone(), prefix.cloned().unwrap_or_default());
-        let list =
-            async move { client.request(None, move |world| Ok(world.store.list(&prefix))).await };
+        let machine = self.host.as_ref().map(|host| host.machine);
+        let answer = move |world: &World| {
+            if machine.is_some_and(|own| world.store.faults.lock().cannot_list.contains(&own)) {
+                return Err(Error::Generic { store: "simulated", source: "500".into() });
+            }
+            Ok(world.store.list(&prefix))
+        };
+        let list = async move { client.request(None, answer).await };
         list.into_stream().map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten().boxed()
     }
 

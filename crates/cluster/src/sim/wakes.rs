@@ -1,5 +1,6 @@
 //! Late records for more dormant databases than a writer can hold.
 
+use futures::{FutureExt, future::join_all};
 use tokio::time::sleep;
 use treering_core::{KeySet, Signal, TimeRange};
 
@@ -32,22 +33,72 @@ async fn with_history(series_bytes: u64) -> (Cluster, Vec<toy::Record>) {
     (cluster, late)
 }
 
+/// Retries until `late` is acknowledged, beside `live` writes that must not fail.
+async fn send_within_memory(cluster: &Cluster, late: &[toy::Record], live: Signal) {
+    let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
+    clients.expect(Signal::Metrics, late);
+    let began = cluster.world.elapsed();
+    while clients.try_send(host, Signal::Metrics, late).await.is_err() {
+        let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
+        assert!(held < MEMORY_BYTES * 3 / 4, "{held}");
+        assert!(cluster.world.elapsed() < began + seconds(600), "it is never acknowledged");
+        cluster.send_now(live, 1).await;
+    }
+    assert_eq!(cluster.client_errors(), 0);
+    cluster.audit(0).await;
+}
+
 #[test]
 fn dormant_databases_wake_in_turn_while_live_writes_go_on() {
     simulate(async {
         let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
-        let (clients, host) = (&cluster.clients, &cluster.world.hosts()[0]);
-        clients.expect(Signal::Metrics, &late);
-        let began = cluster.world.elapsed();
-        while clients.try_send(host, Signal::Metrics, &late).await.is_err() {
-            let held: u64 = cluster.node(0).counters().memory_bytes.iter().sum();
-            assert!(held < MEMORY_BYTES * 3 / 4, "{held}");
-            assert!(cluster.world.elapsed() < began + seconds(600), "it is never acknowledged");
-            cluster.send_now(Signal::Metrics, 1).await;
-        }
-        assert_eq!(cluster.client_errors(), 0);
-        cluster.audit(0).await;
+        send_within_memory(&cluster, &late, Signal::Metrics).await;
     });
+}
+
+#[test]
+fn so_do_those_that_are_far_larger_than_any_open_one() {
+    for is_restarted in [false, true] {
+        simulate(async {
+            let (cluster, late) = with_history(MEMORY_BYTES * 45 / 100).await;
+            cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            sleep(seconds(240)).await;
+            if is_restarted {
+                cluster.world.boot(0);
+                sleep(seconds(15)).await;
+            }
+            send_within_memory(&cluster, &late, Signal::Logs).await;
+        });
+    }
+}
+
+/// Sends the last of the late records, while so many `others` are sent in turn for ever.
+async fn gets_its_turn(others: usize) {
+    let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+    let send = async |record| cluster.clients.send(Signal::Metrics, vec![record]).await;
+    let keep_sending = async |_| {
+        for &record in late[..others].iter().cycle() {
+            sleep(cluster.world.millis(0..4000)).await;
+            send(record).await;
+        }
+    };
+    tokio::select! {
+        biased;
+        _ = join_all((0..100).map(keep_sending)) => {}
+        () = sleep(seconds(10)).then(|()| send(late[8])) => {}
+        () = sleep(seconds(900)) => panic!("it never gets its turn"),
+    }
+}
+
+#[test]
+fn older_epochs_that_are_asked_for_again_and_again_let_a_newer_one_wake() {
+    simulate(gets_its_turn(2));
+}
+
+#[test]
+#[should_panic(expected = "it never gets its turn")]
+fn known_issue_an_old_epoch_that_is_written_without_pause_keeps_its_turn() {
+    simulate(gets_its_turn(1));
 }
 
 #[test]

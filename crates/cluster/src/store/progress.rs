@@ -19,6 +19,12 @@ const MAX_UNSEEN_FOR: Duration = Duration::from_secs(60);
 const STRAGGLER_RATIO: f64 = 8.0;
 const FASTEST_LASTS: Duration = Duration::from_secs(2);
 const PACE_LASTS: Duration = Duration::from_secs(5);
+/// What an upload takes beyond this is put down to the link.
+const USUAL_LATENCY: Duration = Duration::from_millis(250);
+/// A finished upload's weight falls by a factor of e in this time, and it is forgotten after three.
+const UPLOADS_FADE: Duration = Duration::from_secs(10);
+/// An upload may take this many times as long as those before it, since a link fills quickly.
+const UPLOAD_SLACK: f64 = 3.0;
 
 tokio::task_local! {
     static CURRENT: Progress;
@@ -32,7 +38,22 @@ pub enum Direction {
 
 /// How fast a node's transfers have lately been, by direction.
 #[derive(Debug, Default)]
-pub(super) struct Link([Mutex<Speeds>; 2]);
+pub(super) struct Link([Mutex<Speeds>; 2], Mutex<Option<Uploads>>);
+
+/// The steps of finished uploads, and the seconds that they waited for the link.
+///
+/// An upload that fits in its buffers gives no sign before its end. With many nodes on a full link all
+/// are like that, and only those that have ended show how slow the next will be.
+#[derive(Clone, Copy, Debug)]
+struct Uploads {
+    steps: f64,
+    seconds: f64,
+    at: Instant,
+}
+
+fn steps(bytes: u64) -> f64 {
+    bytes.div_ceil(STEP_BYTES).max(1) as f64
+}
 
 #[derive(Debug, Default)]
 struct Speeds {
@@ -48,6 +69,28 @@ impl Link {
         let speeds = self.0[direction as usize].lock();
         speeds.waited_at.filter(|at| at.elapsed() < PACE_LASTS)?;
         Some(speeds.fastest?.0)
+    }
+
+    fn note_upload(&self, bytes: u64, took: Duration) {
+        let (mut uploads, at) = (self.1.lock(), Instant::now());
+        let seconds = took.saturating_sub(USUAL_LATENCY).as_secs_f64();
+        let mut all = Uploads { steps: steps(bytes), seconds, at };
+        if let Some(earlier) = *uploads {
+            let weight = (-(at - earlier.at).div_duration_f64(UPLOADS_FADE)).exp();
+            all.steps += earlier.steps * weight;
+            all.seconds += earlier.seconds * weight;
+        }
+        *uploads = Some(all);
+    }
+
+    /// The seconds for which so many bytes in buffers may give no sign.
+    fn unseen_seconds(&self, direction: Direction, bytes: u64) -> f64 {
+        let by_pace = self.pace(direction).map_or(0.0, |pace| bytes as f64 / pace.max(1.0));
+        let applies = |own: &Uploads| {
+            matches!(direction, Direction::Up) && own.at.elapsed() < UPLOADS_FADE * 3
+        };
+        let per_step = self.1.lock().filter(applies).map_or(0.0, |own| own.seconds / own.steps);
+        by_pace.max(steps(bytes) * per_step * UPLOAD_SLACK)
     }
 
     /// A transfer that did not wait shows only that the link is at least so fast.
@@ -109,8 +152,8 @@ impl Attempt {
     fn expected_at(&self, link: &Link) -> Instant {
         let unseen_for = self.body.map_or(Duration::ZERO, |body| {
             let unseen = UNSEEN_BYTES[body.direction as usize].max(body.burst_bytes);
-            let bytes = unseen.min(body.burst_bytes + body.bytes) as f64;
-            let seconds = link.pace(body.direction).map_or(0.0, |pace| bytes / pace.max(1.0));
+            let bytes = unseen.min(body.burst_bytes + body.bytes);
+            let seconds = link.unseen_seconds(body.direction, bytes);
             Duration::from_secs_f64(seconds).max(body.longest_pause * 2).min(MAX_UNSEEN_FOR)
         });
         self.moved_at.unwrap_or(self.began) + unseen_for
@@ -231,6 +274,9 @@ impl Progress {
             let seconds = (now - own.began).max(BURST).as_secs_f64();
             let speed = (body.burst_bytes + body.bytes) as f64 / seconds;
             self.race.link.observe(body.direction, speed, false);
+            if let Direction::Up = body.direction {
+                self.race.link.note_upload(body.burst_bytes + body.bytes, now - own.began);
+            }
             own.moved_at.replace(now)
         });
     }

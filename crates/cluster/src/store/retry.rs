@@ -50,18 +50,18 @@ pub(crate) struct Effort {
     pub retries: AtomicU64,
     congestion: Congestion,
     link: Arc<Link>,
-    /// When each conditional write that is under way began.
-    swaps: Mutex<VecDeque<Weak<Instant>>>,
+    /// When each conditional write or listing that is under way began.
+    vital: Mutex<VecDeque<Weak<Instant>>>,
     /// The state of a generator for jitter, which a simulation must be able to replay.
     jitter: AtomicU64,
 }
 
 impl Effort {
     /// It is under way until the result is dropped.
-    pub(super) fn begin_swap(&self) -> Arc<Instant> {
-        let (mut swaps, began) = (self.swaps.lock(), Arc::new(Instant::now()));
-        swaps.retain(|other| other.strong_count() > 0);
-        swaps.push_back(Arc::downgrade(&began));
+    pub(super) fn begin_vital(&self) -> Arc<Instant> {
+        let (mut vital, began) = (self.vital.lock(), Arc::new(Instant::now()));
+        vital.retain(|other| other.strong_count() > 0);
+        vital.push_back(Arc::downgrade(&began));
         began
     }
 }
@@ -88,11 +88,11 @@ impl Bucket {
         pace.is_some_and(|pace| bytes as f64 > pace * time.as_secs_f64())
     }
 
-    /// The age of the oldest conditional write that is under way, and at least a second while writes
-    /// are being refused, however few are then sent.
-    pub fn write_latency(&self) -> Duration {
-        let swaps = self.effort.swaps.lock();
-        let oldest = swaps.iter().find_map(Weak::upgrade).map(|began| began.elapsed());
+    /// The age of the oldest conditional write or listing that is under way, and at least a second
+    /// while writes are being refused, however few are then sent.
+    pub fn latency(&self) -> Duration {
+        let vital = self.effort.vital.lock();
+        let oldest = vital.iter().find_map(Weak::upgrade).map(|began| began.elapsed());
         oldest.max(self.is_failing().then_some(Duration::from_secs(1))).unwrap_or_default()
     }
 

@@ -120,6 +120,21 @@ async fn transfers_that_fill_a_link_cross_it_once() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn so_do_slots_that_fit_in_their_buffers() {
+    // A node's share of a link that many have filled.
+    let link = Link::new(MB / 5, u64::MAX);
+    let keep_sending = async |lane: u64| {
+        sleep(Duration::from_millis(275 * lane)).await;
+        for round in 0..20 {
+            link.time(Transfer::Write(PIECE * (2 << round.min(3))), &[]).await;
+        }
+    };
+    join_all((0..8).map(keep_sending)).await;
+    let (needed, carried) = (8 * PIECE * (14 + 17 * 16), link.carried.load(Relaxed));
+    assert!(carried <= needed * 11 / 10, "{carried} for {needed}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_request_that_hangs_is_replaced_at_once() {
     for transfer in [Transfer::Write(MB / 100), Transfer::Write(2 * MB), Transfer::Read(2 * MB)] {
         let usual = Link::new(16 * MB, 5).time(transfer, &[]).await;

@@ -5,10 +5,12 @@
 mod end;
 mod fetch;
 mod format1;
+mod heirs;
 mod log;
 mod pace;
 mod packed;
 mod queue;
+mod recent;
 mod scan;
 mod slot;
 mod stream;
@@ -16,6 +18,7 @@ mod stream;
 use std::{fmt, sync::Arc};
 
 pub(crate) use fetch::fetch;
+pub(crate) use heirs::Heirs;
 use log::Log;
 use object_store::path::Path;
 use pace::Pace;

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::sync::{mpsc::UnboundedSender, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
 
-use super::{Packed, Record};
+use super::{Packed, Record, recent::Recent};
 use crate::protocol::message::Target;
 
 /// A slot this large leaves before its tick, because a PUT's time grows with its size. It also
@@ -40,6 +40,8 @@ pub(crate) struct Landing {
     pub slot: u64,
     /// By signal.
     pub records: [Vec<Queued>; 3],
+    /// They have sent again what this slot or an earlier one has, and are told once it is applied.
+    pub repeats: Vec<oneshot::Sender<()>>,
     /// The slot has the database's release.
     pub is_last: bool,
 }
@@ -47,6 +49,8 @@ pub(crate) struct Landing {
 enum Entry {
     /// With about what it will take in its slot.
     Record(Signal, Queued, usize),
+    /// It takes no bytes. It still needs a slot, which only a writer that is not sealed out can store.
+    Repeat(oneshot::Sender<()>),
     Release,
 }
 
@@ -67,6 +71,8 @@ struct Attached {
     /// By signal, the slots from the first that may be unflushed to the last that has a section.
     unflushed: [std::ops::Range<u64>; 3],
     release_slot: Option<u64>,
+    /// By signal.
+    recent: [Recent; 3],
 }
 
 #[derive(Default)]
@@ -92,7 +98,8 @@ pub(super) struct Queue {
 impl Queue {
     pub fn attach(&mut self, target: Target, landings: UnboundedSender<Result<Landing>>) {
         let unflushed = [(); 3].map(|()| self.stored_below..0);
-        let attached = Attached { stage: Stage::Open, landings, unflushed, release_slot: None };
+        let (release_slot, recent) = Default::default();
+        let attached = Attached { stage: Stage::Open, landings, unflushed, release_slot, recent };
         self.databases.insert(target, attached);
     }
 
@@ -125,11 +132,26 @@ impl Queue {
     }
 
     /// Drops the record, which fails its waiter, if the database has been closed.
-    pub fn push(&mut self, target: Target, signal: Signal, record: Queued, bytes: usize) {
-        if self.takes_records(target) {
-            self.entries.push_back((target, Entry::Record(signal, record, bytes)));
-            self.bytes += bytes;
+    /// One with the `hash` of a recent one is not stored again.
+    pub fn push(
+        &mut self,
+        (target, signal): (Target, Signal),
+        record: Queued,
+        bytes: usize,
+        hash: Option<u128>,
+        now: Duration,
+    ) {
+        let open = self.databases.get_mut(&target).filter(|own| own.stage < Stage::Closed);
+        let Some(database) = open else { return };
+        if hash.is_some_and(|hash| database.recent[signal as usize].note(hash, now)) {
+            return self.entries.push_back((target, Entry::Repeat(record.waiter)));
         }
+        self.entries.push_back((target, Entry::Record(signal, record, bytes)));
+        self.bytes += bytes;
+    }
+
+    pub fn forget_records(&mut self, target: Target) {
+        self.databases.entry(target).and_modify(|database| database.recent = Default::default());
     }
 
     pub fn close(&mut self, target: Target) {
@@ -173,6 +195,7 @@ impl Queue {
                     database.unflushed[signal as usize].end = slot + 1;
                     taken += bytes;
                 }
+                Entry::Repeat(waiter) => landing.repeats.push(waiter),
                 Entry::Release => (landing.is_last, database.release_slot) = (true, Some(slot)),
             }
         }

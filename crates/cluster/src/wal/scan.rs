@@ -11,12 +11,13 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use object_store::{ObjectMeta, path::Path};
-use treering_core::{Error, Result, Signal, TimeRange, Timestamp};
+use treering_core::{Error, Result, Signal, TimeRange, Timestamp, budget};
 
 use super::{
     LogId, Source,
     end::{self, End},
     format1,
+    heirs::{Found, Heir},
     log::MAX_SLOTS_IN_FLIGHT,
     slot::{self, Directory, Footer, INDEX_EVERY, SEAL_BYTES, Span},
 };
@@ -32,6 +33,9 @@ const USUAL_DIRECTORY_BYTES: u64 = 2 << 10;
 const FOOTERS_AT_ONCE: usize = 256;
 /// A replay reads a log of up to this size whole, in one round and not two.
 const SHORT_LOG_BYTES: u64 = 4 << 20;
+/// Or up to this size, if its heirs on the node save requests, each of which is worth so many bytes.
+const SHARED_LOG_BYTES: u64 = 64 << 20;
+const REQUEST_BYTES: u64 = 8 << 10;
 /// A live writer may fill a slot before its seal arrives, so each round tries more, up to this.
 const MOST_SEALS: u64 = 64;
 
@@ -104,8 +108,8 @@ pub(crate) struct Scanner {
     pub has_ended: bool,
     /// Whether `next` was free when the log was last listed.
     is_at_tail: bool,
-    /// The records will be fetched too.
-    pub is_for_replay: bool,
+    /// Present if the records will be fetched too.
+    pub heir: Option<Heir>,
 }
 
 /// What one listing, and the footers that were read after it, have said between them.
@@ -150,16 +154,7 @@ impl Scanner {
             Source::Format1 { end } => (from, end.is_some_and(|end| from >= end)),
         };
         let folder = source.folder(owner);
-        Self {
-            bucket,
-            source,
-            owner,
-            folder,
-            next,
-            has_ended,
-            is_at_tail: false,
-            is_for_replay: false,
-        }
+        Self { bucket, source, owner, folder, next, has_ended, is_at_tail: false, heir: None }
     }
 
     /// Seals the log, unless the database's part of it has ended, and returns the rest of that part.
@@ -282,9 +277,7 @@ impl Scanner {
     async fn read_footers(&self, log: LogId, index: &mut Index) -> Result<()> {
         let sizes = index.sizes.clone();
         let last = sizes.last_key_value().map_or(0, |(&last, _)| last);
-        let is_short = self.is_for_replay
-            && sizes.len() <= FOOTERS_AT_ONCE
-            && sizes.values().sum::<u64>() <= SHORT_LOG_BYTES;
+        let is_short = self.is_short(&sizes);
         let is_usual = |slot: u64| {
             is_short || slot.is_multiple_of(INDEX_EVERY) || slot / INDEX_EVERY == last / INDEX_EVERY
         };
@@ -303,42 +296,33 @@ impl Scanner {
                 .map(|(slot, size)| self.read_footer(log, slot, size, is_short));
             let footers: Vec<_> = footers.buffered(FOOTERS_AT_ONCE).try_collect().await?;
             for ((slot, _), read) in wanted.into_iter().zip(footers) {
-                let Some((footer, tail)) = read else {
+                let Some((footer, whole)) = read else {
                     index.unreadable.insert(slot);
                     continue;
                 };
-                index.whole.extend(is_short.then_some((slot, tail)));
+                index.whole.extend(whole.map(|whole| (slot, whole)));
                 index.add(&footer);
             }
         }
         Ok(())
     }
 
-    /// Gives the bytes that were read too.
-    async fn read_footer(
-        &self,
-        log: LogId,
-        slot: u64,
-        size: u64,
-        is_whole: bool,
-    ) -> Result<Option<(Footer, Bytes)>> {
-        let path = layout::slot(&self.folder, slot);
-        let last =
-            async |bytes| self.bucket.download(&path, Some(size.saturating_sub(bytes)..size)).await;
-        let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };
-        let read = async {
-            let mut tail = if size > 0 {
-                last(if is_whole { size } else { directories * USUAL_DIRECTORY_BYTES }).await?
-            } else {
-                Default::default()
-            };
-            let length = Footer::length(&tail)?;
-            if length > tail.len() as u64 && length <= size {
-                tail = last(length).await?;
-            }
-            Ok((Footer::decode(&tail, log, slot)?, tail))
-        };
-        unless_damaged(read.await.map_err(|error: Error| error.in_object(&path)))
+    /// Whether to read the listed slots whole, which saves each heir a request for its sections.
+    fn is_short(&self, sizes: &BTreeMap<u64, u64>) -> bool {
+        let (slots, bytes) = (sizes.len() as u64, sizes.values().sum::<u64>());
+        self.heir.as_ref().is_some_and(|heir| {
+            let saved_bytes = slots * (heir.count() - 1) * REQUEST_BYTES;
+            slots <= FOOTERS_AT_ONCE as u64 && bytes <= SHORT_LOG_BYTES
+                || bytes <= saved_bytes.min(SHARED_LOG_BYTES)
+        })
+    }
+
+    async fn read_footer(&self, log: LogId, slot: u64, size: u64, is_whole: bool) -> Found {
+        let read = read_footer(self.bucket.clone(), log, slot, size, is_whole);
+        match &self.heir {
+            Some(heir) => heir.read((slot, is_whole), read).await,
+            None => read.await,
+        }
     }
 
     async fn read_trailer(&self, end: Option<u64>, index: &mut Index) -> Result<()> {
@@ -350,6 +334,29 @@ impl Scanner {
         index.stored_below = index.stored_below.max(stored_below.unwrap_or(0));
         Ok(())
     }
+}
+
+async fn read_footer(bucket: Bucket, log: LogId, slot: u64, size: u64, is_whole: bool) -> Found {
+    let path = layout::slot(&log.folder(), slot);
+    let last = |bytes: u64| {
+        let (bucket, path, range) =
+            (bucket.clone(), path.clone(), size.saturating_sub(bytes)..size);
+        budget::download(bytes.min(size), async move { bucket.download(&path, Some(range)).await })
+    };
+    let directories = if slot.is_multiple_of(INDEX_EVERY) { INDEX_EVERY + 1 } else { 2 };
+    let read = async {
+        let mut tail = if size > 0 {
+            last(if is_whole { size } else { directories * USUAL_DIRECTORY_BYTES }).await?
+        } else {
+            Default::default()
+        };
+        let length = Footer::length(&tail)?;
+        if length > tail.len() as u64 && length <= size {
+            tail = last(length).await?;
+        }
+        Ok((Arc::new(Footer::decode(&tail, log, slot)?), is_whole.then_some(tail)))
+    };
+    unless_damaged(read.await.map_err(|error: Error| error.in_object(&path)))
 }
 
 /// Whoever needs a missing or damaged slot's records will report it.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc::UnboundedReceiver, oneshot};
 use treering_core::{Error, Result, Signal, TimeRange};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::{
     Landing, Log, Packed, Source,
@@ -55,20 +56,22 @@ impl Stream {
     }
 
     /// Gives a record its place. It is compressed unless it is given `packed`. The future ends when
-    /// the record's [`Landing`] has been applied.
+    /// the record's [`Landing`] has been applied. If it `is_idempotent`, a repeat may be left out.
     pub fn append(
         &self,
         signal: Signal,
         (plain, packed): (Bytes, Option<Packed>),
         time: TimeRange,
+        is_idempotent: bool,
     ) -> BoxFuture<'static, Result<()>> {
+        let hash = is_idempotent.then(|| xxh3_128(&plain));
         let bytes = packed.as_ref().map_or(plain.len() / USUAL_SHRINKAGE, |own| own.bytes.len());
         let packed = Arc::new(packed.map_or_else(OnceLock::new, OnceLock::from));
         let ((waiter, applied), target) = (oneshot::channel(), self.target);
         let queued = Queued { plain: plain.clone(), packed: packed.clone(), time, waiter };
         self.log.queue.update_quietly_unless(|queue| {
             let was_idle = !queue.has_work();
-            queue.push(target, signal, queued, bytes);
+            queue.push((target, signal), queued, bytes, hash, self.log.cx.now());
             was_idle || queue.bytes >= FULL_SLOT_BYTES
         });
         Box::pin(async move {
@@ -76,6 +79,11 @@ impl Stream {
             drop((packed, plain));
             applied.await.map_err(|_| target.moved())
         })
+    }
+
+    /// Repeats of the records so far are stored again.
+    pub fn forget_records(&self) {
+        self.log.queue.update(|queue| queue.forget_records(self.target));
     }
 
     /// Takes records until the next tick, whose slot is then the last. A successor that is handed

@@ -194,9 +194,9 @@ impl Writer {
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
     }
 
-    /// The age of the oldest write of a slot or a manifest that is not yet stored.
+    /// The age of the oldest listing, or write of a slot or a manifest, that has not ended.
     pub fn put_latency(&self) -> Duration {
-        self.cx.data.write_latency()
+        self.cx.data.latency()
     }
 
     /// Whether a part has been late in the last second.
@@ -216,8 +216,7 @@ impl Writer {
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
             spare_version: tenure.database().map_or(0, |own| own.spare_version()),
             is_loading: tenure.is_opening(),
-            resident_share: tenure.database().map_or(0, |own| own.lasting_bytes()) as f32
-                / self.cx.config.memory_bytes as f32,
+            resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
         tenures.iter().map(report).collect()

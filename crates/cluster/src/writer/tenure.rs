@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, OnceLock, Weak,
         atomic::{AtomicBool, Ordering},
     },
     time::Duration,
@@ -48,11 +48,14 @@ pub(super) struct Tenure {
     stage: Watched<Stage>,
     /// Records are waiting for it to open.
     is_awaited: AtomicBool,
+    /// It holds its memory until it has closed.
+    opened: OnceLock<Weak<Database>>,
 }
 
 impl Tenure {
     pub fn new(target: Target, stop: CancellationToken) -> Self {
-        Self { target, stop, stage: Watched::new(Stage::Opening), is_awaited: false.into() }
+        let (is_awaited, opened) = Default::default();
+        Self { target, stop, stage: Watched::new(Stage::Opening), is_awaited, opened }
     }
 
     /// Waits while the database opens.
@@ -83,6 +86,10 @@ impl Tenure {
             Stage::Serving(database) => Some(database.clone()),
             _ => None,
         })
+    }
+
+    pub fn lasting_bytes(&self) -> u64 {
+        self.opened.get().and_then(Weak::upgrade).map_or(0, |own| own.lasting_bytes())
     }
 
     pub fn progress(&self) -> Progress {
@@ -150,6 +157,7 @@ impl Tenure {
                 Ok(database) => AbandonOnDrop(database),
                 Err(error) => return Err(explain(&writer.cx, self.target, error).await),
             };
+            self.opened.get_or_init(|| Arc::downgrade(&database.0));
             self.stage.update(|stage| {
                 if !matches!(stage, Stage::Ended { .. }) {
                     *stage = Stage::Serving(database.0.clone());
