@@ -7,11 +7,13 @@ over the map, as the error said, made the backup's manifests look out of date, a
 
 **Cause.** [The check for an older map](bug-older-map-hides-woken-database.md) compared it with the later run's spare, which was still there.
 
-**Fix.** A backup brings its own spare, which the later run had deleted. A map is taken if the spare that stands for it was stored after the last one. The
+**Fix.** A backup brings its own spare, which the later run had deleted. A map is taken if a spare of it, or of an earlier map, was stored after the last one. The
 starting node then deletes the later spares, so that none is ever taken for the cure. Where a mixture is still refused, as over a later epoch, the error
 says to empty the prefix and copy the backup again.
 
 **Test.** `sim::spares::a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare`, which failed before.
+
+**What did not work.** Asking for the spare of the map's last change. A cluster that is stopped with SIGTERM writes none, so the usual backup was still refused.
 
 **Cost.** A map and its spare that are put back without the rest are taken too, with their older settings. A database that only the later run opened keeps
 that run's records, so the manual says to empty the prefix first.

@@ -69,9 +69,9 @@ impl Spares {
     /// A map that was put back with its own spare is a backup's. The later spares are then returned.
     pub fn check(&self, map: &Map) -> Result<Vec<Path>> {
         let Err(outdated) = check_map(map, self.last.as_ref()) else { return Ok(Vec::new()) };
+        // The last changes before a stop get no spare.
         let is_its_own = |spare: &Map| {
-            let of = spare.generation.saturating_sub(GENERATION_LEAP);
-            spare.secret == map.secret && (map.changed..=map.generation).contains(&of)
+            spare.secret == map.secret && spare.generation <= map.generation + GENERATION_LEAP
         };
         let own = self.put_back.as_ref().filter(|(spare, _)| is_its_own(spare));
         own.map(|(_, later)| later.clone()).ok_or(outdated)

@@ -168,29 +168,36 @@ fn a_map_that_is_stored_again_with_a_new_tag_stops_neither_its_coordinator_nor_a
 
 #[test]
 fn a_backup_that_is_copied_over_a_later_run_is_taken_with_its_own_spare() {
-    simulate(async {
-        let cluster = Cluster::start(47, 1, Config::new("")).await;
-        let world = &cluster.world;
-        cluster.send_now(Signal::Logs, 4).await;
-        cluster.kill(0).await;
-        let backup = world.store.find("");
-        for _ in 0..2 {
+    for is_killed in [true, false] {
+        simulate(async {
+            let cluster = Cluster::start(47, 1, Config::new("")).await;
+            let world = &cluster.world;
+            cluster.send_now(Signal::Logs, 4).await;
+            if !is_killed {
+                let node = cluster.node(0);
+                world.any_host().run(async move { node.shutdown().await }).await;
+            }
+            cluster.kill(0).await;
+            let backup = world.store.find("");
+            for _ in 0..2 {
+                world.boot(0);
+                sleep(seconds(15)).await;
+            }
+            cluster.kill(0).await;
+            let (later_spare, _) = world.store.find("spare/").pop().unwrap();
+            for (path, bytes) in backup {
+                world.store.tamper(&path, Some(bytes));
+                let copied_at = chrono::DateTime::from_timestamp_millis(world.now().millis());
+                world.store.objects.lock().get_mut(&path).unwrap().1.last_modified =
+                    copied_at.unwrap();
+            }
+            assert_eq!(cluster.problems().await, "");
             world.boot(0);
-            sleep(seconds(15)).await;
-        }
-        cluster.kill(0).await;
-        let (later_spare, _) = world.store.find("spare/").pop().unwrap();
-        for (path, bytes) in backup {
-            world.store.tamper(&path, Some(bytes));
-            let copied_at = chrono::DateTime::from_timestamp_millis(world.now().millis());
-            world.store.objects.lock().get_mut(&path).unwrap().1.last_modified = copied_at.unwrap();
-        }
-        assert_eq!(cluster.problems().await, "");
-        world.boot(0);
-        sleep(seconds(2)).await;
-        assert!(world.store.find("spare/").pop().unwrap().0 < later_spare);
-        assert_eq!(cluster.audit(0).await, 20);
-    });
+            sleep(seconds(2)).await;
+            assert!(world.store.find("spare/").pop().unwrap().0 < later_spare);
+            assert_eq!(cluster.audit(0).await, 20);
+        });
+    }
 }
 
 #[test]
