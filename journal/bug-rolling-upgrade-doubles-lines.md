@@ -1,0 +1,18 @@
+# A line at a whole second counts twice if it is resent during a rolling upgrade (open)
+
+**Found by** the project's outside check, once its rolling upgrade was put back. A request timed out at a gateway of d01889f, and was resent unchanged to a new
+one. Its three lines at `.000` counted twice, for good. Their clock had milliseconds.
+
+**Cause.** The new gateway gives such lines [other origins](bug-whole-second-late-line.md), and new nodes know the old ones as aliases. An old writer or compactor does
+not, so it puts both copies in one file, and a file is trusted to have no repeats.
+
+**Not fixed.** Both cures were weighed on paper only.
+
+| Cure | Why not |
+| --- | --- |
+| New gateways give the old origins until the last old node has gone | They would go on losing lines that were sent once, and that outranks counting a resend once |
+| Look for repeats inside every file | Counts could no longer come from a file's index, for as long as the file lives |
+
+It takes a request that was stored and not answered, and nodes of both versions. The changelog gives the step that avoids it: stop all nodes first.
+
+**Test.** `treering-faults run --scenario rolling-upgrade` shows it, and allows exactly this. It needs a build of d01889f, so CI does not run it.
