@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::OnceLock};
 
 use bytes::Bytes;
-use treering_core::{Key, Result, TimeRange};
+use treering_core::{Key, Result, TimeRange, re2::MatchPacer};
 
 use crate::{
     part::{Body, Part, Section},
@@ -51,35 +51,36 @@ impl Chunk {
     }
 
     /// Adds the matching sections that overlap `time` to `found`.
-    pub fn select<'a>(
+    pub async fn select<'a>(
         &'a self,
         selector: &Selector,
         time: TimeRange,
+        pacer: &mut MatchPacer,
         found: &mut Vec<(Section<'a>, Body<'a>)>,
     ) -> Result<()> {
         let places = self.places()?;
-        let mut add = |place: &Place| {
-            if place.time.overlaps(time) {
-                let section = self.section(place);
-                let body = Body::parse(section.body)?;
-                if selector.matches(&body.labels)
-                    && Part::parse(&self.parts[place.part as usize])?.tenant
-                        == selector.tenant.as_str()
-                {
-                    found.push((section, body));
-                }
-            }
-            Ok(())
-        };
+        let mut near = Vec::new();
         if selector.seeks_labels() {
             let candidates =
                 selector.candidates(self.signatures()?).into_iter().map(|at| &places[at]);
-            return candidates.filter(|place| selector.keys.contains(place.key)).try_for_each(add);
+            near.extend(candidates.filter(|place| selector.keys.contains(place.key)));
+        } else {
+            for keys in selector.keys.ranges() {
+                let from = places.partition_point(|place| place.key < keys.first);
+                near.extend(places[from..].iter().take_while(|place| place.key <= keys.last));
+            }
         }
-        selector.keys.ranges().iter().try_for_each(|keys| {
-            let from = places.partition_point(|place| place.key < keys.first);
-            places[from..].iter().take_while(|place| place.key <= keys.last).try_for_each(&mut add)
-        })
+        near.retain(|place| place.time.overlaps(time));
+        for place in near {
+            let section = self.section(place);
+            let body = Body::parse(section.body)?;
+            if selector.matches(&body.labels, pacer).await
+                && Part::parse(&self.parts[place.part as usize])?.tenant == selector.tenant.as_str()
+            {
+                found.push((section, body));
+            }
+        }
+        Ok(())
     }
 
     fn places(&self) -> Result<&[Place]> {

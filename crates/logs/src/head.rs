@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use treering_core::{Charge, Result, Tenant, TimeRange, budget::give_way};
+use treering_core::{Charge, Result, Tenant, TimeRange, budget::give_way, re2::MatchPacer};
 
 use crate::{
     chunk::Chunk,
@@ -75,7 +75,7 @@ impl Head {
             sources.extend(generation.sources());
             let chunks: Vec<_> = generation.chunks.iter().map(|own| &**own).chain(open).collect();
             for batch in batches(&chunks) {
-                let packed = select(batch, search, time)?.pack(Purpose::Read, &[]).await?;
+                let packed = select(batch, search, time).await?.pack(Purpose::Read, &[]).await?;
                 charge.add(packed.memory_bytes)?;
                 sources.extend(packed.sources);
                 give_way().await;
@@ -128,10 +128,17 @@ fn batches<'a, 'b>(chunks: &'a [&'b Chunk]) -> impl Iterator<Item = &'a [&'b Chu
 }
 
 /// The sections that a search may want.
-fn select<'a>(chunks: &[&'a Chunk], search: &'a Search, time: TimeRange) -> Result<Gathered<'a>> {
+async fn select<'a>(
+    chunks: &[&'a Chunk],
+    search: &'a Search,
+    time: TimeRange,
+) -> Result<Gathered<'a>> {
     let (selector, mut found) = (&search.selector, Vec::new());
     let (tenant, seed) = (selector.tenant.as_str(), selector.tenant.seed());
-    chunks.iter().try_for_each(|chunk| chunk.select(selector, time, &mut found))?;
+    let mut pacer = MatchPacer::default();
+    for chunk in chunks {
+        chunk.select(selector, time, &mut pacer, &mut found).await?;
+    }
     let time = search.within_limit(time, found.iter().map(|(section, _)| section.time()));
     let mut gathered = Gathered::default();
     for (section, body) in found.into_iter().filter(|(section, _)| section.time().overlaps(time)) {

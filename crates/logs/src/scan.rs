@@ -160,7 +160,7 @@ impl Search {
             let (first, last) = source.index.derived.service_span;
             if source.index.derived.time.overlaps(time)
                 && self.selector.may_want_services(first, last, KeyRange::ALL)
-                && let Some(wanted) = self.selector.streams_in(&source.index)
+                && let Some(wanted) = self.selector.streams_in(&source.index).await
             {
                 let is_wanted =
                     |run: &RunEntry| wanted[run.stream as usize] && run.time().overlaps(time);

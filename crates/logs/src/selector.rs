@@ -3,7 +3,9 @@
 
 use itertools::Itertools;
 use treering_columns::Filter;
-use treering_core::{KeyRange, KeySet, LabelsRef, MatchOp, Matcher, SERVICE_NAME, Tenant};
+use treering_core::{
+    KeyRange, KeySet, LabelsRef, MatchOp, Matcher, SERVICE_NAME, Tenant, re2::MatchPacer,
+};
 
 use crate::{
     index::Index,
@@ -76,13 +78,14 @@ impl Selector {
         all.unwrap_or_else(|| (0..signatures.len()).collect())
     }
 
-    pub fn matches(&self, labels: &LabelsRef<'_>) -> bool {
-        all_match(&self.of_service, labels) && all_match(&self.others, labels)
+    pub async fn matches(&self, labels: &LabelsRef<'_>, pacer: &mut MatchPacer) -> bool {
+        pacer.all_match(&self.of_service, labels).await
+            && pacer.all_match(&self.others, labels).await
     }
 
     /// Whether each stream of an index matches. `None` if none does.
-    pub fn streams_in(&self, index: &Index) -> Option<Vec<bool>> {
-        let mut wanted = None;
+    pub async fn streams_in(&self, index: &Index) -> Option<Vec<bool>> {
+        let (mut wanted, mut pacer) = (None, MatchPacer::default());
         let mut add = |at: usize| {
             wanted.get_or_insert_with(|| vec![false; index.streams.len()])[at] = true;
         };
@@ -91,7 +94,7 @@ impl Selector {
                 let stream = &index.streams[at];
                 if self.keys.contains(stream.id.key())
                     && stream.tenant == self.tenant
-                    && self.matches(&stream.labels.iter())
+                    && self.matches(&stream.labels.iter(), &mut pacer).await
                 {
                     add(at);
                 }
@@ -102,20 +105,18 @@ impl Selector {
             let first = &index.streams[own.start];
             if self.may_want_services(*service, *service, KeyRange::ALL)
                 && first.tenant == self.tenant
-                && all_match(&self.of_service, &first.labels.iter())
+                && pacer.all_match(&self.of_service, &first.labels.iter()).await
             {
-                let matching = own.clone().filter(|&at| {
+                for at in own.clone() {
                     let stream = &index.streams[at];
-                    self.keys.contains(stream.id.key())
-                        && all_match(&self.others, &stream.labels.iter())
-                });
-                matching.for_each(&mut add);
+                    if self.keys.contains(stream.id.key())
+                        && pacer.all_match(&self.others, &stream.labels.iter()).await
+                    {
+                        add(at);
+                    }
+                }
             }
         }
         wanted
     }
-}
-
-fn all_match(matchers: &[Matcher], labels: &LabelsRef<'_>) -> bool {
-    matchers.iter().all(|matcher| matcher.matches_labels(labels))
 }

@@ -292,3 +292,28 @@ async fn a_window_at_the_end_of_time_is_refused_and_one_near_it_is_answered() {
     assert_eq!(count("[250y] offset -250y", "2024-01-01T00:00:00Z").await, Err(400));
     assert_eq!(count("[250y]", "2262-01-01T00:00:00Z").await, Ok("2".into()));
 }
+
+#[tokio::test]
+async fn slow_matchers_of_streams_stop_with_their_query() {
+    let mut random = StdRng::seed_from_u64(1);
+    let lines = [(); 4].map(|()| {
+        let text: String = (0..30_000).map(|_| if random.random() { 'a' } else { 'b' }).collect();
+        Line::new(&format!(r#"app="a", long="{text}""#), START, "line", "")
+    });
+    let matchers: String =
+        (0..32).map(|n| format!(", long!~`.*a{}x{n}`", ".".repeat(18))).collect();
+    for (layout, first) in [(Layout::Head, "app=`a`"), (Layout::Flushed, "app=~`.+`")] {
+        let (store, query) = (Store::new(layout, &lines).await, format!("{{{first}{matchers}}}"));
+        let (mut request, mut polls) = (std::pin::pin!(store.range(&query, &[])), 0);
+        // A query is stopped only where it yields. Each of these 128 tests takes milliseconds.
+        let found = loop {
+            match futures::poll!(&mut request) {
+                std::task::Poll::Ready(found) => break found,
+                std::task::Poll::Pending => tokio::task::yield_now().await,
+            }
+            polls += 1;
+        };
+        assert_eq!(items(&found.unwrap()).len(), 4);
+        assert!(polls >= 32, "{polls} turns");
+    }
+}
