@@ -14,14 +14,16 @@ since a Prometheus sends nothing else until it has an answer. With labels lost, 
 family and group has that millisecond, and only then is it deferred.
 
 **Test.** `losses::a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict`, `lost_labels_defer_only_the_samples_that_their_series_may_have`,
-and on a real node `damage::a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back`. The first replaces a test that required the conflict to be stored.
+and on a real node `damage::a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back`.
 
-**Cost.** If a database changes owner without its newest file, a lagging sender's new samples within that file's times cannot be told from conflicts:
-the two histories leave the same bytes. They wait for a minute, and are then refused unless the file is back or given up. A gateway of 0.3.0 refuses them at once.
+**Cost.** Such a row waits for a minute, and is then refused unless the file is back or given up. A gateway of 0.3.0 refuses it at once.
+
+**No fix is possible after a takeover without a recent file.** A lagging sender's new sample within that file's times, and a conflict, then leave the same
+bytes. The first attempt deferred both, and so brought back the lagging sender's bug: its script failed again, and its sound samples were refused. That
+was undone for this case, so both are stored. `known_issue_an_heir_without_the_newest_file_stores_no_conflict` is expected to fail.
 
 **Rejected.** Storing each series' newest time a second time at every flush: it takes a new kind of file, which would end rolling upgrades.
 
 **Still open.** A table does not know of [a lost slot](../docs/log.md#damage), so a sample that conflicts with one in it is stored, and is hidden once the slot is back.
-A gap with no footer covers all times up to the takeover, so deferring by its times would refuse every sender's backlog. The same goes for a sample
-dated after an opening without the newest file, which only a fast clock can have put there: deferring those would stop all current samples.
+A gap with no footer covers all times up to the takeover, so deferring by its times would refuse every sender's backlog.
 `gaps::known_issue_a_sample_that_a_gap_contradicts_is_not_stored` is expected to fail.

@@ -18,5 +18,4 @@ required that such a write fail.
 **Cost.** A second, different value for a millisecond that only the lost file has is acknowledged instead of refused, and is not shown once the
 file is back. While the file is away, nothing tells that write from a new sample.
 
-**Since then.** That cost hid an acknowledged sample, so such samples [now wait for a minute, and are then refused by the file's name](bug-conflict-with-lost-file-acknowledged.md).
-The sender goes on either way.
+An owner that had read the file before it was lost can tell, and [defers such a sample](bug-conflict-with-lost-file-acknowledged.md).

@@ -93,9 +93,9 @@ struct State {
     introduced: usize,
     losses: Losses,
     has_gap: bool,
-    /// The times that lay ahead at the opening, and yet had to be taken for every series' newest. A lost
-    /// file defers no sample of these, or one fast clock would stop all current ones.
-    ahead: Millis,
+    /// The times that the opening only assumed every series to have reached: those that lay ahead, or
+    /// all if a recent file was lost. Their samples are nearly always new, so a lost file defers none.
+    assumed: Millis,
 }
 
 pub struct SampleTable {
@@ -203,7 +203,7 @@ impl SampleTable {
         if let Some(hidden) = &*self.hidden.load() {
             findings.note_orphans(&survey, hidden);
         }
-        findings.unsure.retain(|&row, _| !state.ahead.contains(part.rows[row as usize].time_ms));
+        findings.unsure.retain(|&row, _| !state.assumed.contains(part.rows[row as usize].time_ms));
         let admitted = state.admit(part, start_ms, (survey, findings), &generations);
         let share = f32::from_bits(self.share_to_introduce.load(Ordering::Relaxed));
         let introduce = state.choose_introductions(share, part, &admitted.slots);

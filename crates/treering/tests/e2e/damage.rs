@@ -60,9 +60,9 @@ fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
     let databases = fs::read_dir(dir.path().join("store/treering/dev/db")).unwrap();
     let folders = databases.map(|database| database.unwrap().path().join("segments"));
     let files = folders.filter_map(|folder| fs::read_dir(folder).ok()).flatten();
-    let files = Vec::from_iter(files.map(|file| file.unwrap().path()));
-    let lost = Vec::from_iter(files.iter().map(|file| fs::read(file).unwrap()));
-    files.iter().for_each(|file| fs::remove_file(file).unwrap());
+    let labels = files.map(|file| file.unwrap().path()).min().unwrap();
+    let lost = fs::read(&labels).unwrap();
+    fs::remove_file(&labels).unwrap();
 
     let cluster = Cluster::start_in(dir, 1, &[]);
     let url = cluster.url(0);
@@ -77,7 +77,7 @@ fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
     eventually("an answer about new samples", || (ask(url, now).0 == 200).then_some(()));
     assert_eq!(only_value(&promql(url, "m", now)), 4.0);
 
-    files.iter().zip(lost).for_each(|(file, bytes)| restore(&cluster, file, bytes));
+    restore(&cluster, &labels, lost);
     let (status, text) = eventually("a verdict", || Some(send()).filter(|reply| reply.0 != 503));
     assert!(status == 400 && text.contains("1 conflict"), "{status} {text}");
     assert_eq!(only_value(&promql(url, "m", now - HOUR_MS)), 1.0);
