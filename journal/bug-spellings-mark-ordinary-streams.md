@@ -29,3 +29,4 @@ it takes 16 million names to fill them. A request has one deadline.
 
 **Still open.** If a service really changes a spelling, and a metric first appears only afterwards, that one is plain while the older ones are marked. They match only with
 `ignoring (otel_stream_id)`. `known_issue_a_metric_that_begins_after_a_change_of_spelling_matches_an_older_one` is expected to fail.
+A metric's type is part of its spelling, and a marked series is not the same as its copy by remote write, so a sample that comes both ways then counts twice.

@@ -5,7 +5,7 @@
 //! batch or a second sender can reach into any. So those lines are known by their request, which
 //! only an unchanged resend shares.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 
 use hashbrown::{HashMap, HashSet};
 use itertools::Itertools;
@@ -62,10 +62,11 @@ pub(crate) fn set_origins(
                 Some(until) if row.time <= until => of(Place::First),
                 Some(_) => of(Place::Later),
                 None if is_whole && has_unknown_clock => of(Place::Unsure),
-                None if let Some(edge) =
-                    storm.as_ref().and_then(|own| own.edge(row.time, text)) =>
+                None if let Some(storm) = &storm
+                    && storm.may_go_on(row.time, text) =>
                 {
-                    edge.map_or_else(|| of(Place::Unsure), |own| Origin::of(own, Place::Unsure))
+                    let name = storm.name(row.time);
+                    name.map_or_else(|| of(Place::Unsure), |name| Origin::of(name, Place::Unsure))
                 }
                 None if is_whole => Origin::BY_CHANCE,
                 None => continue,
@@ -137,8 +138,8 @@ fn edges<'a>(rows: impl Iterator<Item = &'a Row>) -> (Timestamp, Timestamp) {
 /// A stream that repeats a text faster than its clock of milliseconds ticks, and goes on doing so.
 struct Storm<'a> {
     edges: (Timestamp, Timestamp),
-    /// Of the first edge and the last, unless they meet.
-    hashes: Option<[Request; 2]>,
+    /// A hash of each one's lines.
+    instants: BTreeMap<Timestamp, u64>,
     texts: HashMap<&'a [u8], Sightings>,
 }
 
@@ -167,28 +168,29 @@ impl<'a> Storm<'a> {
         }
         let is_storm = texts.values().any(|seen| seen.at_once && seen.apart);
         let edges = is_storm.then(|| edges(rows.iter()))?;
-        let times = || rows.iter().map(|row| row.time);
-        // With the next instant inwards, which the request on the other side cannot have as well.
-        let hash = |edge: RangeInclusive<Timestamp>, inwards: Option<Timestamp>| {
-            let own = rows.iter().filter(|row| edge.contains(&row.time));
-            let order = own.fold(inwards?.0 as u64, |chain, row| {
-                xxh3_64_with_seed(&all_texts[row.text.clone()], chain ^ row.time.0 as u64)
-            });
-            Some(Request { lines: order, order })
-        };
-        let first = hash(Timestamp::MIN..=edges.0, times().filter(|&time| time > edges.0).min());
-        let last = hash(edges.1..=Timestamp::MAX, times().filter(|&time| time < edges.1).max());
-        let hashes = first.zip(last).filter(|_| edges.0 < edges.1).map(<[_; 2]>::from);
-        Some(Self { edges, hashes, texts })
+        let mut instants = BTreeMap::new();
+        for row in rows {
+            let chain = instants.entry(row.time).or_insert(row.time.0 as u64);
+            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain);
+        }
+        Some(Self { edges, instants, texts })
     }
 
-    /// `Some` if the request before or after may well have this line too. It is then known by its
-    /// edge, which a resend with more or fewer lines shares, or failing that by its request.
-    fn edge(&self, time: Timestamp, text: &[u8]) -> Option<Option<Request>> {
-        let is_last = time >= self.edges.1;
+    /// Whether the request before or after may well have this line too.
+    fn may_go_on(&self, time: Timestamp, text: &[u8]) -> bool {
         let recurs = |seen: &Sightings| seen.at_once || seen.apart;
-        let may_go_on =
-            (time <= self.edges.0 || is_last) && self.texts.get(text).is_some_and(recurs);
-        may_go_on.then(|| self.hashes.map(|hashes| hashes[usize::from(is_last)]))
+        (time <= self.edges.0 || time >= self.edges.1) && self.texts.get(text).is_some_and(recurs)
+    }
+
+    /// Names an instant of an edge by its lines and the next instant inwards. A resend with more or
+    /// fewer lines shares those, and the request beyond the edge cannot, unless the edges meet.
+    fn name(&self, time: Timestamp) -> Option<Request> {
+        let inwards = match time <= self.edges.0 {
+            _ if self.edges.0 >= self.edges.1 => None,
+            true => self.instants.range(time..).nth(1),
+            false => self.instants.range(..time).next_back(),
+        };
+        let order = xxh3_64_with_seed(&inwards?.0.0.to_le_bytes(), self.instants[&time]);
+        Some(Request { lines: order, order })
     }
 }

@@ -190,10 +190,21 @@ async fn a_storm_of_identical_lines_with_milliseconds_counts_exactly() {
     }
 }
 
+fn stack_traces() -> Vec<Line> {
+    (0..20).flat_map(|n| [1, 2, 3, 2, 4].map(|frame| (0, 11 + 137 * n, frame))).collect()
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_resend_that_begins_with_the_last_trace_counts_it_once() {
+    let log = stack_traces();
+    let counted = count([&log[..50], &log[45..]]).await;
+    assert_eq!(counted, 100, "known issue: these are the bytes of a trace that came twice at once");
+}
+
 #[tokio::test]
 async fn stack_traces_with_a_frame_twice_count_exactly_when_they_are_batched_anew() {
-    let trace = |n: i64| [1, 2, 3, 2, 4].map(|frame| (0, 11 + 137 * n, frame));
-    let log: Vec<Line> = (0..20).flat_map(trace).collect();
+    let log = stack_traces();
     for cut in 10..90 {
         let (head, rest) = log.split_at(cut);
         assert_eq!(count([head, rest]).await, 100, "sent once, and cut at {cut}");
@@ -202,6 +213,8 @@ async fn stack_traces_with_a_frame_twice_count_exactly_when_they_are_batched_ane
         let (head, rest) = log.split_at(cut);
         assert_eq!(count([head, &log]).await, 100, "resent with more after {cut}");
         assert_eq!(count([&log, head, rest]).await, 100, "resent in two at {cut}");
+        let with_a_late_line = [&log[..], &[(0, log[99].1 - 2, 9)]].concat();
+        assert_eq!(count([head, &with_a_late_line]).await, 101, "resent with disorder after {cut}");
     }
 }
 
