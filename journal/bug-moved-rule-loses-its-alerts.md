@@ -16,3 +16,5 @@
 `an_alert_that_fired_while_writes_failed_ends_with_its_rule` and `a_removed_rule_that_waits_does_not_fire_again_what_its_heir_has_resolved`.
 
 **Cost.** 35 bytes for each rule in a checkpoint, and a query or two when a rule with `keep_firing_for` is new.
+
+**Still open** for that longer wait. `known_issue_a_removed_rule_that_waits_for_minutes_fires_nothing_again` is expected to fail.

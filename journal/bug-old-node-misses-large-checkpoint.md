@@ -11,3 +11,4 @@ one that took its group began `for` again.
 
 **Cost.** In that hour, listing rules reads those alerts, as it did on 0.3.0. With more alerts than that, a later rollback, or a group that no old node has
 had, `for` still begins again.
+`known_issue_any_number_of_alerts_stay_where_the_release_before_reads_them` is expected to fail.

@@ -291,15 +291,25 @@ mod tests {
 
     #[test]
     fn alerts_stay_where_the_release_before_reads_them_for_an_hour_after_its_turn() {
+        assert_eq!([writes(1000, 3600), writes(1000, 3700)], [1, 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "they overflow")]
+    fn known_issue_any_number_of_alerts_stay_where_the_release_before_reads_them() {
+        assert_eq!(writes(20_000, 10), 1, "they overflow");
+    }
+
+    /// How many a checkpoint takes, so long after one of release 0.3.0.
+    fn writes(alerts: i32, secs: i64) -> usize {
         let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
         let stored = json!({"key": key, "created_ms": 1, "group": {"name": "g"}});
         let stored: Stored = serde_json::from_value(stored).unwrap();
         let mut state = parse(r#"{"time_ms": 1000, "rules": {"7": {"seconds": 1}}}"#).unwrap();
         let alert = |pod: i32| (Labels::from_pairs([("pod", pod.to_string())]), Default::default());
         let rule = state.rules.get_mut(&7).unwrap();
-        (rule.definition, rule.alerts) = (Some(1), Arc::new((0..1000).map(alert).collect()));
+        (rule.definition, rule.alerts) = (Some(1), Arc::new((0..alerts).map(alert).collect()));
         let state = parse(&to_json(&state)).unwrap();
-        let writes = |secs| state.to_batches(&stored, Timestamp::from_secs(secs)).len();
-        assert_eq!([writes(3600), writes(3700)], [1, 2]);
+        state.to_batches(&stored, Timestamp::from_secs(secs)).len()
     }
 }

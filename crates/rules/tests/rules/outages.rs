@@ -348,15 +348,25 @@ async fn an_alert_that_fired_while_writes_failed_ends_with_its_rule() {
 
 #[tokio::test(start_paused = true)]
 async fn a_removed_rule_that_waits_does_not_fire_again_what_its_heir_has_resolved() {
+    assert_stays_resolved_beside("1m").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Over")]
+async fn known_issue_a_removed_rule_that_waits_for_minutes_fires_nothing_again() {
+    assert_stays_resolved_beside("5m").await;
+}
+
+async fn assert_stays_resolved_beside(interval: &str) {
     let cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "Over", "expr": between(0, 50)}]);
     cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
     cluster.wait(30).await;
     // The slow group has the name too, and so is waited for.
-    let slow = group("slow", "1m", json!([{"alert": "Over", "expr": between(0, 0)}]));
+    let slow = group("slow", interval, json!([{"alert": "Over", "expr": between(0, 0)}]));
     cluster.store("ns", &file([group("new", "2s", rules), slow])).await;
     cluster.wait(25).await;
-    for _ in 0..120 {
+    for _ in 0..240 {
         cluster.wait(1).await;
         assert_eq!(cluster.alertmanager.firing(), NONE);
     }
