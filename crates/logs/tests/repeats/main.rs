@@ -213,9 +213,9 @@ async fn stack_traces_with_a_frame_twice_count_exactly_when_they_are_batched_ane
         let (head, rest) = log.split_at(cut);
         assert_eq!(count([head, &log]).await, 100, "resent with more after {cut}");
         assert_eq!(count([&log, head, rest]).await, 100, "resent in two at {cut}");
-        let with_a_late_line = [&log[..], &[(0, log[99].1 - 2, 9)]].concat();
-        assert_eq!(count([head, &with_a_late_line]).await, 101, "resent with disorder after {cut}");
     }
+    let busy = [&log[..5], &[(0, 12, 8)], &log[5..], &[(0, log[99].1 - 2, 9)]].concat();
+    assert_eq!(count([&busy[..51], &busy]).await, 102, "resent with more, one of them late");
 }
 
 #[tokio::test]
