@@ -423,12 +423,13 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     let mut longest = Duration::ZERO;
     loop {
         let started = cpu_time::ThreadTime::now();
-        let reply = tokio::time::timeout(Duration::from_millis(1), &mut request).await;
+        let reply = futures::poll!(&mut request);
         longest = longest.max(started.elapsed());
-        if let Ok((status, _)) = reply {
+        if let std::task::Poll::Ready((status, _)) = reply {
             assert_eq!(status, 200);
             break;
         }
+        tokio::task::yield_now().await;
     }
     assert!(longest < Duration::from_millis(200), "no yield for {longest:?}");
 }
