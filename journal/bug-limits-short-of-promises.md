@@ -4,6 +4,6 @@
 
 | Promise | Limit |
 | --- | --- |
-| A tenant within its series limit is refused nothing for it | [Fixed](bug-shared-series-limit-refuses-for-good.md): all tenants on a writer shared 1.5 times the default limit, and the largest were refused for good |
+| A tenant within its series limit is refused nothing for it | [Open](bug-shared-series-limit-refuses-for-good.md): all tenants on a writer share 1.5 times the default limit, and the largest are refused first |
 | A recording rule leaves out no time, if the cluster is away for under 60 intervals | [Fixed](bug-skipped-times-leave-holes.md): a group that gained nothing in 30 s of catching up skipped to the present |
 | A live tail skips no line | [Fixed](bug-tail-ignores-old-lines.md): it followed none that was dated over an hour before it opened |

@@ -1,14 +1,20 @@
-# A tenant within its series limit was refused for good beside other large tenants
+# A tenant within its series limit can be refused beside other large tenants (open)
 
 **Found by** comparing the guarantees with the rest of the manual.
 
-**How it showed.** With one tenant at the default limit, a second lost every series past a third of its own, with a 400 that said it was at its limit.
+**How it shows.** With one tenant at the default limit, a second loses every new series past a third of its own. A tenant with over 60% of the default
+can be the largest even beside a flood, and is then refused too. The 400 says that the writer is full, and to add writers or memory.
 
-**Cause.** All tenants on a writer share 1.5 times the default limit, which bounds its memory. That bound and the tenant's own gave one refusal.
+**Cause.** All tenants on a writer share 1.5 times the default limit, which bounds its memory.
 
-**Fix.** The shared bound gives 503, and names the cause and the cure. The request's other rows are stored. The bound also leaves any tenant free until
-all have 4/3 of the default. Else a flood beside one small tenant would meet it just before its own limit, and be held up where it should lose only its new series.
+**An attempt, undone.** The shared bound gave 503, and left every tenant free until all had 4/3 of the default. The outside test of that change found it worse.
+A flood took all the room, and a tenant at 38% of its limit then got 503 for one new series, as did the flood. A Prometheus repeats such a request before any other,
+so the established series of both stopped. `limits::a_flood_alone_is_refused_and_no_sender_is_held_up` failed with it.
 
-**Test.** `limits::a_tenant_within_its_limit_waits_for_a_full_writer_and_is_not_refused_for_good`, which failed before the fix.
+**Why no rule does both.** A flood that has reached the shared bound has sent the same as a tenant that means to stop just short of its own limit. The first must be refused for
+good, or its sender stalls, and the second must not. Only memory for every tenant's whole limit serves both.
 
-**Cost.** A Prometheus repeats such a request before any other, so its established series wait too, until writers are added. A gateway of 0.3.0 still answers 400.
+**What was kept.** The message names the cause. Series that go on are weighed against their own tenant's limit alone, or a sender that catches up after an hour would lose them to another's flood:
+`limits::a_tenant_that_is_hours_behind_catches_up_beside_a_flood`. So tenants whose series begin at different past times can pass the shared bound together, each up to its own limit.
+
+**Test.** `limits::known_issue_two_large_tenants_on_a_writer_are_refused_nothing_within_their_limits` is expected to fail.

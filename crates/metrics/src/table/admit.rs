@@ -81,10 +81,10 @@ fn refuse_series(part: &ParsedPart<'_>, row: u32, room: Option<Room>, refusals: 
                 name()
             )
         }),
-        Some(Room { series, .. }) => refusals.defer_row(reason, row, || {
+        Some(Room { series, .. }) => refusals.add_row(reason, row, || {
             format!(
                 "a writer's memory is full of active series, {series} of them tenant {tenant}'s, so {} \
-                 must wait: add writers, or raise --memory",
+                 cannot be added: add writers, or raise --memory",
                 name()
             )
         }),

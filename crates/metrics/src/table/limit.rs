@@ -180,22 +180,23 @@ impl SeriesLimit {
         most
     }
 
-    /// All tenants together stay under 1.5 times what is affordable. Past 4/3 of it, each also stays
-    /// under twice what is left. So the largest wait first, and there is always room for a small one.
+    /// New series keep all tenants together under 1.5 times what is affordable, and each under twice
+    /// what is left of that. So the largest are refused first, and there is always room for a small one.
     fn room(&self, pool: Pool, tenant: &str, claim: Option<Claim>) -> Room {
         let (counts, none, no_series) = (self.counts.lock(), Counts::default(), Census::default());
         let Counts { total, by_tenant } = counts.get(&pool).unwrap_or(&none);
         let mut room = Room { own: Room::UNBOUNDED, shared: Room::UNBOUNDED, series: 0 };
-        if !total.is_raised_by(claim) {
+        let census = by_tenant.get(tenant).unwrap_or(&no_series);
+        if !census.is_raised_by(claim) {
             return room;
         }
-        let census = by_tenant.get(tenant).unwrap_or(&no_series);
         room.series = census.peak(claim);
         let seed = treering_core::Tenant::from_stored(tenant).seed();
         let limit = self.overrides.of(seed).series.unwrap_or(self.per_tenant).min(self.affordable);
         room.own = limit.saturating_sub(room.series);
-        if !census.is_raised_by(claim) {
-            room.own = room.own.max(1);
+        if claim.is_some_and(|own| own.goes_on) {
+            // It is in memory already, and must not end for what another tenant began meanwhile.
+            return room;
         }
         let mut all = total.peak(claim);
         if all > self.affordable {
@@ -204,8 +205,7 @@ impl SeriesLimit {
             let excess = large.map(|own| own.peak(claim).saturating_sub(self.affordable));
             all = all.saturating_sub(excess.sum()).max(self.affordable);
         }
-        let open = (self.affordable + self.affordable / 3).saturating_sub(all);
-        room.shared = open.max(self.affordable.saturating_sub((2 * all + room.series).div_ceil(3)));
+        room.shared = self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
         room
     }
 
