@@ -36,7 +36,8 @@ stays a counter, and so does another that falls only twice and mostly rises. Bes
 `no_crash_loop_shows_a_reading_after_a_newer_one` generates up to eight restarts, from 20 s apart. The first attempt failed in 21 of 150,000 seeds, where the better
 replica had missed a whole run. So a known counter's fillers are also hidden beside any reset, unless the better replica rose for 200 s at the switch. All 150,000 then passed once.
 
-**Its cost.** Those fillers. A gauge that is named like a counter loses as many.
+**Its cost.** Those fillers. Gauges lost them too, until [the next fix](bug-ha-gauge-named-like-a-counter-vanishes.md).
 
 **What remains.** A counter with a gauge's name that restarts three times in ten minutes has the same samples as a gauge such as a heap's size, whose gaps must be filled.
-`pairs::known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` is expected to fail.
+`pairs::known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` is expected to fail. Likewise, a counter that mostly stands still and restarts
+twice in five minutes has the samples of a gauge such as `active_jobs_count`: `known_issue_a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice`.

@@ -5,7 +5,7 @@
 //! *stretch*. Of those, only such are shown as lie in order between the readings on either side, so
 //! that they add no fall but one that the better replica cannot have seen.
 
-use std::{cmp::Ordering, ops::Range};
+use std::ops::Range;
 
 use itertools::Itertools;
 
@@ -20,7 +20,7 @@ pub const REACH_MS: i64 = 3 * MAX_LAG_MS;
 const GAUGE_MS: i64 = 300_000;
 /// What rises so often within reach is taken for a counter, whatever its name.
 const COUNTER_RISES: usize = 8;
-/// Replicas are far apart if that is so many times what either has moved.
+/// A distance is far if it is so many times what the replicas have risen.
 const FAR_TRAVELS: f64 = 4.0;
 
 pub fn names_counter(name: &str) -> bool {
@@ -55,9 +55,16 @@ fn between(points: &[Point], first_ms: i64, last_ms: i64) -> Range<usize> {
     points[..end].partition_point(|point| point.time_ms <= first_ms)..end
 }
 
+fn falls(points: &[Point]) -> impl Iterator<Item = &[Point]> {
+    points.windows(2).filter(|pair| pair[1].value < pair[0].value)
+}
+
+fn rises(points: &[Point]) -> impl Iterator<Item = f64> {
+    points.windows(2).map(|pair| pair[1].value - pair[0].value).filter(|&rise| rise > 0.0)
+}
+
 fn falls_twice(points: &[Point]) -> bool {
-    let falls = points.windows(2).filter(|pair| pair[1].value < pair[0].value);
-    falls.tuple_windows().any(|(one, next)| next[1].time_ms - one[1].time_ms <= GAUGE_MS)
+    falls(points).tuple_windows().any(|(one, next)| next[1].time_ms - one[1].time_ms <= GAUGE_MS)
 }
 
 struct Stretch<'a> {
@@ -105,9 +112,12 @@ impl<'a> Stretch<'a> {
 
     fn judge(&self, is_counter: bool, is_shown: &mut [bool]) {
         let is_shown = &mut is_shown[self.positions.clone()];
-        let is_counter = is_counter || self.points.iter().any(|point| point.is_histogram);
-        if !is_shown.contains(&true) || self.is_gauge(is_counter) || self.are_unrelated(is_counter)
-        {
+        if !is_shown.contains(&true) {
+            return;
+        }
+        let is_histogram = self.points.iter().any(|point| point.is_histogram);
+        let (is_counter, restarts) = (is_counter || is_histogram, is_histogram || self.restarts());
+        if self.is_gauge(is_counter, restarts) || self.are_unrelated(is_counter) {
             return;
         }
         let (before, after) = (self.side(false), self.side(true));
@@ -116,7 +126,7 @@ impl<'a> Stretch<'a> {
         // one reset, if the better replica may have missed another.
         let blurs = |all: &'a [Point]| {
             falls_twice(self.near(all))
-                || is_counter && !is_settled && !all.is_sorted_by_key(|point| point.value)
+                || is_counter && restarts && !is_settled && falls(all).next().is_some()
         };
         if blurs(self.own) || blurs(self.theirs) {
             return is_shown.fill(false);
@@ -191,26 +201,30 @@ impl<'a> Stretch<'a> {
         &all[between(all, self.time_ms.start - GAUGE_MS, self.time_ms.end + GAUGE_MS)]
     }
 
-    fn is_gauge(&self, is_counter: bool) -> bool {
+    /// Whether it moves as a busy counter with resets does. Many gauges are named like counters.
+    fn restarts(&self) -> bool {
+        let both = [self.own, self.theirs].into_iter();
+        let steps = both.clone().flat_map(|all| all.windows(2));
+        let stays = steps.filter(|pair| pair[0].value == pair[1].value).count();
+        let risen: f64 = both.clone().flat_map(rises).sum();
+        let is_reset = |from: f64, to: f64| 2.0 * to < from || from - to > FAR_TRAVELS * risen;
+        both.clone().flat_map(rises).count() > stays
+            && both.flat_map(falls).all(|pair| is_reset(pair[0].value, pair[1].value))
+    }
+
+    fn is_gauge(&self, is_counter: bool, restarts: bool) -> bool {
         [self.own, self.theirs].into_iter().map(|all| self.near(all)).any(|near| {
-            let steps = |order| {
-                near.windows(2)
-                    .filter(move |own| own[1].value.partial_cmp(&own[0].value) == Some(order))
-                    .count()
-            };
-            let restarts =
-                || steps(Ordering::Less) <= 2 && steps(Ordering::Greater) * 2 > near.len();
+            let seldom_falls = || falls(near).count() <= 2 && rises(near).count() * 2 > near.len();
             near.iter().any(|point| point.is_gauge)
-                || falls_twice(near) && !(is_counter || restarts())
+                || falls_twice(near) && !(restarts && (is_counter || seldom_falls()))
         })
     }
 
     /// Whether one replica stays above the other for longer than a lag or a reset can explain, or far
     /// above it while nothing shows that they read a counter.
     fn are_unrelated(&self, is_counter: bool) -> bool {
-        let rises =
-            |all: &[Point]| all.windows(2).filter(|own| own[0].value < own[1].value).count();
-        let may_count = is_counter || rises(self.own).max(rises(self.theirs)) >= COUNTER_RISES;
+        let most_rises = rises(self.own).count().max(rises(self.theirs).count());
+        let may_count = is_counter || most_rises >= COUNTER_RISES;
         let stays_above = |high: &[Point], low: &[Point]| {
             let (high_last, low_last) = (high[high.len() - 1], low[low.len() - 1]);
             let overlap_ms =

@@ -357,6 +357,46 @@ async fn a_gauge_that_rises_and_falls_has_its_gaps_filled() {
 }
 
 #[tokio::test]
+async fn a_gauge_has_its_gaps_filled_whatever_its_name() {
+    let shapes: [fn(&mut StdRng, i64) -> i64; 7] = [
+        |random, _| random.random_range(40..=60),
+        |random, _| random.random_range(0..=5),
+        |random, _| random.random_range(0..=1),
+        |_, secs| 50 - secs / 100 % 3,
+        |_, secs| 5000 - secs,
+        |_, secs| 1000 + secs % 150,
+        |_, secs| 1000 + secs % 300,
+    ];
+    for (number, shape) in shapes.iter().enumerate() {
+        for seed in 0..60 {
+            let random = &mut StdRng::seed_from_u64(seed);
+            let name = ["threads", "thread_count", "connections_total"][seed as usize % 3];
+            let start = random.random_range(900..1200);
+            let outage = start..start + random.random_range(30..700);
+            let mut scrape = |secs| (secs, shape(random, secs) as f64);
+            let first = (0..2700).step_by(15).filter(|secs| !outage.contains(secs));
+            let first = first.map(&mut scrape).collect();
+            let scrapes = [first, (3..2700).step_by(15).map(scrape).collect()];
+            let shown = shown(&local().await, &rows(name, scrapes, false)).await;
+            assert_eq!(shown.len(), 180, "shape {number} as {name}, without {outage:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_counter_that_restarts_from_zero_again_and_again_falls_only_then() {
+    let restarts = [-100_000, 700, 790, 880, 970];
+    let value = |secs: i64| secs - restarts[restarts.partition_point(|&at| at <= secs) - 1];
+    let scrape = |skew: i64| move |secs: i64| (secs + skew, value(secs) as f64);
+    for start in (600..1100).step_by(20) {
+        let first = (1..2100).step_by(15).filter(|secs| !(start..start + 300).contains(secs));
+        let second = (8..2100).step_by(15).map(scrape(90)).collect();
+        let rows = rows("requests_total", [first.map(scrape(0)).collect(), second], false);
+        assert!(falls(&shown(&local().await, &rows).await) <= 4, "from {start}");
+    }
+}
+
+#[tokio::test]
 #[should_panic(expected = "a fall was invented")]
 async fn known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice() {
     let target = Target { restarts: vec![700, 760, 820], outages: vec![] };
@@ -364,6 +404,22 @@ async fn known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_onl
     let scrapes = [first, Replica { phase: 8, skew: 90, outages: vec![] }];
     let rows = rows("requests", scrapes.map(|own| target.scrapes(&own, 15)), false);
     assert!(falls(&shown(&local().await, &rows).await) <= 3, "a fall was invented");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fall was invented")]
+async fn known_issue_a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice() {
+    let value = |secs: i64| {
+        [(700, 9.0), (760, 0.0), (820, 1.0)]
+            .iter()
+            .find(|own| secs < own.0)
+            .map_or(0.0, |own| own.1)
+    };
+    let first = (1..2100).step_by(15).filter(|secs| !(730..1500).contains(secs));
+    let second = (8..2100).step_by(15).map(|secs| (secs + 90, value(secs))).collect();
+    let rows =
+        rows("errors_total", [first.map(|secs| (secs, value(secs))).collect(), second], false);
+    assert!(falls(&shown(&local().await, &rows).await) <= 2, "a fall was invented");
 }
 
 #[tokio::test]
