@@ -24,17 +24,15 @@ impl Count for WideSum {
     }
 }
 
-/// A schema, negated, and the bits of a zero threshold.
-type Layout = (i32, u64);
-/// A sum for each layout.
-pub type Sums = BTreeMap<Layout, Histogram<WideSum>>;
+/// A sum for each zero threshold, by its bits.
+pub type Sums = BTreeMap<u64, Histogram<WideSum>>;
 
-fn layout(sum: &Histogram<WideSum>) -> Layout {
-    (-sum.schema, sum.zero_threshold.to_bits())
+fn threshold(sum: &Histogram<WideSum>) -> u64 {
+    sum.zero_threshold.to_bits()
 }
 
 /// How far adding widens a zero bucket depends on the schemas that were added before. So terms of
-/// different layouts are kept apart, and added up at the end in one order.
+/// different zero thresholds are kept apart, and added up at the end in one order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Total {
     sum: Histogram<WideSum>,
@@ -76,8 +74,8 @@ impl Total {
     }
 
     fn add(&mut self, term: Histogram<WideSum>) -> usize {
-        let sum = match layout(&term) {
-            own if own == layout(&self.sum) => &mut self.sum,
+        let sum = match threshold(&term) {
+            own if own == threshold(&self.sum) => &mut self.sum,
             own => match self.others.entry(own) {
                 Entry::Occupied(known) => known.into_mut(),
                 Entry::Vacant(place) => return place.insert(term).memory_bytes(),
@@ -102,10 +100,10 @@ impl Total {
         self.saw_no_reset |= other.saw_no_reset;
     }
 
-    /// Adds up the layouts, the finest first. If there were several, returns what [`Self::reopen`] takes.
+    /// Adds up the sums, the lowest threshold first. If there were several, returns what [`Self::reopen`] takes.
     pub fn settle(&mut self) -> Option<Sums> {
         let mut sums = Some(mem::take(&mut self.others)).filter(|own| !own.is_empty())?;
-        sums.insert(layout(&self.sum), mem::take(&mut self.sum));
+        sums.insert(threshold(&self.sum), mem::take(&mut self.sum));
         let mut all = sums.values();
         self.sum = all.next()?.clone();
         for term in all {
@@ -140,5 +138,22 @@ impl Total {
         }
         let divisor = if as_mean { self.terms as f64 } else { 1.0 };
         Some(self.sum.map(|sum| sum.divided_by(divisor)).compact())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn terms_of_many_schemas_take_the_memory_of_one_sum() {
+        let term = |schema| Total::of(&Histogram { schema, count: 1.0, ..Histogram::default() });
+        let mut total = term(4);
+        for schema in [6, 2, 5, 3] {
+            total.merge(term(schema));
+        }
+        assert_eq!(total.memory_bytes(), term(2).memory_bytes());
+        assert!(total.settle().is_none());
+        assert_eq!((total.sum.schema, total.sum.count.divided_by(1.0)), (2, 5.0));
     }
 }

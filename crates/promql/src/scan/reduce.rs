@@ -337,9 +337,14 @@ mod tests {
         let (query, notes) = (Query::default(), &mut Notes::default());
         let fold = Fold { aggregation: Aggregation::Sum, grouping: Grouping::By(Vec::new()) };
         let mut reduce = Reduce::fold(Position::default(), fold);
-        for schema in [0, 3] {
+        for (schema, zero_threshold) in [(0, 0.0), (3, 0.5)] {
             let mut values = Values::absent(1);
-            values.set(0, Some(Histogram { schema, count: 1.0, ..Histogram::default() }.into()));
+            values.set(
+                0,
+                Some(
+                    Histogram { schema, zero_threshold, count: 1.0, ..Histogram::default() }.into(),
+                ),
+            );
             reduce.add(&query, LabelsRef::default(), &mut values, notes).unwrap();
         }
         let (old, _): (Reduce, Notes) = wire::decode(&reduce.encode(notes)).unwrap();
