@@ -38,7 +38,7 @@ use tokio_rustls::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::Service;
 
-use super::socket::Socket;
+use super::{socket::Socket, stall};
 
 /// Every sender reconnects at once when another node stops.
 const BACKLOG: u32 = 4096;
@@ -55,13 +55,13 @@ const DRAIN_TIME: Duration = Duration::from_secs(10);
 /// While the process is out of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 /// A client that stops reading is cut off after this, since its reply holds memory for queries.
-#[cfg(target_os = "linux")]
 const MAX_STALL: Duration = Duration::from_secs(60);
 
 pub struct Listener {
     socket: TcpListener,
     tls: Option<Certificate>,
     max_age: Range<Duration>,
+    max_stall: Duration,
 }
 
 impl Listener {
@@ -82,7 +82,7 @@ impl Listener {
         #[cfg(target_os = "linux")]
         rustix::net::sockopt::set_tcp_user_timeout(&socket, MAX_STALL.as_millis() as u32)?;
         socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        Ok(Self { socket: socket.listen(BACKLOG)?, tls, max_age: MAX_AGE })
+        Ok(Self { socket: socket.listen(BACKLOG)?, tls, max_age: MAX_AGE, max_stall: MAX_STALL })
     }
 
     pub fn certificate(&self) -> Option<Certificate> {
@@ -107,14 +107,15 @@ impl Listener {
                 _ = stream.set_nodelay(true);
                 let (routes, end) = (routes.clone(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
+                let limits = Limits { until, max_stall: self.max_stall };
                 match self.tls.as_ref().map(|tls| tls.acceptor.lock().clone()) {
                     None => {
-                        connections.spawn(converse(Socket::new(stream), peer, routes, until, end))
+                        connections.spawn(converse(Socket::new(stream), peer, routes, limits, end))
                     }
                     Some(tls) => connections.spawn(async move {
                         let handshake = timeout(HANDSHAKE_TIME, tls.accept(Socket::new(stream)));
                         if let Ok(Ok(stream)) = handshake.await {
-                            converse(stream, peer, routes, until, end).await;
+                            converse(stream, peer, routes, limits, end).await;
                         }
                     }),
                 };
@@ -163,14 +164,21 @@ fn load_tls(cert: &Path, key: &Path) -> Result<TlsAcceptor> {
     Ok(Arc::new(config).into())
 }
 
-/// Serves a connection until its client or `end` closes it, or a reply leaves after `until`.
+struct Limits {
+    until: Instant,
+    max_stall: Duration,
+}
+
+/// Serves a connection until its client or `end` closes it, a reply leaves after `until`, or one
+/// is not read for `max_stall`.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     peer: SocketAddr,
     routes: Router,
-    until: Instant,
+    Limits { until, max_stall }: Limits,
     end: CancellationToken,
 ) {
+    let stalled = CancellationToken::new();
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(ConnectInfo(peer));
         let is_old = Instant::now() > until;
@@ -179,13 +187,17 @@ async fn converse(
         }
         // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
         let closes = is_old && request.version() < Version::HTTP_2;
+        let stalled = (request.version() == Version::HTTP_2).then(|| stalled.clone());
         routes.clone().call(request).map_ok(move |mut response| {
             if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response
                     .headers_mut()
                     .insert(header::CONNECTION, HeaderValue::from_static("close"));
             }
-            response
+            match stalled {
+                Some(stalled) => stall::watch(response, max_stall, stalled),
+                None => response,
+            }
         })
     });
     let mut builder = auto::Builder::new(TokioExecutor::new());
@@ -193,12 +205,15 @@ async fn converse(
     builder.http2().max_concurrent_streams(MAX_STREAMS).enable_connect_protocol();
     let mut connection =
         pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-    tokio::select! {
-        biased;
-        _ = &mut connection => return,
-        () = end.cancelled() => connection.as_mut().graceful_shutdown(),
-    }
-    _ = connection.await;
+    let serve = async {
+        tokio::select! {
+            biased;
+            _ = &mut connection => return,
+            () = end.cancelled() => connection.as_mut().graceful_shutdown(),
+        }
+        _ = connection.await;
+    };
+    stalled.run_until_cancelled(serve).await;
 }
 
 #[cfg(test)]
@@ -240,5 +255,35 @@ mod tests {
                 assert!(started.elapsed() < Duration::from_secs(30), "the connection stayed");
             }
         }
+    }
+
+    #[tokio::test]
+    async fn an_http2_client_that_stops_reading_is_cut_off_and_a_slow_one_is_not() {
+        const REPLY_BYTES: usize = 32 << 20;
+        let mut listener = Listener::bind(([127, 0, 0, 1], 0).into(), None).unwrap();
+        listener.max_stall = Duration::from_secs(2);
+        let url = format!("http://{}", listener.address().unwrap());
+        let bytes: Arc<[u8]> = (0..REPLY_BYTES).map(|at| (at % 251) as u8).collect();
+        let kept = Arc::downgrade(&bytes);
+        let reply = async move || bytes::Bytes::from_owner(kept.upgrade().unwrap());
+        tokio::spawn(listener.serve(Router::new().fallback(reply), std::future::pending()));
+        let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+
+        let (mut slow, mut read) = (client.get(&url).send().await.unwrap(), Vec::new());
+        assert_eq!(slow.content_length(), Some(REPLY_BYTES as u64));
+        let started = Instant::now();
+        while let Some(chunk) = slow.chunk().await.unwrap() {
+            read.extend(chunk);
+            let share = read.len() as f64 / REPLY_BYTES as f64;
+            tokio::time::sleep_until(started + Duration::from_secs(5).mul_f64(share)).await;
+        }
+        assert!(read == *bytes);
+
+        let (unread, started) = (client.get(&url).send().await.unwrap(), Instant::now());
+        while Arc::strong_count(&bytes) > 1 {
+            assert!(started.elapsed() < Duration::from_secs(20), "the reply is still held");
+            sleep(Duration::from_millis(20)).await;
+        }
+        unread.bytes().await.map(drop).unwrap_err();
     }
 }

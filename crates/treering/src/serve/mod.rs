@@ -14,6 +14,7 @@ mod reload;
 mod rules;
 mod slack;
 mod socket;
+mod stall;
 mod telemetry;
 pub mod tenants;
 mod threads;
