@@ -71,7 +71,6 @@ Telegraf or Fluent Bit.
 - MinIO creates a missing object on `If-Match`, where S3 answers 404. That matters only once someone has deleted a map or manifest.
 - Remote write with any type but JSON is read as protobuf, so that a sender with a careless header keeps working.
 - UNAVAILABLE has no `RetryInfo`, which is optional.
-- Payloads are not signed, so only TLS protects a PUT on its way. Damage is found when the object is read.
 - If all three attempts at a slot vanish, the log waits 10 s. One simulated run in 60, at 10% failures, had a wait of 10.7 s,
   probably for this reason. A shorter limit would cancel PUTs when a store is merely slow.
 

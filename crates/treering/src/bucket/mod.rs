@@ -128,7 +128,6 @@ impl Bucket {
     }
 
     fn connect_s3(&self, mut builder: AmazonS3Builder) -> Result<Arc<dyn ObjectStore>> {
-        // Every object carries its own checksums, so hashing it again for the signature only costs CPU.
         builder = builder.with_unsigned_payload(true).with_http_connector(self.connector.clone());
         let by_precedence = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
         let Some(endpoints) = by_precedence.iter().find_map(|key| builder.get_config_value(key))
@@ -143,10 +142,66 @@ impl Bucket {
         }
         let connect = |endpoint| {
             let builder = builder.clone().with_config(AmazonS3ConfigKey::S3Endpoint, endpoint);
-            Self::build_s3(builder.with_allow_http(plain))
+            // Without TLS, only the signature lets the store refuse a body that was damaged on its way.
+            Self::build_s3(builder.with_allow_http(plain).with_unsigned_payload(!plain))
         };
         let mut stores =
             endpoints.split(',').map(connect).collect::<Result<Vec<Arc<dyn ObjectStore>>>>()?;
         Ok(if stores.len() == 1 { stores.remove(0) } else { Arc::new(Spread(stores)) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::ObjectStoreExt;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+    };
+    use treering_devstore::{Args, BUCKET, SECRET_ACCESS_KEY, Store};
+
+    use super::*;
+
+    /// No request's head has it.
+    const FRAGILE: u8 = 0xfe;
+
+    /// Passes a connection on, and flips a bit of each fragile byte that the client sends.
+    async fn damage(near: TcpStream, far: TcpStream) -> std::io::Result<()> {
+        let ((mut requests, mut client), (mut replies, mut store)) =
+            (near.into_split(), far.into_split());
+        tokio::spawn(async move { tokio::io::copy(&mut replies, &mut client).await });
+        let mut buffer = Vec::new();
+        while requests.read_buf(&mut buffer).await? > 0 {
+            let damaged = buffer.drain(..).map(|byte| byte ^ u8::from(byte == FRAGILE));
+            store.write_all(&Vec::from_iter(damaged)).await?;
+        }
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_put_that_is_damaged_on_a_link_without_tls_is_not_acknowledged() {
+        let (listen, latency) = (([127, 0, 0, 1], 0).into(), "0s".parse().unwrap());
+        let args = Args { listen, dir: None, memory: true, memory_limit: None, latency };
+        let store = Store::start(args).await.unwrap();
+        let address = store.url().replace("http://", "");
+        let link = TcpListener::bind(listen).await.unwrap();
+        let endpoint = format!("http://{}", link.local_addr().unwrap());
+        tokio::spawn(async move {
+            while let Ok((near, _)) = link.accept().await {
+                tokio::spawn(damage(near, TcpStream::connect(&address).await.unwrap()));
+            }
+        });
+        let variables = [
+            ("AWS_ENDPOINT", &*endpoint),
+            ("AWS_ACCESS_KEY_ID", "test"),
+            ("AWS_SECRET_ACCESS_KEY", SECRET_ACCESS_KEY),
+        ];
+        let bucket = format!("s3://{BUCKET}/p").parse::<Bucket>().unwrap();
+        let bucket = bucket.with_variables(variables.map(|(name, to)| (name.into(), to.into())));
+        let client = bucket.connect(Traffic::Data).unwrap();
+
+        client.put(&"sound".into(), vec![1; 99].into()).await.unwrap();
+        client.put(&"damaged".into(), vec![FRAGILE; 99].into()).await.unwrap_err();
+        client.get(&"damaged".into()).await.unwrap_err();
     }
 }
