@@ -51,8 +51,11 @@ impl Database {
             match self.tables[index].audit().await {
                 Ok(false) => {}
                 Ok(true) => {
-                    tracing::error!(database = %self.target.database, "a file of labels is lost: run treering fsck");
                     self.state.update(|state| state.tables[index].flush_now());
+                    // An owner that was paused may miss a file that its heir has compacted.
+                    if self.check_granted().await.is_ok() {
+                        tracing::error!(database = %self.target.database, "a file of labels is lost: run treering fsck");
+                    }
                 }
                 Err(error) => {
                     tracing::warn!(database = %self.target.database, %error, "an audit failed")

@@ -120,7 +120,7 @@ impl Database {
     }
 
     /// No seal stops a part that needs no slot, and an heir may have deleted what it repeats.
-    async fn check_granted(&self) -> Result<()> {
+    pub(super) async fn check_granted(&self) -> Result<()> {
         let map = within(WRITE_DEADLINE, "the map", self.cx.current_map()).await??;
         let is_granted = map.grants(self.target.database, self.target.token);
         is_granted.then_some(()).ok_or_else(|| self.target.moved())

@@ -4,6 +4,7 @@
 //! one with its log: `TREERING_SEEDS=1 TREERING_FIRST_SEED=7 RUST_LOG=info cargo test -p
 //! treering-cluster the_promises -- --nocapture`.
 
+mod audits;
 mod balance;
 mod changes;
 mod chaos;

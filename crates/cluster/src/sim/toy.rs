@@ -29,6 +29,8 @@ thread_local! {
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
     pub static SKIPS_REPEATS: Cell<bool> = const { Cell::new(false) };
+    /// Whether a table, like that of real metrics, looks now and then for the files that it lists.
+    pub static AUDITS: Cell<bool> = const { Cell::new(false) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -151,6 +153,7 @@ impl Engine for ToyEngine {
         Ok(Arc::new(ToyTable(
             Mutex::new(Head { list, ..Head::default() }),
             self.0 == Signal::Metrics,
+            files,
         )))
     }
 
@@ -196,7 +199,7 @@ impl Engine for ToyEngine {
 }
 
 /// With whether it is of metrics.
-struct ToyTable(Mutex<Head>, bool);
+struct ToyTable(Mutex<Head>, bool, Files);
 
 #[derive(Default)]
 struct Head {
@@ -264,6 +267,12 @@ impl Table for ToyTable {
         let head = self.0.lock();
         let records = head.frozen.iter().chain(&head.open).filter(|record| record.is_in(selection));
         Ok(wire::encode(&records.collect::<Vec<_>>()))
+    }
+
+    async fn audit(&self) -> Result<bool> {
+        let list = if AUDITS.get() { self.0.lock().list.to_vec() } else { Vec::new() };
+        let looks = list.iter().map(|file| self.2.check_presence(file));
+        Ok(futures::future::try_join_all(looks).await.is_err())
     }
 
     fn memory_bytes(&self) -> usize {
