@@ -18,6 +18,8 @@ const WRITES_PER_LATE: u32 = 200;
 const MOST_STEPS: usize = STEPS_PER_INTERVAL as usize / 2;
 /// Gateways hold parts for the tick that they know of, so they are told to stop this long before.
 const NOTICE: Duration = Duration::from_secs(1);
+/// For this long, a tick under which writes were late is not taken up from another writer.
+const LATE_TICK_AVOIDED_FOR: Duration = Duration::from_secs(30);
 
 pub(crate) struct Pace {
     longest: Duration,
@@ -32,6 +34,8 @@ struct State {
     window: Window,
     /// The steps that the last window had to spare. The tick is lengthened by what two agree on.
     last_spare: u32,
+    /// The longest tick of any writer when writes were last late, and when that was.
+    late_tick: Option<(Duration, Duration)>,
 }
 
 #[derive(Default)]
@@ -95,11 +99,22 @@ impl Pace {
         // short for nothing. So one step is tried while they are few and none is late.
         let spare = spare.max(u32::from(late[0] == 0 && late[1] * WRITES_PER_LATE <= writes * 2));
         let agreed = spare.min(std::mem::replace(&mut state.last_spare, spare));
+        if spare > 1 {
+            // The store has become quicker.
+            state.late_tick = None;
+        }
+        let tick = |steps| self.longest - self.step() * steps;
         let next = match late[0] > allowed.max(1) {
-            true => (steps + 1 + late[0] * 10 / writes).min(MOST_STEPS as u32),
-            // The longest tick sets the wait, so a shorter one gains nothing.
+            true => {
+                state.late_tick = Some((tick(steps).max(longest_other), now));
+                (steps + 1 + late[0] * 10 / writes).min(MOST_STEPS as u32)
+            }
+            // The longest tick sets most of the wait, so a shorter one gains little.
             false => {
-                let fits = |&own: &u32| self.longest - self.step() * own <= longest_other;
+                let avoided = state.late_tick.filter(|&(_, at)| now < at + LATE_TICK_AVOIDED_FOR);
+                let fits = |&own: &u32| {
+                    tick(own) <= longest_other && avoided.is_none_or(|(late, _)| tick(own) < late)
+                };
                 (0..steps).find(fits).unwrap_or(steps).min(steps.saturating_sub(agreed))
             }
         };
