@@ -279,10 +279,9 @@ As a control, the last release ran `minority` with the `access-log` and `sources
 | None | A simulated slow log had been halved, from 3 s a read, after a two-round replay failed it. | Restored. A short log is now read in one round. |
 | 41029, 42014 | Under frozen clocks, nodes with a few megabytes of data reached 870 MiB, and one aborted when it could not start a thread. | The check's fault. The first guess, uncharged memory for reading files, was wrong. Rust waits on a futex until an absolute time, which the kernel saw as past, so idle blocking threads ended at once and were replaced: one node had 8,025. With the deadline shifted too, the same seeds pass, with about 120 threads and 202 MiB. |
 | 41013 | Reads on all nodes waited up to 1.9 s, of 2 s allowed, while one node replayed six databases in a rolling restart. | Open. The first guess, a leaving coordinator, was wrong. |
-| 41002 | A writer that woke from a long pause logged that a file of labels was lost. Its heir had compacted it. | No answer was affected. |
+| 41002 | A writer that woke from a long pause logged that a file of labels was lost. Its heir had compacted it. | No answer was affected. [Fixed](bug-paused-owner-reports-false-loss.md). |
 
-Two simulations still pin the former flush interval and tick, so none has a tenth of requests failing with today's defaults.
-`recovery` does that with real nodes. The test that a failed takeover leaves nothing behind has no successor.
+Some tests were dropped or loosened on the way, and have since been [put back](weakened-tests.md).
 
 ### The runs while the code changed
 

@@ -279,3 +279,37 @@ impl Drop for Charge {
         self.query.release(self.bytes);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn limited() -> Query {
+        Query::new(Tenant::default(), QueryLimits { memory_bytes: 3200, ..QueryLimits::default() })
+    }
+
+    /// Runs shards in turn, each of which needs `bytes` and leaves its query a reply.
+    fn run_shards(query: &Query, count: usize, bytes: usize, reply_bytes: usize) -> Result<()> {
+        (0..count).try_for_each(|_| {
+            query.for_task().charge(bytes)?;
+            query.charge(reply_bytes)
+        })
+    }
+
+    #[test]
+    fn shards_that_fit_one_after_another_succeed() {
+        let query = limited();
+        run_shards(&query, 48, 2500, 10).unwrap();
+        assert_eq!(query.usage.whole.held_bytes.load(Ordering::Relaxed), 480);
+    }
+
+    #[test]
+    fn a_query_that_cannot_fit_alone_is_told_of_its_limit() {
+        for (bytes, reply_bytes) in [(4000, 0), (2000, 600), (100, 1000)] {
+            let refusal = run_shards(&limited(), 4, bytes, reply_bytes);
+            assert!(
+                matches!(refusal, Err(Error::Limit(cause)) if cause.contains("--query-memory"))
+            );
+        }
+    }
+}

@@ -84,11 +84,12 @@ async fn counts_and_searches_for_ids_read_a_small_share_of_a_file() {
     assert_eq!((sizes[0].entries, query.stats().requests), (300_000, 1));
 
     let id = trace_id(123_456);
-    for (needle, found) in [(&id[..], 1), (&id[5..21], 1), ("OutOfMemory", 0)] {
+    // The filter of a second block also passes this part of the id.
+    for (needle, found, most) in [(&id[..], 1, 4), (&id[5..21], 1, 5), ("OutOfMemory", 0, 4)] {
         let query = Query::default();
         assert_eq!(lines_with(&local, &query, needle).await.unwrap().len(), found);
         let stats = query.stats();
-        assert!(stats.requests <= 5 && stats.bytes_fetched < size / 10, "{needle}: {stats:?}");
+        assert!(stats.requests <= most && stats.bytes_fetched < size / 10, "{needle}: {stats:?}");
     }
 }
 

@@ -116,10 +116,20 @@ fn a_manifest_that_is_lost_damaged_or_rolled_back_is_restored_from_its_spare() {
 
 #[test]
 fn manifests_that_vanish_under_load_and_among_crashes_lose_nothing() {
+    delete_manifests_among_crashes(false);
+}
+
+#[test]
+fn nor_on_a_store_whose_if_match_creates_a_missing_object() {
+    delete_manifests_among_crashes(true);
+}
+
+fn delete_manifests_among_crashes(matches_the_missing: bool) {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = Cluster::start(seed, 3, hurried(DAY)).await;
             let world = &cluster.world;
+            world.store.faults.lock().matches_the_missing = matches_the_missing;
             let strike = async {
                 for _ in 0..8 {
                     let (host, range) = (world.any_host(), world.pick(0..3) as u32);
@@ -173,6 +183,19 @@ fn a_damaged_slot_fails_only_the_signals_and_times_that_it_held() {
             cluster.survives(Signal::Logs, slot, Some(damaged), 15).await;
         });
     }
+}
+
+#[test]
+fn an_emptied_slot_is_named_when_only_some_signals_are_replayed() {
+    simulate(async {
+        let cluster = Cluster::start(22, 1, Config { flush_bytes: 2000, ..Config::new("") }).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        cluster.send_now(Signal::Logs, 1).await;
+        clients.send(Signal::Traces, clients.records(200, 64, world.now())).await;
+        sleep(seconds(5)).await;
+        let slot = world.store.find("/log/").remove(0);
+        cluster.survives(Signal::Logs, slot, Some(Bytes::new()), 205).await;
+    });
 }
 
 #[test]
@@ -351,6 +374,22 @@ fn writes_go_on_beside_a_database_without_either_manifest_once_its_epoch_has_bee
         cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
         sleep(seconds(15)).await;
         assert!(count(&cluster, Signal::Logs).await >= 60);
+    });
+}
+
+#[test]
+fn fsck_finds_a_sound_slot_whose_records_belong_to_another_database() {
+    simulate(async {
+        let cluster = Cluster::start(28, 2, Config::new("")).await;
+        cluster.send_now(Signal::Logs, 8).await;
+        assert_eq!(cluster.problems().await, "");
+        cluster.world.hosts().iter().for_each(|host| host.kill());
+        // A slot's footer names its place, so the boundary is moved instead of the records.
+        let mut map = crate::Map::clone(&cluster.world.store.map().unwrap());
+        map.epochs[0].firsts[1] = treering_core::Key(map.epochs[0].firsts[1].0 / 2 * 3);
+        cluster.world.store.tamper(&layout::map(), Some(map.encode()));
+        let found = cluster.problems().await;
+        assert!(found.starts_with("logs in the log of database 0-1: a record"), "{found}");
     });
 }
 

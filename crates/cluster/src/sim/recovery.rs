@@ -199,13 +199,22 @@ fn reads_do_not_wait_for_a_planned_handoff() {
 
 #[test]
 fn no_lease_is_lost_while_a_tenth_of_store_requests_fail() {
+    let config = Config { flush_interval: seconds(120), ..Config::new("") };
+    leases_stay_while_a_tenth_of_requests_fail(&config);
+}
+
+#[test]
+fn nor_with_the_default_flush_interval() {
+    leases_stay_while_a_tenth_of_requests_fail(&Config::new(""));
+}
+
+fn leases_stay_while_a_tenth_of_requests_fail(config: &Config) {
     worst_of("10% of requests failing", async |seed| {
-        // So that flushes meet the failures too.
-        let config = Config { flush_interval: seconds(120), ..Config::new("") };
-        let cluster = Cluster::start(seed, 5, config).await;
+        let cluster = Cluster::start(seed, 5, config.clone()).await;
         let before = cluster.world.store.map().unwrap();
         cluster.world.store.faults.lock().error_rate = 0.1;
-        let wait = cluster.longest_wait(sleep(seconds(150))).await;
+        // So that flushes meet the failures too.
+        let wait = cluster.longest_wait(sleep(config.flush_interval + seconds(30))).await;
         let after = cluster.world.store.map().unwrap();
         assert_eq!(
             (before.coordinator, before.epochs.len()),

@@ -41,22 +41,25 @@ fn a_request_that_waits_for_48_logs_is_acknowledged_in_time() {
 
 /// The median and 99th percentile of acknowledgment, and the messages that a gateway sends one
 /// writer in a tick, when each gateway has nine requests a tick, as Larkspur's have on 48 nodes.
-fn busy_gateways(nodes: usize, skew_nanos: u64) -> (Duration, Duration, f64) {
+fn busy_gateways(
+    nodes: usize,
+    log_interval: Duration,
+    skew_nanos: u64,
+) -> (Duration, Duration, f64) {
     simulate(async {
-        // The counts of ticks and the limits on waits below follow from this interval.
-        let config = Config { log_interval: Duration::from_millis(200), ..Config::new("") };
+        let config = Config { log_interval, ..Config::new("") };
         let cluster = Cluster::start(0, nodes, config).await;
         for host in cluster.world.hosts() {
             *host.skew_nanos.lock() = cluster.world.pick(0..skew_nanos) as i64;
         }
         let load = |length| {
-            let gap = Duration::from_millis(22);
+            let gap = log_interval * 11 / 100;
             let sender = || cluster.under_load(gap, 4 * nodes as u64, sleep(length));
             futures::future::join_all((0..nodes).map(|_| sender()).collect::<Vec<_>>())
         };
         load(seconds(2)).await;
         *cluster.world.write_messages.lock() = 0;
-        let mut waits = load(seconds(5)).await.concat();
+        let mut waits = load(log_interval * 25).await.concat();
         waits.sort_unstable();
         let messages = *cluster.world.write_messages.lock() as f64;
         assert_eq!((cluster.client_errors(), cluster.world.violations()), (0, Vec::new()));
@@ -67,12 +70,15 @@ fn busy_gateways(nodes: usize, skew_nanos: u64) -> (Duration, Duration, f64) {
 
 #[test]
 fn a_busy_gateway_sends_a_writer_few_messages_whatever_their_clocks_say() {
-    let [aligned, apart] = [2_000_000, 90_000_000_000].map(|skew| busy_gateways(12, skew));
-    println!("p50, p99 and messages a tick: {aligned:?} with good clocks, {apart:?} with bad");
-    assert!(aligned.2 < 2.5 && apart.2 < 2.5);
-    // With no time lost on the way, the longest wait is a tick and the slowest PUT.
-    assert!(aligned.1.max(apart.1) < Duration::from_millis(425));
-    assert!(aligned.0 < Duration::from_millis(320));
+    for tick in [Duration::from_millis(200), Config::new("").log_interval] {
+        let [aligned, apart] =
+            [2_000_000, 90_000_000_000].map(|skew| busy_gateways(12, tick, skew));
+        println!("p50, p99 and messages a tick: {aligned:?} with good clocks, {apart:?} with bad");
+        assert!(aligned.2 < 2.5 && apart.2 < 2.5);
+        // With no time lost on the way, the longest wait is a tick and the slowest PUT.
+        assert!(aligned.1.max(apart.1) < tick + Duration::from_millis(225));
+        assert!(aligned.0 < tick + Duration::from_millis(120));
+    }
 }
 
 #[test]

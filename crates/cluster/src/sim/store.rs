@@ -49,6 +49,8 @@ pub struct Faults {
     /// That an object is absent is checked when a write is sent, and not again when it lands.
     pub checks_conditions_early: bool,
     pub refuses_if_match: bool,
+    /// `If-Match` creates an object that is missing, as on MinIO.
+    pub matches_the_missing: bool,
     /// Writes past this rate, and past a second's worth at once, are refused.
     pub puts_per_second: Option<f64>,
     /// Added to every read of a slot, as on a slow link.
@@ -131,6 +133,7 @@ impl Store {
             PutMode::Update(_) if faults.refuses_if_match => {
                 return Err(Error::Precondition { path: name, source });
             }
+            PutMode::Update(_) if faults.matches_the_missing && current.is_none() => {}
             PutMode::Create if current.is_some() => {
                 return Err(Error::AlreadyExists { path: name, source });
             }

@@ -48,7 +48,7 @@ impl Node {
     }
 
     fn task(&self, steps: Range<i64>) -> Count {
-        Count { steps, world: self.0.clone() }
+        Count { steps, text: "count", world: self.0.clone() }
     }
 
     async fn ask(&self, steps: Range<i64>) -> Vec<usize> {
@@ -117,6 +117,7 @@ impl Helpers for Node {
 #[derive(Clone, Serialize)]
 struct Count {
     steps: Range<i64>,
+    text: &'static str,
     #[serde(skip)]
     world: Arc<Mutex<World>>,
 }
@@ -251,13 +252,15 @@ async fn a_crowd_shares_one_run_and_none_misses_a_write_from_before_it_came() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_answer_serves_no_other_tenant_or_keys_and_is_not_given_unchecked() {
+async fn an_answer_serves_no_other_tenant_task_or_keys_and_is_not_given_unchecked() {
     let node = Node::new();
     node.ask(1..5).await;
     for other in [node.shard("b"), node.shard("a").within(&Key(7).into())] {
         other.reusing(node.task(1..5)).await.unwrap();
     }
-    assert_eq!(node.0.lock().computed.len(), 3);
+    node.shard("a").reusing(Count { text: "other", ..node.task(1..5) }).await.unwrap();
+    node.ask(1..5).await;
+    assert_eq!(node.0.lock().computed.len(), 4);
     node.0.lock().is_cut_off = true;
     assert!(node.shard("a").reusing(node.task(1..5)).await.is_err());
 }

@@ -79,14 +79,16 @@ pub async fn flush(database: &Stepped, sequence: i64) {
 
 #[tokio::test]
 async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
-    let (database, mut early_bytes) = (Stepped::new().await, 0);
+    let (database, mut sizes) = (Stepped::new().await, Vec::new());
     for hour in 0..60 {
         store(&database, &scrape(pods_at(hour), hour * HOUR_MS, 1.0)).await;
         flush(&database, hour).await;
-        early_bytes = if hour == 5 { database.table.memory_bytes() } else { early_bytes };
+        sizes.push(database.table.memory_bytes());
     }
-    // The shards of the map grow one by one, so its size varies a little with which series it has.
-    assert!(database.table.memory_bytes() <= early_bytes * 21 / 20);
+    // Each hour's series leave the size a few hundred bytes above a floor, which must not rise.
+    let (early_bytes, most_bytes) = (sizes[5], sizes[5] * 51 / 50);
+    assert!(sizes[30..].iter().any(|&bytes| bytes <= early_bytes), "{sizes:?}");
+    assert!(sizes.iter().all(|&bytes| bytes <= most_bytes), "{sizes:?}");
 
     let (engine, mut list) = (MetricsEngine::default(), database.list.lock().to_vec());
     let job = engine.plan(&list, Phase::Live).pop().unwrap();
@@ -97,7 +99,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
     let bounds = treering_core::Bounds::ALL;
     assert_eq!(engine.verify(&database.files, &list, bounds).await.unwrap(), 60 * 2000);
     let successor = engine.open(database.files.clone(), list.into()).await.unwrap();
-    assert!(successor.memory_bytes() <= early_bytes * 21 / 20);
+    assert!(successor.memory_bytes() <= most_bytes);
 }
 
 #[tokio::test]

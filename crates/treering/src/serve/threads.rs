@@ -92,3 +92,42 @@ impl Spawner for Lanes {
         account.spawn(task).detach();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Serve {
+        #[command(flatten)]
+        args: crate::serve::args::Args,
+    }
+
+    #[test]
+    fn no_work_yields_its_cores_to_other_programs() {
+        let args = Serve::parse_from(["serve", "--store", "s3://bucket"]).args;
+        let threads = Threads::start(2, &args.shares()).unwrap();
+        let niceness = || rustix::process::getpriority_process(None).unwrap();
+        for lane in [
+            Lane::Control,
+            Lane::Ingest,
+            Lane::Takeover,
+            Lane::Flush,
+            Lane::Compaction,
+            Lane::Queries,
+        ] {
+            let (tell, told) = std::sync::mpsc::channel();
+            threads.lanes().spawn(lane, Box::pin(async move { tell.send(niceness()).unwrap() }));
+            assert_eq!(told.recv().unwrap(), niceness());
+        }
+        for runtime in [&threads.transfers, &threads.rules] {
+            let found = runtime.spawn(async move {
+                [niceness(), tokio::task::spawn_blocking(niceness).await.unwrap()]
+            });
+            assert_eq!(runtime.block_on(found).unwrap(), [niceness(); 2]);
+        }
+        threads.abandon();
+    }
+}
