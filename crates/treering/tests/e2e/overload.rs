@@ -280,3 +280,27 @@ fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_aga
     assert_eq!(count_lines(url, "backlog"), REQUESTS * LINES);
     assert_within_memory(&cluster);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+#[should_panic(expected = "a node peaked at")]
+fn known_issue_connections_that_stop_in_their_heads_stay_within_the_memory() {
+    use std::{io::Write, net::TcpStream};
+
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let cluster = Cluster::start(1, &[MEMORY]);
+    let head = format!("GET /ready HTTP/1.1\r\nx: {}", "x".repeat(70_000));
+    let open = |_| {
+        let mut stream = TcpStream::connect(cluster.url(0).trim_start_matches("http://")).unwrap();
+        stream.write_all(head.as_bytes()).unwrap();
+        stream
+    };
+    let _open = Vec::from_iter((0..9000).map(open));
+    for _ in 0..200 {
+        assert_within_memory(&cluster);
+        thread::sleep(Duration::from_millis(100));
+    }
+}

@@ -1,0 +1,63 @@
+# Tests that were dropped or loosened after 0.2.1
+
+Each was compared with c2538e2, and put back where the code allows.
+
+## Bounds and workloads
+
+| Test | Outcome |
+| --- | --- |
+| Failed takeovers leave nothing behind | Back, in `sim::gaps`. |
+| A tenth of store requests fail | Also runs with the default flush interval, for 30 s longer than that, so that flushes meet the failures. No lease moves in 20 seeds. The longest wait was 5.0 s. |
+| A busy gateway's messages | Runs at the default tick as well as at 200 ms. The bounds are the old ones at 200 ms, and rise with the tick: p99 is 473 ms at the default, of 500 allowed. |
+| A writer's memory under churn | The old bound, with no slack, holds for the least of the last 30 hours. Every hour and the successor may be 2% above it, where the last could be 5%. The old form cannot hold: the size moves between 150,528 and 151,448 bytes from hour to hour, with no trend. |
+| Requests of a search of lines | 4 again for a whole id and for an absent word. A part of an id takes 5, since it also passes the filter of one block that lacks it. |
+| Bytes of a search of late spans | Bounded again, by 3 requests and 4,500 bytes. It takes 4,139. The old 2,000 cannot hold: format 2 keeps trace ids in a table, and a page of 2,048 is read. |
+| The outside check's short pause | Stays at 0.7 to 2.4 s, which takes in the old 1.2 to 2.4 s. It begins where heirs start to read, which was at 1.1 s and is at 0.7 s. |
+| The log's tick | Unchanged. It was near its bound because of [a bug](bug-tick-probe-makes-writes-late.md). |
+
+## Names that were gone
+
+These are written again:
+
+| Test | Difference |
+| --- | --- |
+| `fsck_finds_a_sound_slot_whose_records_belong_to_another_database` | A slot now names its log, so the test moves a range's boundary. The message is the same. |
+| `an_emptied_slot_is_named_when_only_some_signals_are_replayed` | Only that signal's queries must fail. The gap closes within 180 s of the restore, as it does now, and not 15. |
+| `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does` | The unsent reply is larger, since queries may now pass their share by an eighth. |
+| `work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out` | |
+| `in_a_storm_some_heavy_queries_finish_and_every_modest_one` | Modest is up to a 32nd of the memory, which is today's rule. It was a tenth. |
+| `a_query_that_cannot_fit_alone_is_told_of_its_limit`, `shards_that_fit_one_after_another_succeed` | The shards run in turn. The queue that made them do so is gone, with its waits: a node now gets one task for all its keys. |
+| `an_answer_serves_no_other_tenant_task_or_keys` | Its successor had lost the case of another task. |
+| `no_work_yields_its_cores_to_other_programs` | Covers the budget's threads too. |
+
+These have successors. They were matched by subject, and their assertions were not compared one by one.
+
+| Test of 0.2.1 | Successor |
+| --- | --- |
+| `a_lost_manifest_is_not_taken_for_a_new_database` | `a_manifest_that_is_lost_damaged_or_rolled_back_is_restored_from_its_spare`, `a_database_without_files_is_not_taken_for_new` |
+| `a_manifest_from_before_a_takeover_does_not_hide_the_later_log` | `a_rollback_to_before_takeovers_that_no_map_recorded_loses_nothing` |
+| `waking_a_database_does_not_hide_that_its_manifest_was_rolled_back` | `…_that_its_manifest_and_spare_were_rolled_back` |
+| `a_lost_slot_is_not_taken_for_the_end_of_its_log` | `a_lost_slot_is_noticed_if_any_later_one_left_after_it_was_stored` |
+| `writes_go_on_beside_a_damaged_database_once_its_epoch_has_been_ended` | `writes_go_on_beside_a_database_without_either_manifest_…` |
+| `a_slot_gives_back_its_records_and_any_damage_is_named` | `a_section_gives_back_its_records_and_any_damage_is_noticed`, and that of footers |
+| `one_nodes_flags_do_not_set_the_retention_or_the_horizon_but_most_nodes_do` | The first two of `sim::settings` |
+| `a_store_that_is_slow_for_all_gets_few_hedges` | `a_store_that_turns_slow_for_all_gets_few_hedges` |
+| `throttling_and_refused_credentials_count_as_failures` | `only_a_reply_that_settles_its_request_is_an_answer` |
+| `three_overlapping_owners_lose_and_double_nothing`, `each_safeguard_of_a_database_is_needed` | The models `shared_log` and `files` |
+| `a_task_that_names_its_metric_does_not_queue_behind_those_that_name_nothing` | `a_standing_queue_is_shed_from_its_end_while_cheap_queries_go_on` |
+| `heavy_tasks_give_way_to_writes_before_modest_ones_do` | `as_the_process_fills_heavy_queries_are_stopped_first` |
+| `an_endless_query_leaves_most_of_its_core_to_writes_that_wait`, `only_a_busy_thread_on_a_contested_core_rests` | `heavy_queries_have_only_their_floor_while_writes_use_every_core` |
+| `a_flow_queues_for_cores_behind_itself_only` | `flows_take_turns_at_the_cores_and_a_request_that_gets_none_is_refused` |
+| `a_late_record_voids_an_answer_wherever_it_lies`, `retention_voids_an_answer_once_the_floor_reaches_its_time` | `a_moved_window_computes_its_edge_and_what_a_write_or_the_floor_has_touched`, `any_windows_among_any_writes_get_the_uncached_answer` |
+| `newer_files_leave_an_answer_about_the_past_in_use` | `flushes_compactions_handoffs_and_dormancy_change_nothing` |
+| `an_answer_that_cannot_be_checked_is_not_given` | `an_answer_serves_no_other_tenant_task_or_keys_and_is_not_given_unchecked` |
+| `a_silent_pipe_is_replaced_and_a_refusal_is_remembered` | `a_silent_pipe_is_replaced_and_one_with_a_slow_call_is_not`. Nothing falls back from a refused pipe now. |
+| `a_lost_file_of_samples_stops_only_the_writes_that_it_may_contradict` | `a_lost_file_of_samples_defers_only_the_samples_that_it_may_contradict` |
+| `lost_labels_close_only_metrics_and_end_the_epoch` | `after_labels_are_lost_only_the_queries_that_need_them_fail` |
+| `landmarks_lead_to_the_series_that_a_whole_pass_finds` | `any_series_of_a_block_is_read_alone_in_any_order_and_any_window` |
+| `every_entry_is_found_while_the_map_grows_by_any_steps` | `each_number_is_there_once_and_no_insert_moves_many`, `every_series_is_found_as_the_set_grows_and_shrinks` |
+| `a_large_family_yields_every_match_and_few_others_as_members_end`, `streaks_find_the_rows_that_a_plain_scan_does` | `a_repeated_selector_finds_every_series_that_was_acknowledged_before_it`, `histories_in_which_series_end_and_come_back_match_the_model` |
+| `errors_during_an_upgrade_or_long_after_a_link_is_cut_are_caught` | `errors_during_an_upgrade_while_nodes_leave_or_…` |
+
+Two went with their code. `a_filter_from_the_first_version_names_no_labels` read a message of a version that cannot share a cluster with this one.
+`small_requests_share_turns_until_one_proves_large` tested shared turns at decoding, and every request now takes a turn of its own.
