@@ -358,4 +358,8 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bug-unstored-alert-never-resolved.md), and excused |
 | New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
 | A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
-| A restored spare's horizon was 222 s ahead, where 195 are allowed | `damage` 4 | Seen once, and not explained |
+| After an outage of 260 s, renames and kills, five ended alerts fired on for 4 to 5 minutes | `alerts` 2, 10 minutes | **Open**, and not excused. No firing alert was dropped. |
+| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | The check's fault. The horizon is lifted from the latest that the store's time can be, which is less certain while no map is written. |
+
+Run 43001 was repeated on one machine, as `mixed` for 630 s with a retention of 10 minutes and every probe but `rule`. On `7f98c05` every promise held, in 37,477
+acknowledged records and 30,032 answers of probes. That fits the guess that 43001's probes had outlasted their retention. Its own history was not judged again.

@@ -33,6 +33,7 @@ async fn alerts_follow_their_conditions_through_renames_crashes_and_outages() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn queries_are_exact_or_name_the_damage_until_it_is_restored() {
-    let flags = ["--scenario=damage", "--seed=1", "--duration=100s", "--nodes=3", "--rate=1"];
-    every_promise_holds(&flags).await;
+    let flags = ["--scenario=damage", "--seed=6", "--duration=100s", "--nodes=3", "--rate=1"];
+    let aim = ["--targets=manifest-and-spare,log", "--manners=deleted"];
+    every_promise_holds(&[&flags[..], &aim].concat()).await;
 }

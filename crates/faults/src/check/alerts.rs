@@ -12,10 +12,10 @@ const CHANGED_WITHIN_US: i64 = 100_000_000;
 /// The longest that a group waits for senders after an outage.
 const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
 
-/// Whether a change that became due at `since_us` is overdue at `now_us`.
-fn is_overdue(faults: &[&Entry], since_us: i64, now_us: i64) -> bool {
+/// The time between these that was free of faults.
+fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
     let overlap = |fault: &&Entry| (fault.end_us.min(now_us) - fault.start_us.max(since_us)).max(0);
-    now_us - since_us - faults.iter().map(overlap).sum::<i64>() > CHANGED_WITHIN_US
+    now_us - since_us - faults.iter().map(overlap).sum::<i64>()
 }
 
 /// A known issue: an alert that was sent in an outage is in no checkpoint. If its group is renamed, and its evaluator
@@ -57,8 +57,9 @@ pub fn check(history: &[Entry], report: &mut Report) {
         let mut held = held.map(|(poll, ids)| (*poll, ids.contains(id)));
         let awaited = held.by_ref().take_while(|(_, is_firing)| !is_firing).last();
         if let Some((poll, _)) = awaited {
-            slowest_firing_us = slowest_firing_us.max(poll.start_us - began_us);
-            if is_overdue(&faults, began_us, poll.start_us) {
+            let waited_us = calm_us(&faults, began_us, poll.start_us);
+            slowest_firing_us = slowest_firing_us.max(waited_us);
+            if waited_us > CHANGED_WITHIN_US {
                 report.flag(Violation::AlertMissed, poll, format_args!("{name} has not fired"));
             }
         }
@@ -70,8 +71,9 @@ pub fn check(history: &[Entry], report: &mut Report) {
             if fired.is_some_and(|(poll, _)| may_be_unstored(history, poll.end_us)) {
                 continue;
             }
-            slowest_ending_us = slowest_ending_us.max(poll.start_us - ended_us);
-            if is_overdue(&faults, ended_us, poll.start_us) {
+            let waited_us = calm_us(&faults, ended_us, poll.start_us);
+            slowest_ending_us = slowest_ending_us.max(waited_us);
+            if waited_us > CHANGED_WITHIN_US {
                 report.flag(Violation::AlertLingered, poll, format_args!("{name} still fires"));
             }
         }
@@ -79,7 +81,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
     if !polls.is_empty() {
         let renames = history.iter().filter(|it| matches!(it.event, Event::Rename)).count();
         let figure = format!(
-            "alerts: {conditions} conditions and {renames} rule files; the slowest fired after {} s and resolved after {} s",
+            "alerts: {conditions} conditions and {renames} rule files; faults apart, the slowest fired after {} s and resolved after {} s",
             slowest_firing_us / 1_000_000,
             slowest_ending_us / 1_000_000
         );

@@ -39,6 +39,12 @@ impl<'a> Damages<'a> {
             .flat_map(|(_, objects)| *objects)
     }
 
+    /// The rounds in which the map was damaged.
+    pub fn of_map(&self) -> impl Iterator<Item = &'a Entry> {
+        let rounds = self.rounds.iter().filter(|(_, objects)| objects.iter().any(|it| it == "map"));
+        rounds.map(|(round, _)| *round)
+    }
+
     pub fn have_map(&self, start_us: i64, end_us: i64) -> bool {
         self.between(start_us, end_us).any(|object| object == "map")
     }

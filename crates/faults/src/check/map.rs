@@ -7,7 +7,8 @@ use crate::history::{Entry, Epoch, Event, Settings, Status};
 
 /// The horizon is rounded up to this.
 const ALIGNMENT_MS: i64 = 15_000;
-/// A spare map that is put in the map's place has its horizon this much further ahead.
+/// A spare map that is put in the map's place has its horizon this much further ahead, and by as long as there was no
+/// map from which to tell the store's time.
 const SPARE_LEAD_MS: i64 = 60_000;
 
 /// The floor moves with each write of the map, and a fault may hold that up for this long after its end.
@@ -27,8 +28,11 @@ fn longest_lag_us(faults: &[&Entry], now_us: i64) -> i64 {
 
 /// The furthest that the horizon may be when the entry ends.
 pub fn latest_horizon_ms(entry: &Entry, settings: &Settings, damages: &Damages) -> i64 {
-    let is_cured = damages.have_map(entry.start_us - SPARE_LEAD_MS * 1000, entry.end_us);
-    let lead_ms = settings.max_future_ms + ALIGNMENT_MS + if is_cured { SPARE_LEAD_MS } else { 0 };
+    let lifts_ms = damages.of_map().filter(|round| round.start_us < entry.end_us).map(|round| {
+        let lift_ms = SPARE_LEAD_MS + (round.end_us - round.start_us) / 1000;
+        lift_ms - (entry.start_us - round.end_us).max(0) / 1000
+    });
+    let lead_ms = settings.max_future_ms + ALIGNMENT_MS + lifts_ms.fold(0, i64::max);
     entry.end_us / 1000 + CLOCK_MARGIN_MS + lead_ms
 }
 
