@@ -355,7 +355,7 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | A restored slot's sample lost to a later, conflicting value | `damage` 3 | Fixed |
 | A lost file of labels made queries blame a sound slot | `loss` 3 | Fixed |
 | An HA pair's gauge lost its second replica's samples | 43001 | Fixed |
-| An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bug-unstored-alert-never-resolved.md), and excused |
+| An alert that fired in an outage was left to lapse | `alerts` 1 | [Open](bug-unstored-alert-never-resolved.md), and excused. One run showed the like of an alert that fired 2 s before the outage, and whose evaluator was then paused. |
 | New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
 | A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
 | After an outage of 260 s, renames and kills, five ended alerts fired on for 4 to 5 minutes | `alerts` 2, 10 minutes | **Open**, and not excused. No firing alert was dropped. |

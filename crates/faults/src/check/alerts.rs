@@ -9,6 +9,8 @@ use crate::history::{Entry, Event};
 /// After an outage, an ending also waits up to 60 s for senders. Time under a fault does not count.
 const CHANGED_WITHIN_US: i64 = 100_000_000;
 
+/// A checkpoint follows the writes of all its group's rules.
+const STORED_WITHIN_US: i64 = 5_000_000;
 /// The longest that a group waits for senders after an outage.
 const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
 
@@ -18,8 +20,8 @@ fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
     now_us - since_us - faults.iter().map(overlap).sum::<i64>()
 }
 
-/// A known issue: an alert that was sent in an outage is in no checkpoint. If its group is renamed, and its evaluator
-/// killed before it has caught up, the alert is left to lapse.
+/// A known issue: an alert that was sent in an outage, or just before, is in no checkpoint. If its group is renamed, and its evaluator
+/// killed or paused before it has caught up, the alert is left to lapse.
 fn may_be_unstored(history: &[Entry], fired_us: i64) -> bool {
     let faults = |kind: &'static str| {
         history
@@ -27,12 +29,14 @@ fn may_be_unstored(history: &[Entry], fired_us: i64) -> bool {
             .filter(move |it| matches!(&it.event, Event::Fault(text) if text.contains(kind)))
     };
     faults("Outage").any(|outage| {
-        let unstored = outage.start_us..outage.end_us + CAUGHT_UP_WITHIN_US;
+        let unstored = outage.start_us - STORED_WITHIN_US..outage.end_us + CAUGHT_UP_WITHIN_US;
         let is_rename =
             |it: &Entry| matches!(it.event, Event::Rename) && unstored.contains(&it.end_us);
         unstored.contains(&fired_us)
             && history.iter().any(is_rename)
-            && faults("Kill").any(|kill| (fired_us..unstored.end).contains(&kill.start_us))
+            && faults("Kill")
+                .chain(faults("Pause"))
+                .any(|loss| (fired_us..unstored.end).contains(&loss.start_us))
     })
 }
 

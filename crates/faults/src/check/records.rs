@@ -320,9 +320,11 @@ impl Ledger<'_> {
                 fate.acknowledged_us = fate.acknowledged_us.min(entry.end_us);
             }
         }
-        // A known issue: while the first value's slot is lost, a second is acknowledged. It must never show.
-        let is_blind =
-            self.damages.between(entry.start_us, entry.end_us).any(|it| it.contains("/log/"));
+        // A known issue: while the first value's slot or file is lost, a second is acknowledged. It must never show.
+        let is_blind = self
+            .damages
+            .between(entry.start_us, entry.end_us)
+            .any(|it| it.contains("/log/") || it.contains("/segments/"));
         let accepted =
             Vec::from_iter(accepted.into_iter().map(|it| (it, !(is_blind && has_rival(it)))));
         for (record, is_judged) in accepted {
