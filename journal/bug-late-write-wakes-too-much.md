@@ -46,6 +46,4 @@ database's every series in memory.
 
 After a change of coordinator, a request that spans several dormant epochs now needs a write of the map for each, and may get a 503 meanwhile.
 
-**Still open.** An old epoch that is written without a pause of `--quiet-after` never goes dormant, so one that does not fit beside it gets 503 until those
-writes end. No fix was tried: an owner would have to close a database that is not yet compacted and swept, at the coordinator's word.
-`known_issue_an_old_epoch_that_is_written_without_pause_keeps_its_turn` shows it.
+Turns that never ended were [a bug of their own](bug-open-old-epoch-starves-wakes.md).

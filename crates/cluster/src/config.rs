@@ -44,6 +44,11 @@ impl Config {
         Settings { retention, max_future, ranges_per_writer }
     }
 
+    /// About how long a database of an ended epoch stays open after its last write.
+    pub(crate) fn turn(&self) -> Duration {
+        self.quiet_after + self.delete_after
+    }
+
     pub fn new(address: impl Into<String>) -> Self {
         Self {
             address: address.into(),

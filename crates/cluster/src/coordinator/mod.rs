@@ -64,7 +64,9 @@ impl Coordinator {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
-        let willing = self.with_roster(|roster, now| roster.hear(heartbeat, now))?;
+        let (willing, is_wake_overdue) = self.with_roster(|roster, now| {
+            (roster.hear(heartbeat, now), roster.sleepers.is_overdue(now))
+        })?;
         if is_urgent {
             self.news.notify_one();
         }
@@ -76,7 +78,7 @@ impl Coordinator {
             asked.renewal.inspect(|&renewal| cx.accept_lease(renewal));
             read_leases.request = ReadLease::request(&map, cx.id, now);
         }
-        Ok(HeartbeatReply { changed: map.changed, read_leases })
+        Ok(HeartbeatReply { changed: map.changed, is_wake_overdue, read_leases })
     }
 
     pub fn request_scale(&self, request: ScaleRequest) -> Result<()> {

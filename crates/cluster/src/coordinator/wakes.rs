@@ -21,6 +21,10 @@ const FIRST_EPOCHS: f32 = 2.0;
 const ROUNDING: f32 = 1e-4;
 /// Longer than senders back off.
 const KEEP_PLACE_FOR: Duration = Duration::from_secs(60);
+/// Longer than a place is kept, so that a sender that has left ends no turn.
+const OVERDUE_AFTER: Duration = Duration::from_secs(65);
+/// An epoch is small if it holds one part in this many of the free memory.
+const SMALL_PARTS: f32 = 8.0;
 
 /// What a coordinator remembers of databases that are dormant, or may become so.
 #[derive(Default)]
@@ -54,6 +58,10 @@ impl Sleepers {
         });
     }
 
+    pub fn is_overdue(&self, now: Duration) -> bool {
+        self.asked_at.values().any(|&(since, _)| now >= since + OVERDUE_AFTER)
+    }
+
     /// Since when records have waited for a database, if they have.
     pub fn asked_since(&self, id: DatabaseId) -> Option<Duration> {
         Some(self.asked_at.get(&id)?.0)
@@ -66,6 +74,8 @@ pub(super) struct Room<'a> {
     epochs: f32,
     /// Of one writer's memory, below [`ROOMY_SHARE`].
     spare_share: f32,
+    /// The same below its limit, while small databases need no turn.
+    free_share: Option<f32>,
     /// The epochs with a database that is open or loading, with one that is loading, and with one
     /// of unknown size that is.
     awake: BTreeSet<usize>,
@@ -81,17 +91,21 @@ fn weight(map: &Map, index: usize) -> f32 {
 
 impl<'a> Room<'a> {
     pub fn new(map: &Map, roster: &'a Roster) -> Self {
-        let (epochs, spare_share, awake, blind, loading) = Default::default();
+        let (epochs, spare_share, free_share, awake, blind, loading) = Default::default();
         let shares = &roster.sleepers.shares;
-        let mut room = Self { shares, epochs, spare_share, awake, blind, loading };
+        let mut room = Self { shares, epochs, spare_share, free_share, awake, blind, loading };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
-        let mut open = 0.0;
+        let (mut open, mut ended_sums) = (0.0, Vec::new());
         for index in 0..map.epochs.len() {
             let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
             for database in map.databases_of(index) {
                 let lease = database.holding.leases().next();
                 match lease.and_then(|lease| roster.report(database.id, lease)) {
                     _ if matches!(database.holding, Holding::Dormant(_)) => {}
+                    // It would never end its turn, so it takes none.
+                    Some(report) if has_ended && report.cannot_sleep => {
+                        held += report.resident_share
+                    }
                     Some(report) if !report.is_loading => shares.push(report.resident_share),
                     _ if has_ended => room.note_loading(map, index, database.id),
                     _ => {}
@@ -104,6 +118,7 @@ impl<'a> Room<'a> {
             (held, largest) = (held + sum, largest.max(sum / known.max(ROUNDING)));
             if has_ended && known > 0.0 {
                 open += known;
+                ended_sums.push(sum);
                 room.awake.insert(index);
             }
         }
@@ -114,13 +129,20 @@ impl<'a> Room<'a> {
         let further = fitting(ROOMY_SHARE).min(FIRST_EPOCHS.max(open * 2.0));
         room.epochs += assured.max(further);
         room.spare_share += writers as f32 * ROOMY_SHARE - held;
+        // Those that were small may have grown, as in an import.
+        let free = writers as f32 - held;
+        let large = ended_sums.iter().filter(|&sum| sum * SMALL_PARTS > free).count();
+        room.free_share = (large <= 1).then_some(free);
         room
     }
 
     fn note_loading(&mut self, map: &Map, index: usize, id: DatabaseId) {
         self.epochs -= weight(map, index);
         match self.shares.get(&id) {
-            Some(share) => self.spare_share -= share,
+            Some(share) => {
+                self.spare_share -= share;
+                self.free_share = self.free_share.map(|free| free - share);
+            }
             None => _ = self.blind.insert(index),
         }
         self.awake.insert(index);
@@ -134,8 +156,14 @@ impl<'a> Room<'a> {
             Some(&share) => is_alone(&self.blind) && share <= self.spare_share,
             None => is_alone(&self.loading),
         };
+        let is_small = self
+            .shares
+            .get(&id)
+            .zip(self.free_share)
+            .is_some_and(|(share, free)| share / weight(map, index) * SMALL_PARTS <= free);
         // With none open or loading, one may wake whatever it needs.
         let fits = self.awake.is_empty()
+            || is_small
             || weight(map, index) <= self.epochs + ROUNDING && (is_safe || is_alone(&self.awake));
         if fits {
             self.note_loading(map, index, id);

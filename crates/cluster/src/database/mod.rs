@@ -77,6 +77,7 @@ pub(crate) struct Database {
     cx: Arc<Context>,
     shared: Arc<Shared>,
     target: Target,
+    opened_at: Duration,
     /// Ends this database's tasks.
     stop: CancellationToken,
     tables: Vec<Arc<dyn Table>>,
@@ -166,6 +167,18 @@ impl Database {
     fn fail(&self, error: Error) {
         self.state.update(|state| state.end = Some(Err(error)));
         self.abandon();
+    }
+
+    pub fn has_had_its_turn(&self) -> bool {
+        self.cx.now() >= self.opened_at + self.cx.config.turn() && !self.state.read(State::has_gaps)
+    }
+
+    /// Whether it has a gap, or for any other reason has stayed open long after its last write.
+    pub fn cannot_sleep(&self) -> bool {
+        let (now, limit) = (self.cx.now(), self.cx.config.turn() * 2);
+        self.state.read(|state| {
+            state.has_gaps() || state.tables.iter().all(|table| now >= table.last_write + limit)
+        })
     }
 
     pub fn weighted_load(&self) -> u64 {

@@ -134,6 +134,7 @@ impl Opening {
             memory_bytes: Default::default(),
             load: load.into(),
             weighted_load: weighted_load.into(),
+            opened_at: cx.now(),
             cx,
             shared,
             target,

@@ -85,6 +85,10 @@ impl State {
         Self { manifest, tables, next_sequence, is_littered: true, ..Self::default() }
     }
 
+    pub fn has_gaps(&self) -> bool {
+        self.manifest.gaps().next().is_some()
+    }
+
     /// Whether the database is closed, flushed, fully compacted and whole.
     pub fn is_done(&self) -> bool {
         self.is_closed

@@ -46,6 +46,7 @@ use crate::{
 
 /// A part that is still refused this close to its deadline fails with the writer's own reason.
 const BRAKE_MARGIN: Duration = Duration::from_millis(500);
+const WAKING: &str = "dormant ones wake in turn, as the writers' memory allows";
 
 /// One database's rows of a batch.
 struct Part {
@@ -152,9 +153,13 @@ impl Gateway {
                 }
                 () = &mut late => {
                     self.outbox.expect_retries();
+                    let cause = match parts.iter().any(is_dormant) {
+                        true => WAKING,
+                        false => "an owner is changing, or the object store is slow",
+                    };
                     return Err(Error::Unavailable(format!(
                         "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
-                         an owner is changing, or the object store is slow",
+                         {cause}",
                         tally.awaited() + further.len()
                     )));
                 }
@@ -198,7 +203,7 @@ impl Gateway {
             let Ok(Some(refused)) = timeout_at(deadline, deliveries.next()).await else {
                 return Err(Error::Unavailable(format!(
                     "{} of the request's databases did not acknowledge in {WRITE_DEADLINE:?}: \
-                     dormant ones wake in turn, as the writers' memory allows",
+                     {WAKING}",
                     deliveries.len()
                 )));
             };

@@ -52,6 +52,9 @@ pub(crate) struct Heartbeat {
 pub(crate) struct HeartbeatReply {
     /// [`super::map::Map::changed`].
     pub changed: u64,
+    /// A dormant database has long waited for room, so those that have had their turn should end it.
+    #[serde(default)]
+    pub is_wake_overdue: bool,
     pub read_leases: ReadLeaseExchange,
 }
 

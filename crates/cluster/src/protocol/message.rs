@@ -216,6 +216,9 @@ pub(crate) struct LeaseReport {
     /// What no flush would free, as a share of its writer's memory for tables.
     #[serde(default)]
     pub resident_share: f32,
+    /// It would stay open even with no more writes, as for a gap.
+    #[serde(default)]
+    pub cannot_sleep: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

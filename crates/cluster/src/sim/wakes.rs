@@ -1,8 +1,8 @@
 //! Late records for more dormant databases than a writer can hold.
 
 use futures::{FutureExt, future::join_all};
-use tokio::time::sleep;
-use treering_core::{KeySet, Signal, TimeRange};
+use tokio::time::{sleep, timeout};
+use treering_core::{DatabaseId, KeySet, Signal, TimeRange};
 
 use super::{
     chaos::hurried,
@@ -96,9 +96,45 @@ fn older_epochs_that_are_asked_for_again_and_again_let_a_newer_one_wake() {
 }
 
 #[test]
-#[should_panic(expected = "it never gets its turn")]
-fn known_issue_an_old_epoch_that_is_written_without_pause_keeps_its_turn() {
+fn and_so_does_one_that_is_written_without_pause() {
     simulate(gets_its_turn(1));
+}
+
+#[test]
+fn one_that_a_gap_keeps_open_takes_no_turn() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        for _ in 0..3 {
+            clients.send(Signal::Logs, clients.records(1, 64, late[0].time)).await;
+        }
+        world.hosts()[0].kill();
+        let slots = world.store.find("/log/");
+        world.store.tamper(&slots[slots.len() - 2].0, None);
+        world.boot(0);
+        sleep(seconds(20)).await;
+        assert!(cluster.manifest(DatabaseId { epoch: 0, range: 0 }).await.gaps().next().is_some());
+        let send = clients.send(Signal::Metrics, vec![late[8]]);
+        timeout(seconds(10), send).await.expect("it wakes at once");
+    });
+}
+
+#[test]
+fn a_small_one_needs_no_turn() {
+    simulate(async {
+        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        // The next epoch gets no samples.
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(150)).await;
+        let lines = clients.records(1, 64, world.now());
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(240)).await;
+        cluster.send_now(Signal::Metrics, 1).await;
+        clients.send(Signal::Metrics, vec![late[0]]).await;
+        sleep(seconds(6)).await;
+        timeout(seconds(10), clients.send(Signal::Logs, lines)).await.expect("it wakes at once");
+    });
 }
 
 #[test]

@@ -6,7 +6,14 @@ mod requests;
 mod standby;
 mod tenure;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use arrivals::Arrivals;
 use bytes::Bytes;
@@ -24,6 +31,7 @@ use crate::{
     protocol::{
         message::{LeaseReport, PartHead, Target},
         timers::{WRITABLE_FOR, WRITE_DEADLINE},
+        view::nanos,
     },
     wal::Packed,
 };
@@ -46,6 +54,8 @@ pub(crate) struct Writer {
     pub shared: Arc<Shared>,
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
+    /// Dormant databases have long waited for room.
+    pub others_wait: AtomicBool,
     /// When a part last waited long for a core.
     late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
@@ -60,6 +70,7 @@ impl Writer {
             shared: Arc::new(Shared::new(cx.clone())),
             arrivals: Arrivals::new(&cx.config),
             news: Notify::new(),
+            others_wait: false.into(),
             late_at: Mutex::default(),
             tenures: Mutex::default(),
             standbys: standby::Standbys::default(),
@@ -162,6 +173,14 @@ impl Writer {
             let Target { database: id, token } = head.target;
             let placement = map.database(id).filter(|_| map.grants(id, token));
             let placement = placement.ok_or_else(|| head.target.moved())?;
+            let ended_for = map.time.0.saturating_sub(placement.bounds.time.end.0);
+            // Without writes it goes dormant, and its senders then wait their turn too.
+            if self.others_wait.load(Ordering::Relaxed)
+                && ended_for >= nanos(self.cx.config.turn())
+                && database.has_had_its_turn()
+            {
+                return Err(head.target.moved());
+            }
             let time = placement.bounds.time.intersect(map.writable());
             Result::<_>::Ok((database, Bounds { time, ..placement.bounds }))
         };
@@ -216,6 +235,7 @@ impl Writer {
             load_bytes_per_second: tenure.database().map_or(0, |own| own.weighted_load()),
             spare_version: tenure.database().map_or(0, |own| own.spare_version()),
             is_loading: tenure.is_opening(),
+            cannot_sleep: tenure.database().is_some_and(|own| own.cannot_sleep()),
             resident_share: tenure.lasting_bytes() as f32 / self.cx.config.memory_bytes as f32,
             is_bloated: tenure.database().is_some_and(|own| own.resident_bytes() >= bloated_from),
         };
