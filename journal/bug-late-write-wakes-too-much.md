@@ -44,6 +44,6 @@ database's every series in memory.
 | Two old epochs that are far larger than any open one loaded together, and held 90% of the share | The coordinator remembers what each database held when it was last open. An epoch that it has not seen open loads beside no other, and one that is closing still counts | `so_do_those_that_are_far_larger_than_any_open_one` |
 | Room went to the oldest epoch that was asked for, so two that took turns kept a third waiting for ever | It goes to the longest waiting, which keeps its place for a minute between retries | `older_epochs_that_are_asked_for_again_and_again_let_a_newer_one_wake` |
 
-After a change of coordinator, a request that spans several dormant epochs now needs a write of the map for each, and may get a 503 meanwhile.
+After a change of coordinator, a request that spans several large dormant epochs now needs a write of the map for each, and may get a 503 meanwhile.
 
 Turns that never ended were [a bug of their own](bug-open-old-epoch-starves-wakes.md).

@@ -58,12 +58,13 @@ impl Coordinator {
         Self { cx, membership, office, news, defers_until }
     }
 
-    pub fn hear(&self, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
+    pub fn hear(self: &Arc<Self>, heartbeat: Heartbeat) -> Result<HeartbeatReply> {
         let (cx, from, asked) = (&self.cx, heartbeat.from, heartbeat.read_leases);
         if self.office.lock().as_ref().is_none_or(|(term, _)| Some(*term) != heartbeat.to) {
             return Err(not_in_office());
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
+        heartbeat.wake.iter().for_each(|&database| self.size_up(database));
         let (willing, is_wake_overdue) = self.with_roster(|roster, now| {
             (roster.hear(heartbeat, now), roster.sleepers.is_overdue(now))
         })?;

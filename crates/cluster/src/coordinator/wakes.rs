@@ -6,13 +6,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
-use treering_core::DatabaseId;
+use treering_core::{DatabaseId, Signal};
 
-use super::roster::Roster;
-use crate::{Dormant, Holding, Map};
+use super::{Coordinator, roster::Roster};
+use crate::{Dormant, Holding, Lane, Map, database::manifest::Stored};
 
 /// Of the writers' memory for tables. Above it they flush early, and soon refuse writes.
 const ROOMY_SHARE: f32 = 0.625;
@@ -25,12 +26,19 @@ const KEEP_PLACE_FOR: Duration = Duration::from_secs(60);
 const OVERDUE_AFTER: Duration = Duration::from_secs(65);
 /// An epoch is small if it holds one part in this many of the free memory.
 const SMALL_PARTS: f32 = 8.0;
+/// Each sample may be a series of its own, and each byte of files may be part of its labels.
+const MEMORY_PER_SAMPLE: u64 = 256;
+const MEMORY_PER_FILE_BYTE: u64 = 40;
+/// A higher bound says nothing, since series usually have many samples.
+const TELLING_SHARE: f32 = 1.0 / 64.0;
 
 /// What a coordinator remembers of databases that are dormant, or may become so.
 #[derive(Default)]
 pub(super) struct Sleepers {
     /// Of its writer's memory, when it was last open.
     shares: BTreeMap<DatabaseId, f32>,
+    /// Those whose manifests have been looked into.
+    sized_up: BTreeSet<DatabaseId>,
     /// When each was first asked for, and last.
     asked_at: BTreeMap<DatabaseId, (Duration, Duration)>,
 }
@@ -50,6 +58,7 @@ impl Sleepers {
             }
         }
         self.shares.retain(|&id, _| map.holding(id).is_some());
+        self.sized_up.retain(|&id| map.holding(id).is_some());
         for &id in &roster.requests.wake {
             self.asked_at.entry(id).or_insert((now, now)).1 = now;
         }
@@ -65,6 +74,31 @@ impl Sleepers {
     /// Since when records have waited for a database, if they have.
     pub fn asked_since(&self, id: DatabaseId) -> Option<Duration> {
         Some(self.asked_at.get(&id)?.0)
+    }
+}
+
+impl Coordinator {
+    /// Learns from its manifest whether a dormant database that it has not seen open is small.
+    pub(super) fn size_up(self: &Arc<Self>, id: DatabaseId) {
+        let is_new = |own: &mut Sleepers| !own.shares.contains_key(&id) && own.sized_up.insert(id);
+        if self.with_roster(|roster, _| is_new(&mut roster.sleepers)) != Ok(true) {
+            return;
+        }
+        let this = self.clone();
+        self.cx.spawn(Lane::Takeover, async move {
+            let cx = &this.cx;
+            let least_version = cx.view.map().least_version(id);
+            let Ok(stored) = Stored::load(&cx.data, id, least_version).await else { return };
+            let (usage, index) = (stored.manifest.usage(), Signal::Metrics as usize);
+            let most_bytes = (usage.records[index] * MEMORY_PER_SAMPLE)
+                .max(usage.bytes[index] * MEMORY_PER_FILE_BYTE);
+            let share = most_bytes as f32 / cx.config.memory_bytes as f32;
+            if share <= TELLING_SHARE {
+                let note = |own: &mut Sleepers| _ = own.shares.entry(id).or_insert(share);
+                let _ = this.with_roster(|roster, _| note(&mut roster.sleepers));
+                this.news.notify_one();
+            }
+        });
     }
 }
 

@@ -127,6 +127,10 @@ async fn write_file(
 ) -> Result<Vec<FileMeta>> {
     let (records, mut file) = (merged(records), FileBuilder::default());
     let summary = wire::encode(&file.push(&wire::encode(&records)));
+    // As real series do, they take some room in files too.
+    if SERIES_BYTES.get() > 0 {
+        file.push(&vec![0; SERIES_BYTES.get() / 20]);
+    }
     let time = TimeRange::inclusive(records[0].time, records[records.len() - 1].time);
     Ok(vec![
         out.put(file, FileMeta { time, summary, records: records.len() as u64, ..meta }).await?,

@@ -121,20 +121,28 @@ fn one_that_a_gap_keeps_open_takes_no_turn() {
 
 #[test]
 fn a_small_one_needs_no_turn() {
-    simulate(async {
-        let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
-        let (world, clients) = (&cluster.world, &cluster.clients);
-        // The next epoch gets no samples.
-        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
-        sleep(seconds(150)).await;
-        let lines = clients.records(1, 64, world.now());
-        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
-        sleep(seconds(240)).await;
-        cluster.send_now(Signal::Metrics, 1).await;
-        clients.send(Signal::Metrics, vec![late[0]]).await;
-        sleep(seconds(6)).await;
-        timeout(seconds(10), clients.send(Signal::Logs, lines)).await.expect("it wakes at once");
-    });
+    for is_restarted in [false, true] {
+        simulate(async {
+            let (cluster, late) = with_history(MEMORY_BYTES * 3 / 10).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            // The next epoch gets no samples.
+            cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            sleep(seconds(150)).await;
+            let lines = clients.records(1, 64, world.now());
+            cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+            sleep(seconds(240)).await;
+            if is_restarted {
+                world.boot(0);
+                sleep(seconds(15)).await;
+            }
+            cluster.send_now(Signal::Metrics, 1).await;
+            clients.send(Signal::Metrics, vec![late[0]]).await;
+            sleep(seconds(6)).await;
+            timeout(seconds(10), clients.send(Signal::Logs, lines))
+                .await
+                .expect("it wakes at once");
+        });
+    }
 }
 
 #[test]
