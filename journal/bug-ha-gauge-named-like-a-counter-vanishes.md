@@ -7,8 +7,10 @@
 **Cause.** The name overruled any number of falls, so the gauge was taken for a crash loop, whose fillers are hidden. So was a sawtooth of any name with a period near five minutes.
 
 **Fix.** The samples must look like restarts too: they rise more often than they stand still, and each fall halves the value or is over four times all the rises in sight.
+Two falls in sight that are unlike that make a gauge, however far apart. Without that, a heap that is collected every six minutes could lose a whole gap, which 0.3.0 filled.
 
-**Test.** `pairs::a_gauge_has_its_gaps_filled_whatever_its_name` tries seven shapes under three names, and failed before the fix. The generated crash loops pass unchanged, and
+**Test.** `pairs::a_gauge_has_its_gaps_filled_whatever_its_name` tries eight shapes under three names. It failed before the fix, as did `a_heap_that_is_collected_every_six_minutes_has_its_gap_filled`.
+The generated crash loops pass unchanged, and
 `a_counter_that_restarts_from_zero_again_and_again_falls_only_then` adds one with real values.
 
 **Cost.** A counter that restarts twice in five minutes is unprotected again if it mostly stands still, or if one restart does not halve it. A gauge with a counter's name that

@@ -116,8 +116,11 @@ impl<'a> Stretch<'a> {
             return;
         }
         let is_histogram = self.points.iter().any(|point| point.is_histogram);
-        let (is_counter, restarts) = (is_counter || is_histogram, is_histogram || self.restarts());
-        if self.is_gauge(is_counter, restarts) || self.are_unrelated(is_counter) {
+        let is_counter = is_counter || is_histogram;
+        // Many gauges are named like counters, so the samples must agree.
+        let dips = if is_histogram { 0 } else { self.dips() };
+        let restarts = is_histogram || dips == 0 && self.is_busy();
+        if dips > 1 || self.is_gauge(is_counter, restarts) || self.are_unrelated(is_counter) {
             return;
         }
         let (before, after) = (self.side(false), self.side(true));
@@ -201,15 +204,20 @@ impl<'a> Stretch<'a> {
         &all[between(all, self.time_ms.start - GAUGE_MS, self.time_ms.end + GAUGE_MS)]
     }
 
-    /// Whether it moves as a busy counter with resets does. Many gauges are named like counters.
-    fn restarts(&self) -> bool {
-        let both = [self.own, self.theirs].into_iter();
-        let steps = both.clone().flat_map(|all| all.windows(2));
+    /// The most falls of one replica that are unlike a reset.
+    fn dips(&self) -> usize {
+        let risen: f64 = rises(self.own).chain(rises(self.theirs)).sum();
+        let is_reset =
+            |from: f64, to: f64| to >= 0.0 && (2.0 * to < from || from - to > FAR_TRAVELS * risen);
+        let dips = |all| falls(all).filter(|own| !is_reset(own[0].value, own[1].value)).count();
+        dips(self.own).max(dips(self.theirs))
+    }
+
+    /// Whether it rises more often than it stands still.
+    fn is_busy(&self) -> bool {
+        let steps = self.own.windows(2).chain(self.theirs.windows(2));
         let stays = steps.filter(|pair| pair[0].value == pair[1].value).count();
-        let risen: f64 = both.clone().flat_map(rises).sum();
-        let is_reset = |from: f64, to: f64| 2.0 * to < from || from - to > FAR_TRAVELS * risen;
-        both.clone().flat_map(rises).count() > stays
-            && both.flat_map(falls).all(|pair| is_reset(pair[0].value, pair[1].value))
+        rises(self.own).chain(rises(self.theirs)).count() > stays
     }
 
     fn is_gauge(&self, is_counter: bool, restarts: bool) -> bool {

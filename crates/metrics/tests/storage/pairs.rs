@@ -358,12 +358,13 @@ async fn a_gauge_that_rises_and_falls_has_its_gaps_filled() {
 
 #[tokio::test]
 async fn a_gauge_has_its_gaps_filled_whatever_its_name() {
-    let shapes: [fn(&mut StdRng, i64) -> i64; 7] = [
+    let shapes: [fn(&mut StdRng, i64) -> i64; 8] = [
         |random, _| random.random_range(40..=60),
         |random, _| random.random_range(0..=5),
         |random, _| random.random_range(0..=1),
         |_, secs| 50 - secs / 100 % 3,
         |_, secs| 5000 - secs,
+        |_, secs| secs % 300 - 1000,
         |_, secs| 1000 + secs % 150,
         |_, secs| 1000 + secs % 300,
     ];
@@ -380,6 +381,18 @@ async fn a_gauge_has_its_gaps_filled_whatever_its_name() {
             let shown = shown(&local().await, &rows(name, scrapes, false)).await;
             assert_eq!(shown.len(), 180, "shape {number} as {name}, without {outage:?}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_heap_that_is_collected_every_six_minutes_has_its_gap_filled() {
+    let heap = |secs: i64| (secs, (1000 + secs % 370) as f64);
+    for start in (900..1300).step_by(15) {
+        let first = (0..2700).step_by(15).filter(|secs| !(start..start + 360).contains(secs));
+        let scrapes = [first.map(heap).collect(), (3..2700).step_by(15).map(heap).collect()];
+        let shown = shown(&local().await, &rows("heap_bytes", scrapes, false)).await;
+        let longest = shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap();
+        assert!(longest < 30, "{longest} s from {start}");
     }
 }
 
