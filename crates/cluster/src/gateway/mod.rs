@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 use tally::Tally;
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
     Timestamp,
@@ -47,6 +47,8 @@ use crate::{
 /// A part that is still refused this close to its deadline fails with the writer's own reason.
 const BRAKE_MARGIN: Duration = Duration::from_millis(500);
 const WAKING: &str = "dormant ones wake in turn, as the writers' memory allows";
+/// After this a part is sent with no receipt, since this node may have lost the bucket.
+const RECEIPT_WITHIN: Duration = Duration::from_millis(1500);
 
 /// One database's rows of a batch.
 struct Part {
@@ -180,12 +182,14 @@ impl Gateway {
         let names = Vec::from_iter(parts.iter().map(|part| Receipt::of(batch, part)));
         let deliver = async |part: &Part, receipt: &Receipt| {
             let stored_after = self.receipts.renew(receipt, self.cx.now());
-            if stored_after.is_some() {
-                self.cx.current_map().await?;
-            }
             let wanted = (batch.signal(), TimeRange::inclusive(part.oldest, part.newest));
-            let changes = self.reader.changes_of(None, part.database, wanted).await;
-            let removal = changes.ok().map(|changes| changes.last_removal());
+            let look = async {
+                if stored_after.is_some() {
+                    self.cx.current_map().await.ok()?;
+                }
+                Some(self.reader.changes_of(None, part.database, wanted).await.ok()?.last_removal())
+            };
+            let removal = timeout(RECEIPT_WITHIN, look).await.ok().flatten();
             let is_retained = part.oldest >= self.cx.view.map().floor;
             if is_retained && removal.is_some() && removal <= stored_after {
                 return Ok(Refusals::default());
@@ -292,7 +296,7 @@ impl Gateway {
             };
             self.membership.ask_for_horizon(waiting);
             let moved = view.poll_until(|seen| seen.map.horizon > map.horizon);
-            map = tokio::time::timeout(MAP_WRITE_GAP, moved).await.unwrap_or(map.clone());
+            map = timeout(MAP_WRITE_GAP, moved).await.unwrap_or(map.clone());
         }
     }
 

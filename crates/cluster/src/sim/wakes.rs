@@ -203,3 +203,19 @@ fn a_resend_stores_again_a_part_that_a_shorter_retention_deleted() {
         assert_eq!(cluster.audit(0).await, 59);
     });
 }
+
+#[test]
+fn a_gateway_without_the_bucket_passes_on_late_records() {
+    simulate(async {
+        let (cluster, past) = Cluster::with_dormant_epoch(1).await;
+        let (world, clients) = (&cluster.world, &cluster.clients);
+        let blind = cluster.other_than_coordinator();
+        world.store.faults.lock().cut_off.extend([(blind.machine, true), (blind.machine, false)]);
+        sleep(seconds(10)).await;
+        let records = [past, world.now()].map(|time| clients.records(1, 64, time)).concat();
+        clients.expect(Signal::Logs, &records);
+        let send = || clients.try_send(&blind, Signal::Logs, &records);
+        assert!(send().await.is_ok() || send().await.is_ok());
+        assert_eq!(cluster.audit(world.coordinator().unwrap().machine).await, 2);
+    });
+}
