@@ -137,7 +137,7 @@ impl Logs<'_> {
         let scratch = Files::new(memory.clone(), Cache::new(0), Path::default());
         let listed = self.manifest.table(signal).files.list().iter();
         let mut list: Vec<_> = listed.filter(|file| engine.is_dictionary(file)).cloned().collect();
-        let copies = list.iter().map(|file| async {
+        let copies = list.iter().filter(|file| file.size > 0).map(|file| async {
             let bytes = self.checker.bucket.download(&self.files.path(file), None).await?;
             Ok::<_, Error>(memory.put(&scratch.path(file), bytes.into()).await?)
         });

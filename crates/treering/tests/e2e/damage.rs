@@ -1,12 +1,12 @@
 //! A bucket that has lost its files of metrics, labels among them.
 
-use std::fs;
+use std::{fs, path::PathBuf};
 
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql},
-    lost_objects::restore,
+    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, treering},
+    lost_objects::{object, restore},
     senders::{deliver, loki_push, nanos, remote_write, series},
 };
 
@@ -50,10 +50,10 @@ fn after_labels_are_lost_only_the_queries_that_need_them_fail() {
     assert!(status >= 500 && text.contains("/segments/"), "{status} {text}");
 }
 
-#[test]
-fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
-    let (mut cluster, now) = (Cluster::start(1, &[]), now_millis() - 2000);
-    write(cluster.url(0), now - HOUR_MS, 1.0);
+/// Starts a cluster without the labels of one sample. Returns their file too, with its bytes.
+fn lose_labels(time_ms: i64) -> (Cluster, PathBuf, Vec<u8>) {
+    let mut cluster = Cluster::start(1, &[]);
+    write(cluster.url(0), time_ms, 1.0);
     let dir = std::mem::replace(&mut cluster.dir, tempfile::tempdir().unwrap());
     drop(cluster);
     fs::remove_file(dir.path().join("cluster.json")).unwrap();
@@ -63,8 +63,24 @@ fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
     let labels = files.map(|file| file.unwrap().path()).min().unwrap();
     let lost = fs::read(&labels).unwrap();
     fs::remove_file(&labels).unwrap();
+    (Cluster::start_in(dir, 1, &[]), labels, lost)
+}
 
-    let cluster = Cluster::start_in(dir, 1, &[]);
+#[test]
+fn fsck_checks_the_log_past_labels_that_were_given_up() {
+    let now = now_millis() - 2000;
+    let (cluster, labels, _) = lose_labels(now - HOUR_MS);
+    let url = cluster.url(0);
+    write(url, now - 1, 2.0);
+    treering(&["accept-loss", &object(&labels), "--url", url]);
+    write(url, now, 3.0);
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
+}
+
+#[test]
+fn a_sample_that_a_lost_file_may_contradict_waits_until_the_file_is_back() {
+    let now = now_millis() - 2000;
+    let (cluster, labels, lost) = lose_labels(now - HOUR_MS);
     let url = cluster.url(0);
     write(url, now - 1, 2.0);
     let send = || {

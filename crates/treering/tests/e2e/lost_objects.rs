@@ -66,7 +66,7 @@ fn problems(url: &str) -> String {
     HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap()
 }
 
-fn object(file: &Path) -> String {
+pub fn object(file: &Path) -> String {
     file.with_extension("").to_str().unwrap().split_once("/treering/dev/").unwrap().1.into()
 }
 
