@@ -35,3 +35,19 @@ claimed again in order. The heir then replays them all, and nothing is lost.
 new node answers no query of such a database without its owner.
 
 A marker for each opening was set aside. It would be lost with the folder, and would add a round trip to every takeover, or else refuse a sound spare.
+
+## If only the owner dies
+
+The outside test of that fix killed the only writer at its first acknowledgment, and kept the coordinator. That made the database vacant, which forgot
+the lease, and the loss of the folder then passed in silence.
+
+**Fix.** A coordinator that ends an unreported lease reads the spare, and notes its version as the owner's report would have. It also restores a claim that is
+lost already, from that member's logs. No failover waits for either.
+
+**Test.** `sim::lost_manifests::a_coordinator_that_outlives_an_unreported_claim_does_not_forget_it` failed before.
+
+**Cost.** Three GETs for each such lease, and a scan of the member's logs if it was never used.
+
+**Still open.** If both manifests are lost in the 2 s between that death and the failover, and an heir is at hand, the heir claims first.
+`known_issue_an_heir_outruns_the_look_for_a_lost_claim` shows it. A failover that waited for the look would let one slow folder
+[hold up every database](bug-slow-manifest-stops-election.md), and the map's layout has no place to pass the doubt on to the heir.

@@ -11,7 +11,6 @@ use tokio::time::sleep;
 use super::{Coordinator, roster::Roster};
 use crate::{
     Lease, Map, MemberId, Token,
-    database::restore_lost_claims,
     protocol::{
         heartbeat::Ballot,
         message::Request,
@@ -212,10 +211,8 @@ impl Coordinator {
     async fn take_office(self: &Arc<Self>, base: Seen, mut roster: Roster) -> Duration {
         let lease = Lease { member: self.cx.id, token: Token(base.map.generation + 1) };
         // Only a newcomer can follow the death of every node.
-        if !base.map.members.contains_key(&self.cx.id)
-            && let Err(error) = restore_lost_claims(&self.cx, &base.map).await
-        {
-            tracing::warn!(%error, "cannot compare the manifests with the logs");
+        if !base.map.members.contains_key(&self.cx.id) {
+            self.check_all_claims(&base.map).await;
         }
         roster.resume(self.cx.now());
         *self.office.lock() = Some((lease, roster));

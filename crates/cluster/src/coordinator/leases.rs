@@ -92,7 +92,8 @@ fn settle_all(map: &mut Map, roster: &Roster) {
             let reports =
                 database.holding.leases().filter_map(|own| roster.report(database.id, own));
             let reached = &mut map.epochs[index].woken_from[range];
-            *reached = reports.map(|report| report.spare_version).fold(*reached, u64::max);
+            let found = roster.found_spares.get(&database.id).copied();
+            *reached = reports.map(|own| own.spare_version).chain(found).fold(*reached, u64::max);
             // Records go first, since retention can wait.
             let is_wanted = |dormant: Dormant| match roster.requests.wake.is_empty() {
                 true => dormant.expires.is_some_and(|expires| expires <= expired_below),

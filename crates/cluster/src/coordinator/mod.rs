@@ -4,6 +4,7 @@
 //! office can do no harm, because each version is built on the one that it replaces.
 
 mod balance;
+mod claims;
 mod decided;
 mod drains;
 mod election;

@@ -84,6 +84,8 @@ pub(super) struct Roster {
     pub cordons: BTreeMap<MemberId, Cordon>,
     /// The members that have been told to expect a database.
     pub heirs: BTreeMap<DatabaseId, MemberId>,
+    /// The versions that spares had reached under leases that ended unreported.
+    pub found_spares: BTreeMap<DatabaseId, u64>,
     pub loads: Loads,
     pub sleepers: Sleepers,
     drains: Drains,

@@ -86,7 +86,7 @@ impl Coordinator {
     }
 
     /// Waits until a version is due, and writes it. Returns whether this node is still in office.
-    async fn write_next(&self, term: &mut Term) -> Result<bool> {
+    async fn write_next(self: &Arc<Self>, term: &mut Term) -> Result<bool> {
         let (cx, next) = (&self.cx, Arc::new(self.next_map(term).await?));
         let (sent_at, bytes, path) = (cx.now(), next.encode(), layout::map());
         let swap = loop {
@@ -107,6 +107,7 @@ impl Coordinator {
                 term.decided.note(&old, &term.base.map);
                 (term.base.version, term.written_at) = (version, Some(cx.now()));
                 self.hint_members(&old, &term.base, &bytes);
+                self.check_ended_claims(&old, term.base.map.clone());
                 cx.count(|counters| counters.map_writes += 1);
                 Ok(term.base.map.coordinator.is_some())
             }

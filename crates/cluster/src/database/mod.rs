@@ -28,7 +28,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 pub(crate) use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs};
 pub(crate) use compaction::Compactor;
-pub(crate) use lost_claims::restore_lost_claims;
+pub(crate) use lost_claims::{is_unreported, restore_lost_claims};
 use manifest::{Manifest, Position, Spare, Stored};
 pub(crate) use memory::Budget;
 pub(crate) use open::{Opening, explain};

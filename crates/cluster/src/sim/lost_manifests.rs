@@ -14,7 +14,7 @@ use super::{
     simulate,
     world::World,
 };
-use crate::{Config, layout};
+use crate::{Config, Roles, Scaling, layout};
 
 fn manifest() -> Path {
     layout::manifest(DatabaseId { epoch: 0, range: 0 })
@@ -37,9 +37,9 @@ impl Cluster {
     }
 
     /// It is named only if the map knows of a later version.
-    async fn assert_a_start_has_all_or_names_the_manifest(&self, records: u64) {
+    async fn assert_a_start_has_all_or_names_the_manifest(&self, machine: usize, records: u64) {
         let is_known = self.problems().await.contains(manifest().as_ref());
-        self.world.boot(0);
+        self.world.boot(machine);
         sleep(seconds(15)).await;
         match is_known {
             true => self.assert_queries_of(Signal::Metrics, &manifest()).await,
@@ -226,7 +226,7 @@ fn a_rollback_to_before_takeovers_that_no_map_recorded_loses_nothing() {
                 cluster.kill(0).await;
             }
             cluster.put_back(older);
-            cluster.assert_a_start_has_all_or_names_the_manifest(20 + 5 * takeovers).await;
+            cluster.assert_a_start_has_all_or_names_the_manifest(0, 20 + 5 * takeovers).await;
         });
     }
 }
@@ -241,9 +241,66 @@ fn the_loss_of_a_folder_that_no_map_recorded_loses_nothing() {
             cluster.send_now(Signal::Metrics, 1).await;
             cluster.kill(0).await;
             cluster.take_away("db/");
-            cluster.assert_a_start_has_all_or_names_the_manifest(5).await;
+            cluster.assert_a_start_has_all_or_names_the_manifest(0, 5).await;
         });
     }
+}
+
+/// The only writer dies at its first acknowledgment, and the coordinator lives on.
+async fn with_unreported_claim(seed: u64) -> Cluster {
+    let world = World::new(seed, Config::new(""), 5..20);
+    let roles = Roles { writer: false, gateway: false, ..Roles::ALL };
+    world.boot_with(0, Config { roles, ..Config::new("") });
+    sleep(seconds(5)).await;
+    let roles = Roles { coordinator: false, ..Roles::ALL };
+    let writer = world.boot_with(1, Config { roles, ..Config::new("") });
+    let cluster = Cluster { clients: Clients::new(&world), world };
+    cluster.clients.avoided.lock().insert(0);
+    cluster.send_now(Signal::Metrics, 1).await;
+    writer.kill();
+    cluster
+}
+
+#[test]
+fn a_coordinator_that_outlives_an_unreported_claim_does_not_forget_it() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            sleep(seconds(seed % 2 * 10)).await;
+            cluster.take_away("db/");
+            sleep(seconds(10)).await;
+            cluster.assert_a_start_has_all_or_names_the_manifest(1, 5).await;
+        });
+    }
+}
+
+#[test]
+#[should_panic(expected = "lacks the acknowledged")]
+fn known_issue_an_heir_outruns_the_look_for_a_lost_claim() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            cluster.take_away("db/");
+            cluster.assert_a_start_has_all_or_names_the_manifest(2, 5).await;
+        });
+    }
+}
+
+#[test]
+fn a_manifest_that_cannot_be_read_holds_up_no_election() {
+    simulate(async {
+        let cluster = Cluster::start(47, 1, hurried(DAY)).await;
+        let (world, clients, past) = (&cluster.world, &cluster.clients, cluster.world.now());
+        cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
+        sleep(seconds(120)).await;
+        world.store.faults.lock().unreadable = Some("db/0-0/".into());
+        let late = clients.records(1, 64, past);
+        assert!(clients.try_send(&world.hosts()[0], Signal::Logs, &late).await.is_err());
+        cluster.kill(0).await;
+        world.boot(0);
+        let current = tokio::time::timeout(seconds(12), cluster.send_now(Signal::Logs, 1));
+        current.await.expect("current records are taken");
+    });
 }
 
 #[test]

@@ -71,6 +71,11 @@ pub(crate) async fn listed_logs(
     Ok([own].iter().chain(&spare).flat_map(Manifest::needed_logs).collect())
 }
 
+/// Zero if there is no spare.
+pub(crate) async fn spare_version(bucket: &Bucket, id: DatabaseId) -> Result<u64> {
+    read(bucket, layout::spare_manifest(id)).await?.map_or(Ok(0), |(own, _)| Ok(own?.version))
+}
+
 /// Copies a manifest of at least this version, unless it has a spare.
 pub(crate) async fn copy_to_spare(bucket: &Bucket, id: DatabaseId, version: u64) -> Result<()> {
     let spare = layout::spare_manifest(id);
