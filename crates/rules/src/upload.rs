@@ -36,7 +36,7 @@ impl Upload {
 
     fn read(text: &str) -> Result<Self, Box<dyn std::error::Error>> {
         let mut upload = Self { groups: Vec::new(), is_file: false, namespace: None };
-        let mut reader = yaml::Reader::new(text);
+        let mut reader = yaml::Reader::new(text)?;
         while let Some(document) = reader.next_document()? {
             let file: File = if document.is_null() {
                 continue;

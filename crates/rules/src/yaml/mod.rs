@@ -16,6 +16,9 @@ use self::events::{Event, Events, Kind};
 const MAX_TEXT_BYTES: usize = 32 << 20;
 const MAX_VALUES: usize = 2_000_000;
 const MAX_DEPTH: usize = 128;
+/// libyaml compares each such line with all before it, and copies it for each use.
+const MAX_TAG_BYTES: usize = 1024;
+const LINE_BREAKS: [char; 5] = ['\n', '\r', '\u{85}', '\u{2028}', '\u{2029}'];
 
 #[derive(Clone)]
 pub struct Node {
@@ -61,8 +64,12 @@ pub struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(text: &'a str) -> Self {
-        Self { events: Events::new(text), anchors: HashMap::default(), size: Size::default() }
+    pub fn new(text: &'a str) -> Result<Self, Error> {
+        let tags = text.split(LINE_BREAKS).filter(|line| line.starts_with("%TAG"));
+        if tags.map(str::len).sum::<usize>() > MAX_TAG_BYTES {
+            return Err(Error::new(format!("`%TAG` lines may have {MAX_TAG_BYTES} bytes in all")));
+        }
+        Ok(Self { events: Events::new(text), anchors: HashMap::default(), size: Size::default() })
     }
 
     pub fn next_document(&mut self) -> Result<Option<Node>, Error> {

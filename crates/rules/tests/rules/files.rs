@@ -56,6 +56,7 @@ async fn a_file_that_multiplies_is_refused_and_one_that_shares_is_not() {
         (file("", "", "for: soon"), "in `rules[0].for`"),
         (file("labels: {a: TEXT}", &long, ""), "128 MiB"),
         (format!("groups: [{{name: g, rules: {}", "[".repeat(4 << 20)), "line 1"),
+        ((0..5000).map(|n| format!("%TAG !{n}! x\r")).collect::<String>() + "--- {}", "%TAG"),
     ] {
         let (status, reply) = cluster.call("POST", "/config/v1/rules/ns", &body).await;
         faults.extend((status != 400 || !reply.contains(message)).then_some((status, reply)));
