@@ -41,6 +41,12 @@ pub enum Absent {
     Resolved,
 }
 
+/// `None` if it has not fired.
+fn notice(alert: &Alert) -> Option<Notice> {
+    let (fired_at, resolved_at) = (alert.fired_at?, alert.resolved_at);
+    Some(Notice { annotations: alert.annotations.clone(), fired_at, resolved_at })
+}
+
 impl Announcer {
     pub fn new(ruler: Arc<Ruler>) -> Self {
         Self { ruler, rules: Mutex::default() }
@@ -52,11 +58,9 @@ impl Announcer {
         let mut before = rules.remove(&id).map(|rule| rule.alerts).unwrap_or_default();
         let mut after = BTreeMap::new();
         for (labels, alert) in alerts {
-            let Some(fired_at) = alert.fired_at else { continue };
-            let (annotations, resolved_at) = (alert.annotations.clone(), alert.resolved_at);
+            let Some(notice @ Notice { resolved_at, .. }) = notice(alert) else { continue };
             if resolved_at.is_none() || absent == Absent::Resolved {
                 let old = before.remove(labels).filter(|old| old.0.resolved_at == resolved_at);
-                let notice = Notice { annotations, fired_at, resolved_at };
                 after.insert(labels.clone(), (notice, old.and_then(|old| old.1)));
             }
         }
@@ -110,15 +114,27 @@ impl Announcer {
         released
     }
 
-    /// Resolves those alerts of a removed rule that have ended with it.
-    pub fn retire(&self, id: u64, has_ended: impl Fn(&Labels) -> bool) {
-        let (Some(rule), now) = (self.rules.lock().remove(&id), self.ruler.now_millis()) else {
-            return;
-        };
-        for (labels, (notice, _)) in rule.alerts {
+    /// Resolves those alerts of a removed rule that have ended with it. A former evaluator may have
+    /// renewed those that are only `stored`.
+    pub fn retire(
+        &self,
+        id: u64,
+        source: Source,
+        stored: &Alerts,
+        has_ended: impl Fn(&Labels) -> bool,
+    ) {
+        let (sent, now) = (self.rules.lock().remove(&id), self.ruler.now_millis());
+        let (source, mut alerts) =
+            sent.map_or((Arc::new(source), BTreeMap::new()), |rule| (rule.source, rule.alerts));
+        for (labels, alert) in stored {
+            if let Some(notice) = notice(alert) {
+                alerts.entry(labels.clone()).or_insert((notice, None));
+            }
+        }
+        for (labels, (notice, _)) in alerts {
             if notice.resolved_at.is_none() && has_ended(&labels) {
                 let notice = Notice { resolved_at: Some(now), ..notice };
-                self.ruler.notifier.send(&rule.source, &labels, &notice, now);
+                self.ruler.notifier.send(&source, &labels, &notice, now);
             }
         }
     }

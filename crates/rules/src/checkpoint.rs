@@ -72,7 +72,7 @@ pub struct RuleState {
     /// Whether that error stops its alerts from being sent.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_silent: bool,
-    /// [`crate::group::Definition::fingerprint`]. Release 0.3.0 wrote none.
+    /// [`crate::group::Group::fingerprint`]. Release 0.3.0 wrote none.
     pub definition: Option<u64>,
     /// The time of its last samples.
     pub sampled_ms: Option<i64>,
@@ -111,9 +111,27 @@ fn overflow_name(stored: &Stored) -> String {
     format!("{}-overflow", stream_name(stored))
 }
 
-/// A line that no reader looks for.
+fn probe_name(stored: &Stored) -> String {
+    format!("{}-probe", stream_name(stored))
+}
+
+/// A line that shows only that writes work.
 pub fn probe(stored: &Stored, time: Timestamp) -> LogBatch {
-    batch(stored, &[(SERVICE_NAME, &overflow_name(stored))], [(time, "probe".into())])
+    batch(stored, &[(SERVICE_NAME, &probe_name(stored))], [(time, "probe".into())])
+}
+
+/// The times of a group's probes, oldest first.
+pub async fn probes(
+    backend: &dyn Backend,
+    query: &Query,
+    stored: &Stored,
+    millis: Range<i64>,
+) -> Result<Vec<i64>> {
+    let [start, end] = [millis.start, millis.end].map(Timestamp::from_millis);
+    let (query, time) = (query.annex(ANNEX), TimeRange::new(start, end));
+    let matchers = vec![Matcher::equal(SERVICE_NAME, probe_name(stored))];
+    let lines = treering_logql::lines(backend, &query, matchers, time, MAX_LINES).await?;
+    Ok(lines.iter().rev().map(|line| line.1.millis()).collect())
 }
 
 fn batch(

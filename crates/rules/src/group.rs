@@ -111,12 +111,6 @@ impl Definition {
     pub fn name(&self) -> &str {
         if self.record.is_empty() { &self.alert } else { &self.record }
     }
-
-    /// Tells apart the rules that share a name and labels. Part of the storage format.
-    pub fn fingerprint(&self) -> u64 {
-        let parts = serde_json::to_vec(&(&self.record, &self.alert, &self.labels, &self.expr));
-        xxh3_64(&parts.expect("strings are JSON"))
-    }
 }
 
 impl Group {
@@ -138,6 +132,12 @@ impl Group {
             first.wrapping_add(*copies.entry(first).and_modify(|copy| *copy += 1).or_insert(0))
         };
         self.rules.iter().map(id).collect()
+    }
+
+    /// Tells apart the rules that share a name and labels. Part of the storage format.
+    pub fn fingerprint(&self, rule: &Definition) -> u64 {
+        let parts = (&rule.record, &rule.alert, &rule.labels, &rule.expr, &self.labels);
+        xxh3_64(&serde_json::to_vec(&parts).expect("strings are JSON"))
     }
 
     /// What is left of it once it is deleted.

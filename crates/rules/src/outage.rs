@@ -55,12 +55,8 @@ impl Outages {
         }
     }
 
-    /// When to try a write, so as to meet any outage that senders may not have got over by `time`.
-    /// A later one may be shorter, so each attempt halves what is left.
     pub fn probe_at(&self, time: i64) -> Option<i64> {
-        let worked_at = self.worked_at.unwrap_or_default();
-        let at = worked_at.midpoint(time).max(worked_at + SHORTEST_MS).max(time - SETTLE_MS);
-        (at + SHORTEST_MS / 2 < time).then_some(at)
+        probe_after(self.worked_at.unwrap_or_default(), time)
     }
 
     pub fn failing_since(&self) -> Option<i64> {
@@ -95,6 +91,13 @@ impl Outages {
     pub fn affecting(&self, time: i64) -> impl Iterator<Item = &Range<i64>> {
         self.recent.iter().filter(move |outage| (outage.start..settled_at(outage)).contains(&time))
     }
+}
+
+/// When to try a write, so as to meet any outage that senders may not have got over by `time`.
+/// A later one may be shorter, so each attempt halves what is left.
+pub fn probe_after(worked_at: i64, time: i64) -> Option<i64> {
+    let at = worked_at.midpoint(time).max(worked_at + SHORTEST_MS).max(time - SETTLE_MS);
+    (at + SHORTEST_MS / 2 < time).then_some(at)
 }
 
 fn after(outage: &Range<i64>, most_ms: i64) -> i64 {

@@ -31,8 +31,10 @@ pub struct Rule {
     pub language: Language,
     /// Present if it is an alerting rule.
     pub alerting: Option<Alerting>,
-    /// The metrics that it reads, or `None` if that may be any.
+    /// The metrics that its expression reads, or `None` if that may be any.
     reads: Option<Vec<String>>,
+    /// A template's `query` may read anything.
+    may_query: bool,
     /// Its group's, and then its own.
     labels: [Texts; 2],
     annotations: Texts,
@@ -87,7 +89,6 @@ impl Rule {
                 return Err(format!("{name}: a template may have {MAX_TEMPLATE_BYTES} bytes"));
             }
             AlertTemplate::new(text).map_err(|cause| format!("{name}: {cause}"))?;
-            // A template's `query` may read anything.
             may_query |= text.contains("query");
         }
         let limit = group.limit.filter(|&limit| limit > 0).unwrap_or(usize::MAX);
@@ -96,7 +97,8 @@ impl Rule {
             expr: rule.expr.clone(),
             language,
             alerting: is_alerting.then_some(Alerting { hold_ms, keep_firing_ms }),
-            reads: reads.filter(|_| !may_query),
+            reads,
+            may_query,
             labels,
             annotations: rule.annotations.clone(),
             limit: if is_alerting { limit.min(MAX_ALERTS) } else { limit },
@@ -105,11 +107,22 @@ impl Rule {
 
     /// `None` if it may read any, or lines.
     pub fn metrics_read(&self) -> Option<&[String]> {
-        self.reads.as_deref().filter(|_| self.language == Language::Promql)
+        self.reads.as_deref().filter(|_| self.language == Language::Promql && !self.may_query)
     }
 
     pub fn may_read(&self, metric: &str) -> bool {
+        self.may_query || self.expr_may_read(metric)
+    }
+
+    pub fn expr_may_read(&self, metric: &str) -> bool {
         self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+    }
+
+    /// Whether an alert of its name has those of its labels that are no templates.
+    pub fn may_give(&self, alert: &Labels) -> bool {
+        merged(&self.labels).into_iter().all(|(name, text)| {
+            name == NAME_LABEL || is_template(text) || alert.get(name).unwrap_or("") == &**text
+        })
     }
 
     pub async fn evaluate(&self, config: &Config, query: &Query, millis: i64) -> Result<Found> {

@@ -12,7 +12,8 @@ impl Evaluator {
     /// Rules of one name and labels get their ids by their order. If that has changed, each takes
     /// the state that its own expression gave.
     pub(super) fn follow_twins(&mut self) {
-        let definitions = self.stored.group.rules.iter().map(|rule| rule.fingerprint());
+        let group = &self.stored.group;
+        let definitions = group.rules.iter().map(|rule| group.fingerprint(rule));
         let wanted = Vec::from_iter(self.rules.iter().map(|rule| rule.0).zip(definitions));
         let by_id = HashMap::from_iter(wanted.iter().copied());
         let held = self.state.rules.iter().filter_map(|(&id, own)| Some((own.definition?, id)));
@@ -36,10 +37,12 @@ impl Evaluator {
     }
 
     /// The alerts that a rule had in the groups that lost it about when this group gained it.
-    pub(super) async fn former_alerts(&self, id: u64) -> Result<Alerts> {
+    /// Those of another `definition` may be a namesake's, which still gives them.
+    pub(super) async fn former_alerts(&self, id: u64, definition: Option<u64>) -> Result<Alerts> {
         let own = &self.stored;
         let donors = Arc::new(self.ruler.catalog.with_deleted(|other| {
             other.key.tenant == own.key.tenant
+                && other.changed_ms != other.created_ms
                 && (other.changed_ms - own.changed_ms).abs() <= MAX_MOVE_MS
                 && !other.group.rule_ids().contains(&id)
         }));
@@ -54,7 +57,9 @@ impl Evaluator {
                 let found = Checkpoint::current(backend, &query, &groups, changed).await?;
                 let mut alerts = Alerts::new();
                 for (donor, state) in groups.iter().zip(found) {
-                    if let Some(mut state) = state.filter(|own| own.rules.contains_key(&id)) {
+                    let Some(mut state) = state else { continue };
+                    let same = state.rules.iter().find(|rule| rule.1.definition == definition);
+                    if let Some((&id, _)) = same {
                         state.read_overflow(backend, &query, donor).await?;
                         alerts.extend(Alerts::clone(&state.rules[&id].alerts));
                     }

@@ -100,7 +100,7 @@ impl Evaluator {
         };
         this.commit(state);
         this.follow_twins();
-        this.suspect_outage(now);
+        this.suspect_outage(now).await?;
         let Some(time) = this.state.time_ms else { return Ok(this) };
         let exprs: BTreeMap<_, _> = this.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
         for (&id, state) in this.state.rules.iter().filter(|rule| !rule.1.is_silent) {

@@ -10,7 +10,7 @@ use treering_core::{Error, Labels, METRIC_NAME, Result};
 
 use super::{Evaluator, recorded::rule_name};
 use crate::{
-    alert::{self, Alerts, FOR_STATE_METRIC},
+    alert::{self, Alert, Alerts, FOR_STATE_METRIC},
     announcer::Absent,
     checkpoint::{Checkpoint, RuleState, fingerprint},
     outage::Trust,
@@ -52,6 +52,8 @@ impl Evaluator {
         }
         for (place, (id, rule)) in self.rules.iter().enumerate() {
             let (started, state) = (Instant::now(), next.rules.entry(*id).or_default());
+            let group = &self.stored.group;
+            state.definition.get_or_insert_with(|| group.fingerprint(&group.rules[place]));
             state.error = match rule {
                 Ok(rule) => {
                     self.store_inputs(&mut pass, rule, place).await?;
@@ -60,7 +62,6 @@ impl Evaluator {
                 }
                 Err(cause) => Some(cause.clone()),
             };
-            state.definition.get_or_insert_with(|| self.stored.group.rules[place].fingerprint());
             state.seconds = started.elapsed().as_secs_f32();
         }
         self.store(&mut pass.output, self.rules.len()).await?;
@@ -86,10 +87,20 @@ impl Evaluator {
             Some((_, rules)) => rules.clone(),
             None => self.state.rules.iter().map(|(&id, rule)| (id, rule.alerts.clone())).collect(),
         };
+        let mut unrecorded = HashSet::default();
         for (id, rule) in self.compiled() {
-            let Some(alerting) = rule.alerting else { continue };
-            if let Ok(Found::All(outcomes)) = self.ask(rule, time, 0).await? {
+            let Some(alerting) = rule.alerting else {
+                unrecorded.insert(&rule.name);
+                continue;
+            };
+            if let Ok(Found::All(mut outcomes)) = self.ask(rule, time, 0).await? {
                 let alerts = rules.entry(id).or_default();
+                // It has read an earlier time's samples, which must start no alert.
+                if unrecorded.iter().any(|name| rule.expr_may_read(name)) {
+                    outcomes.retain(|own| {
+                        alerts.get(&own.labels).and_then(Alert::state) == Some("firing")
+                    });
+                }
                 let next = alert::advance(alerts, alerting, outcomes, time);
                 if self.check_room(alerts, &next, 0).is_ok() {
                     *alerts = Arc::new(next);
@@ -171,10 +182,11 @@ impl Evaluator {
     ) -> Result<Result<()>> {
         let mut before = state.alerts.clone();
         if state.sampled_ms.is_none() && (!outcomes.is_empty() || alerting.keep_firing_ms > 0) {
-            let starts = self.recorded_starts(&rule.name, pass.time).await?;
+            let mut starts = self.recorded_starts(&rule.name, pass.time).await?;
+            starts.retain(|labels, _| rule.may_give(labels));
             let holding = outcomes.iter().filter(|own| starts.contains_key(&own.labels));
             if alerting.keep_firing_ms > 0 && holding.count() < starts.len() {
-                let mut former = self.former_alerts(id).await?;
+                let mut former = self.former_alerts(id, state.definition).await?;
                 former.retain(|labels, _| starts.contains_key(labels));
                 Arc::make_mut(&mut before).append(&mut former);
             }

@@ -139,7 +139,7 @@ impl Evaluator {
         let has_ended = |alert: &Labels| {
             window_ms.is_none() || ended.contains(&alert.with(METRIC_NAME, FOR_STATE_METRIC))
         };
-        self.announcer.retire(id, has_ended);
+        self.announcer.retire(id, self.source(Arc::default()), &state.alerts, has_ended);
         Ok(())
     }
 }

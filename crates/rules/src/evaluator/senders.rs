@@ -9,7 +9,8 @@ use treering_promql::{Data, Timing};
 use super::{Evaluator, recorded::equal};
 use crate::{
     catalog::Stored,
-    outage::{SETTLE_MS, Trust},
+    checkpoint,
+    outage::{SETTLE_MS, SHORTEST_MS, Trust, probe_after},
 };
 
 /// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
@@ -30,16 +31,36 @@ pub struct Senders {
 impl Evaluator {
     /// Since the last evaluation, all nodes may have been down, or writes have failed. If anything
     /// points to that, it counts as an outage until the next write works.
-    pub(super) fn suspect_outage(&mut self, now: i64) {
+    pub(super) async fn suspect_outage(&mut self, now: i64) -> Result<()> {
         let Stored { created_ms, revived_ms, ref group, .. } = *self.stored;
         let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
         let failed =
             self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
-        let is_suspected = failed.is_some()
-            || last < self.ruler.started_ms
-            || last + group.interval_ms() + LOST_TIME_MS < now;
-        let since = failed.map_or(last, |failed| failed.start.min(last));
+        let (since, is_suspected) = match failed {
+            Some(failed) => (failed.start.min(last), true),
+            None if last + group.interval_ms() + LOST_TIME_MS < now => (last, true),
+            None if last < self.ruler.started_ms => self.follow_probes(last, now).await?,
+            None => (last, false),
+        };
         self.outages.get_mut().note(since..since, !is_suspected);
+        Ok(())
+    }
+
+    /// Up to when former evaluators probed on time after `last`, and whether a probe has been missed.
+    async fn follow_probes(&self, last: i64, now: i64) -> Result<(i64, bool)> {
+        let stored = self.stored.clone();
+        let probes = self.retrying(0, move |ruler, query| {
+            let (stored, millis) = (stored.clone(), last..now.max(last));
+            async move { checkpoint::probes(&*ruler.config.backend, &query, &stored, millis).await }
+        });
+        let (next, mut worked_at) = (self.time_at(last) + self.stored.group.interval_ms(), last);
+        for at in probes.await?.unwrap_or_default() {
+            if at >= probe_after(worked_at, next).unwrap_or(next) + SHORTEST_MS {
+                return Ok((worked_at, true));
+            }
+            worked_at = at;
+        }
+        Ok((worked_at, probe_after(worked_at, next).is_none_or(|due| due < now)))
     }
 
     pub fn trust(&self, time: i64) -> Trust {

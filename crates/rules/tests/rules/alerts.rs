@@ -282,6 +282,53 @@ async fn an_alert_keeps_firing_for_its_time_through_a_rename() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_renamed_rule_takes_no_alerts_of_its_namesake() {
+    for is_by_group in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let groups = |prefix| {
+            file(["prod", "staging"].map(|env| {
+                let (of_group, of_expr) = if is_by_group { (env, "") } else { ("", env) };
+                let expr = format!("label_replace(vector(1), 'env', '{of_expr}', '', '')");
+                let rules = json!([{"alert": "Down", "expr": expr, "keep_firing_for": "20s"}]);
+                let mut group = group(&format!("{prefix}-{env}"), "5s", rules);
+                group["labels"] = json!({"team": format!("on{of_group}")});
+                group
+            }))
+        };
+        cluster.store("ns", &groups("old")).await;
+        cluster.wait(30).await;
+        cluster.store("ns", &groups("new")).await;
+        cluster.wait(50).await;
+        let (firing, ended) = (cluster.alertmanager.firing(), cluster.alertmanager.ended());
+        assert_eq!((firing.len(), ended), (2, vec![]), "{is_by_group}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_rule_seeks_former_alerts_only_where_it_can_have_had_any() {
+    let log_reads = async |keep: &str, label: &str, prefixes: &[&str]| {
+        let cluster = Cluster::start(1).await;
+        let first = json!([{"alert": "Down", "expr": "vector(1)"}]);
+        cluster.store("first", &group("g", "10s", first).to_string()).await;
+        for prefix in prefixes {
+            cluster.wait(20).await;
+            let groups = (0..10).map(|n| {
+                let labels = json!({"service": format!("{label}{n}")});
+                let rule =
+                    json!({"alert": "Down", "expr": "up", "keep_firing_for": keep, "labels": labels});
+                group(&format!("{prefix}{n}"), "10s", json!([rule]))
+            });
+            cluster.store("rest", &file(groups)).await;
+        }
+        cluster.wait(20).await;
+        cluster.log_reads()
+    };
+    for (label, prefixes) in [("{{$value}}", &["new"][..]), ("s", &["old", "new"])] {
+        assert_eq!(log_reads("5m", label, prefixes).await, log_reads("0", label, prefixes).await);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn rules_of_one_name_keep_their_own_alerts_when_they_change_places() {
     let mut cluster = Cluster::start(2).await;
     cluster.write_pods(3).await;

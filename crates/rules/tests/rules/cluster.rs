@@ -53,6 +53,7 @@ struct World {
     /// The nodes that get no map.
     cut_off: Mutex<Vec<String>>,
     faults: Arc<Faults>,
+    log_reads: AtomicUsize,
 }
 
 fn unless(fails: &AtomicBool) -> Result<()> {
@@ -131,6 +132,8 @@ impl Backend for World {
                 tokio::time::sleep(Duration::from_secs(3)).await;
             }
             unless(&self.faults.refused_samples)?;
+        } else {
+            self.log_reads.fetch_add(1, Relaxed);
         }
         self.local(scope.signal).scatter(query, scope, task).await
     }
@@ -162,6 +165,7 @@ impl Cluster {
             members: Mutex::new(addresses.iter().map(|&address| address.into()).collect()),
             cut_off: Mutex::default(),
             faults: Arc::default(),
+            log_reads: AtomicUsize::default(),
         });
         let alertmanager = Alertmanager::start(world.clone()).await;
         let (nodes, store, calls, tenant) = Default::default();
@@ -209,6 +213,11 @@ impl Cluster {
     /// Only these evaluate from now on.
     pub fn set_members(&self, addresses: &[&str]) {
         *self.world.members.lock() = addresses.iter().map(|&address| address.into()).collect();
+    }
+
+    /// Checkpoints are read as logs.
+    pub fn log_reads(&self) -> usize {
+        self.world.log_reads.load(Relaxed)
     }
 
     pub fn now_ms(&self) -> i64 {

@@ -371,3 +371,66 @@ async fn assert_stays_resolved_beside(interval: &str) {
         assert_eq!(cluster.alertmanager.firing(), NONE);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_is_removed_after_a_long_outage_is_resolved_by_its_next_evaluator() {
+    for has_heir in [false, true] {
+        let mut cluster = Cluster::start(1).await;
+        let rules = json!([{"alert": "Over", "expr": between(0, 40)}]);
+        cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+        cluster.wait(30).await;
+        cluster.faults.writes.store(true, Relaxed);
+        cluster.wait(260).await;
+        cluster.store("ns", &file(has_heir.then(|| group("new", "2s", rules)))).await;
+        cluster.stop("a");
+        cluster.faults.writes.store(false, Relaxed);
+        cluster.start_node("a");
+        cluster.wait(90).await;
+        assert_eq!(cluster.alertmanager.ended(), [r#"{"alertname":"Over"}"#], "{has_heir}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Over")]
+async fn known_issue_a_removed_rule_is_resolved_although_outages_follow_each_other() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("old", "2s", rules)])).await;
+    cluster.wait(30).await;
+    cluster.store("ns", &file([])).await;
+    for second in 0..300 {
+        cluster.faults.reads.store(second % 50 < 25, Relaxed);
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_that_waits_fires_nothing_on_what_it_recorded_earlier() {
+    let cluster = Cluster::start(1).await;
+    let annotations = json!({"about": "{{query `spike`}}"});
+    let rules = json!([
+        {"record": "spike", "expr": between(20, 30)},
+        {"alert": "Lasting", "expr": "spike", "for": "20s"},
+        {"alert": "Other", "expr": between(40, 999), "annotations": annotations},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(60).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Other"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_quick_restart_holds_back_no_group() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = |n| json!([{"record": format!("r{n}"), "expr": "absent({__name__=~'u.'})"}]);
+    cluster.store("ns", &file((0..20).map(|n| group(&format!("g{n}"), "1m", rules(n))))).await;
+    cluster.wait(130).await;
+    cluster.stop("a");
+    cluster.start_node("a");
+    for _ in 0..70 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.now("last_over_time({__name__=~'r.+'}[70s])").await, 20);
+    }
+}
