@@ -434,3 +434,15 @@ async fn a_quick_restart_holds_back_no_group() {
         assert_eq!(cluster.now("last_over_time({__name__=~'r.+'}[70s])").await, 20);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_stop_of_the_only_node_between_two_probes_ends_nothing() {
+    for start_at in [106, 115, 128] {
+        assert_nothing_is_missed("1m", [start_at + 4; 2], async |cluster, second| match second {
+            100 => cluster.stop("a"),
+            _ if second == start_at => cluster.start_node("a"),
+            _ => {}
+        })
+        .await;
+    }
+}
