@@ -12,3 +12,9 @@ segment that overlapped it in time, which in a steady stream would have been for
 without the fix, since a job that merges a flush into a segment gives the new index the time of both.
 
 **Cost.** A look-up asks such a segment itself, at about three requests.
+
+## Indexes that were merged out of order
+
+A later reading found that an index was taken to end where the next begins. Two that are merged while a flush between them waits reach further, and
+left no tombstone for the later one's segment. An index file now notes the last sequence that it points to, in a field that was zero. Files that 0.3.0
+wrote keep the old rule. `so_are_those_of_an_index_that_was_merged_around_a_flush` failed before. There is no further cost.

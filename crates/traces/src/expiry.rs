@@ -4,7 +4,7 @@ use itertools::Itertools;
 use treering_core::{FileMeta, Job, TimeRange, Timestamp, wire};
 
 use crate::{
-    index::{is_spare, tombstone, with_spares},
+    index::{is_spare, last_sequence, tombstone, with_spares},
     summary::{INDEX, Summary},
 };
 
@@ -28,9 +28,11 @@ pub(crate) fn expire(list: &[FileMeta], floor: Timestamp) -> Vec<FileMeta> {
     let indexes = || list.iter().filter(|file| file.kind == INDEX && !is_spare(file));
     let outlived = |index: &FileMeta| {
         let next = indexes().map(|other| other.sequence).filter(|&own| own > index.sequence).min();
+        // It reaches past the next if it was merged before that was made.
+        let last = last_sequence(index);
         let has_its_spans = |file: &&FileMeta| {
             (file.kind != INDEX && file.level > 0 && file.time.overlaps(index.time))
-                && next.is_none_or(|next| file.sequence < next)
+                && (file.sequence <= last || next.is_none_or(|next| file.sequence < next))
                 && Summary::decode(file).is_ok_and(|own| own.last_sequence >= index.sequence)
         };
         let left = tombstone(index)?;

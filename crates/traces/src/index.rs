@@ -186,7 +186,13 @@ pub(crate) fn with_spares(files: &[&FileMeta], list: &[FileMeta]) -> Vec<FileMet
 /// Tells readers to ask the segments of an index's time themselves.
 pub(crate) fn tombstone(gone: &FileMeta) -> Option<FileMeta> {
     let is_needed = gone.kind == INDEX && !is_spare(gone);
-    is_needed.then(|| Summary::default().attach_to(FileMeta { size: 0, ..gone.clone() }))
+    let summary = Summary { last_sequence: last_sequence(gone), ..Summary::default() };
+    is_needed.then(|| summary.attach_to(FileMeta { size: 0, ..gone.clone() }))
+}
+
+/// The highest sequence that an index file points to, or zero if it does not say.
+pub(crate) fn last_sequence(index: &FileMeta) -> u64 {
+    Summary::decode(index).map_or(0, |own| own.last_sequence)
 }
 
 /// A second copy of a flush's keys. Without it, any trace might have spans in a flush that is lost.
@@ -271,7 +277,9 @@ async fn write_file(
     let [first, last] = [0, entries.len() - 1].map(|at| entries[at].prefix << DROPPED_BITS);
     let keys = KeyRange::new(Key(first), Key(last | ((1 << DROPPED_BITS) - 1)));
     let meta = FileMeta { kind: INDEX, keys, records: 0, ..meta };
-    out.put(file, Summary { pages, names, ..Summary::default() }.attach_to(meta)).await
+    let last_sequence = entries.iter().map(|entry| entry.sequence).max().unwrap_or_default();
+    out.put(file, Summary { last_sequence, pages, names, ..Summary::default() }.attach_to(meta))
+        .await
 }
 
 /// Reads the files of one run, which are in key order, a few pages at a time.

@@ -14,7 +14,7 @@ pub(crate) const KINDS: [u8; 4] = [FORMAT_1_SEGMENT, INDEX, FLUSHED, SEGMENT];
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Summary {
-    /// A segment holds spans of the flushes from its own sequence to this one.
+    /// A segment holds spans of the flushes from its own sequence to this one. An index points to none later.
     pub last_sequence: u64,
     /// The earliest start outside the late blocks.
     pub main_start: Timestamp,

@@ -14,6 +14,7 @@ use crate::support::*;
 
 const INDEX: u8 = 2;
 const FLUSHED: u8 = 3;
+const SEGMENT: u8 = 4;
 
 fn start_of(trace: u64) -> Timestamp {
     Timestamp((START + trace * SECOND / 1000) as i64)
@@ -233,6 +234,31 @@ async fn expired_spans_that_a_later_segment_keeps_are_found_if_the_floor_falls()
         assert_eq!((database.found(0..300).await.unwrap(), database.services().await), (300, 3));
     }
     assert_eq!(database.engine.expire(&database.list, start_of(300)), []);
+}
+
+#[tokio::test]
+async fn so_are_those_of_an_index_that_was_merged_around_a_flush() {
+    let mut database = Database::default();
+    for first in [0, 300, 100, 400] {
+        database.flush(first..first + 100).await;
+    }
+    let jobs: [(u8, &[u64]); 6] = [
+        (FLUSHED, &[1]),
+        (FLUSHED, &[3]),
+        (INDEX, &[1, 3]),
+        (FLUSHED, &[2]),
+        (FLUSHED, &[4]),
+        (SEGMENT, &[3, 4]),
+    ];
+    // Only flushes have spares, and no look-up here needs one.
+    database.list.retain(|file| file.kind == FLUSHED);
+    for (kind, sequences) in jobs {
+        let mut inputs = database.of_kind(kind);
+        inputs.retain(|file| sequences.contains(&file.sequence));
+        database.run(Job { inputs, detail: Bytes::new() }).await;
+    }
+    database.list = database.engine.expire(&database.list, start_of(200));
+    assert_eq!(database.found(100..200).await.unwrap(), 100);
 }
 
 #[tokio::test]
