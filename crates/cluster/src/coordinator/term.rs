@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Lane, Lease, MAX_RANGES, Map,
-    database::{add_missing_spares, keep_collecting_logs},
+    database::{add_missing_spares, keep_collecting_logs, keep_sealing_after_drops},
     layout,
     protocol::{
         message::{Hint, Request, Sample},
@@ -71,6 +71,7 @@ impl Coordinator {
             janitor::keep_tidying(cx.clone(), term.spared.clone()),
         );
         cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Compaction, keep_sealing_after_drops(cx.clone()));
         cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
         cx.spawn_until(&in_office, Lane::Control, term.spared.clone().keep_renewing(cx.clone()));
         let writes = async {

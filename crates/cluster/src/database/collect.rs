@@ -19,11 +19,18 @@ use crate::{
     Holding, Map,
     context::Context,
     layout,
-    protocol::{message::Target, view::nanos},
+    protocol::{
+        message::Target,
+        timers::{LONGEST_LEASE, WRITABLE_FOR},
+        view::nanos,
+    },
     wal::{LogId, Scanner, Source, is_seal, owners_in},
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
+/// By then an owner has seen the drop, or its map is too old to write on, or it has lost its leases.
+const SEAL_AFTER_DROP: Duration = WRITABLE_FOR.saturating_add(LONGEST_LEASE);
+const RETRY_AFTER: Duration = Duration::from_secs(4);
 const MANIFESTS_AT_ONCE: usize = 32;
 
 /// Lets a live writer trim its log past the databases that it has released.
@@ -53,6 +60,23 @@ pub(crate) async fn keep_collecting_logs(cx: Arc<Context>) {
         sleep(cx.config.delete_after).await;
         if let Err(error) = collect(&cx, &mut emptied).await {
             tracing::warn!(%error, "cannot tell which logs are still needed, so all are kept");
+        }
+    }
+}
+
+/// A dropped epoch has no heirs to seal its owners' logs. A frozen owner must be stopped before a
+/// raised retention can give that epoch's times to another.
+pub(crate) async fn keep_sealing_after_drops(cx: Arc<Context>) {
+    let mut sealed_for = cx.view.map().time.plus_nanos(-2 * nanos(SEAL_AFTER_DROP));
+    loop {
+        let is_due = |map: &Map| {
+            map.expired_at > sealed_for
+                && map.time > map.expired_at.plus_nanos(nanos(SEAL_AFTER_DROP))
+        };
+        let dropped_at = cx.view.until(is_due).await.expired_at;
+        match seal_abandoned_logs(&cx, &mut BTreeMap::new()).await {
+            Ok(_) => sealed_for = dropped_at,
+            Err(_) => sleep(RETRY_AFTER).await,
         }
     }
 }

@@ -26,7 +26,9 @@ mod write;
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-pub(crate) use collect::{keep_collecting_logs, keep_unpinning, seal_abandoned_logs};
+pub(crate) use collect::{
+    keep_collecting_logs, keep_sealing_after_drops, keep_unpinning, seal_abandoned_logs,
+};
 pub(crate) use compaction::Compactor;
 pub(crate) use lost_claims::{is_unreported, restore_lost_claims};
 use manifest::{Manifest, Position, Spare, Stored};
