@@ -1,4 +1,4 @@
-# A node whose listings alone failed held writes for good
+# A node whose listings alone failed holds writes (open)
 
 **Found by** a reading of the code.
 
@@ -7,8 +7,7 @@ failed until listings worked again.
 
 **Cause.** A takeover lists the log, and never gives up. The test for a cordon looked only at PUTs and at the map.
 
-**Fix.** A listing's age counts in what a member reports, and the probe lists too.
+**An attempt that was undone.** A listing's age counted in what a member reports, and the probe listed too. That cured it. But where listings are slow for all,
+the controls then failed their probes, and a node whose PUTs hung was never cordoned, which is worse. Listings need a probe of their own.
 
-**Test.** `a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open`. Without the fix, writes wait for the fault's whole 40 s.
-
-**Cost.** A LIST for each probe. A listing of many pages sets off a probe, which passes.
+**Test.** `known_issue_a_node_whose_listings_alone_fail_keeps_what_it_cannot_open`, which is expected to fail.

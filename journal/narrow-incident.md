@@ -30,6 +30,8 @@ No answer was wrong in any run. That also holds where the cluster collapsed, so 
 Other work shared the cores in every run, at times heavily. The likely cause of run 6's idle link, not confirmed, is that the proxy waited for a core. From run 7
 on it has had a higher priority, and the nodes were not changed for it. The link's speed from the store was raised from 3 to 7 MB/s after run 2, before any fix was run.
 
+Two small changes came after run 11: a leaving or drained owner is no longer waited for, and probes no longer list.
+
 In runs 9 to 11 senders were up to 171, 144 and 163 s behind. Of about 10,000 queries in each, 1,849, 1,136 and 1,059 failed.
 Each audit found about 41 million records, each once.
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join, try_join3};
+use futures::future::{join, join_all, try_join};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use treering_core::{Error, Result};
@@ -36,12 +36,11 @@ const CONTROLS: usize = 2;
 const PROBE_PAUSE: Duration = Duration::from_secs(2);
 const PROBES_TO_RETURN: u32 = 12;
 
-/// Writes as a log does, reads as a poll does, and lists as a takeover does.
+/// Writes as a log does, and reads as a poll does.
 pub(crate) async fn probe_store(cx: &Arc<Context>) -> Result<()> {
     let (path, map) = (layout::probe(cx.random()), layout::map());
     let body = Bytes::from(vec![0; PROBE_BYTES]).into();
-    let probe =
-        try_join3(cx.data.swap(&path, None, body), cx.control.get(&map), cx.data.list(&path));
+    let probe = try_join(cx.data.swap(&path, None, body), cx.control.get(&map));
     let slow = |_| Error::Unavailable("the object store is slow".into());
     timeout(SLOW_PUT, probe).await.map_err(slow)??;
     let bucket = cx.control.clone();

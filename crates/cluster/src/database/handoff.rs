@@ -131,7 +131,10 @@ async fn ask(
     limit: Duration,
 ) -> Result<Bytes> {
     let question = Request::IsServing(owner);
-    let serves = || async { matches!(cx.exchange(address, &question, None).await, Ok((true, _))) };
+    let stays = || cx.view.map().members.values().any(|own| own.address == address && !own.leaving);
+    let serves = || async {
+        stays() && matches!(cx.exchange(address, &question, None).await, Ok((true, _)))
+    };
     Ok(while_at_work(limit, cx.exchange::<()>(address, request, None), serves).await?.1)
 }
 

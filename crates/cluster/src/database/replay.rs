@@ -167,7 +167,7 @@ impl Replay {
 async fn ask_for_release(cx: &Context, writer: MemberId, address: &str, target: Target) {
     let is_well = || async {
         cx.exchange::<()>(address, &Request::Ping, None).await.is_ok()
-            && cx.view.map().members.get(&writer).is_some_and(|own| own.cordon.is_none())
+            && cx.view.map().members.get(&writer).is_some_and(|own| !own.leaving)
     };
     let request = Request::Release(target);
     let _ =

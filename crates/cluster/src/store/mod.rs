@@ -168,7 +168,6 @@ impl Bucket {
     /// The objects under `folder` whose paths sort after `after`, which must be inside it:
     /// SeaweedFS lists nothing after the folder's own name.
     pub async fn list_after(&self, folder: &Path, after: Option<&Path>) -> Result<Vec<ObjectMeta>> {
-        let _began = self.effort.begin_vital();
         let attempt = || async {
             let listing = match after {
                 Some(after) => self.store.list_with_offset(Some(folder), after),

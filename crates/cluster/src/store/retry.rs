@@ -50,7 +50,7 @@ pub(crate) struct Effort {
     pub retries: AtomicU64,
     congestion: Congestion,
     link: Arc<Link>,
-    /// When each conditional write or listing that is under way began.
+    /// When each conditional write that is under way began.
     vital: Mutex<VecDeque<Weak<Instant>>>,
     /// The state of a generator for jitter, which a simulation must be able to replay.
     jitter: AtomicU64,
@@ -88,7 +88,7 @@ impl Bucket {
         pace.is_some_and(|pace| bytes as f64 > pace * time.as_secs_f64())
     }
 
-    /// The age of the oldest conditional write or listing that is under way, and at least a second
+    /// The age of the oldest conditional write that is under way, and at least a second
     /// while writes are being refused, however few are then sent.
     pub fn latency(&self) -> Duration {
         let vital = self.effort.vital.lock();

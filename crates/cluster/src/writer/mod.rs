@@ -213,7 +213,7 @@ impl Writer {
         join_all(self.all_tenures().iter().map(|tenure| tenure.release())).await;
     }
 
-    /// The age of the oldest listing, or write of a slot or a manifest, that has not ended.
+    /// The age of the oldest write of a slot or a manifest that is not yet stored.
     pub fn put_latency(&self) -> Duration {
         self.cx.data.latency()
     }
