@@ -9,6 +9,9 @@
 **Fix.** The samples must look like restarts too: they rise more often than they stand still, and each fall halves the value or is over four times all the rises in sight.
 Two falls in sight that are unlike that make a gauge, however far apart. Without that, a heap that is collected every six minutes could lose a whole gap, which 0.3.0 filled.
 
+That last rule first held for any name, and the next outside test showed an invented reset in 16 of 18 outages: a CPU counter whose program costs 20 s to start is not halved
+by a restart. So it now spares a counter's name (`a_counter_that_two_restarts_do_not_halve_falls_only_then`). Two of the 18, whose outage spans a restart, had shown before that rule too, and were not traced.
+
 **Test.** `pairs::a_gauge_has_its_gaps_filled_whatever_its_name` tries eight shapes under three names. It failed before the fix, as did `a_heap_that_is_collected_every_six_minutes_has_its_gap_filled`.
 The generated crash loops pass unchanged, and
 `a_counter_that_restarts_from_zero_again_and_again_falls_only_then` adds one with real values.

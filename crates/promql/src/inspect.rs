@@ -23,6 +23,19 @@ pub fn metrics_read(text: &str, limits: &QueryLimits) -> Result<Option<Vec<Strin
     Ok(expr.walk().filter_map(Expr::selector).map(name).collect())
 }
 
+/// Whether a query's matchers of names let one of these metrics pass. One that cannot be read may.
+pub fn may_select<'a>(
+    text: &str,
+    limits: &QueryLimits,
+    mut metrics: impl Iterator<Item = &'a str>,
+) -> bool {
+    let Ok(expr) = syntax::parse(text, Timing::instant(0), limits) else { return true };
+    metrics.any(|metric| {
+        let passes = |own: &Matcher| own.name() != METRIC_NAME || own.matches(metric);
+        expr.walk().filter_map(Expr::selector).any(|own| own.matchers.iter().all(passes))
+    })
+}
+
 /// The matchers of a series selector.
 pub fn selector(text: &str, limits: &QueryLimits) -> Result<Vec<Matcher>> {
     syntax::parse_selector(text, limits).map_err(|error| Error::Invalid(error.to_string()))

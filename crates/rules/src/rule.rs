@@ -111,11 +111,16 @@ impl Rule {
     }
 
     pub fn may_read(&self, metric: &str) -> bool {
-        self.may_query || self.expr_may_read(metric)
+        self.may_query
+            || self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
     }
 
-    pub fn expr_may_read(&self, metric: &str) -> bool {
-        self.reads.as_ref().is_none_or(|names| names.iter().any(|name| name == metric))
+    /// Leaves out its templates, and tries its patterns of names.
+    pub fn expr_may_read<'a>(&self, mut metrics: impl Iterator<Item = &'a str>) -> bool {
+        match &self.reads {
+            Some(names) => metrics.any(|metric| names.iter().any(|name| name == metric)),
+            None => treering_promql::may_select(&self.expr, &QueryLimits::default(), metrics),
+        }
     }
 
     /// Whether an alert of its name has those of its labels that are no templates.

@@ -9,6 +9,9 @@ use crate::history::{Entry, Event};
 /// After an outage, an ending also waits up to 60 s for senders. Time under a fault does not count.
 const CHANGED_WITHIN_US: i64 = 100_000_000;
 
+/// Alertmanager drops an alert that is not renewed for this long.
+const LAPSE_US: i64 = 240_000_000;
+
 /// A checkpoint follows the writes of all its group's rules.
 const STORED_WITHIN_US: i64 = 5_000_000;
 /// The longest that a group waits for senders after an outage.
@@ -72,10 +75,9 @@ pub fn check(history: &[Entry], report: &mut Report) {
         }
         if let Some((poll, _)) = polls.iter().rfind(|(_, ids)| ids.contains(id)) {
             let fired = polls.iter().find(|(_, ids)| ids.contains(id));
-            if fired.is_some_and(|(poll, _)| may_be_unstored(history, poll.end_us)) {
-                continue;
-            }
-            let waited_us = calm_us(&faults, ended_us, poll.start_us);
+            let may_lapse = fired.is_some_and(|(poll, _)| may_be_unstored(history, poll.end_us));
+            let waited_us =
+                calm_us(&faults, ended_us, poll.start_us) - i64::from(may_lapse) * LAPSE_US;
             slowest_ending_us = slowest_ending_us.max(waited_us);
             if waited_us > CHANGED_WITHIN_US {
                 report.flag(Violation::AlertLingered, poll, format_args!("{name} still fires"));

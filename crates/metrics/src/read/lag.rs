@@ -120,7 +120,10 @@ impl<'a> Stretch<'a> {
         // Many gauges are named like counters, so the samples must agree.
         let dips = if is_histogram { 0 } else { self.dips() };
         let restarts = is_histogram || dips == 0 && self.is_busy();
-        if dips > 1 || self.is_gauge(is_counter, restarts) || self.are_unrelated(is_counter) {
+        if dips > 1 && !is_counter
+            || self.is_gauge(is_counter, restarts)
+            || self.are_unrelated(is_counter)
+        {
             return;
         }
         let (before, after) = (self.side(false), self.side(true));

@@ -397,6 +397,19 @@ async fn a_heap_that_is_collected_every_six_minutes_has_its_gap_filled() {
 }
 
 #[tokio::test]
+async fn a_counter_that_two_restarts_do_not_halve_falls_only_then() {
+    let restarts = [340, 700, 1060];
+    let value = |secs: i64| 500 + secs - restarts[restarts.partition_point(|&at| at <= secs) - 1];
+    let scrape = |skew: i64| move |secs: i64| (secs + skew, value(secs) as f64);
+    for start in (760..920).step_by(20) {
+        let first = (341..2100).step_by(15).filter(|secs| !(start..start + 120).contains(secs));
+        let second = (348..2100).step_by(15).map(scrape(90)).collect();
+        let rows = rows("cpu_seconds_total", [first.map(scrape(0)).collect(), second], false);
+        assert_eq!(falls(&shown(&local().await, &rows).await), 2, "from {start}");
+    }
+}
+
+#[tokio::test]
 async fn a_counter_that_restarts_from_zero_again_and_again_falls_only_then() {
     let restarts = [-100_000, 700, 790, 880, 970];
     let value = |secs: i64| secs - restarts[restarts.partition_point(|&at| at <= secs) - 1];

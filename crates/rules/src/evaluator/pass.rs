@@ -90,13 +90,13 @@ impl Evaluator {
         let mut unrecorded = HashSet::default();
         for (id, rule) in self.compiled() {
             let Some(alerting) = rule.alerting else {
-                unrecorded.insert(&rule.name);
+                unrecorded.insert(&*rule.name);
                 continue;
             };
             if let Ok(Found::All(mut outcomes)) = self.ask(rule, time, 0).await? {
                 let alerts = rules.entry(id).or_default();
                 // It has read an earlier time's samples, which must start no alert.
-                if unrecorded.iter().any(|name| rule.expr_may_read(name)) {
+                if rule.expr_may_read(unrecorded.iter().copied()) {
                     outcomes.retain(|own| {
                         alerts.get(&own.labels).and_then(Alert::state) == Some("firing")
                     });

@@ -422,6 +422,21 @@ async fn a_group_that_waits_fires_nothing_on_what_it_recorded_earlier() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_group_that_waits_fires_on_a_pattern_of_names_that_it_does_not_record() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([
+        {"record": "spike", "expr": between(20, 30)},
+        {"alert": "Lasting", "expr": "{__name__=~'sp.+'}", "for": "20s"},
+        {"alert": "Other", "expr": format!("{{__name__=~'a|b'}} or ({})", between(40, 999))},
+    ]);
+    cluster.store("ns", &group("g", "5s", rules).to_string()).await;
+    cluster.wait(30).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(60).await;
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Other"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_quick_restart_holds_back_no_group() {
     let mut cluster = Cluster::start(1).await;
     let rules = |n| json!([{"record": format!("r{n}"), "expr": "absent({__name__=~'u.'})"}]);
