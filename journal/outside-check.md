@@ -342,7 +342,7 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | Only nodes meet the store's latency in those scenarios | `fsck` took 20 to 48 s a run. It now takes about 2. |
 | `accept-loss` has a scenario of its own | Its ranges excuse much, and would blunt the check of restorations. They are cut to their database's epoch. |
 | The rolling upgrade is back as it was, with no error allowed | It had gone with format 2, whose upgrade did not roll. |
-| Refusals and expiry are held to the horizon and to the floor that the node has shown | They had ten minutes and 10 s of slack. Nothing checked that the floor rose at all. |
+| Refusals and expiry are held to the horizon and to the floor that the node has shown | They had ten minutes and 10 s of slack. Nothing checked that the floor rose at all. Queries have since got their 10 s back: `damage` with seed 901 summed three samples under a floor that the asked node had shown 0.2 s before, and its workers had not. The promise is "within seconds", so the tester who read the change judged the check wrong. |
 | Probes and the crowd know when their records expire | So a retention of 10 minutes can be judged. |
 
 | Control, on 0.3.0 | Reported |

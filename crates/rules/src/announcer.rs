@@ -17,7 +17,7 @@ use crate::{
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A renewal by a removed rule may undo its heir's word, so it comes only in time to stop a lapse.
-const REMOVED_RESEND_MS: i64 = 3 * RESEND_MS;
+const REMOVED_RESEND_MS: i64 = 2 * RESEND_MS;
 
 pub struct Announcer {
     ruler: Arc<Ruler>,

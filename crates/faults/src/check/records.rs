@@ -15,6 +15,8 @@ use crate::history::{
 use crate::series::{replicas, shift};
 
 const NEVER: i64 = i64::MAX;
+/// Records are hidden within seconds: a node that works on a query may have an older floor than the one that was asked.
+const MAP_LAG_US: i64 = 10_000_000;
 /// The floor lags after a stop, so without a floor from its node a refusal is required only this far past retention.
 const LONGEST_STOP_MS: i64 = 600_000;
 
@@ -232,13 +234,16 @@ fn weight(signal: Signal, records: &[&Record]) -> u64 {
 }
 
 impl Ledger<'_> {
-    /// The floor that the entry's node had shown before the entry began.
-    fn floor_ms(&self, entry: &Entry) -> i64 {
+    /// The floor that the entry's node had shown this long before the entry began.
+    fn floor_ms(&self, entry: &Entry, lag_us: i64) -> i64 {
         // The map's spare has an older floor.
         if self.damages.have_map(entry.start_us, entry.end_us) {
             return i64::MIN;
         }
-        let shown = self.floors_ms.range((entry.node, 0)..(entry.node, entry.start_us)).next_back();
+        let shown = self
+            .floors_ms
+            .range((entry.node, 0)..(entry.node, entry.start_us - lag_us))
+            .next_back();
         shown.map_or(i64::MIN, |(_, floor_ms)| *floor_ms)
     }
 
@@ -275,7 +280,7 @@ impl Ledger<'_> {
         let Settings { retention_ms, max_future_ms, .. } = *self.settings;
         let start_ms = entry.start_us / 1000;
         let timely = self.retention.kept_from_ms(entry)..start_ms + max_future_ms - CLOCK_MARGIN_MS;
-        let tolerable = self.floor_ms(entry).max(start_ms - retention_ms - LONGEST_STOP_MS)
+        let tolerable = self.floor_ms(entry, 0).max(start_ms - retention_ms - LONGEST_STOP_MS)
             ..latest_horizon_ms(entry, self.settings, self.damages);
         let has_rival = |record: &Record| {
             let mut values = self.attempts[&identity(signal, record)].iter();
@@ -359,7 +364,7 @@ impl Ledger<'_> {
         for copies in listing.chunk_by(|a, b| a == b) {
             let (record, identity) = (&copies[0], identity(selection.signal, &copies[0]));
             let allowance = self.allowance(record.id);
-            if record.time_ms < self.floor_ms(entry) {
+            if record.time_ms < self.floor_ms(entry, MAP_LAG_US) {
                 self.report.flag(Violation::Expired, entry, format_args!("{record:?} in {query}"));
             }
             let is_covered = is_sought(selection, &identity)
@@ -518,7 +523,7 @@ impl Ledger<'_> {
         };
         // For each group: the least possible, the answer, and the most possible.
         let mut groups = BTreeMap::<u32, [u64; 3]>::new();
-        let floor_ms = self.floor_ms(entry);
+        let floor_ms = self.floor_ms(entry, MAP_LAG_US);
         totals.iter().for_each(|(group, total)| groups.entry(*group).or_default()[1] += total);
         for stream in selection.scope.streams() {
             let [least, _, most] =

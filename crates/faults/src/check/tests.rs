@@ -508,9 +508,10 @@ fn a_record_below_a_floor_that_its_node_has_shown_is_caught() {
         story.then(Event::Status(Status { floor, ..Status::default() }))
     };
     let report = |story: Story| super::check(&story.entries).unwrap().violations;
-    assert!(report(expired().lists(&[A])).contains_key(&Expired));
-    assert!(report(expired().counts(&[(A.stream, 1)])).contains_key(&WrongTotal));
-    assert!(!report(expired().counts(&[])).contains_key(&WrongTotal));
+    let later = || (0..10).fold(expired(), |story, _| story.unanswered(&[B]));
+    assert!(report(later().lists(&[A])).contains_key(&Expired));
+    assert!(report(later().counts(&[(A.stream, 1)])).contains_key(&WrongTotal));
+    assert!(!report(later().counts(&[])).contains_key(&WrongTotal));
     assert!(report(expired().acked(&[B])).contains_key(&MissingRefusal));
 }
 

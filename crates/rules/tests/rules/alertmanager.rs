@@ -60,7 +60,12 @@ impl Alertmanager {
     }
 
     pub fn firing(&self) -> Vec<String> {
-        let (state, now) = (self.state.lock(), self.host.time().millis());
+        self.firing_after(0)
+    }
+
+    /// What would still fire so much later, if nothing more were sent.
+    pub fn firing_after(&self, millis: i64) -> Vec<String> {
+        let (state, now) = (self.state.lock(), self.host.time().millis() + millis);
         state.ends.iter().filter(|alert| *alert.1 > now).map(|alert| alert.0.clone()).collect()
     }
 

@@ -461,3 +461,18 @@ async fn a_short_stop_of_the_only_node_between_two_probes_ends_nothing() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_renamed_rules_alert_is_renewed_in_time_for_a_clock_that_stands_still_for_90_s() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Always", "expr": between(0, 9999)}]);
+    cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+    cluster.wait(30).await;
+    cluster.store("ns", &file([group("new", "1h", rules)])).await;
+    cluster.wait(15).await;
+    cluster.faults.writes.store(true, Relaxed);
+    for second in 0..400 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.firing_after(90_000).len(), 1, "after {second} s");
+    }
+}
