@@ -16,5 +16,19 @@ then lacked the records of the later slots, with no error.
 **What did not work.** Comparing two looks of one opening: a mended table of samples opens its database anew, so the other signals began to wait again,
 and took over 200 s. The node remembers the count instead. Seals are not counted, since the coordinator seals a restored log again.
 
-**What is left** is a copy that pauses for over a minute among the last slots. The bucket is then as if the log had ended there, which is
-[the loss of a log's last slots](bug-last-slot-lost-unnoticed.md). Copying the last slots first avoids it.
+## A copy that pauses
+
+After a pause of over a minute among the last slots, the gap had closed. The slots that then came back were never read, and the coordinator deleted them.
+
+**Fix.** Such a gap stays in the manifest as *filled*. It fails no query, and keeps its log. If a slot appears at its end, it opens again and is mended as
+before. It goes once the log has gained nothing for an hour. The manifest's layout is unchanged: a filled gap has an empty cause.
+
+**Test.** `sim::gaps::a_copy_that_pauses_among_the_last_slots_loses_nothing` pauses for up to 50 minutes, and across restarts. It failed before.
+
+**Cost.** For that hour the database does not sleep or rewrite files for a shorter retention, and its owner makes a few requests a minute.
+An owner of 0.3.0 takes a filled gap for an open one, and fails its queries.
+
+**No fix is possible for the pause itself.** In one history the log ended at the last slot that is back, and its queries must work again within 160 s. In the other
+a later slot is yet to be copied, and they must fail. The bucket has the same bytes. So answers are short from a minute into such a pause until a minute after
+it, and stay so if it lasts for over an hour: the log has to be let go at some time. Copying the last slots first avoids both.
+`known_issue_no_answer_is_short_during_a_pause_among_the_last_slots` is expected to fail.

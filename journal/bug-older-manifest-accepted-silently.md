@@ -48,6 +48,20 @@ lost already, from that member's logs. No failover waits for either.
 
 **Cost.** Three GETs for each such lease, and a scan of the member's logs if it was never used.
 
-**Still open.** If both manifests are lost in the 2 s between that death and the failover, and an heir is at hand, the heir claims first.
-`known_issue_an_heir_outruns_the_look_for_a_lost_claim` shows it. A failover that waited for the look would let one slow folder
-[hold up every database](bug-slow-manifest-stops-election.md), and the map's layout has no place to pass the doubt on to the heir.
+## If an heir is quicker than the coordinator
+
+If both manifests were lost in the 2 s between that death and the failover, an heir claimed first. So it did if the look before an election failed, which
+only logged a warning. And a member that read without the owner trusted the older manifest. Readings of the code found these, and the simulation showed each.
+
+**Fix.** Every node remembers the unreported leases of the maps that it has seen. If the manifest shows no claim under one, an heir looks through that holder's logs
+before its own claim, and does not open the database until it has. A query that finds such records waits for an owner.
+
+**Tests.** In `sim::lost_manifests`, `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself`, `so_does_one_whose_election_could_not_read_the_logs` and
+`a_query_without_the_owner_does_not_trust_a_manifest_that_has_lost_its_claim`. All failed before. The model `lost_claims` breaks without any one of the looks.
+
+**Cost.** None if the last lease was used. After one that was not, that database's takeover takes about four more round trips.
+
+A failover that waited for the coordinator's look would let one slow folder [hold up every database](bug-slow-manifest-stops-election.md).
+
+**Still open.** A node that starts after the failover has never seen the lease. If it claims while the coordinator still cannot read the dead owner's log, that log is not replayed.
+`known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim` shows it. Such an heir would have to read every log of the cluster, for each database.

@@ -22,7 +22,9 @@ use tokio_util::sync::CancellationToken;
 use treering_core::{DatabaseId, Engine, Error, Files, Result, Signal};
 
 use crate::{
-    Config, Counters, Env, Lane, MemberId, Transport, layout,
+    Config, Counters, Env, Lane, MemberId, Transport,
+    database::Unreported,
+    layout,
     protocol::{
         lease::ReadLeases,
         message::{self, Request},
@@ -41,6 +43,7 @@ pub(crate) struct Context {
     pub data: Bucket,
     pub segments: Arc<FileStore>,
     pub heirs: Heirs,
+    pub unreported: Unreported,
     pub view: View,
     pub links: Links,
     pub leases: ReadLeases,

@@ -75,7 +75,7 @@ impl Database {
     /// Whatever can be read of its gap is kept.
     async fn give_up_slot(&self, signal: Signal, object: &Path) -> Result<Option<Verdict>> {
         let (manifest, database) = (self.manifest(), self.target.database);
-        let mut gaps = manifest.table(signal).gaps.iter();
+        let mut gaps = manifest.table(signal).unfilled_gaps();
         let has_it = |gap: &&Gap| {
             gap.object == object.as_ref() || gap.slots(database).any(|slot| slot.path() == *object)
         };
@@ -85,6 +85,10 @@ impl Database {
         let slots = gap.needed_slots(&self.cx.data, database).await?;
         let salvage = self.salvage(signal, gap, slots).await?;
         let verdict = match salvage.lost.clone() {
+            // More of its log may be on the way, which the next looks will tell.
+            None if gap.open_ends().next().is_some() => {
+                return Ok(Some(Verdict::Sound { was_missed: false }));
+            }
             None => Verdict::Sound { was_missed: true },
             Some((lost, _)) if lost == object.as_ref() => Verdict::GivenUp(gap.time),
             Some((lost, cause)) => {
@@ -94,7 +98,7 @@ impl Database {
             }
         };
         let written = self.write_salvage(salvage).await?;
-        self.or_fail(self.close_gap(signal, gap, written).await)?;
+        self.or_fail(self.close_gap(signal, gap, (written, None)).await)?;
         Ok(Some(verdict))
     }
 

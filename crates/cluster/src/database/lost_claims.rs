@@ -3,9 +3,10 @@
 //! The map learns of a claim within seconds, and then refuses any older manifest. If its owner
 //! dies before that, such a manifest looks as if the lease's holder had never got to open it.
 
-use std::{collections::BTreeMap, future::ready, time::Duration};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use tokio::time::sleep;
 use treering_core::{DatabaseId, Result};
 
@@ -25,6 +26,67 @@ pub(crate) fn is_unreported(map: &Map, id: DatabaseId, token: Token) -> bool {
     map.least_version(id) < Manifest::first_version(token)
 }
 
+/// The leases that this node has seen, for as long as its map would accept a manifest that lacks them.
+#[derive(Default)]
+pub(crate) struct Unreported(Mutex<BTreeMap<(DatabaseId, Token), MemberId>>);
+
+impl Unreported {
+    /// The holders of leases before `below` that `manifest` does not show to have been used.
+    fn suspects(&self, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
+        let all = self.0.lock();
+        let leases = all.range((id, Token(0))..(id, below));
+        let unclaimed = leases.filter(|((_, token), _)| !manifest.follows_claim_of(*token));
+        unclaimed.map(|(_, &member)| member).collect()
+    }
+}
+
+pub(crate) async fn keep_noting_leases(cx: Arc<Context>) {
+    let mut map = cx.view.map();
+    loop {
+        {
+            let mut all = cx.unreported.0.lock();
+            for database in map.databases() {
+                let leases = database.holding.leases();
+                let leases = leases.filter(|lease| is_unreported(&map, database.id, lease.token));
+                all.extend(leases.map(|lease| ((database.id, lease.token), lease.member)));
+            }
+            all.retain(|&(id, token), _| {
+                map.holding(id).is_some() && is_unreported(&map, id, token)
+            });
+        }
+        map = cx.view.until(|newer| newer.generation != map.generation).await;
+    }
+}
+
+/// Whether a log has records under a lease that `manifest` knows nothing of.
+pub(crate) async fn lacks_a_claim(
+    cx: &Context,
+    id: DatabaseId,
+    manifest: &Manifest,
+) -> Result<bool> {
+    let suspects = cx.unreported.suspects(id, manifest, Token(u64::MAX));
+    if suspects.is_empty() {
+        return Ok(false);
+    }
+    let logged = logged_owners(cx, |member| suspects.contains(&member)).await?;
+    Ok(logged.iter().any(|(own, _)| own.database == id && !manifest.follows_claim_of(own.token)))
+}
+
+/// Restores what an heir's own claim would hide for good. It costs no request unless an earlier lease
+/// seems never to have been used.
+pub(super) async fn restore_claims_before(
+    cx: &Context,
+    heir: Target,
+    stored: &Stored,
+) -> Result<()> {
+    let suspects = cx.unreported.suspects(heir.database, &stored.manifest, heir.token);
+    if suspects.is_empty() {
+        return Ok(());
+    }
+    let unclaimed = [(heir.database, (Token(heir.token.0 - 1), stored.clone()))].into();
+    claim_again(cx, &cx.view.map(), unclaimed, |member| suspects.contains(&member)).await
+}
+
 /// Lists each such log of the `is_suspect` members in its manifest again, as far as it gets `within`
 /// the time. It is too late once a lease after those given has claimed the manifest.
 pub(crate) async fn restore_lost_claims(
@@ -37,8 +99,7 @@ pub(crate) async fn restore_lost_claims(
     // A manifest that does not load is refused anyway.
     let if_unclaimed = async |(database, Lease { token, .. })| {
         let stored = Stored::load(&cx.data, database, map.least_version(database)).await.ok()?;
-        let is_unclaimed = stored.manifest.version < Manifest::first_version(token);
-        is_unclaimed.then_some((database, (token, stored)))
+        (!stored.manifest.follows_claim_of(token)).then_some((database, (token, stored)))
     };
     let restore = async {
         let looks = stream::iter(leases.to_vec()).map(if_unclaimed).buffer_unordered(AT_ONCE);
@@ -60,6 +121,23 @@ async fn claim_again(
     if unclaimed.is_empty() {
         return Ok(());
     }
+    for (owner @ Target { database, token }, log) in logged_owners(cx, is_suspect).await? {
+        let Some((granted, stored)) = unclaimed.get_mut(&database) else { continue };
+        // An owner logs nothing before its claim is stored.
+        if token <= *granted && !stored.manifest.follows_claim_of(token) {
+            tracing::warn!(%database, %log, "a manifest was lost or rolled back: listing a log again");
+            let (source, least) = (Source::Shared { log, from: 0 }, map.least_version(database));
+            *stored = stored.clone().claim(&cx.data, (owner, source), least).await?;
+        }
+    }
+    Ok(())
+}
+
+/// Whose sections the logs of the `is_suspect` members have, oldest token first.
+async fn logged_owners(
+    cx: &Context,
+    is_suspect: impl Fn(MemberId) -> bool,
+) -> Result<Vec<(Target, LogId)>> {
     let folders = cx.data.subfolders(&layout::writers()).await?;
     let owners = async |log| {
         let owners = wal::owners_in(&cx.data, log).await?;
@@ -69,14 +147,5 @@ async fn claim_again(
     let logs = Vec::from_iter(logs.filter(|log| is_suspect(log.member)));
     let mut logged = stream::iter(logs).map(owners).buffered(AT_ONCE).try_concat().await?;
     logged.sort_by_key(|(owner, _)| owner.token);
-    for (owner @ Target { database, token }, log) in logged {
-        let Some((granted, stored)) = unclaimed.get_mut(&database) else { continue };
-        // An owner logs nothing before its claim is stored.
-        if token <= *granted && stored.manifest.version < Manifest::first_version(token) {
-            tracing::warn!(%database, %log, "a manifest was lost or rolled back: listing a log again");
-            let (source, least) = (Source::Shared { log, from: 0 }, map.least_version(database));
-            *stored = stored.clone().claim(&cx.data, (owner, source), least).await?;
-        }
-    }
-    Ok(())
+    Ok(logged)
 }

@@ -12,17 +12,22 @@ use super::{
 };
 use crate::wal::{self, LogId, Record, Slot};
 
-/// How often a lost object is looked for: at first, and at last.
+/// How often a lost object is looked for: at first, and at last. Its return is promised to be noticed
+/// within 160 s, which takes in the look and the replay.
 pub(super) const FIRST_LOOK: Duration = Duration::from_secs(10);
-pub(super) const LAST_LOOK: Duration = Duration::from_secs(160);
+pub(super) const LAST_LOOK: Duration = Duration::from_secs(80);
 /// How long a log that had lost its end must have gained no slot.
 const WHOLE_AFTER: Duration = Duration::from_secs(60);
+/// How much longer such a log is kept and looked at, in case its copy has only paused.
+const WATCH_FOR: Duration = Duration::from_secs(3600);
 const SLOTS_AT_ONCE: usize = 16;
 
 /// A slot's path, and what is wrong with it.
 type Lost = (String, Error);
 /// A stem that is in use, and its files.
 type Written = (String, Vec<FileMeta>);
+/// What takes a gap's place: files, and perhaps the gap itself, now filled.
+type Mended = (Written, Option<Gap>);
 
 /// A gap's records, as far as they can be read.
 #[derive(Default)]
@@ -46,9 +51,13 @@ impl Database {
             look_after = (look_after * 2).min(LAST_LOOK);
             let _turn = self.mending.lock().await;
             for gap in &self.manifest().table(signal).gaps {
+                if gap.is_filled() {
+                    self.watch(signal, gap).await?;
+                    continue;
+                }
                 let (object, error) = match self.look_into(signal, gap).await {
-                    Ok(Ok(written)) => {
-                        self.close_gap(signal, gap, written).await?;
+                    Ok(Ok(mended)) => {
+                        self.close_gap(signal, gap, mended).await?;
                         reopen_if_sequential(signal)?;
                         continue;
                     }
@@ -65,13 +74,36 @@ impl Database {
         Ok(())
     }
 
+    /// Opens a filled gap again if more of its log has come back, and drops it once none has for long.
+    async fn watch(&self, signal: Signal, gap: &Gap) -> Result<()> {
+        // Counted first, so that a slot which comes in between delays the drop.
+        let mut is_over = true;
+        for log in Vec::from_iter(gap.open_ends()) {
+            is_over &= self.unchanged_for(log).await.is_ok_and(|time| time >= WATCH_FOR);
+        }
+        match gap.has_more(&self.cx.data, self.target.database).await {
+            Ok(true) => {
+                let cause =
+                    Error::Stale(format!("the log of object {} is coming back", gap.object));
+                self.rename_gap(signal, gap, gap.object.clone(), &cause).await
+            }
+            Ok(false) if is_over => {
+                let drop_it = |next: &mut Manifest| {
+                    next.tables[signal as usize].gaps.retain(|other| other.object != gap.object);
+                };
+                self.commit(drop_it, None).await
+            }
+            Ok(false) | Err(_) => Ok(()),
+        }
+    }
+
     async fn fetch(&self, signal: Signal, slot: &Slot) -> Result<Result<Vec<Record>>> {
         let found = wal::fetch(&self.cx.data, slot, Signal::ALL.map(|own| own == signal)).await?;
         Ok(found[signal as usize].clone())
     }
 
     /// Replays nothing while the slot that the gap names is still lost, so that a look is cheap.
-    async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Written, Lost>> {
+    async fn look_into(&self, signal: Signal, gap: &Gap) -> Result<Result<Mended, Lost>> {
         let slots = gap.needed_slots(&self.cx.data, self.target.database).await?;
         if let Some(named) = slots.iter().find(|slot| slot.path().as_ref() == gap.object)
             && let Err(cause) = self.fetch(signal, named).await?
@@ -79,25 +111,29 @@ impl Database {
             return Ok(Err((gap.object.clone(), cause)));
         }
         for log in Vec::from_iter(gap.open_ends()) {
-            self.check_has_stopped_growing(log).await?;
+            if self.unchanged_for(log).await? < WHOLE_AFTER {
+                return Err(Error::Unavailable(format!("more of log {log} may yet be restored")));
+            }
         }
+        let filled = gap.filled_with(&slots, is_sequential(signal));
         match self.salvage(signal, gap, slots).await? {
             Salvage { lost: Some(lost), .. } => Ok(Err(lost)),
-            whole => self.write_salvage(whole).await.map(Ok),
+            whole => Ok(Ok((self.write_salvage(whole).await?, filled))),
         }
     }
 
     /// Nothing says where such a log ended, so it counts as whole once no more of it is coming back.
-    async fn check_has_stopped_growing(&self, log: LogId) -> Result<()> {
+    async fn unchanged_for(&self, log: LogId) -> Result<Duration> {
         let (listed_at, objects) = (self.cx.now(), self.cx.data.list(&log.folder()).await?);
         let slots = objects.iter().filter(|object| !wal::is_seal(object)).count();
         let mut all = self.shared.restored_logs.lock();
         match all.get(&log).filter(|(known, _)| *known == slots) {
-            Some(&(_, since)) if listed_at >= since + WHOLE_AFTER => return Ok(()),
-            Some(_) => {}
-            None => _ = all.insert(log, (slots, self.cx.now())),
+            Some(&(_, since)) => Ok(listed_at.saturating_sub(since)),
+            None => {
+                all.insert(log, (slots, self.cx.now()));
+                Ok(Duration::ZERO)
+            }
         }
-        Err(Error::Unavailable(format!("more of log {log} may yet be restored")))
     }
 
     /// Replays a gap into a table of its own, as the one that took its place has moved on.
@@ -169,13 +205,13 @@ impl Database {
         &self,
         signal: Signal,
         gap: &Gap,
-        written: Written,
+        ((stem, files), filled): Mended,
     ) -> Result<()> {
-        let (stem, files) = written;
         let next_sequence = self.state.read(|state| state.next_sequence);
         let change = |next: &mut Manifest| {
             let table = &mut next.tables[signal as usize];
             table.gaps.retain(|other| other.object != gap.object);
+            table.gaps.extend(filled);
             table.files.set(treering_core::with_flushed(table.files.list(), files, &stem));
             next.next_sequence = next.next_sequence.max(next_sequence);
         };

@@ -30,7 +30,9 @@ pub(crate) use collect::{
     keep_collecting_logs, keep_sealing_after_drops, keep_unpinning, seal_abandoned_logs,
 };
 pub(crate) use compaction::Compactor;
-pub(crate) use lost_claims::{is_unreported, restore_lost_claims};
+pub(crate) use lost_claims::{
+    Unreported, is_unreported, keep_noting_leases, lacks_a_claim, restore_lost_claims,
+};
 use manifest::{Manifest, Position, Spare, Stored};
 pub(crate) use memory::Budget;
 pub(crate) use open::{Opening, explain};

@@ -10,6 +10,7 @@ use super::{
     damage::is_damage,
     fill::Replayed,
     handoff::Handed,
+    lost_claims::restore_claims_before,
     manifest::{Spare, Stored},
     state::State,
     write::mark,
@@ -56,7 +57,10 @@ impl Opening {
                 (replay.stored.clone(), cx.view.map().least_version(database));
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
             let seal = async { if seals { replay.seal(database).await } else { Ok(()) } };
-            let claim = known.claim(&cx.data, (target, source), least_version);
+            let claim = async {
+                restore_claims_before(cx, target, &known).await?;
+                known.claim(&cx.data, (target, source), least_version).await
+            };
             let (claimed, ()) = futures::try_join!(claim, seal)?;
             if !replay.fits(&claimed.manifest, token) {
                 *replay = Replay::over(cx, database, claimed.clone(), Some(token));

@@ -39,7 +39,7 @@ pub(super) struct Logs<'a> {
 impl Logs<'_> {
     pub async fn check(&self, report: &mut FsckReport) -> Result<()> {
         for signal in Signal::ALL {
-            for gap in &self.manifest.table(signal).gaps {
+            for gap in self.manifest.table(signal).unfilled_gaps() {
                 self.check_gap(signal, gap, report).await?;
             }
         }

@@ -22,7 +22,7 @@ use crate::{
     Config, Counters, Env, Lane, Map, MemberId, Status, Transport,
     context::{Context, Links, within},
     coordinator::{self, Coordinator},
-    database::keep_unpinning,
+    database::{keep_noting_leases, keep_unpinning},
     gateway::Gateway,
     membership::Membership,
     protocol::{
@@ -85,6 +85,7 @@ impl Node {
             segments: FileStore::new(&data),
             data,
             heirs: Default::default(),
+            unreported: Default::default(),
             random: Mutex::new(random),
             counters: Mutex::default(),
             stop: CancellationToken::new(),
@@ -122,6 +123,7 @@ impl Node {
         cx.spawn(Lane::Control, cx.clone().prove_members());
         cx.spawn(Lane::Control, cx.clone().keep_mending_links());
         cx.spawn(Lane::Control, cx.clone().keep_inquiring());
+        cx.spawn(Lane::Control, keep_noting_leases(cx.clone()));
         cx.spawn(Lane::Control, membership.keep_beating());
         cx.spawn(Lane::Control, writer.clone().keep_following_map());
         cx.spawn(Lane::Flush, keep_unpinning(writer.shared.clone()));

@@ -16,7 +16,10 @@ use treering_core::{DatabaseId, Error, Result, Signal, TimeRange};
 use crate::{
     Holding, Lane, Map, MemberId,
     context::Context,
-    database::manifest::{LogEntry, Manifest, Stored},
+    database::{
+        lacks_a_claim,
+        manifest::{LogEntry, Manifest, Stored},
+    },
     protocol::{
         message::{Request, Target},
         view::nanos,
@@ -141,7 +144,9 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
         let from = manifest.first_needed(token).into_iter().min().unwrap_or_default();
         Scanner::new(cx.data.clone(), source, Target { database, token }, from).read_on().await
     };
-    let slots = try_join_all(manifest.logs.iter().map(scan)).await?.concat();
+    let scans = try_join_all(manifest.logs.iter().map(scan));
+    let (slots, is_behind) = futures::try_join!(scans, lacks_a_claim(cx, database, &manifest))?;
+    let slots = slots.concat();
     // No slot that it needs can have been trimmed while it stood.
     let later = load().await?.manifest;
     let stood =
@@ -150,8 +155,8 @@ async fn look(cx: &Context, database: DatabaseId) -> Look {
     let map = cx.view.map();
     let mut leases = map.holding(database).into_iter().flat_map(Holding::leases);
     let is_doubtful = !map.members.contains_key(&cx.id)
-        && leases.any(|lease| manifest.version < Manifest::first_version(lease.token));
-    if !stood || is_doubtful || damage.is_some() || manifest.version == 0 {
+        && leases.any(|lease| !manifest.follows_claim_of(lease.token));
+    if !stood || is_behind || is_doubtful || damage.is_some() || manifest.version == 0 {
         return Err(Error::Stale("the manifest has changed".into()));
     }
     let unflushed = Signal::ALL.map(|signal| {

@@ -22,6 +22,7 @@ use crate::{
     wal::{Scanner, Slot},
 };
 
+const FIRST: DatabaseId = DatabaseId { epoch: 0, range: 0 };
 const QUIET: DatabaseId = DatabaseId { epoch: 1, range: 1 };
 
 impl Cluster {
@@ -39,6 +40,15 @@ impl Cluster {
         cluster.node(0).scale(Scaling::Fixed(2)).await.unwrap();
         sleep(seconds(60)).await;
         cluster
+    }
+
+    /// Each answer must be whole, or an error.
+    async fn query_each_signal(&self) {
+        for signal in Signal::ALL {
+            let all = selection(signal, KeySet::all(), TimeRange::ALL);
+            let _ = self.clients.query_any_node(all).await;
+        }
+        self.assert_only_queries_failed();
     }
 
     async fn keep_the_other_busy(&self, requests: usize) {
@@ -180,6 +190,81 @@ fn a_busy_log_may_be_copied_back_slot_by_slot() {
             sleep(seconds(135)).await;
             cluster.clients.audit(&cluster.world.hosts()[0]).await;
             assert_eq!(cluster.world.violations(), Vec::<String>::new());
+        });
+    }
+}
+
+/// Puts back the slots up to the last that `ends/` knows of, and returns the others.
+async fn restore_in_part(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
+    let (cluster, mut slots) = lose_a_busy_log(seed, Config::new("")).await;
+    let rest = slots.split_off(slots.len() - 2);
+    cluster.put_back(slots);
+    (cluster, rest)
+}
+
+#[test]
+fn a_copy_that_pauses_among_the_last_slots_loses_nothing() {
+    for (seed, pause) in [(0, 200), (1, 600), (2, 3000), (3, 200)] {
+        simulate(async {
+            let (cluster, rest) = restore_in_part(seed).await;
+            for slot in rest {
+                sleep(seconds(pause)).await;
+                (seed == 3).then(|| cluster.world.boot(0));
+                cluster.put_back(vec![slot]);
+            }
+            sleep(seconds(160)).await;
+            let records = cluster.clients.audit(&cluster.world.hosts()[0]).await;
+            assert_eq!(cluster.problems().await, "");
+            sleep(seconds(4500)).await;
+            assert_eq!(cluster.manifest(FIRST).await.needed_logs().count(), 1);
+            assert_eq!(cluster.audit(0).await, records);
+        });
+    }
+}
+
+/// The bucket is then as if the log had ended there, and all of it were back.
+#[test]
+#[should_panic = "lacks the acknowledged"]
+fn known_issue_no_answer_is_short_during_a_pause_among_the_last_slots() {
+    simulate(async {
+        let (cluster, _) = restore_in_part(0).await;
+        sleep(seconds(160)).await;
+        cluster.query_each_signal().await;
+    });
+}
+
+#[test]
+fn a_refused_accept_loss_closes_no_gap_while_its_log_is_coming_back() {
+    simulate(async {
+        let (cluster, rest) = restore_in_part(0).await;
+        for gap in cluster.manifest(FIRST).await.gaps() {
+            assert!(cluster.node(0).accept_loss(&gap.object).await.is_err());
+        }
+        sleep(seconds(20)).await;
+        cluster.query_each_signal().await;
+        cluster.put_back(rest);
+        sleep(seconds(160)).await;
+        cluster.clients.audit(&cluster.world.hosts()[0]).await;
+        cluster.assert_only_queries_failed();
+    });
+}
+
+#[test]
+fn a_slot_that_comes_back_just_after_a_look_is_noticed_within_160_s() {
+    for signal in Signal::ALL {
+        simulate(async {
+            let cluster = Cluster::start(58, 1, Config::new("")).await;
+            cluster.send_now(signal, 4).await;
+            let slot = cluster.world.store.find("/log/").remove(1);
+            cluster.restart_with(&slot.0, None).await;
+            sleep(seconds(600)).await;
+            let looks = cluster.node(0).counters().databases_failed;
+            while cluster.node(0).counters().databases_failed == looks {
+                sleep(seconds(1) / 100).await;
+            }
+            cluster.put_back(vec![slot]);
+            sleep(seconds(159)).await;
+            assert_eq!(count(&cluster, signal).await, 20);
         });
     }
 }

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use object_store::path::Path;
 use tokio::time::sleep;
-use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange};
+use treering_core::{DatabaseId, Error, KeySet, Signal, TimeRange, Timestamp};
 
 use super::{
     chaos::hurried,
@@ -34,6 +34,16 @@ impl Cluster {
     pub(super) async fn kill(&self, machine: usize) {
         self.world.hosts()[machine].kill();
         sleep(seconds(1)).await;
+    }
+
+    async fn assert_has_all_or_names_the_manifest(&self, records: usize) {
+        sleep(seconds(30)).await;
+        if !self.problems().await.contains(manifest().as_ref()) {
+            return assert_eq!(self.audit(0).await, records);
+        }
+        let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
+        let error = self.clients.query(&self.world.hosts()[0], all).await.unwrap_err();
+        assert!(error.to_string().contains(manifest().as_ref()), "{error}");
     }
 
     /// It is named only if the map knows of a later version.
@@ -275,13 +285,73 @@ fn a_coordinator_that_outlives_an_unreported_claim_does_not_forget_it() {
 }
 
 #[test]
-#[should_panic(expected = "lacks the acknowledged")]
-fn known_issue_an_heir_outruns_the_look_for_a_lost_claim() {
+fn an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself() {
     for seed in 0..SEEDS {
         simulate(async {
             let cluster = with_unreported_claim(seed).await;
             cluster.take_away("db/");
-            cluster.assert_a_start_has_all_or_names_the_manifest(2, 5).await;
+            cluster.world.boot(2);
+            cluster.assert_has_all_or_names_the_manifest(5).await;
+        });
+    }
+}
+
+#[test]
+fn so_does_one_whose_election_could_not_read_the_logs() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let world = World::new(seed, Config::new(""), 20..200);
+            world.add_machines(1);
+            let cluster = Cluster { clients: Clients::new(&world), world };
+            cluster.send_now(Signal::Metrics, 1).await;
+            cluster.kill(0).await;
+            cluster.take_away("db/");
+            cluster.world.store.faults.lock().unreadable = Some("/log/".into());
+            cluster.world.boot(0);
+            sleep(seconds(90)).await;
+            cluster.world.store.faults.lock().unreadable = None;
+            cluster.assert_has_all_or_names_the_manifest(5).await;
+        });
+    }
+}
+
+/// The map no longer has the lease, and the coordinator has yet to find what it was used for.
+#[test]
+#[should_panic(expected = "lacks the acknowledged")]
+fn known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim() {
+    simulate(async {
+        let cluster = with_unreported_claim(0).await;
+        cluster.take_away("db/");
+        cluster.world.store.faults.lock().unreadable = Some("/log/".into());
+        sleep(seconds(10)).await;
+        cluster.world.boot(2);
+        sleep(seconds(10)).await;
+        cluster.world.store.faults.lock().unreadable = None;
+        cluster.assert_has_all_or_names_the_manifest(5).await;
+    });
+}
+
+#[test]
+fn a_query_without_the_owner_does_not_trust_a_manifest_that_has_lost_its_claim() {
+    for seed in 0..SEEDS {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            let (world, clients) = (&cluster.world, &cluster.clients);
+            let past = world.now();
+            sleep(seconds(60)).await;
+            let roles = Roles { coordinator: false, ..Roles::ALL };
+            let (older, writer) = (
+                world.store.find("0-0/manifest"),
+                world.boot_with(1, Config { roles, ..Config::new("") }),
+            );
+            let earlier = past.plus_nanos(-20_000_000_000);
+            clients.send(Signal::Logs, clients.records(5, 1, earlier)).await;
+            writer.kill();
+            cluster.put_back(older);
+            let time = TimeRange::new(Timestamp::MIN, past);
+            let old = selection(Signal::Logs, KeySet::all(), time);
+            let _ = tokio::time::timeout(seconds(20), clients.query(&world.hosts()[0], old)).await;
+            cluster.assert_only_queries_failed();
         });
     }
 }

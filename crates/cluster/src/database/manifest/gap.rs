@@ -21,6 +21,7 @@ const MOST_BYTES: u64 = 1 << 26;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Gap {
     /// The path of the first slot that was lost when it was last looked for, and what was wrong.
+    /// Nothing is, if it [`Self::is_filled`].
     pub object: String,
     pub cause: String,
     /// The lost slot, then any whose records build on its own, or that were lost with it.
@@ -58,6 +59,44 @@ impl Gap {
         self.object == slot.path().as_ref()
             || self.time.start.max(time.start) == Timestamp::MIN
                 && self.slots.last().is_some_and(is_before)
+    }
+
+    /// All that is known of it is in files again. It fails no query, and stays only in case more of a log
+    /// comes back.
+    pub fn is_filled(&self) -> bool {
+        self.cause.is_empty()
+    }
+
+    /// What is left of it once the slots `found` are in files, if it has an open end. It keeps those
+    /// only if later records may build on theirs.
+    pub fn filled_with(&self, found: &[Slot], is_sequential: bool) -> Option<Self> {
+        self.open_ends().next()?;
+        let mut slots = Vec::new();
+        for &(log, number) in &self.slots {
+            if number & AND_THE_REST == 0 {
+                slots.extend(is_sequential.then_some((log, number)));
+                continue;
+            }
+            let first = number & !AND_THE_REST;
+            let of_log = found.iter().filter(|slot| slot.owner.token == log.token);
+            let rest = of_log.map(|slot| slot.number).filter(|&own| own >= first);
+            slots.extend(rest.clone().filter(|_| is_sequential).map(|own| (log, own)));
+            slots.push((log, rest.max().map_or(first, |last| last + 1) | AND_THE_REST));
+        }
+        Some(Self { slots, cause: String::new(), ..self.clone() })
+    }
+
+    /// Whether a slot lies at an open end.
+    pub async fn has_more(&self, bucket: &Bucket, database: DatabaseId) -> Result<bool> {
+        for Slot { source, owner, number, .. } in self.slots(database) {
+            if number & AND_THE_REST != 0 {
+                let mut rest = Scanner::new(bucket.clone(), source, owner, number & !AND_THE_REST);
+                if rest.read_on().await?.iter().any(|slot| slot.cut_at.is_none()) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     pub fn error(&self) -> Error {

@@ -51,7 +51,13 @@ pub(crate) struct TableEntry {
 impl TableEntry {
     /// Fails, naming the lost object, if records of these times may be missing.
     pub fn check_whole(&self, time: TimeRange) -> Result<()> {
-        self.gaps.iter().find(|gap| gap.time.overlaps(time)).map_or(Ok(()), |gap| Err(gap.error()))
+        self.unfilled_gaps()
+            .find(|gap| gap.time.overlaps(time))
+            .map_or(Ok(()), |gap| Err(gap.error()))
+    }
+
+    pub fn unfilled_gaps(&self) -> impl Iterator<Item = &Gap> {
+        self.gaps.iter().filter(|gap| !gap.is_filled())
     }
 }
 
@@ -84,6 +90,11 @@ impl Manifest {
     /// Above every version that an earlier owner wrote, even in a manifest that is now lost.
     pub fn first_version(token: Token) -> u64 {
         token.0 << 24
+    }
+
+    /// Whether `token`, or a later one, has claimed it.
+    pub fn follows_claim_of(&self, token: Token) -> bool {
+        self.version >= Self::first_version(token)
     }
 
     pub fn table(&self, signal: Signal) -> &TableEntry {
