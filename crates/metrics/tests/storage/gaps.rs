@@ -145,6 +145,31 @@ async fn a_restored_gaps_values_win_over_those_that_came_since() {
 }
 
 #[tokio::test]
+async fn no_compaction_changes_which_of_two_restored_gaps_wins() {
+    let bucket = Bucket(Arc::new(InMemory::new()));
+    let first = bucket.open(&[]).await;
+    send_of(&first, 0..1, 1000).await;
+    flush(&first, 1).await;
+    let (then, gap) = (list(&first), send_of(&first, 0..1, 2000).await);
+    let heir = bucket.open(&then).await;
+    heir.table.skip_ids(gap.len() as u64);
+    let second = heir.start(&scrape(0..1, 2000, 0.5));
+    let later_gap = heir.waiting.lock()[0].0.clone();
+    heir.store_next();
+    second.await.unwrap();
+
+    let (engine, mut files) = (MetricsEngine::default(), then.clone());
+    for (stem, record) in [("gap", gap), ("later", later_gap)] {
+        let table = engine.open_gap(heir.files.clone(), then[..].into()).await.unwrap();
+        table.apply(record).unwrap();
+        files.extend(table.flush(1000, &heir.files.writer(stem.into())).await.unwrap());
+    }
+    assert_eq!(count(&bucket.open(&files).await, 2000).await.unwrap(), (1, 1));
+    let files = compacted(&heir.files, files, Phase::Closed, None).await;
+    assert_eq!(count(&bucket.open(&files).await, 2000).await.unwrap(), (1, 1));
+}
+
+#[tokio::test]
 async fn a_gap_waits_for_labels_that_were_lost_with_it_unless_they_are_given_up() {
     let bucket = Bucket(Arc::new(InMemory::new()));
     let first = bucket.open(&[]).await;
