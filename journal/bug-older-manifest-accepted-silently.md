@@ -55,8 +55,9 @@ only logged a warning. And a member that read without the owner trusted the olde
 
 **Fix.** Every node remembers the unreported leases of the maps that it has seen. If the manifest shows no claim under one, an heir looks through that holder's logs
 before its own claim, and does not open the database until it has. A query that finds such records waits for an owner.
+Writing the model showed a hole in that: an heir that had loaded the manifest before its rollback loaded it again, and did not look. It now starts over.
 
-**Tests.** In `sim::lost_manifests`, `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself`, `so_does_one_whose_election_could_not_read_the_logs` and
+**Tests.** In `sim::lost_manifests`, `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself`, the two `so_does_one_` after it, and
 `a_query_without_the_owner_does_not_trust_a_manifest_that_has_lost_its_claim`. All failed before. The model `lost_claims` breaks without any one of the looks.
 
 **Cost.** None if the last lease was used. After one that was not, that database's takeover takes about four more round trips.

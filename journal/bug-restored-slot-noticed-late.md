@@ -1,8 +1,8 @@
-# A restored slot was noticed after 163 s, where 160 are promised
+# A restored slot was noticed later than the promised 160 s
 
-**Found by** the outside check's scenario of damage.
+**Found by** a reading of the code.
 
-**How it showed.** A slot that came back just after a look failed its queries for 163 s.
+**How it showed.** In the simulation, a slot that came back just after a look still failed its queries when the time was up.
 
 **Cause.** The pause between looks was itself 160 s, which left nothing for the look, the replay, or the reopening of a table of samples.
 

@@ -9,7 +9,9 @@
 mod files;
 mod fresh_reads;
 mod horizon;
+mod lost_claims;
 mod read_leases;
+mod repeats;
 mod retention;
 mod shared_log;
 mod spare_map;

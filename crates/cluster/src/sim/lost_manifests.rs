@@ -297,6 +297,29 @@ fn an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself() {
 }
 
 #[test]
+fn so_does_one_that_had_loaded_the_manifest_before_its_rollback() {
+    for seed in 0..30 {
+        simulate(async {
+            let cluster = with_unreported_claim(seed).await;
+            let world = &cluster.world;
+            sleep(seconds(20)).await;
+            let (older, roles) =
+                (world.store.find("0-0/manifest"), Roles { coordinator: false, ..Roles::ALL });
+            let writer = world.boot_with(1, Config { roles, ..Config::new("") });
+            cluster.send_now(Signal::Metrics, 1).await;
+            writer.kill();
+            world.boot(2);
+            sleep(seconds(seed) / 10).await;
+            cluster.put_back(older);
+            sleep(seconds(10)).await;
+            let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
+            let _ = cluster.clients.query(&world.hosts()[0], all).await;
+            cluster.assert_only_queries_failed();
+        });
+    }
+}
+
+#[test]
 fn so_does_one_whose_election_could_not_read_the_logs() {
     for seed in 0..SEEDS {
         simulate(async {

@@ -150,10 +150,17 @@ impl Stored {
         let Target { database, token } = owner;
         // One that has been seen cannot turn out never to have been written.
         let least_version = least_version.max(self.manifest.version.min(1));
+        let seen = self.manifest.token;
         if self.manifest.version < least_version {
             self = Self::load(bucket, database, least_version).await?;
         }
         loop {
+            // The next opening looks for the claim that it has lost.
+            if self.manifest.token < seen && safeguard::holds(Safeguard::ManifestToken) {
+                return Err(Error::Stale(format!(
+                    "the manifest of database {database} has gone back"
+                )));
+            }
             if self.manifest.token > token && safeguard::holds(Safeguard::ManifestToken) {
                 return Err(superseded(owner));
             }

@@ -1,0 +1,227 @@
+//! An owner that dies around its first record, and a manifest and spare that are both rolled back to
+//! before its claim, at any moment (`database/lost_claims.rs` and `coordinator/claims.rs`).
+
+use stateright::{Model, Property};
+
+use crate::{prove, refute};
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Safeguard {
+    /// The coordinator notes the spare of a lease that it ends.
+    NoteSpare,
+    CoordinatorLooks,
+    HeirLooks,
+    /// An heir starts over if the manifest has lost a claim since it was loaded.
+    StartOver,
+    ReaderLooks,
+}
+
+/// When the heir's process started. A reader's is as old as the lease.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Start {
+    BeforeFailover,
+    AfterCoordinatorsLook,
+    AnyTime,
+}
+
+struct LostClaims {
+    start: Start,
+    removed: Option<Safeguard>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Manifest {
+    lists_owner: bool,
+    is_heirs: bool,
+}
+
+/// How far a node has got that reads the manifest, and then looks through the owner's log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Look {
+    #[default]
+    Due,
+    Loaded(Manifest),
+    Looked(Manifest),
+    Done,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    manifest: Manifest,
+    /// The spare has the owner's claim.
+    is_spared: bool,
+    has_claimed: bool,
+    has_logged: bool,
+    is_acknowledged: bool,
+    /// The map refuses a manifest without that claim.
+    is_noted: bool,
+    has_failed_over: bool,
+    is_rolled_back: bool,
+    coordinator: Look,
+    heir: Look,
+    is_answer_short: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Hash)]
+enum Step {
+    Claim,
+    Log,
+    WriteSpare,
+    Acknowledge,
+    Report,
+    /// The owner is dead by then.
+    FailOver,
+    RollBack,
+    Coordinator,
+    Heir,
+    /// `reader/ownerless.rs`.
+    Read,
+}
+
+impl State {
+    /// `Stored::load`.
+    fn load(&self) -> Option<Manifest> {
+        (self.manifest.lists_owner || !self.is_noted).then_some(self.manifest)
+    }
+
+    /// `claim_again`, which a later token's claim stops.
+    fn restore(&mut self, loaded: Manifest) {
+        if !loaded.lists_owner && self.has_logged && !self.manifest.is_heirs {
+            self.manifest.lists_owner = true;
+        }
+    }
+}
+
+impl LostClaims {
+    fn holds(&self, safeguard: Safeguard) -> bool {
+        self.removed != Some(safeguard)
+    }
+
+    fn step_coordinator(&self, state: &mut State) -> Option<Look> {
+        match state.coordinator {
+            Look::Due => {
+                state.is_noted |= state.is_spared && self.holds(Safeguard::NoteSpare);
+                Some(state.load().map_or(Look::Done, Look::Loaded))
+            }
+            Look::Loaded(loaded) => {
+                self.holds(Safeguard::CoordinatorLooks).then(|| state.restore(loaded));
+                Some(Look::Done)
+            }
+            Look::Looked(_) | Look::Done => None,
+        }
+    }
+
+    /// A standby loads the manifest before the failover.
+    fn step_heir(&self, state: &mut State) -> Option<Look> {
+        let has_started = match self.start {
+            Start::BeforeFailover => true,
+            Start::AfterCoordinatorsLook => state.coordinator == Look::Done,
+            Start::AnyTime => state.has_failed_over,
+        };
+        match state.heir {
+            Look::Due if has_started => state.load().map(Look::Loaded),
+            Look::Loaded(loaded) if state.has_failed_over => {
+                if self.start == Start::BeforeFailover && self.holds(Safeguard::HeirLooks) {
+                    state.restore(loaded);
+                }
+                Some(Look::Looked(loaded))
+            }
+            Look::Looked(loaded) if loaded == state.manifest => {
+                state.manifest.is_heirs = true;
+                Some(Look::Done)
+            }
+            Look::Looked(loaded) => {
+                let again = state.load()?;
+                let has_gone_back = loaded.lists_owner && !again.lists_owner;
+                let starts_over = has_gone_back && self.holds(Safeguard::StartOver);
+                Some(if starts_over { Look::Due } else { Look::Looked(again) })
+            }
+            _ => None,
+        }
+    }
+}
+
+const WHOLE: &str = "no answer lacks the acknowledged record";
+
+impl Model for LostClaims {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        use Step::*;
+        match state.has_failed_over {
+            true => steps.push(Coordinator),
+            false => steps.extend([Claim, Log, WriteSpare, Acknowledge, Report, FailOver]),
+        }
+        steps.extend([Heir, Read]);
+        // The heir's own claim is that of the next run.
+        steps.extend((!state.is_rolled_back && !state.manifest.is_heirs).then_some(RollBack));
+    }
+
+    fn next_state(&self, last: &State, step: Step) -> Option<State> {
+        let mut state = *last;
+        match step {
+            Step::Claim if !last.has_claimed => {
+                (state.has_claimed, state.manifest.lists_owner) = (true, true);
+            }
+            Step::Claim => return None,
+            Step::Log => state.has_logged = last.has_claimed,
+            Step::WriteSpare if last.has_claimed => {
+                // The newer copy stands in for the other.
+                (state.is_spared, state.manifest.lists_owner) = (true, true);
+            }
+            Step::WriteSpare => return None,
+            Step::Acknowledge => state.is_acknowledged |= last.has_logged && last.is_spared,
+            Step::Report => state.is_noted |= last.is_spared,
+            Step::FailOver => state.has_failed_over = true,
+            Step::RollBack => {
+                (state.manifest, state.is_spared) = Default::default();
+                state.is_rolled_back = true;
+            }
+            Step::Coordinator => state.coordinator = self.step_coordinator(&mut state)?,
+            Step::Heir => state.heir = self.step_heir(&mut state)?,
+            Step::Read => {
+                let is_behind = !last.load()?.lists_owner && last.has_logged;
+                let gives_way = self.holds(Safeguard::ReaderLooks);
+                state.is_answer_short |= is_behind && !gives_way && last.is_acknowledged;
+            }
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(WHOLE, |_, state: &State| {
+                let Manifest { lists_owner, is_heirs } = state.manifest;
+                !(state.is_answer_short || state.is_acknowledged && is_heirs && !lists_owner)
+            }),
+            Property::sometimes("an heir serves after a rollback", |_, state: &State| {
+                state.is_rolled_back && state.is_acknowledged && state.manifest.is_heirs
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_claim_that_the_map_never_learnt_of_is_not_lost() {
+    use Safeguard::*;
+    for (start, needed) in [
+        (Start::BeforeFailover, &[HeirLooks, StartOver, ReaderLooks][..]),
+        (Start::AfterCoordinatorsLook, &[NoteSpare, CoordinatorLooks]),
+    ] {
+        prove(&format!("lost claims, {start:?}"), LostClaims { start, removed: None });
+        for &safeguard in needed {
+            refute(safeguard, LostClaims { start, removed: Some(safeguard) }, WHOLE);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "no answer lacks the acknowledged record")]
+fn known_issue_nor_if_the_heir_starts_just_after_the_failover() {
+    prove("lost claims", LostClaims { start: Start::AnyTime, removed: None });
+}
