@@ -84,11 +84,13 @@ impl State {
         (self.manifest.lists_owner || !self.is_noted).then_some(self.manifest)
     }
 
-    /// `claim_again`, which a later token's claim stops.
-    fn restore(&mut self, loaded: Manifest) {
-        if !loaded.lists_owner && self.has_logged && !self.manifest.is_heirs {
-            self.manifest.lists_owner = true;
+    /// `claim_again`, which a later token's claim stops. Returns the manifest as it was last seen.
+    fn restore(&mut self, loaded: Manifest) -> Manifest {
+        if loaded.lists_owner || !self.has_logged || self.manifest.is_heirs {
+            return loaded;
         }
+        self.manifest.lists_owner = true;
+        self.manifest
     }
 }
 
@@ -104,7 +106,9 @@ impl LostClaims {
                 Some(state.load().map_or(Look::Done, Look::Loaded))
             }
             Look::Loaded(loaded) => {
-                self.holds(Safeguard::CoordinatorLooks).then(|| state.restore(loaded));
+                if self.holds(Safeguard::CoordinatorLooks) {
+                    state.restore(loaded);
+                }
                 Some(Look::Done)
             }
             Look::Looked(_) | Look::Done => None,
@@ -121,10 +125,8 @@ impl LostClaims {
         match state.heir {
             Look::Due if has_started => state.load().map(Look::Loaded),
             Look::Loaded(loaded) if state.has_failed_over => {
-                if self.start == Start::BeforeFailover && self.holds(Safeguard::HeirLooks) {
-                    state.restore(loaded);
-                }
-                Some(Look::Looked(loaded))
+                let looks = self.start == Start::BeforeFailover && self.holds(Safeguard::HeirLooks);
+                Some(Look::Looked(if looks { state.restore(loaded) } else { loaded }))
             }
             Look::Looked(loaded) if loaded == state.manifest => {
                 state.manifest.is_heirs = true;

@@ -77,14 +77,15 @@ pub(crate) async fn lacks_a_claim(
 pub(super) async fn restore_claims_before(
     cx: &Context,
     heir: Target,
-    stored: &Stored,
-) -> Result<()> {
+    stored: Stored,
+) -> Result<Stored> {
     let suspects = cx.unreported.suspects(heir.database, &stored.manifest, heir.token);
     if suspects.is_empty() {
-        return Ok(());
+        return Ok(stored);
     }
-    let unclaimed = [(heir.database, (Token(heir.token.0 - 1), stored.clone()))].into();
-    claim_again(cx, &cx.view.map(), unclaimed, |member| suspects.contains(&member)).await
+    let mut unclaimed = [(heir.database, (Token(heir.token.0 - 1), stored))].into();
+    claim_again(cx, &cx.view.map(), &mut unclaimed, |member| suspects.contains(&member)).await?;
+    Ok(unclaimed.remove(&heir.database).expect("it is only changed").1)
 }
 
 /// Lists each such log of the `is_suspect` members in its manifest again, as far as it gets `within`
@@ -104,8 +105,8 @@ pub(crate) async fn restore_lost_claims(
     let restore = async {
         let looks = stream::iter(leases.to_vec()).map(if_unclaimed).buffer_unordered(AT_ONCE);
         // One that is slow to read must leave time for the others.
-        let unclaimed = looks.take_until(sleep(within / 2)).filter_map(ready).collect().await;
-        claim_again(cx, map, unclaimed, is_suspect).await
+        let mut unclaimed = looks.take_until(sleep(within / 2)).filter_map(ready).collect().await;
+        claim_again(cx, map, &mut unclaimed, is_suspect).await
     };
     if let Err(error) = context::within(within, "the store", restore).await.flatten() {
         tracing::warn!(%error, "cannot compare the manifests with the logs");
@@ -115,7 +116,7 @@ pub(crate) async fn restore_lost_claims(
 async fn claim_again(
     cx: &Context,
     map: &Map,
-    mut unclaimed: BTreeMap<DatabaseId, (Token, Stored)>,
+    unclaimed: &mut BTreeMap<DatabaseId, (Token, Stored)>,
     is_suspect: impl Fn(MemberId) -> bool,
 ) -> Result<()> {
     if unclaimed.is_empty() {

@@ -58,7 +58,7 @@ impl Opening {
             let source = self.stream.get_or_insert_with(|| self.shared.wal.attach(target)).0.source;
             let seal = async { if seals { replay.seal(database).await } else { Ok(()) } };
             let claim = async {
-                restore_claims_before(cx, target, &known).await?;
+                let known = restore_claims_before(cx, target, known).await?;
                 known.claim(&cx.data, (target, source), least_version).await
             };
             let (claimed, ()) = futures::try_join!(claim, seal)?;
