@@ -12,6 +12,6 @@ its 2 s. The node, a debug build, was still at work on it 25 s later. Its memory
 **Rejected.** Making `Matcher::matches` return at once for a cancelled query: its false answer could be kept in a cache.
 
 **Test.** `slow_matchers_stop_with_their_query`, and `slow_matchers_of_new_series_stop_with_their_query` for unflushed labels, and `slow_matchers_of_streams_stop_with_their_query` for logs. All failed before the fix.
-The first timed a turn by a time-out of 1 ms, which polls at least twice. It read 233 ms on a busy machine against its bound of 200, and now times each poll.
+The first timed a turn by a time-out of 1 ms, which polls at least twice. It read 233 ms on a busy machine against its bound of 200, and now times each poll together with the yield after it, in which the query's other tasks run.
 
 **Cost.** Not timed. One search still runs to its end, over at most the 32 KiB that labels may have. The filters of spans have such loops too, which were not changed or tried.

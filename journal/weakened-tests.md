@@ -9,7 +9,7 @@ Each was compared with c2538e2, and put back where the code allows.
 | Failed takeovers leave nothing behind | Back, in `sim::gaps`. |
 | A tenth of store requests fail | Also runs with the default flush interval, for 30 s longer than that, so that flushes meet the failures. No lease moves in 20 seeds. The longest wait was 5.0 s. |
 | A busy gateway's messages | Runs at the default tick as well as at 200 ms. The bounds are the old ones at 200 ms, and rise with the tick: p99 is 473 ms at the default, of 500 allowed. |
-| A writer's memory under churn | The old bound, with no slack, holds for the least of the last 30 hours. Every hour and the successor may be 2% above it, where the last could be 5%. The old form cannot hold: the size moves between 150,528 and 151,448 bytes from hour to hour, with no trend. |
+| A writer's memory under churn | The old bound, with no slack, holds for the least of the last 30 hours. Every hour and the successor may be 1% above it, where the last could be 5%. The old form cannot hold: the size moves between 150,528 and 151,448 bytes from hour to hour, with no trend. |
 | Requests of a search of lines | 4 again for a whole id and for an absent word. A part of an id takes 5, since it also passes the filter of one block that lacks it. |
 | Bytes of a search of late spans | Bounded again, by 3 requests and 4,500 bytes. It takes 4,139. The old 2,000 cannot hold: format 2 keeps trace ids in a table, and a page of 2,048 is read. |
 | The outside check's short pause | Stays at 0.7 to 2.4 s, which takes in the old 1.2 to 2.4 s. It begins where heirs start to read, which was at 1.1 s and is at 0.7 s. |
@@ -22,10 +22,10 @@ These are written again:
 | Test | Difference |
 | --- | --- |
 | `fsck_finds_a_sound_slot_whose_records_belong_to_another_database` | A slot now names its log, so the test moves a range's boundary. The message is the same. |
-| `an_emptied_slot_is_named_when_only_some_signals_are_replayed` | Only that signal's queries must fail. The gap closes within 180 s of the restore, as it does now, and not 15. |
-| `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does` | The unsent reply is larger, since queries may now pass their share by an eighth. |
+| `an_emptied_slot_is_named_when_only_some_signals_are_replayed` | Only that signal's queries must fail. The gap closes within 165 s of the restore, since 160 are promised, and not 15. |
+| `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does` | None. It first had a larger reply, which hid [a bug](bug-large-queries-pass-their-share.md). |
 | `work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out` | |
-| `in_a_storm_some_heavy_queries_finish_and_every_modest_one` | Modest is up to a 32nd of the memory, which is today's rule. It was a tenth. |
+| `in_a_storm_some_heavy_queries_finish_and_every_modest_one` | Modest is up to a 32nd of the memory, which is today's rule. It was a tenth. It runs whole queries, so that it can again check that each refusal is transient. |
 | `a_query_that_cannot_fit_alone_is_told_of_its_limit`, `shards_that_fit_one_after_another_succeed` | The shards run in turn. The queue that made them do so is gone, with its waits: a node now gets one task for all its keys. |
 | `an_answer_serves_no_other_tenant_task_or_keys` | Its successor had lost the case of another task. |
 | `no_work_yields_its_cores_to_other_programs` | Covers the budget's threads too. |

@@ -83,7 +83,7 @@ impl Account {
             self.budget().with_queue(|queue| queue.update(usage.id));
         }
         // Small queries may go further on both counts, so that large ones cannot fail them.
-        let (ceiling, kept) = if is_large { (limit / 8, limit / 4) } else { (limit / 4, 0) };
+        let (ceiling, kept) = if is_large { (0, limit / 4) } else { (limit / 4, 0) };
         if memory.headroom.bytes() <= kept + bytes {
             return Err(Refusal::Headroom);
         }

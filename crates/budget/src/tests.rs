@@ -294,7 +294,7 @@ async fn a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does() {
     refused.release(100 * MIB);
     assert_eq!(budget.query_bytes(), 0);
 
-    let whole = 340 * MIB as usize;
+    let whole = 300 * MIB as usize;
     let unsent = budget.hold_until_sent(vec![0; whole].into()).slice(whole - 10..);
     assert_eq!(query(&budget, 0).hold(30 * MIB), Err(Refusal::Memory));
     drop(unsent);
@@ -312,48 +312,4 @@ async fn work_that_counts_nothing_more_is_stopped_when_the_headroom_runs_out() {
         pending::<()>().await
     };
     assert_eq!(large.run(work).await, Err(Refusal::Headroom));
-}
-
-/// Memory that is released with the work that took it.
-struct Held(Account, u64);
-
-impl Held {
-    fn add(&mut self, bytes: u64) -> Result<(), Refusal> {
-        self.0.hold(bytes).map(|()| self.1 += bytes)
-    }
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        self.0.release(self.1);
-    }
-}
-
-/// Runs a query that grows to `bytes` in ten steps.
-async fn grow(budget: &Budget, bytes: u64) -> Result<(), Refusal> {
-    let account = query(budget, 0);
-    let mut held = Held(account.clone(), 0);
-    let work = async move {
-        for _ in 0..10 {
-            held.add(bytes / 10)?;
-            sleep(Duration::from_millis(5)).await;
-        }
-        Ok(())
-    };
-    account.run(work).await?
-}
-
-#[tokio::test]
-async fn in_a_storm_some_heavy_queries_finish_and_every_modest_one() {
-    let budget = budget(Config { query_bytes: 320 * MIB, ..Config::default() });
-    let run = async |bytes, after_ms| {
-        sleep(Duration::from_millis(after_ms)).await;
-        grow(&budget, bytes).await
-    };
-    let heavy = join_all((0..60).map(|client| run(300 * MIB, 5 * client)));
-    let modest = join_all((0..20).map(|client| run((client + 1) * MIB / 2, 17 * client)));
-    let (heavy, modest) = tokio::join!(heavy, modest);
-    assert!(modest.iter().all(Result::is_ok), "{modest:?}");
-    assert!(heavy.iter().filter(|result| result.is_ok()).count() >= 4, "{heavy:?}");
-    eventually(|| budget.query_bytes() == 0).await;
 }

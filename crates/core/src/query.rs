@@ -282,7 +282,90 @@ impl Drop for Charge {
 
 #[cfg(test)]
 mod tests {
+    use futures::future::try_join_all;
+    use tokio::{
+        runtime::Handle,
+        sync::{mpsc, oneshot},
+        task::JoinHandle,
+        time::sleep,
+    };
+    use treering_budget::{Budget, Config};
+
     use super::*;
+
+    const MIB: usize = 1 << 20;
+    const SHARE: u64 = 320 << 20;
+
+    /// A query that grows to its size in ten steps, each when it is told to.
+    struct Growing {
+        steps: mpsc::UnboundedSender<oneshot::Sender<()>>,
+        outcome: JoinHandle<Result<()>>,
+    }
+
+    impl Growing {
+        fn start(budget: &Budget, bytes: usize) -> Self {
+            let limits = QueryLimits { memory_bytes: SHARE, ..QueryLimits::default() };
+            let account = Some(budget.query(Rank::default()));
+            let query = Query::new(Tenant::default(), limits).on(account);
+            let (steps, mut told) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
+            let task = query.for_task();
+            let work = async move {
+                for _ in 0..10 {
+                    let done = told.recv().await;
+                    task.charge(bytes / 10)?;
+                    done.map(|done| done.send(()));
+                }
+                Ok(())
+            };
+            Self { steps, outcome: tokio::spawn(async move { query.run(work).await? }) }
+        }
+
+        /// The receiver fails if the query has ended.
+        fn step(&self) -> oneshot::Receiver<()> {
+            let (done, is_done) = oneshot::channel();
+            _ = self.steps.send(done);
+            is_done
+        }
+    }
+
+    #[tokio::test]
+    async fn in_a_storm_some_heavy_queries_finish_and_every_modest_one() {
+        let config = Config { query_bytes: SHARE, ..Config::default() };
+        let budget = Budget::start(config, Handle::current()).unwrap();
+        let (mut heavy, mut modest) = (Vec::new(), Vec::new());
+        // Time passes in steps of the oldest heavy query, so a busy machine changes no proportion.
+        for tick in 0..80 {
+            if tick < 60 {
+                heavy.push(Growing::start(&budget, 300 * MIB));
+            }
+            if modest.len() < 20 && tick * 2 >= modest.len() * 7 {
+                modest.push(Growing::start(&budget, (modest.len() + 1) * MIB / 2));
+            }
+            for query in &modest {
+                _ = query.step().await;
+            }
+            for step in Vec::from_iter(heavy.iter().map(Growing::step)) {
+                if step.await.is_ok() {
+                    break;
+                }
+            }
+        }
+        let outcomes = async |all: Vec<Growing>| {
+            try_join_all(all.into_iter().map(|query| query.outcome)).await.unwrap()
+        };
+        let (heavy, modest) = (outcomes(heavy).await, outcomes(modest).await);
+        assert!(modest.iter().all(Result::is_ok), "{modest:?}");
+        let refusals = Vec::from_iter(heavy.iter().filter_map(|result| result.as_ref().err()));
+        assert!((1..=heavy.len() - 4).contains(&refusals.len()), "{} refused", refusals.len());
+        assert!(refusals.iter().all(|refusal| refusal.is_transient()), "{refusals:?}");
+        // A refused query's task is dropped on the budget's own threads.
+        let freed = async {
+            while budget.query_bytes() > 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(10), freed).await.unwrap();
+    }
 
     fn limited() -> Query {
         Query::new(Tenant::default(), QueryLimits { memory_bytes: 3200, ..QueryLimits::default() })

@@ -86,7 +86,7 @@ impl Cluster {
         self.assert_queries_of(signal, &path).await;
 
         self.world.store.tamper(&path, Some(sound));
-        sleep(seconds(180)).await;
+        sleep(seconds(165)).await;
         assert_eq!(self.clients.audit(&self.world.hosts()[0]).await, records + 30);
         self.assert_only_queries_failed();
         assert_eq!(self.problems().await, "");
@@ -328,7 +328,7 @@ fn a_table_that_cannot_load_closes_only_its_signal_and_loses_nothing() {
             assert_eq!(world.store.map().unwrap().epochs.len(), 2);
 
             world.store.tamper(&path, Some(sound));
-            sleep(seconds(180)).await;
+            sleep(seconds(165)).await;
             assert_eq!(clients.audit(&world.hosts()[0]).await, 610);
             cluster.assert_only_queries_failed();
         });

@@ -86,7 +86,7 @@ async fn a_writers_memory_follows_its_active_series_and_outlasts_retention() {
         sizes.push(database.table.memory_bytes());
     }
     // Each hour's series leave the size a few hundred bytes above a floor, which must not rise.
-    let (early_bytes, most_bytes) = (sizes[5], sizes[5] * 51 / 50);
+    let (early_bytes, most_bytes) = (sizes[5], sizes[5] * 101 / 100);
     assert!(sizes[30..].iter().any(|&bytes| bytes <= early_bytes), "{sizes:?}");
     assert!(sizes.iter().all(|&bytes| bytes <= most_bytes), "{sizes:?}");
 

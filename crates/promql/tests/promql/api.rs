@@ -424,12 +424,13 @@ async fn stop_slow_matchers(layout: Layout, operator: &str, end: &str) {
     loop {
         let started = cpu_time::ThreadTime::now();
         let reply = futures::poll!(&mut request);
+        // The query's other tasks get their turn here.
+        tokio::task::yield_now().await;
         longest = longest.max(started.elapsed());
         if let std::task::Poll::Ready((status, _)) = reply {
             assert_eq!(status, 200);
             break;
         }
-        tokio::task::yield_now().await;
     }
     assert!(longest < Duration::from_millis(200), "no yield for {longest:?}");
 }
