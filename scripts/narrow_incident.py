@@ -73,9 +73,10 @@ class Incident:
         """Caches shrink with the load. Flushes come by time, since no table fills one."""
         cache = f"--cache-size={round(2048 * self.options.scale)}MiB"
         flags = ["--cores=1", "--memory=2GiB", "--flush-interval=60s", cache]
+        pin = ["taskset", "--cpu-list", self.options.cpus] if self.options.cpus else []
         for number in numbers:
             place = ["--store=s3://treering/c", f"--listen={self.address(FIRST_NODE + number)}"]
-            self.spawn(f"node-{number}", self.options.treering, "serve", *place, *flags)
+            self.spawn(f"node-{number}", *pin, self.options.treering, "serve", *place, *flags)
 
     def start_cluster(self) -> None:
         options, link = self.options, Path(__file__).with_name("narrow_link.py")
@@ -214,6 +215,7 @@ def main() -> None:
     parser.add_argument("--queries", type=int, default=10, help="a second, before the surge")
     parser.add_argument("--up", type=float, default=7.0, help="MB/s to the store")
     parser.add_argument("--down", type=float, default=7.0, help="MB/s from it")
+    parser.add_argument("--cpus", help="confine all nodes to these, such as 0,1")
     parser.add_argument("--seconds", type=int, default=300, help="of load")
     incident = Incident(parser.parse_args())
     incident.folder.mkdir(parents=True)

@@ -22,6 +22,7 @@ pub const MAX_NODES: usize = 10;
 const PORTS: u16 = 3 + 3 * MAX_NODES as u16;
 const BUCKET: &str = "s3://treering/faults";
 const LATENCY: &str = "20ms..200ms";
+const OPERATOR: &str = "operator";
 const SECRET: &str = "treering-dev-secret";
 /// As long as Kubernetes waits between SIGTERM and SIGKILL.
 const GRACE: Duration = Duration::from_secs(30);
@@ -44,6 +45,8 @@ pub struct Layout {
     /// If given, it lays out the bucket, and each node runs it until that node is upgraded.
     pub old_binary: Option<PathBuf>,
     pub alertmanager: Option<PathBuf>,
+    /// If given, it is the store. It has one key for all, and can neither be slowed nor made to fail.
+    pub minio: Option<PathBuf>,
     /// The library with which a pause can be hidden from a node's clocks.
     pub frozen_clock: Option<PathBuf>,
     pub flush_interval: humantime::Duration,
@@ -145,20 +148,10 @@ impl Cluster {
             http: reqwest::Client::builder().no_proxy().timeout(PATIENCE).build()?,
             layout,
         });
-        let mut store = this.command(false, store_port, "store");
-        store.args([
-            "store",
-            "--latency",
-            if this.layout.is_for_damage { "0ms" } else { LATENCY },
-            "--listen",
-            &format!("127.0.0.1:{store_port}"),
-            "--dir",
-        ]);
         let dir = &this.layout.dir;
-        this.start_service("store", store.arg(dir.join("store")), &url(store_port)).await?;
-        if this.layout.is_for_damage {
-            let rule = |node| json!({"fault": {"latency": LATENCY}, "key_id": Self::key_id(node)});
-            this.change_store_rules(0, |all| all.extend(this.nodes().map(rule))).await?;
+        match &this.layout.minio {
+            Some(program) => this.start_minio(program).await?,
+            None => this.start_store().await?,
         }
         if let Some((program, url)) = this.layout.alertmanager.as_ref().zip(this.alertmanager()) {
             let settings = "route: {receiver: nobody}\nreceivers: [{name: nobody}]\n";
@@ -179,6 +172,34 @@ impl Cluster {
             this.client.history.note(Some(node), Event::Address(this.address(node)));
         }
         Ok(this)
+    }
+
+    async fn start_store(&self) -> Result<()> {
+        let (Layout { dir, is_for_damage, .. }, port) = (&self.layout, self.store_port);
+        let mut store = self.command(false, port, "store");
+        store.args(["store", "--latency", if *is_for_damage { "0ms" } else { LATENCY }]);
+        store.args(["--listen", &format!("127.0.0.1:{port}"), "--dir"]);
+        self.start_service("store", store.arg(dir.join("store")), &url(port)).await?;
+        if *is_for_damage {
+            let rule = |node| json!({"fault": {"latency": LATENCY}, "key_id": Self::key_id(node)});
+            self.change_store_rules(0, |all| all.extend(self.nodes().map(rule))).await?;
+        }
+        Ok(())
+    }
+
+    async fn start_minio(&self, program: &Path) -> Result<()> {
+        let (folder, port) = (self.layout.dir.join("store"), self.store_port);
+        // A folder is a bucket.
+        std::fs::create_dir_all(folder.join("treering"))?;
+        let mut store = Command::new(program);
+        store.env("MINIO_ROOT_USER", OPERATOR).env("MINIO_ROOT_PASSWORD", SECRET);
+        store.env("MINIO_UPDATE", "off").env("MINIO_BROWSER", "off").env("HOME", &self.layout.dir);
+        store.args(["server", "--quiet", "--address", &format!("127.0.0.1:{port}")]);
+        self.start_service("store", store.arg(folder), &url(port)).await?;
+        let bucket = self.bucket()?;
+        let lists = || async { bucket.list_with_delimiter(None).await.is_ok() };
+        ensure!(until(PATIENCE, lists).await, "MinIO has no bucket");
+        Ok(())
     }
 
     async fn start_service(&self, name: &str, command: &mut Command, url: &str) -> Result<()> {
@@ -213,7 +234,7 @@ impl Cluster {
         command
             .env("AWS_ENDPOINT", url(store_port))
             .env("AWS_ALLOW_HTTP", "true")
-            .env("AWS_ACCESS_KEY_ID", key_id);
+            .env("AWS_ACCESS_KEY_ID", if self.layout.minio.is_some() { OPERATOR } else { key_id });
         command.env("AWS_SECRET_ACCESS_KEY", SECRET);
         command
     }
@@ -272,7 +293,7 @@ impl Cluster {
     /// The cluster's prefix, as an operator reaches it.
     pub fn bucket(&self) -> Result<impl ObjectStore + use<>> {
         let store = AmazonS3Builder::new().with_url(BUCKET).with_endpoint(url(self.store_port));
-        let store = store.with_allow_http(true).with_access_key_id("operator");
+        let store = store.with_allow_http(true).with_access_key_id(OPERATOR);
         let prefix = BUCKET.rsplit('/').next().unwrap_or_default();
         Ok(PrefixStore::new(store.with_secret_access_key(SECRET).build()?, prefix))
     }

@@ -61,6 +61,9 @@ pub struct Run {
     /// The Alertmanager program. With it, alerts are checked too
     #[arg(long, required_if_eq("scenario", "alerts"))]
     alertmanager: Option<PathBuf>,
+    /// The MinIO program, to be the store of the damage or loss scenario
+    #[arg(long)]
+    minio: Option<PathBuf>,
     /// A new directory for the history, the bucket and the nodes' logs
     #[arg(long)]
     dir: PathBuf,
@@ -95,6 +98,9 @@ pub struct Run {
     /// Limit the mixed scenario to these moments
     #[arg(long, value_enum, value_delimiter = ',')]
     moments: Vec<Moment>,
+    /// In the recovery scenario, time only so many rolling restarts
+    #[arg(long)]
+    restarts: Option<usize>,
     /// Limit the damage and loss scenarios to these objects
     #[arg(long, value_enum, value_delimiter = ',')]
     targets: Vec<Target>,
@@ -153,6 +159,8 @@ impl Run {
         ensure!((2..=MAX_NODES).contains(&self.nodes), "--nodes must be from 2 to {MAX_NODES}");
         let has_probes = !self.load.probes.is_empty();
         ensure!(!(has_probes && self.scenario == Scenario::Loss), "probes allow for no loss");
+        let is_for_damage = matches!(self.scenario, Scenario::Damage | Scenario::Loss);
+        ensure!(is_for_damage || self.minio.is_none(), "--minio is for damage and loss");
         let history = new_history(&self.dir)?;
         let is_hurried = !self.scenario.is_timed();
         // A short max-future brings cutovers sooner. Two minutes accept senders that are 90 s ahead.
@@ -173,11 +181,12 @@ impl Run {
             binary: find(&self.binary)?,
             old_binary: self.old_binary.as_ref().map(find).transpose()?,
             alertmanager: self.alertmanager.clone(),
+            minio: self.minio.clone(),
             frozen_clock: (self.scenario == Scenario::Frozen)
                 .then(|| frozen_clock::build(&self.dir.canonicalize()?))
                 .transpose()?,
             flush_interval: self.flush_interval,
-            is_for_damage: matches!(self.scenario, Scenario::Damage | Scenario::Loss),
+            is_for_damage,
             // A large crowd just fits, so that one series counted too many is refused. An explosion meets the default.
             series_limit: (self.load.explosion == 0)
                 .then(|| self.load.crowd.max(LEAST_SERIES_LIMIT)),

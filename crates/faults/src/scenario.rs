@@ -108,7 +108,10 @@ async fn faults(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         Scenario::Elastic => elastic(run, nemesis, end).await,
         Scenario::Frozen => frozen(nemesis, end).await,
         Scenario::Minority => minority(nemesis, end).await,
-        Scenario::Recovery => trials::play(nemesis, trials::RECOVERY).await,
+        Scenario::Recovery => {
+            let restarts = run.restarts.map(|count| vec![Trial::RollingRestart; count]);
+            trials::play(nemesis, restarts.as_deref().unwrap_or(trials::RECOVERY)).await
+        }
         Scenario::Leases => trials::play(nemesis, trials::LEASES).await,
     }
 }

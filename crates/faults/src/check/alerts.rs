@@ -17,10 +17,15 @@ const STORED_WITHIN_US: i64 = 5_000_000;
 /// The longest that a group waits for senders after an outage.
 const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
 
-/// The time between these that was free of faults.
+/// The time between these that was free of faults, which are in order of their starts.
 fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
-    let overlap = |fault: &&Entry| (fault.end_us.min(now_us) - fault.start_us.max(since_us)).max(0);
-    now_us - since_us - faults.iter().map(overlap).sum::<i64>()
+    let (mut calm_us, mut counted_us) = (now_us - since_us, since_us);
+    for fault in faults {
+        let end_us = fault.end_us.min(now_us);
+        calm_us -= (end_us - fault.start_us.max(counted_us)).max(0);
+        counted_us = counted_us.max(end_us);
+    }
+    calm_us
 }
 
 /// A known issue: an alert that was sent in an outage, or just before, is in no checkpoint. If its group is renamed, and its evaluator
@@ -49,7 +54,9 @@ pub fn check(history: &[Entry], report: &mut Report) {
             Event::Firing(ids) => Some((entry, ids)),
             _ => None,
         }));
-    let faults = Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Fault(_))));
+    let mut faults =
+        Vec::from_iter(history.iter().filter(|it| matches!(it.event, Event::Fault(_))));
+    faults.sort_by_key(|fault| fault.start_us);
     let (mut conditions, mut slowest_firing_us, mut slowest_ending_us) = (0, 0, 0);
     for condition in history {
         let Event::Condition { id, rule } = &condition.event else { continue };

@@ -7,8 +7,7 @@ use crate::history::{Entry, Epoch, Event, Settings, Status};
 
 /// The horizon is rounded up to this.
 const ALIGNMENT_MS: i64 = 15_000;
-/// A spare map that is put in the map's place has its horizon this much further ahead, and by as long as there was no
-/// map from which to tell the store's time.
+/// A spare map that is put in the map's place has its horizon this much further ahead.
 const SPARE_LEAD_MS: i64 = 60_000;
 
 /// The floor moves with each write of the map, and a fault may hold that up for this long after its end.
@@ -28,10 +27,8 @@ fn longest_lag_us(faults: &[&Entry], now_us: i64) -> i64 {
 
 /// The furthest that the horizon may be when the entry ends.
 pub fn latest_horizon_ms(entry: &Entry, settings: &Settings, damages: &Damages) -> i64 {
-    let lifts_ms = damages.of_map().filter(|round| round.start_us < entry.end_us).map(|round| {
-        let lift_ms = SPARE_LEAD_MS + (round.end_us - round.start_us) / 1000;
-        lift_ms - (entry.start_us - round.end_us).max(0) / 1000
-    });
+    let cures = damages.cures_by_spare().filter(|cure| cure.start < entry.end_us);
+    let lifts_ms = cures.map(|cure| SPARE_LEAD_MS - (entry.start_us - cure.end).max(0) / 1000);
     let lead_ms = settings.max_future_ms + ALIGNMENT_MS + lifts_ms.fold(0, i64::max);
     entry.end_us / 1000 + CLOCK_MARGIN_MS + lead_ms
 }
@@ -80,9 +77,15 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
         }
     }
 
-    // An operator who puts back an older map, or its spare, starts the comparisons anew.
-    let eras = shown.split(|(entry, _)| damages.have_map(entry.start_us, entry.end_us));
-    eras.for_each(|era| check_progress(era, report));
+    // An older map, or a spare, may take back the generation and the floor. Its epochs, horizon and tokens must carry on.
+    let mut ordered = Vec::new();
+    for era in shown.split(|(entry, _)| damages.have_map(entry.start_us, entry.end_us)) {
+        let mut by_generation = era.to_vec();
+        by_generation.sort_by_key(|(_, status)| status.generation);
+        check_progress(era, &by_generation, report);
+        ordered.extend(by_generation);
+    }
+    check_epochs(&ordered, report);
     if let Some((_, last)) = shown.iter().max_by_key(|(_, status)| status.generation) {
         let epochs = shown.iter().flat_map(|(_, status)| &status.epochs);
         let seen = BTreeSet::from_iter(epochs.map(|epoch| epoch.id)).len();
@@ -93,7 +96,11 @@ pub fn check(history: &[Entry], settings: &Settings, damages: &Damages, report: 
     }
 }
 
-fn check_progress(shown: &[(&Entry, &Status)], report: &mut Report) {
+fn check_progress(
+    shown: &[(&Entry, &Status)],
+    by_generation: &[(&Entry, &Status)],
+    report: &mut Report,
+) {
     let mut newest_by_node = BTreeMap::new();
     for &(entry, status) in shown {
         let newest = newest_by_node.entry(entry.node).or_insert((entry.end_us, status.generation));
@@ -108,18 +115,23 @@ fn check_progress(shown: &[(&Entry, &Status)], report: &mut Report) {
         }
     }
 
-    let mut by_generation = shown.to_vec();
-    by_generation.sort_by_key(|(_, status)| status.generation);
+    for (&(_, before), &(entry, status)) in by_generation.iter().zip(by_generation.iter().skip(1)) {
+        if status.floor < before.floor {
+            let (from, to) = (before.generation, status.generation);
+            let evidence = format_args!("the floor fell from generation {from} to {to}");
+            report.flag(Violation::MapWentBack, entry, evidence);
+        }
+    }
+}
+
+fn check_epochs(ordered: &[(&Entry, &Status)], report: &mut Report) {
     let (mut shapes, mut tokens) = (BTreeMap::new(), BTreeMap::new());
-    for (index, &(entry, status)) in by_generation.iter().enumerate() {
-        let before = by_generation[index.saturating_sub(1)].1;
+    for (index, &(entry, status)) in ordered.iter().enumerate() {
+        let before = ordered[index.saturating_sub(1)].1;
         let generations = format!("generation {} to {}", before.generation, status.generation);
-        if status.horizon < before.horizon || status.floor < before.floor {
-            report.flag(
-                Violation::MapWentBack,
-                entry,
-                format_args!("the horizon or floor fell from {generations}"),
-            );
+        if status.horizon < before.horizon {
+            let evidence = format_args!("the horizon fell from {generations}");
+            report.flag(Violation::MapWentBack, entry, evidence);
         }
         for epoch in &status.epochs {
             let is_new = index > 0 && !shapes.contains_key(&epoch.id);

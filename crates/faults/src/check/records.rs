@@ -326,12 +326,15 @@ impl Ledger<'_> {
             }
         }
         // A known issue: while the first value's slot or file is lost, a second is acknowledged. It must never show.
-        let is_blind = self
-            .damages
-            .between(entry.start_us, entry.end_us)
-            .any(|it| it.contains("/log/") || it.contains("/segments/"));
-        let accepted =
-            Vec::from_iter(accepted.into_iter().map(|it| (it, !(is_blind && has_rival(it)))));
+        let is_blind = |record: &Record| {
+            let identity = identity(signal, record);
+            let durable_us = self.fates.get(&identity).map_or(NEVER, |it| it.acknowledged_us);
+            self.attempts[&identity].iter().any(|(&id, &sent_us)| {
+                id != record.id
+                    && self.damages.may_hide(entry, record.time_ms, &(sent_us..durable_us))
+            })
+        };
+        let accepted = Vec::from_iter(accepted.into_iter().map(|it| (it, !is_blind(it))));
         for (record, is_judged) in accepted {
             self.offer(entry, signal, record);
             let fate = self.fates.get_mut(&identity(signal, record))?;

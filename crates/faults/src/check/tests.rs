@@ -288,12 +288,27 @@ fn the_first_value_of_a_sample_stays() {
 }
 
 #[test]
-fn a_second_value_that_a_lost_slot_let_in_never_shows() {
-    let damage = Event::Damage(vec!["writer/a-0/log/1".into()]);
-    let story =
-        || Story::new(Signal::Metrics).acked(&[A]).then(damage.clone()).acked(&[RIVAL_OF_A]);
-    story().lists(&[A]).breaks(&[]);
-    story().lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
+fn a_second_value_gets_in_only_after_a_takeover_without_the_first_and_never_shows() {
+    // The first value is sent in second 10, and acknowledged within it.
+    let conflicts = |object: &str, written_second: i64, generation| {
+        let written = [(object.into(), NOW_MS + written_second * 1000)].into();
+        Story::new(Signal::Metrics)
+            .shows(5, 120, &[(-60, 0), (60, 0)])
+            .acked(&[A])
+            .then(Event::Damage(vec![object.into()]))
+            .then(Event::Written(written))
+            .shows(generation, 120, &[(-60, 0), (60, 0)])
+            .acked(&[RIVAL_OF_A])
+    };
+    let (slot, file) = ("writer/a-0/log/1", "db/0-0/segments/5-1-0");
+    for (object, second) in [(slot, 10), (file, 10), (file, 11)] {
+        conflicts(object, second, 6).lists(&[A]).breaks(&[]);
+        conflicts(object, second, 6).lists(&[RIVAL_OF_A]).breaks(&[Overwritten]);
+        conflicts(object, second, 5).breaks(&[Overwritten]);
+    }
+    for (object, second) in [(slot, 9), (slot, 11), (file, 9), ("db/1-0/segments/5-1-0", 11)] {
+        conflicts(object, second, 6).breaks(&[Overwritten]);
+    }
 }
 
 #[test]
@@ -391,6 +406,24 @@ fn an_alert_fires_for_as_long_as_its_condition_holds_and_no_longer() {
 }
 
 #[test]
+fn overlapping_faults_stop_an_alerts_clock_once() {
+    let fires_after = |seconds| {
+        let mut story = Story::new(Signal::Logs);
+        let fault = || (Event::Fault(String::new()), 60);
+        for (event, length) in
+            [(Event::Condition { id: 1, rule: String::new() }, 200), fault(), fault()]
+        {
+            story = story.then(event);
+            story.entries.last_mut().unwrap().end_us += length * 1_000_000;
+        }
+        (0..200)
+            .fold(story, |it, second| it.then(Event::Firing([u64::from(second >= seconds)].into())))
+    };
+    fires_after(155).breaks(&[]);
+    fires_after(165).breaks(&[AlertMissed]);
+}
+
+#[test]
 fn the_map_only_moves_forward() {
     let story = || Story::new(Signal::Logs).shows(5, 120, &[(0, 0)]);
     story().shows(6, 135, &[(0, 0), (120, 0)]).breaks(&[]);
@@ -400,6 +433,26 @@ fn the_map_only_moves_forward() {
     story().shows(6, 120, &[]).breaks(&[EpochChanged]);
     story().shows(6, 135, &[(0, 0), (105, 0)]).breaks(&[EpochChanged]);
     story().shows(6, 210, &[(0, 0)]).breaks(&[ClockFollowed]);
+}
+
+#[test]
+fn a_restored_map_keeps_its_epochs_and_only_a_spare_has_a_minute_more_of_horizon() {
+    // The round takes 20 s, and a node is asked during it.
+    let after_round = |by_spare: bool| {
+        let wait = |story: Story, seconds| (0..seconds).fold(story, |it, _| it.unanswered(&[B]));
+        let story = Story::new(Signal::Logs).shows(5, 120, &[(0, 0)]);
+        let mut story = story.then(Event::Damage(vec!["map".into()]));
+        story.entries.last_mut().unwrap().end_us += 20_000_000;
+        story = wait(story.shows(5, 120, &[(0, 0)]), 18);
+        wait(if by_spare { story.then(Event::SpareRestored) } else { wait(story, 1) }, 6)
+    };
+    after_round(true).shows(6, 225, &[(0, 0)]).breaks(&[]);
+    after_round(true).shows(6, 240, &[(0, 0)]).breaks(&[ClockFollowed]);
+    after_round(false).shows(6, 210, &[(0, 0)]).breaks(&[ClockFollowed]);
+    after_round(true).shows(6, 105, &[(0, 0)]).breaks(&[MapWentBack]);
+    after_round(true).shows(4, 120, &[(0, 0)]).breaks(&[MapWentBack]);
+    after_round(true).shows(6, 120, &[(0, 7)]).breaks(&[EpochChanged]);
+    after_round(true).shows(6, 120, &[]).breaks(&[EpochChanged]);
 }
 
 #[test]

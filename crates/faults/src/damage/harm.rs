@@ -22,6 +22,8 @@ pub type Copies = BTreeMap<Path, Vec<u8>>;
 pub struct Harm {
     pub path: Path,
     pub manner: Manner,
+    /// When the sound object was stored.
+    pub written_ms: i64,
     sound: Vec<u8>,
     damaged: Option<Vec<u8>>,
 }
@@ -71,6 +73,10 @@ impl Harm {
         older: &Copies,
         kept: f64,
     ) -> Result<Option<Self>> {
+        let written_ms = match bucket.head(&path).await {
+            Err(Error::NotFound { .. }) => return Ok(None),
+            found => found?.last_modified.timestamp_millis(),
+        };
         loop {
             let (Some(sound), mode) = read(bucket, &path).await? else { return Ok(None) };
             let damaged = match manner {
@@ -90,20 +96,18 @@ impl Harm {
                 bucket.delete(&path).await?;
             }
             let manner = if damaged.is_none() { Manner::Deleted } else { manner };
-            return Ok(Some(Self { path, manner, sound, damaged }));
+            return Ok(Some(Self { path, manner, written_ms, sound, damaged }));
         }
     }
 
     /// Puts the object back, unless the cluster has written it anew.
     pub async fn undo(&self, bucket: &dyn ObjectStore) -> Result<()> {
-        self.replace(bucket, &self.sound).await
+        self.replace(bucket, &self.sound).await.map(drop)
     }
 
-    pub async fn replace(&self, bucket: &dyn ObjectStore, bytes: &[u8]) -> Result<()> {
+    /// Whether the object was still damaged, and now has these bytes.
+    pub async fn replace(&self, bucket: &dyn ObjectStore, bytes: &[u8]) -> Result<bool> {
         let (found, mode) = read(bucket, &self.path).await?;
-        if found == self.damaged {
-            swap(bucket, &self.path, bytes, mode).await?;
-        }
-        Ok(())
+        Ok(found == self.damaged && swap(bucket, &self.path, bytes, mode).await?)
     }
 }

@@ -93,6 +93,8 @@ pub async fn play(run: &Run, mut nemesis: Nemesis, end: Instant) -> Result<()> {
         let first = harms.iter().take(3).map(|harm| format!("{} {:?}", harm.path, harm.manner));
         let text = format!("{target:?}: {:?} of {}, {upset:?}", Vec::from_iter(first), harms.len());
         client.history.record(start_us, Some(victim), Event::Fault(text));
+        let written = harms.iter().map(|harm| (harm.path.to_string(), harm.written_ms));
+        client.history.note(None, Event::Written(written.collect()));
 
         let random = StdRng::from_rng(&mut nemesis.random).into();
         let survey = Survey { client, workload: &workload, damaged: damaged.clone(), random };
@@ -198,7 +200,13 @@ impl Round<'_> {
             self.cluster.fsck().await?;
             let spare = harm::list(self.bucket, "spare").await?.pop().context("no spare map")?;
             match harm::read(self.bucket, &spare.location).await?.0 {
-                Some(spare) if nemesis.random.random() => harm.replace(self.bucket, &spare).await?,
+                Some(spare) if nemesis.random.random() => {
+                    let history = &self.cluster.client.history;
+                    let start_us = history.now_us();
+                    if harm.replace(self.bucket, &spare).await? {
+                        history.record(start_us, None, Event::SpareRestored);
+                    }
+                }
                 _ => harm.undo(self.bucket).await?,
             }
             // A node that began to start before the cure may yet end.
