@@ -1,10 +1,6 @@
 //! Heartbeats: everything that a member tells the coordinator, and what it hears back.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until, timeout_at};
@@ -204,14 +200,14 @@ impl Membership {
 
     async fn beat(self: Arc<Self>, coordinator: Lease, address: String, heartbeat: Heartbeat) {
         let (cx, request) = (&self.cx, Request::Heartbeat(Box::new(heartbeat)));
-        let HeartbeatReply { changed, is_wake_overdue, read_leases } =
+        let HeartbeatReply { changed, is_wake_overdue, light, read_leases } =
             match cx.call(&address, &request, LEASE).await {
                 Ok(reply) => reply,
                 Err(Error::Unavailable(_)) => return cx.view.poll_soon(),
                 Err(_) => return,
             };
         let (map, now) = (cx.view.map(), cx.now());
-        self.writer.others_wait.store(is_wake_overdue, Ordering::Relaxed);
+        *self.writer.others_wait.lock() = is_wake_overdue.then_some(light);
         if changed > map.generation {
             cx.view.poll_soon();
         }

@@ -29,6 +29,7 @@ pub(super) fn deal(
     let mut sleepers = std::mem::take(&mut roster.sleepers);
     sleepers.update(map, roster, now);
     roster.sleepers = sleepers;
+    roster.sleepers.light = Room::new(map, roster).light;
     if !is_gathered {
         return settle_all(map, roster);
     }

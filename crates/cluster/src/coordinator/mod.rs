@@ -66,8 +66,11 @@ impl Coordinator {
         }
         let is_urgent = !heartbeat.wake.is_empty() || heartbeat.waiting_record.is_some();
         heartbeat.wake.iter().for_each(|&database| self.size_up(database));
-        let (willing, is_wake_overdue) = self.with_roster(|roster, now| {
-            (roster.hear(heartbeat, now), roster.sleepers.is_overdue(now))
+        let (is_wake_overdue, light, willing) = self.with_roster(|roster, now| {
+            let is_overdue = roster.sleepers.is_overdue(now);
+            let held = heartbeat.leases.iter().map(|report| report.target.database);
+            let light = held.filter(|id| is_overdue && roster.sleepers.light.contains(id));
+            (is_overdue, light.collect(), roster.hear(heartbeat, now))
         })?;
         if is_urgent {
             self.news.notify_one();
@@ -80,7 +83,7 @@ impl Coordinator {
             asked.renewal.inspect(|&renewal| cx.accept_lease(renewal));
             read_leases.request = ReadLease::request(&map, cx.id, now);
         }
-        Ok(HeartbeatReply { changed: map.changed, is_wake_overdue, read_leases })
+        Ok(HeartbeatReply { changed: map.changed, is_wake_overdue, light, read_leases })
     }
 
     pub fn request_scale(&self, request: ScaleRequest) -> Result<()> {

@@ -3,6 +3,9 @@
 //! A database holds all of its series while it is open. A dormant one is taken to be like the largest
 //! that are open, or as large as this coordinator last heard. An epoch of which it has not heard loads
 //! beside no other.
+//!
+//! Every wait ends. Once the longest is overdue, only *light* databases may wake before it or stay
+//! open past their turn, and it wakes when no others are left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,7 +16,7 @@ use std::{
 use treering_core::{DatabaseId, Signal};
 
 use super::{Coordinator, roster::Roster};
-use crate::{Dormant, Holding, Lane, Map, database::manifest::Stored};
+use crate::{Dormant, Holding, Lane, Map, database::manifest::Stored, protocol::message::Progress};
 
 /// Of the writers' memory for tables. Above it they flush early, and soon refuse writes.
 const ROOMY_SHARE: f32 = 0.625;
@@ -24,7 +27,10 @@ const ROUNDING: f32 = 1e-4;
 const KEEP_PLACE_FOR: Duration = Duration::from_secs(60);
 /// Longer than a place is kept, so that a sender that has left ends no turn.
 const OVERDUE_AFTER: Duration = Duration::from_secs(65);
-/// An epoch is small if it holds one part in this many of the free memory.
+/// An opening or a closing that takes longer may never end.
+const STALLED_AFTER: Duration = Duration::from_secs(60);
+/// An epoch is small if it holds one part in this many of the free memory. The light databases
+/// together hold as much of what the live ones leave.
 const SMALL_PARTS: f32 = 8.0;
 /// Each sample may be a series of its own, and each byte of files may be part of its labels.
 const MEMORY_PER_SAMPLE: u64 = 256;
@@ -41,13 +47,24 @@ pub(super) struct Sleepers {
     sized_up: BTreeSet<DatabaseId>,
     /// When each was first asked for, and last.
     asked_at: BTreeMap<DatabaseId, (Duration, Duration)>,
+    /// Since when each has had owners that do not serve it.
+    unready_since: BTreeMap<DatabaseId, Duration>,
+    updated_at: Duration,
+    /// Those that need not end their turn.
+    pub light: BTreeSet<DatabaseId>,
 }
 
 impl Sleepers {
     pub fn update(&mut self, map: &Map, roster: &Roster, now: Duration) {
+        let unready_since = std::mem::take(&mut self.unready_since);
+        self.updated_at = now;
         for database in map.databases() {
             let lease = database.holding.leases().next();
             let report = lease.and_then(|lease| roster.report(database.id, lease));
+            if lease.is_some() && report.is_none_or(|own| own.progress != Progress::Serving) {
+                let since = unready_since.get(&database.id).copied().unwrap_or(now);
+                self.unready_since.insert(database.id, since);
+            }
             // One that is loading or has closed reports nothing.
             if let Some(report) = report.filter(|own| own.resident_share > 0.0) {
                 self.shares.insert(database.id, report.resident_share);
@@ -69,6 +86,10 @@ impl Sleepers {
 
     pub fn is_overdue(&self, now: Duration) -> bool {
         self.asked_at.values().any(|&(since, _)| now >= since + OVERDUE_AFTER)
+    }
+
+    fn is_stalled(&self, id: DatabaseId) -> bool {
+        self.unready_since.get(&id).is_some_and(|&since| self.updated_at >= since + STALLED_AFTER)
     }
 
     /// Since when records have waited for a database, if they have.
@@ -104,7 +125,7 @@ impl Coordinator {
 
 /// For the databases of ended epochs.
 pub(super) struct Room<'a> {
-    shares: &'a BTreeMap<DatabaseId, f32>,
+    sleepers: &'a Sleepers,
     epochs: f32,
     /// Of one writer's memory, below [`ROOMY_SHARE`].
     spare_share: f32,
@@ -115,6 +136,13 @@ pub(super) struct Room<'a> {
     awake: BTreeSet<usize>,
     loading: BTreeSet<usize>,
     blind: BTreeSet<usize>,
+    /// The smallest that are open or loading, and the share that is left for more like them.
+    pub light: BTreeSet<DatabaseId>,
+    light_share: f32,
+    /// Whether any other is open or loading.
+    has_heavy: bool,
+    /// One that is overdue has not fitted.
+    is_reserved: bool,
 }
 
 /// A database's share of an epoch. That of a cluster that was larger counts for more than one.
@@ -125,11 +153,24 @@ fn weight(map: &Map, index: usize) -> f32 {
 
 impl<'a> Room<'a> {
     pub fn new(map: &Map, roster: &'a Roster) -> Self {
+        let sleepers = &roster.sleepers;
         let (epochs, spare_share, free_share, awake, blind, loading) = Default::default();
-        let shares = &roster.sleepers.shares;
-        let mut room = Self { shares, epochs, spare_share, free_share, awake, blind, loading };
+        let (light, light_share, has_heavy, is_reserved) = Default::default();
+        let mut room = Self {
+            sleepers,
+            epochs,
+            spare_share,
+            free_share,
+            awake,
+            blind,
+            loading,
+            light,
+            light_share,
+            has_heavy,
+            is_reserved,
+        };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
-        let (mut open, mut ended_sums) = (0.0, Vec::new());
+        let (mut open, mut ended_sums, mut in_turn) = (0.0, Vec::new(), Vec::new());
         for index in 0..map.epochs.len() {
             let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
             for database in map.databases_of(index) {
@@ -140,8 +181,17 @@ impl<'a> Room<'a> {
                     Some(report) if has_ended && report.cannot_sleep => {
                         held += report.resident_share
                     }
-                    Some(report) if !report.is_loading => shares.push(report.resident_share),
-                    _ if has_ended => room.note_loading(map, index, database.id),
+                    _ if has_ended && sleepers.is_stalled(database.id) => {
+                        held += sleepers.shares.get(&database.id).unwrap_or(&0.0)
+                    }
+                    Some(report) if !report.is_loading => {
+                        shares.push(report.resident_share);
+                        in_turn.extend(has_ended.then_some((report.resident_share, database.id)));
+                    }
+                    _ if has_ended => {
+                        room.note_loading(map, index, database.id);
+                        in_turn.push((room.most_share(database.id), database.id));
+                    }
                     _ => {}
                 }
             }
@@ -167,12 +217,28 @@ impl<'a> Room<'a> {
         let free = writers as f32 - held;
         let large = ended_sums.iter().filter(|&sum| sum * SMALL_PARTS > free).count();
         room.free_share = (large <= 1).then_some(free);
+        room.light_share = (free + ended_sums.iter().sum::<f32>()).max(0.0) / SMALL_PARTS;
+        in_turn.sort_by(|a, b| a.0.total_cmp(&b.0));
+        in_turn.into_iter().for_each(|(share, id)| room.note_turn(id, share));
         room
+    }
+
+    fn most_share(&self, id: DatabaseId) -> f32 {
+        self.sleepers.shares.get(&id).copied().unwrap_or(f32::INFINITY)
+    }
+
+    fn note_turn(&mut self, id: DatabaseId, share: f32) {
+        if share <= self.light_share {
+            self.light_share -= share;
+            self.light.insert(id);
+        } else {
+            self.has_heavy = true;
+        }
     }
 
     fn note_loading(&mut self, map: &Map, index: usize, id: DatabaseId) {
         self.epochs -= weight(map, index);
-        match self.shares.get(&id) {
+        match self.sleepers.shares.get(&id) {
             Some(share) => {
                 self.spare_share -= share;
                 self.free_share = self.free_share.map(|free| free - share);
@@ -183,25 +249,34 @@ impl<'a> Room<'a> {
         self.loading.insert(index);
     }
 
-    /// Takes the room for one of an epoch's databases, if there is any.
+    /// Takes the room for one of an epoch's databases, if there is any. The longest waiting asks first.
     pub fn take(&mut self, map: &Map, index: usize, id: DatabaseId) -> bool {
         let is_alone = |among: &BTreeSet<usize>| among.iter().all(|&other| other == index);
-        let is_safe = match self.shares.get(&id) {
+        let is_safe = match self.sleepers.shares.get(&id) {
             Some(&share) => is_alone(&self.blind) && share <= self.spare_share,
             None => is_alone(&self.loading),
         };
         let is_small = self
+            .sleepers
             .shares
             .get(&id)
             .zip(self.free_share)
             .is_some_and(|(share, free)| share / weight(map, index) * SMALL_PARTS <= free);
+        let asked_since = self.sleepers.asked_since(id);
+        let is_overdue =
+            asked_since.is_some_and(|since| self.sleepers.updated_at >= since + OVERDUE_AFTER);
         // With none open or loading, one may wake whatever it needs.
         let fits = self.awake.is_empty()
+            || is_overdue && !self.has_heavy
             || is_small
             || weight(map, index) <= self.epochs + ROUNDING && (is_safe || is_alone(&self.awake));
-        if fits {
+        let share = self.most_share(id);
+        let wakes = fits && (!self.is_reserved || share <= self.light_share);
+        if wakes {
             self.note_loading(map, index, id);
+            self.note_turn(id, share);
         }
-        fits
+        self.is_reserved |= is_overdue && !wakes;
+        wakes
     }
 }

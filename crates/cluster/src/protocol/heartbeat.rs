@@ -1,6 +1,6 @@
 //! What a member tells the coordinator four times a second, and how long it may fail to.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{DatabaseId, Timestamp};
@@ -48,13 +48,16 @@ pub(crate) struct Heartbeat {
     pub read_leases: ReadLeaseExchange,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct HeartbeatReply {
     /// [`super::map::Map::changed`].
     pub changed: u64,
     /// A dormant database has long waited for room, so those that have had their turn should end it.
     #[serde(default)]
     pub is_wake_overdue: bool,
+    /// But not these, which are too small to be in its way.
+    #[serde(default)]
+    pub light: BTreeSet<DatabaseId>,
     pub read_leases: ReadLeaseExchange,
 }
 

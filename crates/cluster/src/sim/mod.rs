@@ -29,6 +29,7 @@ mod settings;
 mod spares;
 mod store;
 mod toy;
+mod turns;
 mod vandal;
 mod wakes;
 mod world;

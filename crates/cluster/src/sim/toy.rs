@@ -1,6 +1,11 @@
 //! The smallest engine that exercises every contract: a record is a key, a time and a number.
 
-use std::{cell::Cell, collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    cell::{Cell, RefCell},
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,6 +30,8 @@ thread_local! {
     pub static COMPACT_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// What a table of metrics holds for its series, if it has files.
     pub static SERIES_BYTES: Cell<usize> = const { Cell::new(0) };
+    /// What it holds instead, by the time of its first record.
+    pub static SERIES_BYTES_FROM: RefCell<BTreeMap<Timestamp, usize>> = RefCell::default();
     /// How long a reader waits for a core at the owner.
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
@@ -105,6 +112,10 @@ pub async fn read(snapshot: &Snapshot, selection: &Selection) -> Result<Vec<Reco
     Ok(merged(records))
 }
 
+fn series_bytes(first: Timestamp) -> usize {
+    SERIES_BYTES_FROM.with_borrow(|sizes| sizes.get(&first).copied()).unwrap_or(SERIES_BYTES.get())
+}
+
 fn merged(mut records: Vec<Record>) -> Vec<Record> {
     records.sort_unstable();
     if safeguard::holds(Safeguard::Deduplication) {
@@ -128,8 +139,8 @@ async fn write_file(
     let (records, mut file) = (merged(records), FileBuilder::default());
     let summary = wire::encode(&file.push(&wire::encode(&records)));
     // As real series do, they take some room in files too.
-    if SERIES_BYTES.get() > 0 {
-        file.push(&vec![0; SERIES_BYTES.get() / 20]);
+    if let bytes @ 1.. = series_bytes(records[0].time) {
+        file.push(&vec![0; bytes / 20]);
     }
     let time = TimeRange::inclusive(records[0].time, records[records.len() - 1].time);
     Ok(vec![
@@ -283,6 +294,6 @@ impl Table for ToyTable {
         let head = self.0.lock();
         (head.open.len() + head.frozen.len()) * size_of::<Record>()
             + head.known.len() * size_of::<Key>()
-            + if self.1 && !head.list.is_empty() { SERIES_BYTES.get() } else { 0 }
+            + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
     }
 }

@@ -7,11 +7,8 @@ mod standby;
 mod tenure;
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -22,7 +19,7 @@ use parking_lot::Mutex;
 pub(crate) use requests::Contents;
 use tenure::Tenure;
 use tokio::sync::Notify;
-use treering_core::{Bounds, Error, Outcome, Result, Timestamp};
+use treering_core::{Bounds, DatabaseId, Error, Outcome, Result, Timestamp};
 
 use crate::{
     Lane, Map, Usage,
@@ -54,8 +51,8 @@ pub(crate) struct Writer {
     pub shared: Arc<Shared>,
     /// Notified when the coordinator should hear from this node before the next heartbeat is due.
     pub news: Notify,
-    /// Dormant databases have long waited for room.
-    pub others_wait: AtomicBool,
+    /// Dormant databases have long waited for room, which all but these open ones are taking.
+    pub others_wait: Mutex<Option<BTreeSet<DatabaseId>>>,
     /// When a part last waited long for a core.
     late_at: Mutex<Option<Duration>>,
     tenures: Mutex<Tenures>,
@@ -70,7 +67,7 @@ impl Writer {
             shared: Arc::new(Shared::new(cx.clone())),
             arrivals: Arrivals::new(&cx.config),
             news: Notify::new(),
-            others_wait: false.into(),
+            others_wait: Mutex::default(),
             late_at: Mutex::default(),
             tenures: Mutex::default(),
             standbys: standby::Standbys::default(),
@@ -175,7 +172,7 @@ impl Writer {
             let placement = placement.ok_or_else(|| head.target.moved())?;
             let ended_for = map.time.0.saturating_sub(placement.bounds.time.end.0);
             // Without writes it goes dormant, and its senders then wait their turn too.
-            if self.others_wait.load(Ordering::Relaxed)
+            if self.others_wait.lock().as_ref().is_some_and(|light| !light.contains(&id))
                 && ended_for >= nanos(self.cx.config.turn())
                 && database.has_had_its_turn()
             {
