@@ -122,3 +122,28 @@ fn known_issue_a_node_whose_listings_alone_fail_keeps_what_it_cannot_open() {
         });
     }
 }
+
+/// Its probes pass, so it is not cordoned.
+#[test]
+fn a_writer_whose_log_hangs_is_not_waited_for_once_it_is_told_to_stop() {
+    for seed in 0..8 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            let (world, victim) = (&cluster.world, cluster.other_than_coordinator());
+            let sound = world.coordinator().unwrap().machine;
+            let sick = (0..3).filter(|&machine| machine != sound);
+            cluster.clients.avoided.lock().extend(sick);
+            let stop = async {
+                sleep(seconds(3)).await;
+                world.store.faults.lock().hung_logs.insert(victim.machine);
+                sleep(seconds(2)).await;
+                let node = victim.node().unwrap();
+                drop(victim.run(async move { node.shutdown().await }));
+                sleep(seconds(60)).await;
+            };
+            let wait = cluster.longest_wait(stop).await;
+            assert!(wait < seconds(20), "seed {seed}: writes waited {wait:?}");
+            cluster.audit(sound).await;
+        });
+    }
+}

@@ -38,6 +38,8 @@ pub struct Faults {
     pub unwritable: Option<&'static str>,
     /// Machines whose listings fail.
     pub cannot_list: BTreeSet<usize>,
+    /// Machines whose PUTs of slots never end.
+    pub hung_logs: BTreeSet<usize>,
     /// Reads of paths that hold the text fail.
     pub unreadable: Option<String>,
     /// The map takes one write a second, as on GCS and R2.
@@ -309,6 +311,10 @@ impl ObjectStore for Client {
         mut options: PutOptions,
     ) -> Result<PutResult> {
         let store = &self.world.store;
+        let hangs = |host: &Arc<Host>| store.faults.lock().hung_logs.contains(&host.machine);
+        if self.host.as_ref().is_some_and(hangs) && layout::parse_slot(path).is_some() {
+            pending().await
+        }
         if store.faults.lock().checks_conditions_early && !store.objects.lock().contains_key(path) {
             options.mode = PutMode::Overwrite;
         }
