@@ -20,8 +20,8 @@ enum Safeguard {
     /// An epoch starts no earlier than the horizon of the map that it replaces.
     StartAtHorizon,
     HorizonNeverFalls,
-    /// An epoch takes over a dropped one's times only once no writer can use a map that lists that.
-    WaitAfterDrop,
+    /// An epoch takes over a dropped one's times only once a writer whose map lists that is sealed.
+    SealAfterDrop,
 }
 
 struct Horizon {
@@ -52,6 +52,8 @@ struct State {
     map: Map,
     gateway: Map,
     writer: Map,
+    /// The writer's log takes nothing until it has read the map again.
+    is_sealed: bool,
     /// Where copies have been sent. Each may arrive at any later time, and more than once.
     sent: Databases,
     stored: Databases,
@@ -66,6 +68,7 @@ enum Step {
     RaiseFloor,
     /// After retention was raised. The oldest epoch that is left then reaches back to the floor.
     LowerFloor,
+    Seal,
     GatewayPolls,
     WriterPolls,
     Route,
@@ -103,14 +106,22 @@ impl Model for Horizon {
     fn init_states(&self) -> Vec<State> {
         let mut map = Map { epochs: [None; EPOCHS], floor: 0, horizon: 1 };
         map.epochs[0] = Some(Epoch { start: 0, ranges: 2 });
-        let state =
-            |key, time| State { key, time, map, gateway: map, writer: map, sent: 0, stored: 0 };
+        let state = |key, time| State {
+            key,
+            time,
+            map,
+            gateway: map,
+            writer: map,
+            is_sealed: false,
+            sent: 0,
+            stored: 0,
+        };
         (0..KEYS).flat_map(|key| (0..TIMES).map(move |time| state(key, time))).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Step::*;
-        steps.extend([Route, Accept, GatewayPolls, WriterPolls, RaiseFloor, LowerFloor]);
+        steps.extend([Route, Accept, GatewayPolls, WriterPolls, RaiseFloor, LowerFloor, Seal]);
         steps.extend([Open { ranges: 1 }, Open { ranges: KEYS }]);
         let least = if self.holds(Safeguard::HorizonNeverFalls) { state.map.horizon } else { 0 };
         steps.extend((least + 1..=TIMES).map(MoveHorizon));
@@ -138,14 +149,17 @@ impl Model for Horizon {
                 map.floor = map.floor.checked_sub(1)?;
                 let first = map.epochs.iter().position(Option::is_some)?;
                 let oldest = map.epochs[first].as_mut()?;
-                let is_usable = state.writer.epochs[..first].iter().any(Option::is_some);
-                if oldest.start > map.floor && is_usable && self.holds(Safeguard::WaitAfterDrop) {
+                let is_usable =
+                    !state.is_sealed && state.writer.epochs[..first].iter().any(Option::is_some);
+                if oldest.start > map.floor && is_usable && self.holds(Safeguard::SealAfterDrop) {
                     return None;
                 }
                 oldest.start = oldest.start.min(map.floor);
             }
             Step::GatewayPolls => state.gateway = *map,
-            Step::WriterPolls => state.writer = *map,
+            Step::Seal => state.is_sealed = map.epochs[0].is_none(),
+            Step::WriterPolls => (state.writer, state.is_sealed) = (*map, false),
+            Step::Accept if state.is_sealed => return None,
             Step::Route => state.sent |= self.route(&state.gateway, key, time)?,
             Step::Accept => state.stored |= state.sent & self.route(&state.writer, key, time)?,
         }
@@ -199,7 +213,7 @@ fn each_safeguard_of_routing_is_needed() {
         Safeguard::Horizon,
         Safeguard::StartAtHorizon,
         Safeguard::HorizonNeverFalls,
-        Safeguard::WaitAfterDrop,
+        Safeguard::SealAfterDrop,
     ] {
         refute(safeguard, Horizon { removed: Some(safeguard) }, ONE_PLACE);
     }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use treering_core::{Result, Timestamp};
 
-use super::spare::Spared;
+use super::{Coordinator, spare::Spared};
 use crate::{
     context::Context,
     layout,
@@ -15,16 +15,18 @@ const SCRATCH_LIFETIME: Duration = Duration::from_secs(600);
 /// Even with no epoch expiring: a node that was paused can leave an object behind at any time.
 const TIDY_EVERY: Duration = Duration::from_secs(3600);
 
-pub(super) async fn keep_tidying(cx: Arc<Context>, spared: Spared) {
-    let first_epoch = |map: &crate::Map| map.epochs.first().map_or(0, |epoch| epoch.id);
+pub(super) async fn keep_tidying(coordinator: Arc<Coordinator>, spared: Spared) {
+    let cx = &coordinator.cx;
     loop {
-        let first = first_epoch(&cx.view.map());
+        let first = cx.view.map().first_epoch();
         // By then no writer may use, and no query may still hold, a map that lists them.
         tokio::time::sleep(cx.config.delete_after + WRITABLE_FOR).await;
         // Nor may the spare map list them.
-        let unlisted_below = spared.get().map_or(0, |map| first_epoch(&map)).min(first);
-        if tidy(&cx, unlisted_below).await == Ok(true) && unlisted_below == first {
-            let expiry = cx.view.until(|map| first_epoch(map) > first);
+        let unlisted_below = spared.get().map_or(0, |map| map.first_epoch()).min(first);
+        let sealed_below = coordinator.with_roster(|roster, _| roster.sealed_below);
+        let unlisted_below = unlisted_below.min(sealed_below.unwrap_or(0));
+        if tidy(cx, unlisted_below).await == Ok(true) && unlisted_below == first {
+            let expiry = cx.view.until(|map| map.first_epoch() > first);
             let _ = tokio::time::timeout(TIDY_EVERY, expiry).await;
         }
     }

@@ -7,6 +7,7 @@ mod balance;
 mod claims;
 mod decided;
 mod drains;
+mod drops;
 mod election;
 mod health;
 mod heirs;

@@ -94,6 +94,8 @@ pub(super) struct Roster {
     pub unanimous_since: Option<Duration>,
     /// Epochs that start then or later are not in the spare map yet, and so get no owners.
     pub unspared_from: Option<Timestamp>,
+    /// No writer can acknowledge a record for an epoch with a lower id.
+    pub sealed_below: u32,
     /// How far ahead of the cluster a record has been, and when.
     senders_lead: (Duration, Duration),
 }

@@ -11,7 +11,11 @@ use crate::{
     Lane, Map,
     context::Context,
     layout,
-    protocol::{spare, timers::HORIZON_STEP, view::nanos},
+    protocol::{
+        spare,
+        timers::HORIZON_STEP,
+        view::{Seen, nanos},
+    },
 };
 
 /// Even with no other change, so that a restored floor is not far behind.
@@ -29,8 +33,15 @@ impl Spared {
 
     pub async fn keep_renewing(self, cx: Arc<Context>) {
         loop {
-            let map = cx.view.until(|map| !map.epochs.is_empty()).await;
-            if let Err(error) = self.renew(&cx, &map).await {
+            let is_sound = |seen: &Seen| seen.damage.is_none() && !seen.map.epochs.is_empty();
+            let map = cx.view.find(|seen| is_sound(seen).then(|| seen.map.clone())).await;
+            let renewed = tokio::select! {
+                biased;
+                // The last spare may be on its way over the map, and a later one would undo that cure.
+                damage = cx.view.find(|seen| seen.damage.clone()) => Err(damage),
+                renewed = self.renew(&cx, &map) => renewed,
+            };
+            if let Err(error) = renewed {
                 tracing::warn!(%error, "cannot write a spare map");
                 sleep(RETRY_AFTER).await;
                 continue;

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Lane, Lease, MAX_RANGES, Map,
-    database::{add_missing_spares, keep_collecting_logs, keep_sealing_after_drops},
+    database::{add_missing_spares, keep_collecting_logs},
     layout,
     protocol::{
         message::{Hint, Request, Sample},
@@ -68,10 +68,10 @@ impl Coordinator {
         cx.spawn_until(
             &in_office,
             Lane::Compaction,
-            janitor::keep_tidying(cx.clone(), term.spared.clone()),
+            janitor::keep_tidying(self.clone(), term.spared.clone()),
         );
         cx.spawn_until(&in_office, Lane::Compaction, keep_collecting_logs(cx.clone()));
-        cx.spawn_until(&in_office, Lane::Compaction, keep_sealing_after_drops(cx.clone()));
+        cx.spawn_until(&in_office, Lane::Compaction, self.clone().keep_sealing_after_drops());
         cx.spawn_until(&in_office, Lane::Compaction, add_missing_spares(cx.clone()));
         cx.spawn_until(&in_office, Lane::Control, term.spared.clone().keep_renewing(cx.clone()));
         let writes = async {
@@ -185,6 +185,7 @@ impl Coordinator {
                 members: roster.majority_time(&map, now),
                 senders_lead: roster.senders_lead(map.time.max(store), now),
                 delete_before,
+                sealed_below: roster.sealed_below,
             };
             roster.unspared_from = time::unspared_from(&map, spared.as_deref());
             time::advance(&mut map, clocks, spared.as_deref());

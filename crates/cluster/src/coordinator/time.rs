@@ -8,11 +8,7 @@ use treering_core::Timestamp;
 
 use crate::{
     Epoch, Map,
-    protocol::{
-        spare,
-        timers::{HORIZON_STEP, WRITABLE_FOR},
-        view::nanos,
-    },
+    protocol::{spare, timers::HORIZON_STEP, view::nanos},
 };
 
 /// The store's clock is followed while it stays this close to what elapsed time predicts.
@@ -38,6 +34,8 @@ pub(super) struct Clocks {
     pub senders_lead: Duration,
     /// Where an operator wants the floor, by a clock of their own.
     pub delete_before: Option<Timestamp>,
+    /// The epochs with lower ids have no writers left.
+    pub sealed_below: u32,
 }
 
 /// Puts a restored spare's horizon past any that the lost map can have had.
@@ -70,7 +68,7 @@ pub(super) fn unspared_from(map: &Map, spared: Option<&Map>) -> Option<Timestamp
 ///
 /// It admits no record that restoring the spare of `spared` would hide or delete.
 pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
-    let Clocks { elapsed, store, members, senders_lead, delete_before } = clocks;
+    let Clocks { elapsed, store, members, senders_lead, delete_before, sealed_below } = clocks;
     let (is_first, unspared_from) = (!map.is_founded(), unspared_from(map, spared));
     let expected = map.time.plus_nanos(nanos(elapsed));
     let agreed = members.map(|members| store.min(members.plus_nanos(nanos(MEMBER_SKEW))));
@@ -104,9 +102,7 @@ pub(super) fn advance(map: &mut Map, clocks: Clocks, spared: Option<&Map>) {
     // but not while a writer may still take records for the expired one.
     let kept_from = map.time.plus_nanos(-retention);
     if let Some(oldest) = map.epochs.first_mut().filter(|_| kept_from < map.floor) {
-        let is_forgotten =
-            map.time > map.expired_at.plus_nanos(nanos(WRITABLE_FOR + TRUSTED_DRIFT));
-        if kept_from < oldest.start && is_forgotten {
+        if kept_from < oldest.start && oldest.id <= sealed_below {
             oldest.start = Timestamp::MIN;
         }
         let oldest_id = oldest.id;

@@ -9,7 +9,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, path::Path};
 use tokio::time::sleep;
-use treering_core::{Result, Timestamp};
+use treering_core::{Error, Result, Timestamp};
 
 use super::{
     Shared,
@@ -19,18 +19,11 @@ use crate::{
     Holding, Map,
     context::Context,
     layout,
-    protocol::{
-        message::Target,
-        timers::{LONGEST_LEASE, WRITABLE_FOR},
-        view::nanos,
-    },
+    protocol::{message::Target, view::nanos},
     wal::{LogId, Scanner, Source, is_seal, owners_in},
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
-/// By then an owner has seen the drop, or its map is too old to write on, or it has lost its leases.
-const SEAL_AFTER_DROP: Duration = WRITABLE_FOR.saturating_add(LONGEST_LEASE);
-const RETRY_AFTER: Duration = Duration::from_secs(4);
 const MANIFESTS_AT_ONCE: usize = 32;
 
 /// Lets a live writer trim its log past the databases that it has released.
@@ -64,21 +57,19 @@ pub(crate) async fn keep_collecting_logs(cx: Arc<Context>) {
     }
 }
 
-/// A dropped epoch has no heirs to seal its owners' logs. A frozen owner must be stopped before a
-/// raised retention can give that epoch's times to another.
-pub(crate) async fn keep_sealing_after_drops(cx: Arc<Context>) {
-    let mut sealed_for = cx.view.map().time.plus_nanos(-2 * nanos(SEAL_AFTER_DROP));
-    loop {
-        let is_due = |map: &Map| {
-            map.expired_at > sealed_for
-                && map.time > map.expired_at.plus_nanos(nanos(SEAL_AFTER_DROP))
-        };
-        let dropped_at = cx.view.until(is_due).await.expired_at;
-        match seal_abandoned_logs(&cx, &mut BTreeMap::new()).await {
-            Ok(_) => sealed_for = dropped_at,
-            Err(_) => sleep(RETRY_AFTER).await,
-        }
-    }
+/// Seals the abandoned logs, with those that only the manifests of epochs below `first_epoch` tell of,
+/// since they have no slot yet.
+pub(crate) async fn seal_dropped_logs(cx: &Context, first_epoch: u32) -> Result<()> {
+    let folders = cx.data.subfolders(&layout::databases()).await?;
+    let ids = folders.iter().filter_map(layout::parse_database);
+    let logs_of = async |id| match listed_logs(&cx.data, id, 0).await {
+        Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(Vec::new()),
+        other => other,
+    };
+    let listed = stream::iter(Vec::from_iter(ids.filter(|id| id.epoch < first_epoch))).map(logs_of);
+    let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
+    let known = listed.iter().filter_map(|entry| entry.source.log()).collect();
+    seal_logs(cx, &mut BTreeMap::new(), known).await.map(drop)
 }
 
 /// Seals the logs that no owner on the map adds to, and returns each with what may go once no manifest
@@ -87,10 +78,21 @@ pub(crate) async fn seal_abandoned_logs(
     cx: &Context,
     emptied: &mut BTreeMap<LogId, Timestamp>,
 ) -> Result<Vec<(LogId, Vec<Path>)>> {
+    seal_logs(cx, emptied, BTreeSet::new()).await
+}
+
+/// The `known` logs count even if they have no objects.
+async fn seal_logs(
+    cx: &Context,
+    emptied: &mut BTreeMap<LogId, Timestamp>,
+    known: BTreeSet<LogId>,
+) -> Result<Vec<(LogId, Vec<Path>)>> {
     let (writers, ends) = (layout::writers(), layout::log_ends());
     let (folders, ends) = futures::try_join!(cx.data.subfolders(&writers), cx.data.list(&ends))?;
-    let ended: BTreeSet<_> = ends.iter().filter_map(|end| LogId::parse(&end.location)).collect();
-    let logs = &BTreeSet::from_iter(folders.iter().filter_map(LogId::parse)) | &ended;
+    let stored = BTreeSet::from_iter(folders.iter().filter_map(LogId::parse));
+    let mut ended = &known - &stored;
+    ended.extend(ends.iter().filter_map(|end| LogId::parse(&end.location)));
+    let logs = &stored | &ended;
     let map = cx.view.refreshed().await;
     let leases = map.databases().flat_map(|database| database.holding.leases());
     let owners: BTreeSet<_> = leases.map(|lease| lease.member).collect();

@@ -27,7 +27,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 pub(crate) use collect::{
-    keep_collecting_logs, keep_sealing_after_drops, keep_unpinning, seal_abandoned_logs,
+    keep_collecting_logs, keep_unpinning, seal_abandoned_logs, seal_dropped_logs,
 };
 pub(crate) use compaction::Compactor;
 pub(crate) use lost_claims::{

@@ -19,7 +19,7 @@ use crate::{
     Lane,
     context::Context,
     layout,
-    protocol::message::Target,
+    protocol::{message::Target, timers::POLL_GAP},
     rate::Rate,
     wal::{Landings, Stream},
     watched::Watched,
@@ -99,7 +99,8 @@ impl Opening {
             async move {
                 if !is_direct {
                     let trace = leave_trace(&cx, target.database);
-                    futures::try_join!(spare.write(&cx.data, target, manifest), trace)?;
+                    let listed = check_listed(&cx, target);
+                    futures::try_join!(spare.write(&cx.data, target, manifest), trace, listed)?;
                 }
                 cx.sleep_until(exclusive_from).await;
                 Ok(spare)
@@ -209,6 +210,18 @@ async fn leave_trace(cx: &Context, id: DatabaseId) -> Result<()> {
     match cx.view.map().least_version(id) {
         0 => cx.data.put_if_absent(&layout::opened(id), "opened".into()).await,
         _ => Ok(()),
+    }
+}
+
+/// Once its epoch is dropped, a database's logs are sealed. A claim that came later would escape that.
+async fn check_listed(cx: &Context, target: Target) -> Result<()> {
+    loop {
+        match cx.current_map().await {
+            Ok(map) => {
+                return map.database(target.database).map(drop).ok_or_else(|| target.moved());
+            }
+            Err(_) => tokio::time::sleep(POLL_GAP).await,
+        }
     }
 }
 

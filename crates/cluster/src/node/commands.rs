@@ -19,8 +19,9 @@ use crate::{
 };
 
 const COMMAND_DEADLINE: Duration = Duration::from_secs(20);
-const AWAITED: &str = "the change, which needs a coordinator, a spare map, clocks that agree with the \
-                       store's, and no other command meanwhile: see `treering status`";
+const AWAITED: &str = "the change, which needs a coordinator, a spare map, expired epochs' logs \
+                       sealed, clocks that agree with the store's, and no other command \
+                       meanwhile: see `treering status`";
 const FLOOR_SLACK: Duration = Duration::from_secs(300);
 
 impl Node {
@@ -51,10 +52,11 @@ impl Node {
             // The floor follows the slowest of the clocks, which may be a little behind.
             let floor = change.delete_before.map(|time| time.plus_nanos(-nanos(FLOOR_SLACK)));
             let is_done = |map: &Map| {
-                let due = map.time.plus_nanos(-nanos(map.retention.saturating_add(FLOOR_SLACK)));
+                let kept_from = map.time.plus_nanos(-nanos(map.retention));
+                let due = kept_from.plus_nanos(-nanos(FLOOR_SLACK));
                 map.generation > before.generation
                     && map.has_settings(&change.settings)
-                    && map.floor == map.lowest_floor()
+                    && map.floor <= kept_from
                     && floor.is_none_or(|floor| map.floor >= floor.min(due))
             };
             let map = self.command(&Request::Configure(change), is_done).await?;

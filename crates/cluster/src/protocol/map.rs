@@ -200,7 +200,7 @@ pub struct Map {
     /// Records below this are refused, hidden and in time deleted. It falls only when the
     /// retention is raised.
     pub floor: Timestamp,
-    /// When an epoch last expired.
+    /// When an epoch last expired, which a coordinator of 0.3.0 needs.
     pub(crate) expired_at: Timestamp,
     /// Until then the horizon keeps close, so that the first load can soon cut the ranges anew.
     pub(crate) young_until: Timestamp,
@@ -289,6 +289,11 @@ impl Map {
     pub(crate) fn lowest_floor(&self) -> Timestamp {
         let kept_from = self.time.plus_nanos(-nanos(self.retention));
         self.epochs.first().map_or(self.floor, |oldest| self.floor.min(kept_from.max(oldest.start)))
+    }
+
+    /// The id of the oldest epoch that has not been dropped.
+    pub(crate) fn first_epoch(&self) -> u32 {
+        self.epochs.first().map_or(0, |epoch| epoch.id)
     }
 
     /// Who renews a member's read lease.

@@ -12,6 +12,7 @@ mod clients;
 mod cluster;
 mod copies;
 mod damage;
+mod drops;
 mod failover;
 mod freshness;
 mod gaps;

@@ -12,7 +12,7 @@ use super::{
     simulate,
     world::World,
 };
-use crate::{Config, Map, Roles, Scaling, Settings, SettingsChange, protocol::view::nanos};
+use crate::{Config, Map, Scaling, Settings, SettingsChange, protocol::view::nanos};
 
 const DEFAULTS: (Duration, Duration) = (Duration::from_secs(30 * 86_400), Duration::from_secs(600));
 
@@ -208,43 +208,6 @@ fn a_command_shortens_the_retention_at_once_and_lengthens_it_past_expired_epochs
         assert_eq!(cluster.audit(1).await, 20);
         assert!(world.store.map().unwrap().floor < cluster.ago(400 * DAY));
     });
-}
-
-#[test]
-fn a_frozen_writer_acknowledges_nothing_into_an_epoch_that_was_dropped() {
-    for seed in 0..SEEDS {
-        simulate(async {
-            let config = Config { delete_after: seconds(900), ..hurried(DAY) };
-            let world = World::new(seed, config.clone(), 20..200);
-            let roles = Roles { writer: false, ..Roles::ALL };
-            world.boot_with(0, Config { roles, ..config.clone() });
-            let roles = Roles { coordinator: false, ..Roles::ALL };
-            let writer = world.boot_with(1, Config { roles, ..config });
-            let cluster = Cluster { clients: Clients::new(&world), world };
-            cluster.send_aged(DAY / 2).await;
-            cluster.node(0).scale(Scaling::Fixed(1)).await.unwrap();
-            sleep(seconds(100)).await;
-            cluster.send_aged(DAY / 2).await;
-            // Nothing tells it of a later map until it has answered.
-            cluster.world.firewalled.lock().insert(1);
-            cluster.world.store.faults.lock().cut_off.insert((1, true));
-            writer.freeze();
-            let cut = retention(seconds(30), Some(cluster.ago(seconds(30))));
-            assert_eq!(cluster.node(0).configure(cut).await.unwrap().epochs.len(), 1);
-            cluster.clients.forget_expired();
-            cluster.node(0).configure(retention(DAY, None)).await.unwrap();
-            sleep(seconds(130)).await;
-
-            writer.resume();
-            let late = cluster.clients.records(10, 64, cluster.ago(DAY / 2));
-            cluster.clients.expect(Signal::Logs, &late);
-            let _ = cluster.clients.try_send(&writer, Signal::Logs, &late).await;
-            cluster.world.store.faults.lock().cut_off.clear();
-            cluster.world.firewalled.lock().clear();
-            sleep(seconds(30)).await;
-            cluster.audit(0).await;
-        });
-    }
 }
 
 #[test]
