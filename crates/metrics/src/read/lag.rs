@@ -2,14 +2,15 @@
 //!
 //! Two readings are in a known order if one replica made both, or if they are dated over
 //! [`MAX_LAG_MS`] apart. The readings that fill a gap and are nearer than that to its edge make a
-//! *stretch*. Of those, only such are shown as lie in order between the readings on either side, so
-//! that they add no fall but one that the better replica cannot have seen.
+//! *stretch*. Where [`align`] can measure the lag, only those that it puts outside the gap are hidden.
+//! Elsewhere only such are shown as lie in order between the readings on either side, so that they
+//! add no fall but one that the better replica cannot have seen.
 
 use std::ops::Range;
 
 use itertools::Itertools;
 
-use super::replicas::Point;
+use super::{align, replicas::Point};
 
 /// How far one replica's readings may lag behind another's. Two clocks can each be 90 s wrong.
 const MAX_LAG_MS: i64 = 200_000;
@@ -115,6 +116,14 @@ impl<'a> Stretch<'a> {
         if !is_shown.contains(&true) {
             return;
         }
+        if let Some(lag_ms) = self.lag_ms() {
+            for (is_shown, point) in is_shown.iter_mut().zip(self.points) {
+                let read_ms = point.time_ms - lag_ms;
+                let is_outside = [read_ms < self.time_ms.start, read_ms >= self.time_ms.end];
+                *is_shown &= !(0..2).any(|end| self.switches[end] && is_outside[end]);
+            }
+            return;
+        }
         let is_histogram = self.points.iter().any(|point| point.is_histogram);
         let is_counter = is_counter || is_histogram;
         // Many gauges are named like counters, so the samples must agree.
@@ -169,6 +178,15 @@ impl<'a> Stretch<'a> {
             .flat_map(|(run, values)| values.iter().map(move |&value| is_in_order(run, value)));
         let verdicts = verdicts.skip(usize::from(before.lead.is_some()));
         is_shown.iter_mut().zip(verdicts).for_each(|(is_shown, verdict)| *is_shown &= verdict);
+    }
+
+    /// The far edge of a long gap is left to the stretch that lies there.
+    fn lag_ms(&self) -> Option<i64> {
+        let first_ms = if self.switches[0] { i64::MIN } else { self.time_ms.start };
+        let last_ms = if self.switches[1] { i64::MAX } else { self.time_ms.end };
+        let theirs = &self.theirs[between(self.theirs, first_ms, last_ms)];
+        let is_gauge = self.own.iter().chain(theirs).any(|point| point.is_gauge);
+        if is_gauge { None } else { align::lag_ms(self.own, theirs, MAX_LAG_MS) }
     }
 
     fn side(&self, is_after: bool) -> Side {

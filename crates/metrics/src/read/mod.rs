@@ -4,6 +4,7 @@
 //! labels are matched and [`Joined`] into series. Their samples are fetched in [`Load`]s, ahead of
 //! need, and each load is shared by the [`Part`]s that decode it, one series at a time.
 
+mod align;
 mod join;
 mod labels;
 mod lag;

@@ -174,7 +174,7 @@ async fn a_counter_that_never_resets_has_its_gaps_filled_but_for_the_skew() {
         let second = Replica { phase: random.random_range(0..15), skew, outages: vec![] };
         let scrapes = [first, second].map(|own| target.scrapes(&own, 15));
         let shown = shown(&local().await, &rows("requests", scrapes, false)).await;
-        let longest = shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap();
+        let longest = longest_step(&shown);
         assert!(longest <= 2 * 15 + skew.abs(), "seed {seed}: {longest} s");
     }
 }
@@ -391,7 +391,7 @@ async fn a_heap_that_is_collected_every_six_minutes_has_its_gap_filled() {
         let first = (0..2700).step_by(15).filter(|secs| !(start..start + 360).contains(secs));
         let scrapes = [first.map(heap).collect(), (3..2700).step_by(15).map(heap).collect()];
         let shown = shown(&local().await, &rows("heap_bytes", scrapes, false)).await;
-        let longest = shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap();
+        let longest = longest_step(&shown);
         assert!(longest < 30, "{longest} s from {start}");
     }
 }
@@ -423,8 +423,7 @@ async fn a_counter_that_restarts_from_zero_again_and_again_falls_only_then() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a fall was invented")]
-async fn known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice() {
+async fn a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice() {
     let target = Target { restarts: vec![700, 760, 820], outages: vec![] };
     let first = Replica { phase: 1, skew: 0, outages: Vec::from([960..1500; 1]) };
     let scrapes = [first, Replica { phase: 8, skew: 90, outages: vec![] }];
@@ -433,8 +432,7 @@ async fn known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_onl
 }
 
 #[tokio::test]
-#[should_panic(expected = "a fall was invented")]
-async fn known_issue_a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice() {
+async fn a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice() {
     let value = |secs: i64| {
         [(700, 9.0), (760, 0.0), (820, 1.0)]
             .iter()
@@ -446,6 +444,65 @@ async fn known_issue_a_counter_that_seldom_rises_and_restarts_twice_falls_only_t
     let rows =
         rows("errors_total", [first.map(|secs| (secs, value(secs))).collect(), second], false);
     assert!(falls(&shown(&local().await, &rows).await) <= 2, "a fall was invented");
+}
+
+fn longest_step(shown: &[(i64, f64)]) -> i64 {
+    shown.windows(2).map(|pair| pair[1].0 - pair[0].0).max().unwrap()
+}
+
+#[tokio::test]
+async fn a_steady_lag_neither_adds_a_fall_nor_leaves_a_longer_hole_than_itself() {
+    let mut wrong = Vec::new();
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let name = ["queued", "queued_total"].choose(random).unwrap();
+        // A counter that may cost much to start, or a gauge that climbs and is emptied.
+        let floor = *[0, 500].choose(random).unwrap();
+        let lag = if seed % 2 == 0 { 0 } else { random.random_range(-180..=180) };
+        // Shorter runs can look alike under two lags.
+        let shortest = if lag == 0 { 60 } else { 420 };
+        let runs = shortest..shortest + *[1, 140, 2500].choose(random).unwrap();
+        let mut restarts = vec![-random.random_range(100..1000)];
+        while restarts[restarts.len() - 1] < END_SECS {
+            restarts.push(restarts[restarts.len() - 1] + random.random_range(runs.clone()));
+        }
+        let value = |secs| floor + secs - restarts[restarts.partition_point(|&at| at <= secs) - 1];
+        let start = random.random_range(1000..1500);
+        let outage = start..start + random.random_range(30..1200);
+        let scrape = |lag: i64| move |secs: i64| (secs + lag, value(secs) as f64);
+        let first = (0..END_SECS).step_by(15).filter(|secs| !outage.contains(secs));
+        let second = (random.random_range(1..15)..END_SECS).step_by(15);
+        let scrapes = [first.map(scrape(0)).collect(), second.map(scrape(lag)).collect()];
+        let shown = shown(&local().await, &rows(name, scrapes, false)).await;
+        let shown = Vec::from_iter(shown.into_iter().filter(|own| (0..3300).contains(&own.0)));
+        let [first, last] = [shown[0].0, shown[shown.len() - 1].0];
+        let resets = restarts.iter().filter(|&&at| first < at && at <= last).count();
+        if falls(&shown) > resets || longest_step(&shown) > 45 + lag.abs() {
+            wrong.push((seed, lag, falls(&shown) > resets, longest_step(&shown)));
+        }
+    }
+    assert!(wrong.is_empty(), "{} seeds: {wrong:?}", wrong.len());
+}
+
+#[tokio::test]
+#[should_panic(expected = "a fall was invented")]
+async fn known_issue_a_lag_of_one_whole_run_adds_no_fall() {
+    // The target's last restart is at 720 s, and the second replica dates everything 120 s late.
+    let value = |secs: i64| if secs < 720 { secs % 120 } else { secs - 720 } as f64;
+    let second = (7..780).step_by(15).map(|secs| (secs + 120, value(secs))).collect();
+    let first = (0..600).step_by(15).map(|secs| (secs, value(secs))).collect();
+    let shown = shown(&local().await, &rows("requests_total", [first, second], false)).await;
+    assert!(falls(&shown) <= 6, "a fall was invented");
+}
+
+#[tokio::test]
+#[should_panic(expected = "a hole was left")]
+async fn known_issue_a_reset_has_its_gap_filled_though_the_replicas_never_overlap() {
+    let scrape = |secs: i64| (secs, (if secs < 550 { secs } else { (secs - 550) % 200 }) as f64);
+    let first = (0..1500).step_by(15).filter(|secs| !(600..900).contains(secs));
+    let second = (607..900).step_by(15).map(scrape).collect();
+    let rows = rows("queued_total", [first.map(scrape).collect(), second], false);
+    assert!(longest_step(&shown(&local().await, &rows).await) < 45, "a hole was left");
 }
 
 #[tokio::test]
