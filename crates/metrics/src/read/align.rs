@@ -14,7 +14,7 @@ const MIN_STEP_MS: i64 = 5000;
 /// Any lag fits under which the replicas never meet, so this many steps must hold a reading of the other.
 const MIN_SHARED_STEPS: usize = 4;
 
-/// The lag of `own`, if the readings tell it to within a step.
+/// The lag of `own`, if the readings tell it to within a step. It is zero if it cannot matter.
 pub fn lag_ms(own: &[Point], theirs: &[Point], most_ms: i64) -> Option<i64> {
     let mut steps = Vec::from_iter(own.windows(2).map(|pair| pair[1].time_ms - pair[0].time_ms));
     let middle = steps.len().checked_sub(1)? / 2;
@@ -24,7 +24,13 @@ pub fn lag_ms(own: &[Point], theirs: &[Point], most_ms: i64) -> Option<i64> {
     let most_steps = most_ms / step_ms + 1;
     let lags = (-most_steps..=most_steps).map(|steps| phase_ms + steps * step_ms);
     let fit = |lag_ms| fit(own, theirs, lag_ms, step_ms * 3 / 2);
-    let is_borne_out = |&lag_ms: &i64| fit(lag_ms).is_some_and(|shared| shared >= MIN_SHARED_STEPS);
+    let is_borne_out =
+        |&lag_ms: &i64| fit(lag_ms).is_some_and(|fit| fit.shared >= MIN_SHARED_STEPS);
+    // If one replica saw every fall, none is shown twice, whatever the lag.
+    let own_falls = own.windows(2).filter(|pair| pair[1].value < pair[0].value).count();
+    if fit(0).is_some_and(|fit| fit.shared > 0 && fit.falls == own_falls) {
+        return Some(0);
+    }
     // What repeats itself exactly fits several lags, and clocks are usually right.
     let lag_ms = if is_borne_out(&0) {
         0
@@ -36,9 +42,14 @@ pub fn lag_ms(own: &[Point], theirs: &[Point], most_ms: i64) -> Option<i64> {
     [-2, 2].iter().all(|steps| fit(lag_ms + steps * step_ms).is_none()).then_some(lag_ms)
 }
 
-/// If the lag fits, how many steps hold a reading of the other replica. A longer one than `usual_ms`
-/// is a gap.
-fn fit(own: &[Point], theirs: &[Point], lag_ms: i64, usual_ms: i64) -> Option<usize> {
+struct Fit {
+    falls: usize,
+    /// The steps that hold a reading of the other replica, and no fall.
+    shared: usize,
+}
+
+/// A step of over `usual_ms` is a gap.
+fn fit(own: &[Point], theirs: &[Point], lag_ms: i64, usual_ms: i64) -> Option<Fit> {
     let own = own.iter().map(|point| (point.time_ms - lag_ms, point.value, 0));
     let theirs = theirs.iter().map(|point| (point.time_ms, point.value, 1));
     // Each replica's latest reading, with the number of falls until then.
@@ -57,8 +68,8 @@ fn fit(own: &[Point], theirs: &[Point], lag_ms: i64, usual_ms: i64) -> Option<us
             } else if then < falls && !is_gap {
                 return None;
             }
-            shared += usize::from(!is_gap && last_replica != replica);
+            shared += usize::from(!is_gap && then == falls && last_replica != replica);
         }
     }
-    (seen == falls).then_some(shared)
+    (seen == falls).then_some(Fit { falls, shared })
 }

@@ -149,7 +149,9 @@ async fn no_skew_outage_or_restart_shows_a_reading_after_a_newer_one() {
 async fn no_crash_loop_shows_a_reading_after_a_newer_one() {
     let mut wrong = Vec::new();
     // Each of these has a run that the better replica missed.
-    for seed in (0..6000).chain([6718, 15_290, 21_979, 29_305, 46_124, 52_369, 56_174, 57_128]) {
+    for seed in
+        (0..6000).chain([6718, 15_290, 21_979, 29_305, 32_632, 46_124, 52_369, 56_174, 57_128])
+    {
         let (random, as_histograms) = (&mut StdRng::seed_from_u64(seed), seed % 5 == 0);
         let name = if as_histograms { "wait" } else { "requests_total" };
         let rows = match seed % 3 {
@@ -219,6 +221,25 @@ async fn a_dip_that_only_the_second_replica_saw_is_shown() {
         let shown = shown(&local().await, &rows("up", scrapes, false)).await;
         let zeros = shown.iter().filter(|own| own.1 == 0.0).count() as i64;
         assert_eq!((shown.len(), zeros), (100, (dip.end - dip.start) / 15), "{dip:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_targets_outage_in_a_gap_is_shown_at_any_interval() {
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let interval = *[15, 30, 60, 120].choose(random).unwrap();
+        let gap = 1200..1200 + interval * random.random_range(2..600 / interval + 2);
+        let start = random.random_range(gap.start..gap.end - interval);
+        let outage = start..random.random_range(start + 1..=gap.end - interval);
+        let up = |secs: i64| (secs, f64::from(!outage.contains(&secs)));
+        let first = (0..3000).step_by(interval as usize).filter(|secs| !gap.contains(secs));
+        let second = (random.random_range(0..interval)..3000).step_by(interval as usize);
+        let scrapes = [first.map(up).collect(), Vec::from_iter(second.map(up))];
+        let zeros = |all: &[(i64, f64)]| all.iter().filter(|own| own.1 == 0.0).count();
+        let (seen, name) = (zeros(&scrapes[1]), ["up", "workers_count"][seed as usize % 2]);
+        let shown = shown(&local().await, &rows(name, scrapes, false)).await;
+        assert_eq!(zeros(&shown), seen, "each {interval} s, {outage:?} in {gap:?}");
     }
 }
 
