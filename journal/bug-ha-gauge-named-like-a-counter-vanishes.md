@@ -10,11 +10,27 @@
 Two falls in sight that are unlike that make a gauge, however far apart. Without that, a heap that is collected every six minutes could lose a whole gap, which 0.3.0 filled.
 
 That last rule first held for any name, and the next outside test showed an invented reset in 16 of 18 outages: a CPU counter whose program costs 20 s to start is not halved
-by a restart. So it now spares a counter's name (`a_counter_that_two_restarts_do_not_halve_falls_only_then`). Two of the 18, whose outage spans a restart, had shown before that rule too, and were not traced.
+by a restart. So it now spares a counter's name (`a_counter_that_two_restarts_do_not_halve_falls_only_then`). Two of the 18, whose outage spans a restart, had shown before that rule too.
 
 **Test.** `pairs::a_gauge_has_its_gaps_filled_whatever_its_name` tries eight shapes under three names. It failed before the fix, as did `a_heap_that_is_collected_every_six_minutes_has_its_gap_filled`.
 The generated crash loops pass unchanged, and
 `a_counter_that_restarts_from_zero_again_and_again_falls_only_then` adds one with real values.
 
-**Cost.** A counter that restarts twice in five minutes is unprotected again if it mostly stands still, or if one restart does not halve it. A gauge with a counter's name that
-climbs and is emptied again and again still loses its fillers, since a crash loop has the same samples.
+**Second fix.** Each of those rules traded a hole for an invented reset, since each guessed from a name or a shape. With right clocks, 30 of 200 counters that restart
+still had holes of up to 400 s, and so had a `_count` gauge that falls every six minutes, in 34 of 36 phases. But the lag need not be guessed where both replicas have samples.
+`read/align.rs` seeks a lag under which the interleaved readings fall only where a replica saw a fall itself. Leaving readings out adds no fall, so showing them in that
+order invents none. Only what the lag puts outside the gap is hidden, which with right clocks is nothing. The older rules remain for when no one lag fits.
+
+| Attempt | What failed |
+| --- | --- |
+| One witness for each fall, and no word from the other replica | Random zeros and ones fitted a lag by chance, and one reset was counted once for each replica |
+| The least lag that fits | Runs of about one length fit two lags: 7 of 3,000 histories fell once too often |
+| No overlap asked for, or steps with a fall counted as overlap | 3 of 6,000 and 1 of 60,000 crash loops came out of order |
+
+**Test.** `a_steady_lag_neither_adds_a_fall_nor_leaves_a_longer_hole_than_itself` generates 3,000 histories, and failed before the fix.
+
+**Cost.** A gauge that climbs and falls back loses as many fillers as its replica lags, whatever its name. With a lag, each edge of a gap takes up to 80 passes over 20 minutes of samples, most of which end at once.
+
+**What remains.** A lag cannot be measured if the replicas do not overlap, if it changes, or if they scrape more often than every 5 s. Without overlap no rule is right. Let the first
+replica see a reset at 550 s and stop at 600 s, and the second begin then and see one at 750 s. That is two resets with right clocks, or one with a lag of 200 s, and showing all would
+then invent one. The fillers stay hidden: `known_issue_a_reset_has_its_gap_filled_though_the_replicas_never_overlap` is expected to fail.

@@ -38,6 +38,16 @@ replica had missed a whole run. So a known counter's fillers are also hidden bes
 
 **Its cost.** Those fillers. Gauges lost them too, until [the next fix](bug-ha-gauge-named-like-a-counter-vanishes.md).
 
-**What remains.** A counter with a gauge's name that restarts three times in ten minutes has the same samples as a gauge such as a heap's size, whose gaps must be filled.
-`pairs::known_issue_a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` is expected to fail. Likewise, a counter that mostly stands still and restarts
-twice in five minutes has the samples of a gauge such as `active_jobs_count`: `known_issue_a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice`.
+**Third fix.** [The lag is now measured](bug-ha-gauge-named-like-a-counter-vanishes.md) where the replicas overlap, which needs no name and no shape. It cured the 2 of 18 outages of a CPU
+counter, and two cases that had been thought beyond telling: `a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` and
+`a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice`.
+
+**What remains.** Where no one lag fits, those counters are still taken for gauges. And a target that restarts like clockwork, as often as the replica lags, has no fix:
+
+| | One history | Another |
+| --- | --- | --- |
+| The target restarts every 120 s until | 720 s | 840 s |
+| The second replica dates its readings | 120 s late | Rightly |
+| Resets, if the first replica stops at 600 s | 6 | 7 |
+
+Both replicas send the same samples in both, and clocks are taken to be right. `pairs::known_issue_a_lag_of_one_whole_run_adds_no_fall` is expected to fail.
