@@ -1,19 +1,22 @@
-# Very many connections take a node past its memory (open)
+# Very many connections took a node past its memory
 
 **Found by** comparing the manual's known limits with its promise that a node stays under `--memory`.
 
-**How it shows.** 9,000 connections each send 70 kB of a request's head, and no more. A node of 512 MiB passes that. No credentials are needed.
+**How it showed.** 9,000 connections each sent 70 kB of a request's head, and no more. A node of 512 MiB passed that. No credentials were needed.
 
-**Cause.** A connection's buffer, of up to 72 KiB, is counted nowhere, and nothing limits the connections or the time for a head.
+**Cause.** A connection's buffer, of up to 72 KiB, was counted nowhere, and nothing limited the connections or the time for a head.
 
-**No fix has been tried.** These were weighed:
+**Fix.** Each connection counts by the most that it has read between two replies (`serve/connections.rs`). Past a fifth of the memory, the longest silent are
+closed, from whichever kind holds more: those being answered, or the others. So stalled heads cannot end a long query, and stalled bodies cannot keep
+a newcomer out. A peer's connection stops counting once it is upgraded.
 
-| Option | Why not |
+| Also weighed | Why not |
 | --- | --- |
 | A time limit on heads | The buffers fill in seconds |
 | Accepting nothing while memory is short | Peers use the same port, and connections that are already open can still grow |
 | A limit on connections, by their largest buffer | A tenth of 512 MiB gives 730, which ordinary senders with small heads would meet |
+| A 503 past a number of requests in progress | One tenant's storm would take every place, before the fair queues see it |
 
-A fix has to count what each connection has read outside a request, and close the largest.
+**Tests.** `connections_that_stop_in_mid_request_stay_within_the_memory_and_keep_nobody_out`, whose first half had been failing as expected, and two in `connections.rs`.
 
-**Test.** `known_issue_connections_that_stop_in_their_heads_stay_within_the_memory`, in `e2e/overload.rs`, is expected to fail.
+**Cost.** A clock reading for each read and write of a socket. Past the share a client sees a closed connection, and not a 503. Senders retry both.

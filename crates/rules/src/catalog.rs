@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::join_all;
-use object_store::{ObjectStore, UpdateVersion, path::Path};
+use object_store::{ObjectMeta, ObjectStore, UpdateVersion, path::Path};
 use parking_lot::Mutex;
 use serde::{
     Deserialize, Serialize,
@@ -152,7 +152,9 @@ impl Catalog {
         let changed = patiently(self.bucket.get(&changed_path())).await?;
         let (tag, listed) = (changed.map(|object| object.bytes), self.listed.lock().clone());
         if listed.is_none_or(|(old, at)| old != tag || at.elapsed() > LIST_EVERY) {
-            self.refresh().await?;
+            // A node that cannot list is not cordoned, and so still has its share of the groups.
+            let listed = timeout(POLL_EVERY / 2, self.bucket.list(&folder())).await;
+            self.reload_changed(listed.ok().and_then(Result::ok)).await?;
             *self.listed.lock() = Some((tag, Instant::now()));
         }
         Ok(())
@@ -160,15 +162,19 @@ impl Catalog {
 
     /// Learns of every change that was made before the call. One bad object keeps back no other.
     pub async fn refresh(&self) -> Result<()> {
-        let listed = patiently(self.bucket.list(&folder())).await?;
+        self.reload_changed(Some(patiently(self.bucket.list(&folder())).await?)).await
+    }
+
+    /// Without a listing, any object may have changed.
+    async fn reload_changed(&self, listed: Option<Vec<ObjectMeta>>) -> Result<()> {
         let reloads = (0..SHARDS).map(async |shard| {
-            let found = listed.iter().find(|object| object.location == path_of(shard));
+            let found = listed.iter().flatten().find(|object| object.location == path_of(shard));
             let is_current = match (found, &self.shard(shard).version) {
                 (None, None) => true,
                 (Some(found), Some(known)) => bare(&found.e_tag) == bare(&known.e_tag),
                 _ => false,
             };
-            if is_current {
+            if is_current && listed.is_some() {
                 return Ok(());
             }
             let _turn = self.turns[shard].lock().await;

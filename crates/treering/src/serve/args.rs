@@ -178,6 +178,7 @@ pub struct Shares {
     pub results: u64,
     pub queries: u64,
     pub alerts: u64,
+    pub connections: u64,
     /// Of files on their way from the store, and again to it.
     pub link: u64,
 }
@@ -212,6 +213,7 @@ impl Args {
             results: caches / RESULTS_SHARE,
             queries,
             alerts: total / 8,
+            connections: total / 5,
             link: (total / 32).min(MAX_LINK_BYTES),
         }
     }

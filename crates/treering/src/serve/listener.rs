@@ -38,14 +38,16 @@ use tokio_rustls::{
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use tower::Service;
 
-use super::{socket::Socket, stall};
+use super::{
+    connections::{BUFFER_BYTES, Connection, Connections},
+    socket::Socket,
+    stall,
+};
 
 /// Every sender reconnects at once when another node stops.
 const BACKLOG: u32 = 4096;
 /// A write holds its stream until the bucket has it, and gRPC senders use one connection.
 const MAX_STREAMS: u32 = 4096;
-/// An idle connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
-const BUFFER_BYTES: usize = 72 << 10;
 /// A client is asked to reconnect after this long, or behind a balancer of connections new nodes
 /// would get no senders. It is drawn for each connection, so that they do not all leave at once.
 const MAX_AGE: Range<Duration> = Duration::from_secs(20)..Duration::from_secs(40);
@@ -93,9 +95,11 @@ impl Listener {
         Ok(self.socket.local_addr()?)
     }
 
-    /// Serves until `leave` has finished, then lets the requests in flight end.
-    pub async fn serve(self, routes: Router, leave: impl Future<Output = ()>) {
+    /// Serves until `leave` has finished, then lets the requests in flight end. Connections may
+    /// hold `room` bytes.
+    pub async fn serve(self, routes: Router, room: usize, leave: impl Future<Output = ()>) {
         let (connections, stop) = (TaskTracker::new(), CancellationToken::new());
+        let open = Connections::new(room);
         // Readies each route once, and not for each request.
         let routes = routes.with_state(());
         let accept = async {
@@ -108,17 +112,21 @@ impl Listener {
                 let (routes, end) = (routes.clone(), stop.child_token());
                 let until = Instant::now() + rand::random_range(self.max_age.clone());
                 let limits = Limits { until, max_stall: self.max_stall };
-                match self.tls.as_ref().map(|tls| tls.acceptor.lock().clone()) {
-                    None => {
-                        connections.spawn(converse(Socket::new(stream), peer, routes, limits, end))
-                    }
-                    Some(tls) => connections.spawn(async move {
-                        let handshake = timeout(HANDSHAKE_TIME, tls.accept(Socket::new(stream)));
-                        if let Ok(Ok(stream)) = handshake.await {
-                            converse(stream, peer, routes, limits, end).await;
+                let tls = self.tls.as_ref().map(|tls| tls.acceptor.lock().clone());
+                let own = open.add();
+                connections.spawn(async move {
+                    let socket = Socket::new(stream, own.clone());
+                    let talk = async {
+                        let Some(tls) = tls else {
+                            return converse(socket, &own, peer, routes, limits, end).await;
+                        };
+                        if let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, tls.accept(socket)).await {
+                            converse(stream, &own, peer, routes, limits, end).await;
                         }
-                    }),
-                };
+                    };
+                    own.closed.run_until_cancelled(talk).await;
+                    own.forget();
+                });
             }
         };
         tokio::select! { () = leave => {}, () = accept => {} }
@@ -169,16 +177,16 @@ struct Limits {
     max_stall: Duration,
 }
 
-/// Serves a connection until its client or `end` closes it, a reply leaves after `until`, or one
-/// is not read for `max_stall`.
+/// Serves a connection until its client or `end` closes it, or a reply leaves after `until`. One
+/// that is not read for `max_stall` cancels `own.closed`.
 async fn converse(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    own: &Arc<Connection>,
     peer: SocketAddr,
     routes: Router,
     Limits { until, max_stall }: Limits,
     end: CancellationToken,
 ) {
-    let stalled = CancellationToken::new();
     let service = service_fn(|mut request: Request<_>| {
         request.extensions_mut().insert(ConnectInfo(peer));
         let is_old = Instant::now() > until;
@@ -187,8 +195,10 @@ async fn converse(
         }
         // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
         let closes = is_old && request.version() < Version::HTTP_2;
-        let stalled = (request.version() == Version::HTTP_2).then(|| stalled.clone());
+        let stalled = (request.version() == Version::HTTP_2).then(|| own.closed.clone());
+        let answering = own.answering();
         routes.clone().call(request).map_ok(move |mut response| {
+            drop(answering);
             if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response
                     .headers_mut()
@@ -205,15 +215,12 @@ async fn converse(
     builder.http2().max_concurrent_streams(MAX_STREAMS).enable_connect_protocol();
     let mut connection =
         pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-    let serve = async {
-        tokio::select! {
-            biased;
-            _ = &mut connection => return,
-            () = end.cancelled() => connection.as_mut().graceful_shutdown(),
-        }
-        _ = connection.await;
-    };
-    stalled.run_until_cancelled(serve).await;
+    tokio::select! {
+        biased;
+        _ = &mut connection => return,
+        () = end.cancelled() => connection.as_mut().graceful_shutdown(),
+    }
+    _ = connection.await;
 }
 
 #[cfg(test)]
@@ -231,7 +238,7 @@ mod tests {
             listener.max_age = Duration::from_millis(20)..Duration::from_millis(40);
             let node = listener.address().unwrap();
             let routes = Router::new().route("/", post(async |body: String| body));
-            tokio::spawn(listener.serve(routes, std::future::pending()));
+            tokio::spawn(listener.serve(routes, 1 << 30, std::future::pending()));
 
             let balancer = TcpListener::bind("127.0.0.1:0").await.unwrap();
             let url = format!("http://{}", balancer.local_addr().unwrap());
@@ -266,7 +273,11 @@ mod tests {
         let bytes: Arc<[u8]> = (0..REPLY_BYTES).map(|at| (at % 251) as u8).collect();
         let kept = Arc::downgrade(&bytes);
         let reply = async move || bytes::Bytes::from_owner(kept.upgrade().unwrap());
-        tokio::spawn(listener.serve(Router::new().fallback(reply), std::future::pending()));
+        tokio::spawn(listener.serve(
+            Router::new().fallback(reply),
+            1 << 30,
+            std::future::pending(),
+        ));
         let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
 
         let (mut slow, mut read) = (client.get(&url).send().await.unwrap(), Vec::new());

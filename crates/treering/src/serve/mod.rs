@@ -4,6 +4,7 @@ mod access;
 mod admin;
 mod args;
 mod caches;
+mod connections;
 mod disk_cache;
 mod link;
 mod listener;
@@ -147,7 +148,7 @@ async fn serve(args: &Args, shares: &Shares, threads: &Threads) -> Result<()> {
         tracing::info!("handing over and stopping");
         tokio::join!(tails.close(), node.shutdown());
     };
-    listener.serve(routes, leave).await;
+    listener.serve(routes, shares.connections as usize, leave).await;
     Ok(())
 }
 

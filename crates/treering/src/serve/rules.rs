@@ -62,7 +62,10 @@ impl Host for Querier {
 
     async fn evaluators(&self) -> treering_core::Result<Vec<String>> {
         let map = self.node.fresh_map().await?;
-        let able = map.members.values().filter(|member| member.roles.querier && !member.leaving);
+        let queriers = || map.members.values().filter(|member| member.roles.querier);
+        // One that is cordoned or drained is better than none.
+        let has_well = queriers().any(|member| !member.leaving);
+        let able = queriers().filter(|member| !has_well || !member.leaving);
         Ok(able.map(|member| member.address.clone()).collect())
     }
 

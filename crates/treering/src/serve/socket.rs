@@ -6,7 +6,8 @@
 use std::{
     io::{self, IoSlice},
     pin::Pin,
-    task::{Context, Poll},
+    sync::Arc,
+    task::{Context, Poll, ready},
 };
 
 use tokio::{
@@ -15,15 +16,18 @@ use tokio::{
     runtime::{Handle, Id},
 };
 
+use super::connections::Connection;
+
 pub struct Socket {
     /// Absent only if a move failed.
     stream: Option<TcpStream>,
     runtime: Id,
+    connection: Arc<Connection>,
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
-        Self { stream: Some(stream), runtime: Handle::current().id() }
+    pub fn new(stream: TcpStream, connection: Arc<Connection>) -> Self {
+        Self { stream: Some(stream), runtime: Handle::current().id(), connection }
     }
 
     fn stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
@@ -40,21 +44,24 @@ impl AsyncRead for Socket {
         if self.runtime != Handle::current().id()
             && let Some(stream) = self.stream.take()
         {
-            *self = Self::new(TcpStream::from_std(stream.into_std()?)?);
+            *self = Self::new(TcpStream::from_std(stream.into_std()?)?, self.connection.clone());
             // A write that was waiting has lost its waker.
             context.waker().wake_by_ref();
         }
-        self.stream()?.poll_read(context, buffer)
+        let before = buffer.filled().len();
+        ready!(self.stream()?.poll_read(context, buffer))?;
+        self.connection.has_read(buffer.filled().len() - before);
+        Poll::Ready(Ok(()))
     }
 }
 
 impl AsyncWrite for Socket {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write(context, bytes)
+        self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -62,7 +69,9 @@ impl AsyncWrite for Socket {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.stream()?.poll_write_vectored(context, slices)
+        let written = ready!(self.stream()?.poll_write_vectored(context, slices));
+        self.connection.has_written();
+        Poll::Ready(written)
     }
 
     fn is_write_vectored(&self) -> bool {

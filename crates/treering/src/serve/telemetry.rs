@@ -21,6 +21,7 @@ const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const RECORDED_ELSEWHERE: &[(&str, &str)] = &[
     ("treering_records_total", "Records acknowledged through this gateway, repeats included."),
     ("treering_refused_records_total", "Records refused for good, by reason."),
+    ("treering_connections_closed_for_memory_total", "Connections closed to keep their buffers within their share."),
     ("treering_repeated_lines_total", "Repeated log lines that flushes and compactions dropped."),
     ("treering_failed_writes_total", "Write requests that failed whole. Unavailable ones got a 503, or their senders stopped waiting."),
     ("treering_denied_requests_total", "Requests turned away for their credentials or tenant, by the right that they needed."),

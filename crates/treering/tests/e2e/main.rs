@@ -22,6 +22,7 @@ mod reads;
 mod remote_write;
 mod rules;
 mod senders;
+mod sick_querier;
 mod slow_link;
 mod startup;
 mod tenants;

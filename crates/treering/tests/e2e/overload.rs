@@ -283,24 +283,28 @@ fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_aga
 
 #[test]
 #[cfg(target_os = "linux")]
-#[should_panic(expected = "a node peaked at")]
-fn known_issue_connections_that_stop_in_their_heads_stay_within_the_memory() {
+fn connections_that_stop_in_mid_request_stay_within_the_memory_and_keep_nobody_out() {
     use std::{io::Write, net::TcpStream};
 
     use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-    let cluster = Cluster::start(1, &[MEMORY]);
-    let head = format!("GET /ready HTTP/1.1\r\nx: {}", "x".repeat(70_000));
-    let open = |_| {
-        let mut stream = TcpStream::connect(cluster.url(0).trim_start_matches("http://")).unwrap();
-        stream.write_all(head.as_bytes()).unwrap();
-        stream
-    };
-    let _open = Vec::from_iter((0..9000).map(open));
-    for _ in 0..200 {
-        assert_within_memory(&cluster);
-        thread::sleep(Duration::from_millis(100));
+    let head = format!("POST /api/v1/write HTTP/1.1\r\nx: {}", "x".repeat(70_000));
+    for sent in [head.clone(), head + "\r\ncontent-length: 100\r\n\r\nx"] {
+        let cluster = Cluster::start(1, &[MEMORY]);
+        let url = cluster.url(0);
+        let open = |_| {
+            let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+            _ = stream.write_all(sent.as_bytes());
+            stream
+        };
+        let _open = Vec::from_iter((0..9000).map(open));
+        crate::senders::write_all_signals(url, 0..100, now_millis());
+        assert_eq!(crate::senders::count_all_signals(url, now_millis()), [100; 3]);
+        for _ in 0..50 {
+            assert_within_memory(&cluster);
+            thread::sleep(Duration::from_millis(100));
+        }
     }
 }

@@ -1,0 +1,182 @@
+//! Keeps the buffers of open connections within a share of the memory.
+//!
+//! Past it, those that have been silent longest are closed. Connections that are being answered and
+//! the others are each sure of half, so that neither kind can crowd out the other.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use metrics::counter;
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+
+/// A connection keeps its read buffer, which would grow to 400 KB. It must fit a request's head.
+pub const BUFFER_BYTES: usize = 72 << 10;
+/// A connection's task, and its buffers before they grow.
+const BASE_BYTES: usize = 24 << 10;
+
+pub struct Connections {
+    room: usize,
+    began: Instant,
+    open: Mutex<Open>,
+}
+
+#[derive(Default)]
+struct Open {
+    /// With the bytes that each is counted at.
+    by_id: HashMap<u64, (Arc<Connection>, usize)>,
+    bytes: usize,
+    last_id: u64,
+}
+
+pub struct Connection {
+    all: Arc<Connections>,
+    id: u64,
+    /// Since the last write, and the most that this has been.
+    read: AtomicUsize,
+    most_read: AtomicUsize,
+    active_ms: AtomicU64,
+    requests: AtomicUsize,
+    pub closed: CancellationToken,
+}
+
+impl Connections {
+    pub fn new(room: usize) -> Arc<Self> {
+        Arc::new(Self { room, began: Instant::now(), open: Mutex::default() })
+    }
+
+    /// It counts until [`Connection::forget`].
+    pub fn add(self: &Arc<Self>) -> Arc<Connection> {
+        let mut open = self.open.lock();
+        open.last_id += 1;
+        let (read, most_read, active_ms, requests, closed) = Default::default();
+        let (all, id) = (self.clone(), open.last_id);
+        let new = Arc::new(Connection { all, id, read, most_read, active_ms, requests, closed });
+        new.touch();
+        open.by_id.insert(id, (new.clone(), 0));
+        open.count(id, BASE_BYTES, self.room);
+        new
+    }
+}
+
+impl Open {
+    fn count(&mut self, id: u64, bytes: usize, room: usize) {
+        if let Some((_, counted)) = self.by_id.get_mut(&id) {
+            self.bytes = self.bytes + bytes - std::mem::replace(counted, bytes);
+        }
+        if self.bytes > room {
+            // With some to spare, so that the next need no sorting.
+            self.close_down_to(room - room / 16);
+        }
+    }
+
+    fn close_down_to(&mut self, bytes: usize) {
+        let mut kinds: [(usize, Vec<_>); 2] = Default::default();
+        for (&id, (connection, counted)) in &self.by_id {
+            let kind = &mut kinds[usize::from(connection.requests.load(Relaxed) > 0)];
+            kind.0 += counted;
+            kind.1.push((connection.active_ms.load(Relaxed), id));
+        }
+        kinds.iter_mut().for_each(|kind| kind.1.sort_unstable_by(|a, b| b.cmp(a)));
+        while self.bytes > bytes {
+            let larger = &mut kinds[usize::from(kinds[1].0 > kinds[0].0)];
+            let Some((closed, counted)) = larger.1.pop().and_then(|(_, id)| self.remove(id)) else {
+                return;
+            };
+            larger.0 -= counted;
+            closed.closed.cancel();
+            counter!("treering_connections_closed_for_memory_total").increment(1);
+        }
+    }
+
+    fn remove(&mut self, id: u64) -> Option<(Arc<Connection>, usize)> {
+        self.by_id.remove(&id).inspect(|(_, counted)| self.bytes -= counted)
+    }
+}
+
+impl Connection {
+    fn touch(&self) {
+        self.active_ms.store(self.all.began.elapsed().as_millis() as u64, Relaxed);
+    }
+
+    pub fn has_read(&self, bytes: usize) {
+        self.touch();
+        let read = self.read.fetch_add(bytes, Relaxed).saturating_add(bytes).min(BUFFER_BYTES);
+        if self.most_read.fetch_max(read, Relaxed) < read {
+            self.all.open.lock().count(self.id, BASE_BYTES + read, self.all.room);
+        }
+    }
+
+    pub fn has_written(&self) {
+        self.touch();
+        self.read.store(0, Relaxed);
+    }
+
+    pub fn answering(self: &Arc<Self>) -> Answering {
+        self.requests.fetch_add(1, Relaxed);
+        Answering(self.clone())
+    }
+
+    /// It has ended, or now belongs to a peer or a tail.
+    pub fn forget(&self) {
+        self.all.open.lock().remove(self.id);
+    }
+}
+
+pub struct Answering(Arc<Connection>);
+
+impl Drop for Answering {
+    fn drop(&mut self) {
+        self.0.touch();
+        self.0.requests.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ROOM: usize = 100 * BASE_BYTES;
+
+    fn is_open(connection: &Connection) -> bool {
+        !connection.closed.is_cancelled()
+    }
+
+    #[test]
+    fn a_flood_of_either_kind_spares_the_other_and_the_newest() {
+        for is_answered in [false, true] {
+            let all = Connections::new(ROOM);
+            let add = |is_answered: bool| {
+                let connection = all.add();
+                (is_answered.then(|| connection.answering()), connection)
+            };
+            let others = Vec::from_iter((0..40).map(|_| add(!is_answered)));
+            let flood = (0..1000).map(|_| add(is_answered)).inspect(|new| new.1.has_read(1 << 20));
+            let flood = Vec::from_iter(flood);
+            assert!(others.iter().all(|other| is_open(&other.1)));
+            let left = flood.iter().filter(|own| is_open(&own.1)).count();
+            assert!((10..=15).contains(&left), "{left}");
+            assert!(flood[1000 - left..].iter().all(|own| is_open(&own.1)));
+        }
+    }
+
+    #[test]
+    fn small_requests_do_not_add_up_and_a_forgotten_connection_takes_no_room() {
+        let all = Connections::new(ROOM);
+        let peer = all.add();
+        peer.forget();
+        let senders = Vec::from_iter((0..95).map(|_| all.add()));
+        for sender in senders.iter().cycle().take(95_000) {
+            sender.has_read(1000);
+            sender.has_written();
+            peer.has_read(1000);
+        }
+        assert!(senders.iter().chain([&peer]).all(|connection| is_open(connection)));
+    }
+}

@@ -1,0 +1,65 @@
+//! Rules on a querier for which the store is partly failing.
+
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use crate::{
+    harness::{
+        Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, only_value, promql,
+        treering,
+    },
+    senders::deliver,
+};
+
+/// Starts a node with a key of its own, for which `operation` then meets `fault`.
+fn join_and_fail(
+    cluster: &Cluster,
+    roles: &str,
+    operation: &str,
+    fault: Value,
+) -> (Running, String) {
+    let address = format!("127.0.0.1:{}", free_ports(1));
+    let mut serve = Command::new(TREERING);
+    serve.args(["serve", "--store", "s3://treering/dev", "--listen", &address]);
+    serve.envs(&cluster.nodes[0].env).env("TREERING_ROLES", roles);
+    let (node, url) =
+        (Running::start(serve.env("AWS_ACCESS_KEY_ID", "sick")), format!("http://{address}"));
+    eventually("the node to be ready", || {
+        HTTP.get(format!("{url}/ready")).send().ok()?.error_for_status().ok()
+    });
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let rule = json!({"fault": fault, "key_id": "sick", "operations": [operation]});
+    HTTP.put(&faults).json(&json!({"rules": [rule]})).send().unwrap().error_for_status().unwrap();
+    (node, url)
+}
+
+fn load_and_await_groups(url: &str, count: usize) {
+    let rules = |n| json!([{"record": "r", "expr": "vector(1)", "labels": {"n": format!("{n}")}}]);
+    let group = |n| json!({"name": format!("g{n}"), "interval": "1s", "rules": rules(n)});
+    let file = json!({"groups": Vec::from_iter((0..count).map(group))}).to_string();
+    let load = HTTP.post(format!("{url}/prometheus/config/v1/rules/shop")).body(file);
+    assert_eq!(deliver(load).0, 202);
+    eventually("every group to record", || {
+        let recorded = only_value(&promql(url, "count(r) or vector(0)", now_millis()));
+        (recorded == count as f64).then_some(())
+    });
+}
+
+#[test]
+fn rules_run_while_the_only_querier_is_cordoned() {
+    let cluster = Cluster::start(1, &[("TREERING_ROLES", "gateway,writer,compactor,coordinator")]);
+    let (_node, querier) =
+        join_and_fail(&cluster, "gateway,writer,querier", "put", json!({"latency": "1500ms"}));
+    let is_cordoned = || treering(&["status", "--url", cluster.url(0)]).contains("is cordoned");
+    eventually("a cordon", || is_cordoned().then_some(()));
+    load_and_await_groups(&querier, 1);
+    assert!(is_cordoned());
+}
+
+#[test]
+fn a_querier_that_cannot_list_runs_its_share_of_new_groups() {
+    let cluster = Cluster::start(1, &[]);
+    let _node = join_and_fail(&cluster, "querier", "list", json!("internal_error"));
+    load_and_await_groups(cluster.url(0), 24);
+}
