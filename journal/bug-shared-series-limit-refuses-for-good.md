@@ -14,7 +14,17 @@ so the established series of both stopped. `limits::a_flood_alone_is_refused_and
 **Why no rule does both.** A flood that has reached the shared bound has sent the same as a tenant that means to stop just short of its own limit. The first must be refused for
 good, or its sender stalls, and the second must not. Only memory for every tenant's whole limit serves both.
 
+A full writer has three answers to a request with one new series. A 2xx needs memory, a 400 is this bug, and a 503 stops that sender's established series. These were weighed too:
+
+| Option | Why not |
+| --- | --- |
+| A bound of 2 or 2.5 limits, so that any tenant fits beside one flood | A limit's series take 27% of the tables' memory for good, and twice that across a cutover. Two would take 109%, and then no tenant could write |
+| 503 for the largest only, with today's shares | A tenant at 70% is the largest beside a flood, so its next new pod would stop all its monitoring. So would any flood its own |
+| 503 until a tenant has asked for more than its limit, and then 400 | A Prometheus that is held back sends nothing further, so its flood never shows |
+| Forget the excess series at each flush | Each flush would store their labels again and use up ids, and the tenant's own limit could not count them |
+
 **What was kept.** The message names the cause. Series that go on are weighed against their own tenant's limit alone, or a sender that catches up after an hour would lose them to another's flood:
 `limits::a_tenant_that_is_hours_behind_catches_up_beside_a_flood`. So tenants whose series begin at different past times can pass the shared bound together, each up to its own limit.
 
-**Test.** `limits::known_issue_two_large_tenants_on_a_writer_are_refused_nothing_within_their_limits` is expected to fail.
+**Test.** `limits::known_issue_two_large_tenants_on_a_writer_are_refused_nothing_within_their_limits` is expected to fail, as is
+`known_issue_a_sender_that_returns_with_no_backlog_beside_a_flood_is_refused_nothing`.

@@ -30,3 +30,16 @@ it takes 16 million names to fill them. A request has one deadline.
 **Still open.** If a service really changes a spelling, and a metric first appears only afterwards, that one is plain while the older ones are marked. They match only with
 `ignoring (otel_stream_id)`. `known_issue_a_metric_that_begins_after_a_change_of_spelling_matches_an_older_one` is expected to fail.
 A metric's type is part of its spelling, and a marked series is not the same as its copy by remote write, so a sample that comes both ways then counts twice.
+`known_issue_a_sample_whose_unit_was_respelled_counts_once_in_both_protocols` is expected to fail.
+
+**If `instance` stays the same, no fix is possible.** A pod sends `calls` in `{call}`, and a minute later in `{calls}`:
+
+| | One history | Another |
+| --- | --- | --- |
+| Why | It was deployed anew | It has both instruments, and the first one's point for that minute is still to come |
+| The second point's labels must be | Plain, to match other metrics | Marked, or one of the two points is lost |
+
+The bucket and the request are the same in both, and what was sent once is never lost.
+
+**If the new spelling comes from a new `instance`, a fix exists, and was not built.** It needs to know that this instance never sends the first spelling. So every instance
+would have to claim its spellings in the bucket, the first spelling's too. That is a PUT before each new pod's first write, and objects that grow with every pod.

@@ -4,6 +4,7 @@ Both come from the outside tests' comparisons with Prometheus 2. They were check
 
 **A filtered comparison fails with "multiple matches".** With two series on the left for one on the right, `a > on (job) b` fails here even if only one
 passes. So it does in 3.14: `VectorBinop` records the match, and fails on a second, before it looks at `keep`. `names.test` now has the case.
+The same holds for `{__name__=~"a|b"} > b`, where `b` also matches itself. Prometheus 2 looked at `keep` first.
 
 **Sums of histograms with mixed zero thresholds depend on the order.** They do, if schemas differ as well. Adding widens the zero bucket to the end
 of a bucket in use, and an earlier addition may have made that bucket wider. With a count just above 0.3 at schema 3, a histogram of schema 0,

@@ -198,6 +198,9 @@ impl SeriesLimit {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
+        // A backlog begins just after its series' last samples, so its first hour ends in the time for
+        // which their room was given to others.
+        let claim = claim.map(|own| Claim { last: Tick(own.first.0 + IDLE_TICKS / 2), ..own });
         let mut all = total.peak(claim);
         if all > self.affordable {
             // What one tenant has gained by a takeover is not taken from the others.

@@ -225,6 +225,40 @@ async fn a_tenant_that_is_hours_behind_catches_up_beside_a_flood() {
 }
 
 #[tokio::test]
+async fn a_sender_that_was_out_for_hours_beside_a_flood_has_its_backlog_stored() {
+    for (step_secs, out_secs) in [(15, 300), (60, 520), (60, 600), (300, 600), (600, 900)] {
+        let [_, engine] = engines();
+        let local = Local::new(Arc::new(engine)).await.unwrap();
+        let send = async |tenant: &str, pods: Range<i64>, secs: i64| {
+            let row = |pod| (labels(&format!("up,pod={pod}")), secs * 1000, float(1.0));
+            let rows = batch(&Tenant::from_stored(tenant), &Vec::from_iter(pods.map(row)));
+            local.write(Arc::new(rows)).await.unwrap().count()
+        };
+        assert_eq!(send("steady", 0..50, out_secs).await, 0);
+        for secs in (out_secs..8000).step_by(120) {
+            assert_ne!(send("flood", 0..150, secs).await, 0);
+            // Only series that are in files are forgotten.
+            if secs == out_secs {
+                local.flush().await.unwrap();
+            }
+        }
+        for secs in (out_secs..8000).step_by(step_secs).skip(1) {
+            assert_eq!(send("steady", 0..50, secs).await, 0, "each {step_secs} s, at {secs} s");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic = "refused within the limit"]
+async fn known_issue_a_sender_that_returns_with_no_backlog_beside_a_flood_is_refused_nothing() {
+    let [_, engine] = engines();
+    let local = Local::new(Arc::new(engine)).await.unwrap();
+    assert_eq!(refused(&local, "steady", 0..50, 0).await, 0);
+    assert_eq!(refused(&local, "flood", 0..150, 3).await, 50);
+    assert_eq!(refused(&local, "steady", 0..50, 3).await, 0, "refused within the limit");
+}
+
+#[tokio::test]
 #[should_panic = "refused within the limit"]
 async fn known_issue_two_large_tenants_on_a_writer_are_refused_nothing_within_their_limits() {
     let [_, engine] = engines();

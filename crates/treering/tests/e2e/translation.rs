@@ -212,6 +212,25 @@ fn known_issue_a_metric_that_begins_after_a_change_of_spelling_matches_an_older_
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_sample_whose_unit_was_respelled_counts_once_in_both_protocols() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    for (pod, unit) in [("a", "{call}"), ("b", "{calls}")] {
+        let mut metric = gauge("calls", now, &[(json!([]), 1)]);
+        metric["unit"] = unit.into();
+        let source = [("service.name", "shop"), ("service.instance.id", pod)];
+        export(url, json!([resource(&source, json!([metric]))]));
+        let labels = [("__name__", "calls"), ("instance", pod), ("job", "shop")];
+        assert_eq!(deliver(remote_write(url, vec![series(&labels, &[(now, 1.0)])])).0, 204);
+    }
+    let count =
+        |pod| only_value(&promql(url, &format!(r#"count(calls{{instance="{pod}"}})"#), now));
+    assert_eq!(count("a"), 1.0);
+    assert_eq!(count("b"), 1.0, "known issue: only one copy is marked");
+}
+
+#[test]
 fn many_releases_of_a_service_mark_only_lookalikes() {
     let cluster = Cluster::start(1, &[]);
     let (url, now) = (cluster.url(0), now_millis());
