@@ -9,7 +9,7 @@ use crate::{
         Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, only_value, promql,
         treering,
     },
-    senders::deliver,
+    senders::{deliver, write_all_signals},
 };
 
 /// Starts a node with a key of its own, for which `operation` then meets `fault`.
@@ -52,7 +52,11 @@ fn rules_run_while_the_only_querier_is_cordoned() {
     let (_node, querier) =
         join_and_fail(&cluster, "gateway,writer,querier", "put", json!({"latency": "1500ms"}));
     let is_cordoned = || treering(&["status", "--url", cluster.url(0)]).contains("is cordoned");
-    eventually("a cordon", || is_cordoned().then_some(()));
+    eventually("a cordon", || {
+        // A node that has nothing to PUT is not found out.
+        write_all_signals(cluster.url(0), 0..100, now_millis());
+        is_cordoned().then_some(())
+    });
     load_and_await_groups(&querier, 1);
     assert!(is_cordoned());
 }
