@@ -386,7 +386,12 @@ impl State {
     ) -> Vec<u32> {
         let mut rows = Vec::new();
         let is_ahead = share < 1.0 && self.introduced as f32 >= share * self.series.count() as f32;
-        if is_ahead || part.rows.is_empty() {
+        // Near its limit, a tenant's series that is passed over may find its place taken.
+        let is_nearly_full = |room: Room| room.left() <= room.series / 8;
+        if share <= 0.0
+            || part.rows.is_empty()
+            || is_ahead && !is_nearly_full(self.tenants.room(part.tenant, false, None))
+        {
             return rows;
         }
         for (series, slot) in part.series.iter().zip(slots) {
@@ -397,7 +402,7 @@ impl State {
                 rows.push(series.first_row);
             }
         }
-        self.introduced += rows.len();
+        self.introduced += if is_ahead { 0 } else { rows.len() };
         rows
     }
 }

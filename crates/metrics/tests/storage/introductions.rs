@@ -183,3 +183,37 @@ async fn an_introduced_series_counts_toward_the_limit_only_from_its_first_sample
         }
     }
 }
+
+/// Returns how many of 20 established series are refused after a cutover, beside a runaway.
+async fn refused_after_a_cutover(is_sent_in_the_notice: bool) -> u64 {
+    let engine = MetricsEngine::new(SeriesLimit::new(1 << 30, Some(100)));
+    let (mut old, mut new) = (Stepped::new().await, Stepped::new().await);
+    for (epoch, database) in (0..).zip([&mut old, &mut new]) {
+        let table = engine.open(database.files.clone(), FileList::default()).await.unwrap();
+        let database = Arc::get_mut(database).unwrap();
+        (database.table, database.epoch) = (table, epoch);
+    }
+    store(&old, &scrape(0..100, START_MS, 1.0)).await;
+    let early = send(&old, without_labels(0..20, START_MS + 1, 1.0)).await.0;
+    assert!(early.introduce.is_empty(), "no epoch is coming");
+    old.table.pace_introductions(0.3);
+    for pods in [20..60, 0..20].into_iter().take(1 + usize::from(is_sent_in_the_notice)) {
+        let outcome = send(&old, without_labels(pods.clone(), START_MS + 2, 1.0)).await.0;
+        if outcome.introduce == all(&pods) {
+            send(&new, introduction(pods)).await;
+        }
+    }
+    send(&new, part(&scrape(1000..1200, START_MS + 3, 1.0))).await;
+    send(&new, part(&scrape(0..20, START_MS + 4, 1.0))).await.0.refusals.count()
+}
+
+#[tokio::test]
+async fn a_tenant_at_its_limit_has_its_series_introduced_ahead_of_the_pace() {
+    assert_eq!(refused_after_a_cutover(true).await, 0);
+}
+
+#[tokio::test]
+#[should_panic = "established series were refused"]
+async fn known_issue_a_series_with_no_sample_in_a_cutovers_notice_keeps_its_place() {
+    assert_eq!(refused_after_a_cutover(false).await, 0, "established series were refused");
+}
