@@ -8,6 +8,8 @@
 
 **Fix.** `read/align.rs`: if the replicas overlap, and interleaving them has no fall but those that the second saw itself, then no fall can be shown twice, and the whole gap is filled.
 
-**Test.** `pairs::a_targets_outage_in_a_gap_is_shown_at_any_interval`, which failed before the fix.
+A target that flaps between scrapes fits no lag, since the replicas see different dips. So a float that is always 0 or 1, and has no counter's name, is not guarded at all.
 
-**Cost.** One more pass over the samples around each gap.
+**Tests.** `pairs::a_targets_outage_in_a_gap_is_shown_at_any_interval` and `a_target_that_flaps_between_scrapes_has_its_gap_filled`, which failed before the fix.
+
+**Cost.** One more pass over the samples around each gap. With a lag, a dip of such a series can show twice.

@@ -113,7 +113,7 @@ impl<'a> Stretch<'a> {
 
     fn judge(&self, is_counter: bool, is_shown: &mut [bool]) {
         let is_shown = &mut is_shown[self.positions.clone()];
-        if !is_shown.contains(&true) {
+        if !is_shown.contains(&true) || !is_counter && self.is_flag() {
             return;
         }
         if let Some(lag_ms) = self.lag_ms() {
@@ -178,6 +178,12 @@ impl<'a> Stretch<'a> {
             .flat_map(|(run, values)| values.iter().map(move |&value| is_in_order(run, value)));
         let verdicts = verdicts.skip(usize::from(before.lead.is_some()));
         is_shown.iter_mut().zip(verdicts).for_each(|(is_shown, verdict)| *is_shown &= verdict);
+    }
+
+    /// As `up` is. Were it a counter, a fall too many would add only 1 to its increase.
+    fn is_flag(&self) -> bool {
+        let is_flag = |point: &Point| !point.is_histogram && [0.0, 1.0].contains(&point.value);
+        self.own.iter().chain(self.theirs).all(is_flag)
     }
 
     /// The far edge of a long gap is left to the stretch that lies there.

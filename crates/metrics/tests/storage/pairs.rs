@@ -244,6 +244,22 @@ async fn a_targets_outage_in_a_gap_is_shown_at_any_interval() {
 }
 
 #[tokio::test]
+async fn a_target_that_flaps_between_scrapes_has_its_gap_filled() {
+    for seed in 0..1000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut dips = vec![0];
+        (0..20).for_each(|at| dips.push(dips[at] + random.random_range(60..600)));
+        let up =
+            |secs: i64| (secs, f64::from(!dips.iter().any(|at| (0..40).contains(&(secs - at)))));
+        let gap = 1200..1200 + random.random_range(60..700);
+        let first = (0..3000).step_by(60).filter(|secs| !gap.contains(secs)).map(up).collect();
+        let second = (random.random_range(1..30)..3000).step_by(60).map(up).collect();
+        let shown = shown(&local().await, &rows("up", [first, second], false)).await;
+        assert_eq!(shown.len(), 50, "seed {seed}");
+    }
+}
+
+#[tokio::test]
 async fn replicas_that_cannot_be_reading_one_counter_fill_each_others_gaps() {
     for values in [[1.0, 2.0], [2.0, 1.0]] {
         let first = (0..1500).step_by(15).filter(|secs| !(600..690).contains(secs));
