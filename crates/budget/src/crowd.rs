@@ -72,6 +72,14 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "jitter is taken for a queue")]
+    fn known_issue_a_store_whose_latency_only_varies_is_used_in_full() {
+        let mut bounds = bounds(|step, _| 20 + (step * step * 7919) % 2300);
+        bounds.sort_unstable();
+        assert!(bounds[200] >= MOST_REQUESTS / 2, "jitter is taken for a queue: {}", bounds[200]);
+    }
+
+    #[test]
     fn a_hiccup_changes_nothing_and_a_store_that_stays_slow_is_used_in_full_again() {
         let hiccup = bounds(|step, _| if step == 9 { 3000 } else { 50 });
         assert!(hiccup.iter().all(|&requests| requests == MOST_REQUESTS));
