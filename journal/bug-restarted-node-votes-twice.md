@@ -18,4 +18,12 @@ the old lease had ended before the new process was heard.
 **Cost.** Flags take effect 1.6 s later. A replacement that runs beside its predecessor for longer, before that is told to stop, is still a
 second node: nothing tells the two apart. An electorate that is already too large stays so, and `treering settings` gets past it.
 
-**Still open** for that longer overlap. `sim::settings::known_issue_a_node_that_runs_beside_its_replacement_votes_once` is expected to fail.
+**Still open** for that longer overlap, and no fix is possible. A node has no identity but its address and its process, since its disk may vanish. So these two histories give the
+same heartbeats and the same bucket, for as long as the overlap lasts:
+
+1. Of two nodes, the one with a flag is replaced, and its predecessor has not been told to stop yet.
+2. A third node joins the two, and has the flag as well.
+
+In the second, most nodes' flags must take effect. A longer wait would only move the limit, and records would go on expiring while a raised retention waited. The harm is bounded, since flags never
+shorten the retention, and `treering settings` undoes the change.
+`sim::settings::known_issue_a_node_that_runs_beside_its_replacement_votes_once` is expected to fail.

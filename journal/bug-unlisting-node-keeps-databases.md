@@ -1,4 +1,4 @@
-# A node whose listings alone failed holds writes (open)
+# A node whose listings alone failed held writes
 
 **Found by** a reading of the code.
 
@@ -8,6 +8,13 @@ failed until listings worked again.
 **Cause.** A takeover lists the log, and never gives up. The test for a cordon looked only at PUTs and at the map.
 
 **An attempt that was undone.** A listing's age counted in what a member reports, and the probe listed too. That cured it. But where listings are slow for all,
-the controls then failed their probes, and a node whose PUTs hung was never cordoned, which is worse. Listings need a probe of their own.
+the controls then failed their probes, and a node whose PUTs hung was never cordoned, which is worse.
 
-**Test.** `known_issue_a_node_whose_listings_alone_fail_keeps_what_it_cannot_open`, which is expected to fail.
+**Fix.** Listings have a report and a probe of their own (`coordinator/listings.rs`), beside the test of writes and with no bearing on it. A member that fails
+it four times while its controls pass is cordoned, and stays so until it can list.
+
+**Tests,** in `sim::openings`. `a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open` and `and_it_returns_only_once_it_can_list` failed before.
+`listings_that_are_slow_for_all_cordon_nobody_and_hide_no_other_fault` guards against the first attempt's harm.
+
+**Cost.** While a member reports a slow listing or is cordoned for the store, up to three empty listings every 2 s. Writes still wait for the cordon, some 15 s. A member of 0.3.0
+is not tested, and is no control.

@@ -137,6 +137,7 @@ impl Membership {
             wall: cx.env.clock.wall(),
             map_age: cx.view.age(),
             put_latency: self.writer.put_latency(),
+            list_latency: cx.data.list_latency(),
             is_late: self.writer.is_late(),
             demand: self.demand() as f32,
             flags: config.settings(),

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join};
+use futures::future::{join, join_all, try_join, try_join3};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use treering_core::{Error, Result};
@@ -27,13 +27,13 @@ const PING_EVERY: Duration = Duration::from_secs(1);
 /// One stray call must not bring a member its databases back.
 const PINGS_TO_RETURN: u32 = 3;
 /// Over four times the slowest usual request, and enough for a retry or a hedge.
-const SLOW_PUT: Duration = Duration::from_millis(900);
+pub(super) const SLOW_PUT: Duration = Duration::from_millis(900);
 /// More than one packet, and too little for a busy link to matter.
 const PROBE_BYTES: usize = 16 << 10;
 /// Rounds in a row in which a member's probe was slow and its controls' were quick.
-const SLOW_ROUNDS: u32 = 4;
-const CONTROLS: usize = 2;
-const PROBE_PAUSE: Duration = Duration::from_secs(2);
+pub(super) const SLOW_ROUNDS: u32 = 4;
+pub(super) const CONTROLS: usize = 2;
+pub(super) const PROBE_PAUSE: Duration = Duration::from_secs(2);
 const PROBES_TO_RETURN: u32 = 12;
 
 /// Writes as a log does, and reads as a poll does.
@@ -66,7 +66,7 @@ impl Coordinator {
                 loop {
                     let (calls, store) =
                         (this.watch_calls(id, &address), this.watch_store(id, &address));
-                    let _ = try_join(calls, store).await;
+                    let _ = try_join3(calls, store, this.watch_listings(id, &address)).await;
                     let _ = this.with_peer(id, |peer, _| peer.failing = [false; 2]);
                     sleep(LOOK_EVERY).await;
                 }
@@ -88,7 +88,11 @@ impl Coordinator {
         }
     }
 
-    fn with_peer<R>(&self, id: MemberId, act: impl FnOnce(&mut Peer, Duration) -> R) -> Result<R> {
+    pub(super) fn with_peer<R>(
+        &self,
+        id: MemberId,
+        act: impl FnOnce(&mut Peer, Duration) -> R,
+    ) -> Result<R> {
         let found = self.with_roster(|roster, now| Some(act(roster.peers.get_mut(&id)?, now)))?;
         found.ok_or_else(|| Error::Stale("the member has left".into()))
     }
@@ -97,7 +101,7 @@ impl Coordinator {
         self.with_peer(id, |peer, _| peer.failing[test as usize] = is_failing)
     }
 
-    fn set_cordon(&self, id: MemberId, cordon: Cordon, is_set: bool) -> Result<()> {
+    pub(super) fn set_cordon(&self, id: MemberId, cordon: Cordon, is_set: bool) -> Result<()> {
         self.news.notify_one();
         self.with_roster(|roster, now| {
             let address = roster.peers.get(&id).map(|peer| peer.last.member.address.clone());
@@ -202,16 +206,18 @@ impl Coordinator {
                 });
                 (cordon == Some(&Cordon::Store), controls.flatten())
             })?;
+            quick_probes = if is_cordoned { quick_probes } else { 0 };
             if is_cordoned {
-                quick_probes =
-                    if self.probe(address).await == Some(true) { quick_probes + 1 } else { 0 };
+                let is_quick = self.probe(address).await == Some(true)
+                    && self.with_peer(id, |peer, _| !peer.cannot_list)?;
+                quick_probes = if is_quick { quick_probes + 1 } else { 0 };
                 self.set_cordon(id, Cordon::Store, quick_probes < PROBES_TO_RETURN)?;
             } else if let Some(mut controls) = controls {
                 controls.sort_by_cached_key(|_| self.cx.random());
                 controls.truncate(CONTROLS);
-                let is_slow = self.is_slow_alone(id, address, &controls).await?;
-                self.set_cordon(id, Cordon::Store, is_slow)?;
-                quick_probes = 0;
+                if self.is_slow_alone(id, address, &controls).await? {
+                    self.set_cordon(id, Cordon::Store, true)?;
+                }
             } else {
                 continue;
             }

@@ -13,6 +13,7 @@ mod health;
 mod heirs;
 mod janitor;
 mod leases;
+mod listings;
 mod loads;
 mod roster;
 mod scaling;
@@ -42,6 +43,7 @@ use crate::{
 };
 
 pub(crate) use health::probe_store;
+pub(crate) use listings::probe_listing;
 
 pub(crate) struct Coordinator {
     cx: Arc<Context>,

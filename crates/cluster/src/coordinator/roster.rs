@@ -50,6 +50,8 @@ pub(super) struct Peer {
     pub is_reachable: bool,
     /// The tests that it is failing, by [`Cordon`]. Its read lease is left to run out meanwhile.
     pub failing: [bool; 2],
+    /// Its last probe of listings failed, and its controls' did not.
+    pub cannot_list: bool,
 }
 
 impl Peer {
@@ -167,6 +169,7 @@ impl Roster {
             lapses: Lapses::default(),
             is_reachable: false,
             failing: [false; 2],
+            cannot_list: false,
         });
         if peer.last.sent_at <= heartbeat.sent_at {
             let silence = now.saturating_sub(peer.heard_at);

@@ -253,6 +253,7 @@ impl Parts {
                 reply(Ok(()))
             }
             Request::Ping => reply(Ok(())),
+            Request::ProbeListing => reply(Ok(coordinator::probe_listing(&self.cx).await)),
             Request::ProbeStore => reply(coordinator::probe_store(&self.cx).await),
             Request::Configure(change) => reply(self.coordinator.request_settings(change)),
             Request::Sample { limit } => reply(Ok(self.gateway.sample(limit))),

@@ -34,6 +34,9 @@ pub(crate) struct Heartbeat {
     pub map_age: Duration,
     /// How long its log's PUTs take, or have taken so far.
     pub put_latency: Duration,
+    /// The same for its listings.
+    #[serde(default)]
+    pub list_latency: Duration,
     /// Its parts are waiting long for a core.
     #[serde(default)]
     pub is_late: bool,

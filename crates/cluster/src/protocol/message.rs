@@ -67,6 +67,8 @@ pub(crate) enum Request {
     Ping,
     /// From the coordinator: write and read the bucket. Gives `()` once both have worked.
     ProbeStore,
+    /// From the coordinator: list an empty folder. Gives how long that took, or was waited for.
+    ProbeListing,
     /// Gives `()`.
     Configure(SettingsChange),
     /// Gives at most `limit` of [`Sample`].

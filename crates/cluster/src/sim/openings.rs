@@ -101,8 +101,7 @@ fn and_one_that_is_forced_for_its_loading_seals_no_living_writers_log() {
 }
 
 #[test]
-#[should_panic(expected = "writes waited")]
-fn known_issue_a_node_whose_listings_alone_fail_keeps_what_it_cannot_open() {
+fn a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open() {
     for seed in 0..8 {
         simulate(async {
             let cluster = Cluster::usual(seed, 5).await;
@@ -119,6 +118,59 @@ fn known_issue_a_node_whose_listings_alone_fail_keeps_what_it_cannot_open() {
             let wait = cluster.longest_wait(fail_over).await;
             assert!(wait < seconds(20), "seed {seed}: writes waited {wait:?}");
             cluster.audit(sick).await;
+        });
+    }
+}
+
+impl Cluster {
+    fn cordoned(&self) -> Vec<String> {
+        let map = self.world.store.map().unwrap();
+        let cordoned = map.members.values().filter(|member| member.cordon.is_some());
+        cordoned.map(|member| member.address.clone()).collect()
+    }
+}
+
+#[test]
+fn and_it_returns_only_once_it_can_list() {
+    for seed in 0..4 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            cluster.world.store.faults.lock().cannot_list.insert(0);
+            cluster.world.hosts()[1].kill();
+            sleep(cluster.world.config.delete_after + seconds(20)).await;
+            for _ in 0..90 {
+                assert_eq!(cluster.cordoned(), ["0"], "seed {seed}");
+                sleep(seconds(1)).await;
+            }
+            cluster.world.store.faults.lock().cannot_list.clear();
+            sleep(seconds(35)).await;
+            assert!(cluster.cordoned().is_empty(), "seed {seed}");
+        });
+    }
+}
+
+#[test]
+fn listings_that_are_slow_for_all_cordon_nobody_and_hide_no_other_fault() {
+    for (seed, millis) in (0..).zip([900..1000, 0..2500, 3000..4000, 60_000..61_000]) {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 4).await;
+            let (world, victim) = (&cluster.world, cluster.other_than_coordinator().machine);
+            world.store.faults.lock().list_millis = Some(millis);
+            let watch = async {
+                for _ in 0..200 {
+                    assert!(cluster.cordoned().is_empty(), "seed {seed}");
+                    sleep(seconds(1)).await;
+                }
+                world.store.faults.lock().slow.insert(victim, (20_000..21_000, false));
+                sleep(seconds(15)).await;
+                assert_eq!(cluster.cordoned(), [victim.to_string()], "seed {seed}");
+                world.store.faults.lock().slow.clear();
+                sleep(seconds(35)).await;
+                assert!(cluster.cordoned().is_empty(), "seed {seed}");
+                world.store.faults.lock().list_millis = None;
+            };
+            cluster.under_load(seconds(1), 30, watch).await;
+            cluster.audit(0).await;
         });
     }
 }

@@ -38,6 +38,8 @@ pub struct Faults {
     pub unwritable: Option<&'static str>,
     /// Machines whose listings fail.
     pub cannot_list: BTreeSet<usize>,
+    /// The milliseconds that each listing takes beyond the usual.
+    pub list_millis: Option<Range<u64>>,
     /// Machines whose PUTs of slots never end.
     pub hung_logs: BTreeSet<usize>,
     /// Reads of paths that hold the text fail.
@@ -404,7 +406,13 @@ impl ObjectStore for Client {
             }
             Ok(world.store.list(&prefix))
         };
-        let list = async move { client.request(None, answer).await };
+        let list = async move {
+            let millis = client.world.store.faults.lock().list_millis.clone();
+            if let Some(millis) = millis {
+                sleep(client.world.millis(millis)).await;
+            }
+            client.request(None, answer).await
+        };
         list.into_stream().map_ok(|objects| stream::iter(objects).map(Ok)).try_flatten().boxed()
     }
 

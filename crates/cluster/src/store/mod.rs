@@ -123,7 +123,7 @@ impl Bucket {
         expected: Option<&UpdateVersion>,
         body: PutPayload,
     ) -> Result<Swap> {
-        let _began = self.effort.begin_vital();
+        let _began = self.effort.conditional_writes.begin();
         let attempt = || async {
             let mode = expected.cloned().map_or(PutMode::Create, PutMode::Update);
             let refusal = match self.store.put_opts(path, body.clone(), mode.into()).await {
@@ -168,6 +168,7 @@ impl Bucket {
     /// The objects under `folder` whose paths sort after `after`, which must be inside it:
     /// SeaweedFS lists nothing after the folder's own name.
     pub async fn list_after(&self, folder: &Path, after: Option<&Path>) -> Result<Vec<ObjectMeta>> {
+        let _began = self.effort.listings.begin();
         let attempt = || async {
             let listing = match after {
                 Some(after) => self.store.list_with_offset(Some(folder), after),

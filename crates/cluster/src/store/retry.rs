@@ -50,19 +50,27 @@ pub(crate) struct Effort {
     pub retries: AtomicU64,
     congestion: Congestion,
     link: Arc<Link>,
-    /// When each conditional write that is under way began.
-    vital: Mutex<VecDeque<Weak<Instant>>>,
+    pub(super) conditional_writes: UnderWay,
+    pub(super) listings: UnderWay,
     /// The state of a generator for jitter, which a simulation must be able to replay.
     jitter: AtomicU64,
 }
 
-impl Effort {
+/// When each request of one kind began.
+#[derive(Debug, Default)]
+pub(super) struct UnderWay(Mutex<VecDeque<Weak<Instant>>>);
+
+impl UnderWay {
     /// It is under way until the result is dropped.
-    pub(super) fn begin_vital(&self) -> Arc<Instant> {
-        let (mut vital, began) = (self.vital.lock(), Arc::new(Instant::now()));
-        vital.retain(|other| other.strong_count() > 0);
-        vital.push_back(Arc::downgrade(&began));
+    pub fn begin(&self) -> Arc<Instant> {
+        let (mut all, began) = (self.0.lock(), Arc::new(Instant::now()));
+        all.retain(|other| other.strong_count() > 0);
+        all.push_back(Arc::downgrade(&began));
         began
+    }
+
+    fn oldest(&self) -> Option<Duration> {
+        self.0.lock().iter().find_map(Weak::upgrade).map(|began| began.elapsed())
     }
 }
 
@@ -91,9 +99,13 @@ impl Bucket {
     /// The age of the oldest conditional write that is under way, and at least a second
     /// while writes are being refused, however few are then sent.
     pub fn latency(&self) -> Duration {
-        let vital = self.effort.vital.lock();
-        let oldest = vital.iter().find_map(Weak::upgrade).map(|began| began.elapsed());
+        let oldest = self.effort.conditional_writes.oldest();
         oldest.max(self.is_failing().then_some(Duration::from_secs(1))).unwrap_or_default()
+    }
+
+    /// The age of the oldest listing that is under way.
+    pub fn list_latency(&self) -> Duration {
+        self.effort.listings.oldest().unwrap_or_default()
     }
 
     fn backoff(&self, failures: u32, is_write: bool) -> Duration {
