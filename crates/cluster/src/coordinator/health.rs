@@ -201,7 +201,8 @@ impl Coordinator {
                     // Trouble for most members is the store's.
                     Some(calm).filter(|calm| {
                         calm.len() * 2
-                            >= map.members.len() - roster.cordons.len().min(map.members.len() - 1)
+                            >= map.members.len()
+                                - roster.cordons.len().min(map.members.len().saturating_sub(1))
                     })
                 });
                 (cordon == Some(&Cordon::Store), controls.flatten())
