@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use serde::{Deserialize, Serialize};
 use treering_core::{Labels, METRIC_NAME};
 
@@ -40,16 +40,28 @@ impl Alert {
         let state = if self.fired_at.is_some() { "firing" } else { "pending" };
         self.resolved_at.is_none().then_some(state)
     }
+
+    pub fn is_firing(&self) -> bool {
+        self.state() == Some("firing")
+    }
+}
+
+/// An alert's series of `ALERTS`.
+pub fn state_series(labels: &Labels, state: &str) -> Labels {
+    labels.with(METRIC_NAME, ALERT_METRICS[0]).with("alertstate", state)
+}
+
+/// Whether these series show an alert as firing.
+pub fn is_among(labels: &Labels, series: &HashSet<Labels>) -> bool {
+    series.contains(&state_series(labels, "firing"))
 }
 
 /// Their samples of `ALERTS` and `ALERTS_FOR_STATE`.
 pub fn samples(alerts: &Alerts) -> impl Iterator<Item = (Labels, f64)> {
     let own = |(labels, alert): (&Labels, &Alert)| {
-        let state = alert.state()?;
-        let [of_state, of_start] = ALERT_METRICS.map(|name| labels.with(METRIC_NAME, name));
         Some([
-            (of_state.with("alertstate", state), 1.0),
-            (of_start, (alert.active_at / 1000) as f64),
+            (state_series(labels, alert.state()?), 1.0),
+            (labels.with(METRIC_NAME, FOR_STATE_METRIC), (alert.active_at / 1000) as f64),
         ])
     };
     alerts.iter().filter_map(own).flatten()

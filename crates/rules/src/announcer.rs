@@ -5,12 +5,13 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use treering_core::Labels;
 
 use crate::{
     Ruler,
-    alert::{Alert, Alerts},
+    alert::{self, Alert, Alerts},
     checkpoint::OUTAGE_TOLERANCE_MS,
     notifier::{Notice, RESEND_MS, Source},
 };
@@ -28,6 +29,10 @@ struct Announced {
     source: Arc<Source>,
     /// Each with when it was last sent.
     alerts: BTreeMap<Labels, (Notice, Option<i64>)>,
+    /// For those that evaluations no longer find: the last time at which one did.
+    last_found: BTreeMap<Labels, i64>,
+    /// Of the last evaluation.
+    time: i64,
     next_resend: i64,
     resend_ms: i64,
     /// Past this, nothing is known of the rule's condition, and its alerts lapse.
@@ -55,8 +60,9 @@ impl Announcer {
     /// Takes a rule's alerts as of `time`, and sends what has changed.
     pub fn update(&self, id: u64, source: Source, alerts: &Alerts, time: i64, absent: Absent) {
         let mut rules = self.rules.lock();
-        let mut before = rules.remove(&id).map(|rule| rule.alerts).unwrap_or_default();
-        let mut after = BTreeMap::new();
+        let (mut before, found, found_at) = (rules.remove(&id))
+            .map_or_else(Default::default, |rule| (rule.alerts, rule.last_found, rule.time));
+        let (mut after, mut last_found) = (BTreeMap::new(), BTreeMap::new());
         for (labels, alert) in alerts {
             let Some(notice @ Notice { resolved_at, .. }) = notice(alert) else { continue };
             if resolved_at.is_none() || absent == Absent::Resolved {
@@ -67,6 +73,7 @@ impl Announcer {
         let (source, now) = (Arc::new(source), self.ruler.now_millis());
         for (labels, (notice, sent_at)) in before {
             if absent == Absent::Unknown {
+                last_found.insert(labels.clone(), *found.get(&labels).unwrap_or(&found_at));
                 after.insert(labels, (notice, sent_at));
             } else if notice.resolved_at.is_none() {
                 let resolved_at = Some(time.max(notice.fired_at));
@@ -78,11 +85,40 @@ impl Announcer {
             let rule = Announced {
                 source,
                 alerts: after,
+                last_found,
+                time,
                 next_resend: now,
                 resend_ms: RESEND_MS,
                 renewed_until,
             };
             self.send_due(rules.entry(id).or_insert(rule), now);
+        }
+    }
+
+    /// Takes a rule's alerts as of a past time. Resolves those that had ended by then, unless they
+    /// have been found since.
+    pub fn resolve_ended(&self, id: u64, alerts: &Alerts, time: i64) {
+        let mut rules = self.rules.lock();
+        let Some(rule) = rules.get_mut(&id) else { return };
+        for (labels, _) in rule.last_found.iter().filter(|found| *found.1 < time) {
+            if alerts.get(labels).and_then(Alert::state).is_none()
+                && let Some((notice, sent_at)) = rule.alerts.get_mut(labels)
+                && notice.resolved_at.is_none()
+            {
+                (notice.resolved_at, *sent_at) = (Some(time.max(notice.fired_at)), None);
+            }
+        }
+        self.send_due(rule, self.ruler.now_millis());
+    }
+
+    pub fn renews(&self, id: u64) -> bool {
+        self.rules.lock().get(&id).is_some_and(|rule| !rule.alerts.is_empty())
+    }
+
+    /// Says no more of a removed rule's alerts that other rules' series show as firing.
+    pub fn cede(&self, id: u64, series: &HashSet<Labels>) {
+        if let Some(rule) = self.rules.lock().get_mut(&id) {
+            rule.alerts.retain(|labels, _| !alert::is_among(labels, series));
         }
     }
 
@@ -98,17 +134,19 @@ impl Announcer {
     /// Notes that rules are removed. Returns the firing alerts of those that had not been noted.
     pub fn release(&self, is_removed: impl Fn(u64) -> bool) -> Vec<(u64, Alerts)> {
         let firing = |(labels, (notice, _)): (&Labels, &(Notice, _))| {
-            let Notice { ref annotations, fired_at, resolved_at } = *notice;
+            let Notice { ref annotations, fired_at, .. } = *notice;
             let (annotations, active_at, fired_at) =
                 (annotations.clone(), fired_at, Some(fired_at));
             let alert = Alert { annotations, active_at, fired_at, ..Alert::default() };
-            resolved_at.is_none().then(|| (labels.clone(), alert))
+            (labels.clone(), alert)
         };
         let mut released = Vec::new();
         for (&id, rule) in self.rules.lock().iter_mut() {
             if is_removed(id) && rule.resend_ms != REMOVED_RESEND_MS {
                 rule.resend_ms = REMOVED_RESEND_MS;
-                released.push((id, rule.alerts.iter().filter_map(firing).collect()));
+                // Its heir may fire them again.
+                rule.alerts.retain(|_, (notice, _)| notice.resolved_at.is_none());
+                released.push((id, rule.alerts.iter().map(firing).collect()));
             }
         }
         released

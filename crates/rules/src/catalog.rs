@@ -4,6 +4,7 @@
 //! small share. Nodes poll only a tiny object that every change touches.
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     io::{BufReader, BufWriter},
     sync::Arc,
@@ -24,7 +25,7 @@ use treering_core::{Error, Result};
 
 use crate::{
     checkpoint::OUTAGE_TOLERANCE_MS,
-    group::{Group, GroupKey},
+    group::{Definition, Group, GroupKey},
 };
 
 /// Part of the storage format.
@@ -35,8 +36,10 @@ const POLL_EVERY: Duration = Duration::from_secs(10);
 const LIST_EVERY: Duration = Duration::from_secs(300);
 const RETRY_AFTER: Duration = Duration::from_millis(300);
 const PATIENCE: Duration = Duration::from_secs(20);
+/// Of one tenant in one object, beside its limit on rules.
+const MAX_FORMER_BYTES: usize = 256 << 10;
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stored {
     pub key: GroupKey,
     /// Earlier checkpoints are of a group that was deleted.
@@ -47,15 +50,31 @@ pub struct Stored {
     #[serde(default)]
     pub changed_ms: i64,
     pub group: Group,
+    /// Oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former: Vec<Former>,
     /// A deleted group stays for a while, without rules, so that any node can end its alerts.
     #[serde(skip)]
     pub is_deleted: bool,
 }
 
+/// Alerting rules that a group has lost, by which any node can tell what they may have sent.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Former {
+    pub until_ms: i64,
+    pub group: Group,
+}
+
 impl Stored {
+    fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
+        let lost = Former { until_ms: now, group: self.group.alerts_lost_to(next) };
+        self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
+    }
+
     pub fn deleted(&self, now: i64) -> Self {
         let (key, group) = (self.key.clone(), self.group.without_rules());
-        Self { key, group, changed_ms: now, is_deleted: true, ..*self }
+        let former = self.former_after(&group, now);
+        Self { key, group, former, changed_ms: now, is_deleted: true, ..*self }
     }
 
     pub fn is_forgotten(&self, now: i64) -> bool {
@@ -261,13 +280,35 @@ fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> 
                 created_ms: old.map_or(now, |old| old.created_ms),
                 revived_ms: old.map_or(0, |old| if old.is_deleted { now } else { old.revived_ms }),
                 changed_ms: now,
+                former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
                 group,
                 is_deleted: false,
             },
         };
         groups.insert(key, Arc::new(stored));
     }
+    trim_former(&mut groups, now);
     groups
+}
+
+/// Keeps each tenant's newest former rules, for an hour and within [`MAX_FORMER_BYTES`].
+fn trim_former(groups: &mut Groups, now: i64) {
+    let mut owners = Vec::from_iter(groups.values_mut().filter(|own| !own.former.is_empty()));
+    owners.sort_by_key(|stored| Reverse(stored.changed_ms));
+    let mut used = BTreeMap::<_, usize>::new();
+    for stored in owners {
+        let used = used.entry(stored.key.tenant.clone()).or_default();
+        let mut fits = |former: &Former| {
+            let bytes = former.group.bytes() + former.group.rules.len() * size_of::<Definition>();
+            let fits =
+                now <= former.until_ms + OUTAGE_TOLERANCE_MS && *used + bytes <= MAX_FORMER_BYTES;
+            *used += if fits { bytes } else { 0 };
+            fits
+        };
+        if let Some(last) = stored.former.iter().rposition(|former| !fits(former)) {
+            Arc::make_mut(stored).former.drain(..=last);
+        }
+    }
 }
 
 /// Some stores quote a tag in a header and not in a listing.

@@ -13,7 +13,10 @@ use treering_core::{
 use treering_logs::{LogBatch, LogBatchBuilder};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::{alert::Alerts, catalog::Stored};
+use crate::{
+    alert::{Alerts, NAME_LABEL},
+    catalog::Stored,
+};
 
 const ANNEX: &str = "rules";
 /// A checkpoint is cut into lines `NONCE INDEX COUNT JSON` of one time, which are stored together.
@@ -43,6 +46,12 @@ pub struct Checkpoint {
     pub evaluator: String,
     /// By [`crate::group::Group::rule_ids`].
     pub rules: BTreeMap<u64, RuleState>,
+    /// [`Stored::changed_ms`] of the rules that gave this state. Release 0.3.0 wrote none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub changed_ms: Option<i64>,
+    /// When the first outage after a removal of rules is got over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub settled_ms: Option<i64>,
     /// Holds the earlier times at which recording rules were skipped or refused.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub owed_ms: Option<Range<i64>>,
@@ -92,6 +101,12 @@ pub struct RuleState {
 }
 
 impl RuleState {
+    /// Empty if it gives nothing.
+    pub fn name(&self) -> &str {
+        let alert = self.alerts.keys().next().and_then(|labels| labels.get(NAME_LABEL));
+        alert.unwrap_or(&self.record)
+    }
+
     /// `firing` if any of its alerts is, or else `pending` if any is.
     pub fn worst(&self) -> Option<&str> {
         self.alerts.values().filter_map(|alert| alert.state()).min().or(self.worst.as_deref())

@@ -1,6 +1,9 @@
 //! Rule groups as users write them, in Prometheus's YAML.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use treering_core::{Error, Result, Tenant};
@@ -122,6 +125,12 @@ impl Group {
         millis(&self.query_offset)
     }
 
+    /// Its last time that is not after `millis`, given its [`GroupKey::id`].
+    pub fn time_at(&self, id: u64, millis: i64) -> i64 {
+        let interval = self.interval_ms();
+        millis - (millis - (id % interval as u64) as i64).rem_euclid(interval)
+    }
+
     /// What names each rule's state. As in Prometheus, that outlives a change of all but the rule's
     /// name and labels.
     pub fn rule_ids(&self) -> Vec<u64> {
@@ -144,6 +153,16 @@ impl Group {
     pub fn without_rules(&self) -> Self {
         let (interval, query_offset) = (self.interval.clone(), self.query_offset.clone());
         Self { name: self.name.clone(), interval, query_offset, ..Self::default() }
+    }
+
+    /// Its alerting rules that `next` does not have as they are, without their annotations.
+    pub fn alerts_lost_to(&self, next: &Self) -> Self {
+        let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| next.fingerprint(rule)));
+        let lost = (self.rules.iter())
+            .filter(|rule| rule.record.is_empty() && !kept.contains(&self.fingerprint(rule)))
+            .map(|rule| Definition { annotations: Texts::default(), ..rule.clone() });
+        let (rules, labels) = (lost.collect(), self.labels.clone());
+        Self { rules, labels, limit: self.limit, ..self.without_rules() }
     }
 
     /// About the size of its rules, each with the group's labels.

@@ -67,9 +67,10 @@ impl Outages {
         self.failing_since.is_some()
     }
 
-    /// Whether one has ended so lately that others may still be catching up.
-    pub fn is_recent(&self, now: i64) -> bool {
-        self.recent.iter().any(|outage| now < settled_at(outage))
+    /// If others may still be catching up: when the last one ended, and when they will have.
+    pub fn unsettled(&self, now: i64) -> Option<(i64, i64)> {
+        let settled = self.recent.iter().map(settled_at).max().filter(|&at| now < at);
+        self.recent.last().map(|outage| outage.end).zip(settled)
     }
 
     pub fn overlaps(&self, time: Range<i64>) -> bool {

@@ -9,14 +9,6 @@ use crate::history::{Entry, Event};
 /// After an outage, an ending also waits up to 60 s for senders. Time under a fault does not count.
 const CHANGED_WITHIN_US: i64 = 100_000_000;
 
-/// Alertmanager drops an alert that is not renewed for this long.
-const LAPSE_US: i64 = 240_000_000;
-
-/// A checkpoint follows the writes of all its group's rules.
-const STORED_WITHIN_US: i64 = 5_000_000;
-/// The longest that a group waits for senders after an outage.
-const CAUGHT_UP_WITHIN_US: i64 = 60_000_000;
-
 /// The time between these that was free of faults, which are in order of their starts.
 fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
     let (mut calm_us, mut counted_us) = (now_us - since_us, since_us);
@@ -26,26 +18,6 @@ fn calm_us(faults: &[&Entry], since_us: i64, now_us: i64) -> i64 {
         counted_us = counted_us.max(end_us);
     }
     calm_us
-}
-
-/// A known issue: an alert that was sent in an outage, or just before, is in no checkpoint. If its group is renamed, and its evaluator
-/// killed or paused before it has caught up, the alert is left to lapse.
-fn may_be_unstored(history: &[Entry], fired_us: i64) -> bool {
-    let faults = |kind: &'static str| {
-        history
-            .iter()
-            .filter(move |it| matches!(&it.event, Event::Fault(text) if text.contains(kind)))
-    };
-    faults("Outage").any(|outage| {
-        let unstored = outage.start_us - STORED_WITHIN_US..outage.end_us + CAUGHT_UP_WITHIN_US;
-        let is_rename =
-            |it: &Entry| matches!(it.event, Event::Rename) && unstored.contains(&it.end_us);
-        unstored.contains(&fired_us)
-            && history.iter().any(is_rename)
-            && faults("Kill")
-                .chain(faults("Pause"))
-                .any(|loss| (fired_us..unstored.end).contains(&loss.start_us))
-    })
 }
 
 pub fn check(history: &[Entry], report: &mut Report) {
@@ -81,10 +53,7 @@ pub fn check(history: &[Entry], report: &mut Report) {
             report.flag(Violation::AlertDropped, poll, format_args!("{name} is gone"));
         }
         if let Some((poll, _)) = polls.iter().rfind(|(_, ids)| ids.contains(id)) {
-            let fired = polls.iter().find(|(_, ids)| ids.contains(id));
-            let may_lapse = fired.is_some_and(|(poll, _)| may_be_unstored(history, poll.end_us));
-            let waited_us =
-                calm_us(&faults, ended_us, poll.start_us) - i64::from(may_lapse) * LAPSE_US;
+            let waited_us = calm_us(&faults, ended_us, poll.start_us);
             slowest_ending_us = slowest_ending_us.max(waited_us);
             if waited_us > CHANGED_WITHIN_US {
                 report.flag(Violation::AlertLingered, poll, format_args!("{name} still fires"));

@@ -5,8 +5,12 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use treering_core::Result;
 
-use super::{Evaluator, retirement::MAX_MOVE_MS};
-use crate::{alert::Alerts, checkpoint::Checkpoint, swap_entries};
+use super::{Evaluator, heirs::MAX_MOVE_MS};
+use crate::{
+    alert::Alerts,
+    checkpoint::{Checkpoint, RuleState},
+    swap_entries,
+};
 
 impl Evaluator {
     /// Rules of one name and labels get their ids by their order. If that has changed, each takes
@@ -58,8 +62,8 @@ impl Evaluator {
                 let mut alerts = Alerts::new();
                 for (donor, state) in groups.iter().zip(found) {
                     let Some(mut state) = state else { continue };
-                    let same = state.rules.iter().find(|rule| rule.1.definition == definition);
-                    if let Some((&id, _)) = same {
+                    let same = |rule: &RuleState| rule.definition == definition && !rule.is_silent;
+                    if let Some((&id, _)) = state.rules.iter().find(|rule| same(rule.1)) {
                         state.read_overflow(backend, &query, donor).await?;
                         alerts.extend(Alerts::clone(&state.rules[&id].alerts));
                     }

@@ -1,11 +1,13 @@
 //! One group on its evaluator: its state, and the queries and writes that every step needs.
 
 mod arrears;
+mod heirs;
 mod inheritance;
 mod pass;
 mod recorded;
 mod retirement;
 mod senders;
+mod unstored;
 
 use std::{
     collections::BTreeMap,
@@ -101,16 +103,28 @@ impl Evaluator {
         this.commit(state);
         this.follow_twins();
         this.suspect_outage(now).await?;
-        let Some(time) = this.state.time_ms else { return Ok(this) };
-        let exprs: BTreeMap<_, _> = this.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
-        for (&id, state) in this.state.rules.iter().filter(|rule| !rule.1.is_silent) {
-            let source =
-                this.source(exprs.get(&id).map_or_else(Arc::default, |&expr| expr.clone()));
-            if now < time + source.lapse_ms() {
-                this.announcer.update(id, source, &state.alerts, time, Absent::Unknown);
-            }
-        }
+        this.announce_stored(now).await?;
+        this.recall_unstored().await?;
         Ok(this)
+    }
+
+    async fn announce_stored(&self, now: i64) -> Result<()> {
+        let Some(time) = self.state.time_ms else { return Ok(()) };
+        let exprs: BTreeMap<_, _> = self.compiled().map(|(id, rule)| (id, &rule.expr)).collect();
+        for (&id, state) in &self.state.rules {
+            let expr = exprs.get(&id).map(|&expr| expr.clone());
+            let (is_removed, source) = (expr.is_none(), self.source(expr.unwrap_or_default()));
+            if state.is_silent || now >= time + source.lapse_ms() {
+                continue;
+            }
+            let mut alerts = state.alerts.clone();
+            if is_removed {
+                let ceded = self.fired_by_others(state).await?;
+                Arc::make_mut(&mut alerts).retain(|labels, _| !alert::is_among(labels, &ceded));
+            }
+            self.announcer.update(id, source, &alerts, time, Absent::Unknown);
+        }
+        Ok(())
     }
 
     pub fn replace(&mut self, stored: Arc<Stored>) {
@@ -121,8 +135,7 @@ impl Evaluator {
 
     /// The group's last time that is not after `millis`.
     pub fn time_at(&self, millis: i64) -> i64 {
-        let interval = self.stored.group.interval_ms();
-        millis - (millis - (self.id % interval as u64) as i64).rem_euclid(interval)
+        self.stored.group.time_at(self.id, millis)
     }
 
     pub fn writes_are_failing(&self) -> bool {

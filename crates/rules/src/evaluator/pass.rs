@@ -69,6 +69,7 @@ impl Evaluator {
             next.rules.entry(id).or_default().error = Some(refusal);
         }
         (next.time_ms, next.seconds) = (Some(time), started.elapsed().as_secs_f64());
+        next.changed_ms = Some(self.stored.changed_ms);
         self.report(&next);
         histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
         let previous = self.state.time_ms;
@@ -97,9 +98,7 @@ impl Evaluator {
                 let alerts = rules.entry(id).or_default();
                 // It has read an earlier time's samples, which must start no alert.
                 if rule.expr_may_read(unrecorded.iter().copied()) {
-                    outcomes.retain(|own| {
-                        alerts.get(&own.labels).and_then(Alert::state) == Some("firing")
-                    });
+                    outcomes.retain(|own| alerts.get(&own.labels).is_some_and(Alert::is_firing));
                 }
                 let next = alert::advance(alerts, alerting, outcomes, time);
                 if self.check_room(alerts, &next, 0).is_ok() {
@@ -208,13 +207,20 @@ impl Evaluator {
         if pass.is_news {
             let source = self.source(rule.expr.clone());
             self.announcer.update(id, source, &after, pass.time, Absent::Resolved);
+        } else if self.trust(pass.time) == Trust::Full {
+            self.announcer.resolve_ended(id, &after, pass.time);
         }
         state.alerts = Arc::new(after);
         Ok(Ok(()))
     }
 
     /// Returns what a rule's alerts grow by, if the node has room for that.
-    fn check_room(&self, before: &Alerts, after: &Alerts, taken_bytes: usize) -> Result<usize> {
+    pub(super) fn check_room(
+        &self,
+        before: &Alerts,
+        after: &Alerts,
+        taken_bytes: usize,
+    ) -> Result<usize> {
         let (bytes, limit) = (alert::total_bytes(after), self.ruler.config.alert_bytes);
         let growth = bytes.saturating_sub(alert::total_bytes(before));
         let used = self.ruler.alert_bytes.load(Relaxed) + taken_bytes;

@@ -66,12 +66,12 @@ impl Evaluator {
         Ok(all.into_iter().map(start).collect())
     }
 
-    /// The series of the same rule name as `example` that have a sample in the last `window_ms`
+    /// The series of the same rule name as `example` that have a sample from `since_ms` on,
     /// at a time that `is_foreign`. `None` if that cannot be told.
     pub(super) async fn recorded_by_others(
         &self,
         example: &Labels,
-        window_ms: i64,
+        since_ms: i64,
         is_foreign: impl Fn(i64) -> bool,
     ) -> Result<Option<HashSet<Labels>>> {
         let name = rule_name(example);
@@ -81,7 +81,8 @@ impl Evaluator {
                 format!("{METRIC_NAME}=~'{}', {}", ALERT_METRICS.join("|"), equal(NAME_LABEL, name))
             }
         };
-        let timing = Timing::instant(self.ruler.now_millis());
+        let now = self.ruler.now_millis().max(since_ms);
+        let (timing, window_ms) = (Timing::instant(now), now - since_ms + 1);
         let Some(Data::Matrix(all)) =
             self.read(format!("{{{selector}}}[{window_ms}ms]"), timing).await?
         else {

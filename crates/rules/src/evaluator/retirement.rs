@@ -6,31 +6,22 @@ use std::{collections::BTreeSet, sync::Arc};
 use foldhash::HashSet;
 use treering_core::{Labels, METRIC_NAME, Result};
 
-use super::Evaluator;
+use super::{Evaluator, heirs::Heir};
 use crate::{
-    alert::{self, FOR_STATE_METRIC, NAME_LABEL},
-    catalog::Stored,
-    checkpoint::{Checkpoint, RuleState},
+    alert::{self, FOR_STATE_METRIC},
+    checkpoint::RuleState,
     output::Output,
 };
 
 /// Tools move a group by deleting it and then storing it.
 const DELETION_GRACE_MS: i64 = 10_000;
-/// For a changed group to reach its evaluator, and for its first samples to be stored.
-const START_MARGIN_MS: i64 = 20_000;
-/// A group that is changed this long after the removal is not waited for.
-pub const MAX_MOVE_MS: i64 = 300_000;
-/// A group that stays behind while writes work is waited for this long, and looked at this often.
+/// A group that stays behind while writes work is waited for this long.
 const MAX_LATE_MS: i64 = 300_000;
-const LOOK_EVERY_MS: i64 = 5000;
-
-fn name(state: &RuleState) -> &str {
-    let alert = state.alerts.keys().next().and_then(|labels| labels.get(NAME_LABEL));
-    alert.unwrap_or(&state.record)
-}
+/// Heirs are looked at less often while none is due.
+const LOOK_EVERY_MS: [i64; 2] = [4000, 30_000];
 
 impl Evaluator {
-    /// Returns whether it has ended any.
+    /// Returns whether its state needs a checkpoint.
     pub async fn retire_removed_rules(&mut self) -> Result<bool> {
         let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
         let kept: HashSet<_> = self.rules.iter().map(|rule| rule.0).collect();
@@ -38,7 +29,7 @@ impl Evaluator {
         for (id, firing) in self.announcer.release(|id| !kept.contains(&id)) {
             let alerts = Arc::make_mut(&mut self.state.rules.entry(id).or_default().alerts);
             for (labels, alert) in firing {
-                if alerts.get(&labels).is_none_or(|own| own.state().is_none()) {
+                if !alerts.get(&labels).is_some_and(|own| own.is_firing()) {
                     alerts.insert(labels, alert);
                 }
             }
@@ -47,89 +38,127 @@ impl Evaluator {
             true => now >= changed + DELETION_GRACE_MS,
             false => self.state.time_ms >= Some(changed),
         };
-        let was_out = [&self.outages, &self.ruler.outages].map(|own| own.lock().is_recent(now));
-        if !may_begin || now < self.retire_at || was_out.contains(&true) {
-            return Ok(false);
-        }
-        let removed: Vec<_> =
-            self.state.rules.iter().filter(|rule| !kept.contains(rule.0)).collect();
-        if removed.is_empty() {
+        if !may_begin || now < self.retire_at || self.state.rules.keys().all(|id| kept.contains(id))
+        {
             return Ok(false);
         }
 
-        self.ruler.catalog.check().await?;
-        let names: HashSet<_> = removed.iter().map(|rule| name(rule.1)).collect();
-        let heirs = self.ruler.catalog.groups(|other| {
-            other.key.tenant == self.stored.key.tenant
-                && other.group.rules.iter().any(|rule| names.contains(rule.name()))
-        });
-        let first_samples = heirs.iter().filter(|heir| heir.key != self.stored.key).map(|heir| {
-            heir.changed_ms.min(changed + MAX_MOVE_MS) + heir.group.interval_ms() + START_MARGIN_MS
-        });
-        if let Some(due) = first_samples.max().filter(|&due| now < due) {
-            self.retire_at = due;
-            return Ok(false);
+        let mut next = self.state.clone();
+        let removed = Vec::from_iter(self.state.rules.iter().filter(|own| !kept.contains(own.0)));
+        let names: HashSet<_> = removed.iter().map(|rule| rule.1.name()).collect();
+        let heirs = self.heirs(|name| names.contains(name)).await?;
+        let (now, outage) = (self.ruler.now_millis(), self.last_outage());
+        // A tool whose move met an outage sends the rest again. Later outages do not begin that anew.
+        next.settled_ms = next.settled_ms.filter(|&settled| settled > changed);
+        next.settled_ms = next.settled_ms.or(outage.map(|(_, settled)| settled));
+        let may_still_move = outage.is_some_and(|(end, _)| now < end + DELETION_GRACE_MS)
+            || Some(now) < next.settled_ms;
+        let is_late = self.heirs_late_since.is_some_and(|since| now >= since + MAX_LATE_MS)
+            && outage.is_none();
+        for (&id, state) in removed {
+            let heirs = heirs.iter().filter(|heir| heir.rules(state.name()).next().is_some());
+            let heirs = Vec::from_iter(heirs);
+            let may_end = !may_still_move || heirs.iter().any(|heir| heir.has_twin(state));
+            if may_end && self.retire(id, state, &heirs, is_late).await? {
+                next.rules.remove(&id);
+            } else if self.announcer.renews(id) {
+                self.announcer.cede(id, &self.fired_by_others(state).await?);
+            }
         }
-        if !self.are_current(&heirs).await? {
+
+        let due = heirs.iter().map(|heir| heir.due_ms).max().unwrap_or(now);
+        let is_done = next.rules.keys().all(|id| kept.contains(id));
+        if !is_done && now >= due {
             self.probe().await?;
-            let now = self.ruler.now_millis();
-            let was_out = self.outages.lock().is_recent(now);
-            self.heirs_late_since.take_if(|_| was_out);
-            if now < *self.heirs_late_since.get_or_insert(now) + MAX_LATE_MS {
-                self.retire_at = now + LOOK_EVERY_MS;
+        }
+        let is_overdue = !is_done && now >= due && self.last_outage().is_none();
+        self.heirs_late_since = is_overdue.then(|| self.heirs_late_since.unwrap_or(now));
+        self.retire_at = now + ((due - now) / 8).clamp(LOOK_EVERY_MS[0], LOOK_EVERY_MS[1]);
+        next.settled_ms.take_if(|_| is_done);
+        if self.rules.is_empty() {
+            next.changed_ms = Some(changed);
+        }
+        let has_changed =
+            next.rules.len() < self.state.rules.len() || next.settled_ms != self.state.settled_ms;
+        self.commit(next);
+        Ok(has_changed)
+    }
+
+    /// When it ended, and when others will have caught up, if that is still to come.
+    fn last_outage(&self) -> Option<(i64, i64)> {
+        let now = self.ruler.now_millis();
+        [&self.outages, &self.ruler.outages]
+            .iter()
+            .filter_map(|own| own.lock().unsettled(now))
+            .max()
+    }
+
+    /// The time of a removed rule's last samples that are known.
+    fn last_sampled(&self, state: &RuleState) -> i64 {
+        let time = || self.state.time_ms.unwrap_or(self.ruler.now_millis());
+        state.sampled_ms.unwrap_or_else(|| self.sample_time(time()))
+    }
+
+    /// The series of a removed rule's alerts that another group has given since. That group has the
+    /// last word on them.
+    pub(super) async fn fired_by_others(&self, state: &RuleState) -> Result<HashSet<Labels>> {
+        let Some(example) = alert::series(&state.alerts).next() else {
+            return Ok(HashSet::default());
+        };
+        let (last, interval) = (self.last_sampled(state), self.stored.group.interval_ms());
+        let since = last.max(self.sample_time(self.stored.changed_ms));
+        let is_foreign = |millis| (millis - last) % interval != 0;
+        Ok(self.recorded_by_others(&example, since, is_foreign).await?.unwrap_or_default())
+    }
+
+    /// Returns false if it has to wait for an heir, which it does not if that `is_late`.
+    async fn retire(
+        &self,
+        id: u64,
+        state: &RuleState,
+        heirs: &[&Heir],
+        is_late: bool,
+    ) -> Result<bool> {
+        for heir in heirs {
+            if !is_late && !self.has_spoken(heir, state).await? {
                 return Ok(false);
             }
         }
-        self.heirs_late_since = None;
-        let lag = heirs.iter().map(|heir| heir.group.interval_ms() + heir.group.query_offset_ms());
-        let window_ms = lag.max().map(|lag| lag + START_MARGIN_MS);
-        let mut next = self.state.clone();
-        for (&id, state) in removed {
-            self.retire(id, state, window_ms).await?;
-            next.rules.remove(&id);
-        }
-        self.commit(next);
-        Ok(true)
-    }
-
-    /// Whether each has stored a recent time. Only then does a lack of samples mean anything.
-    async fn are_current(&self, heirs: &[Arc<Stored>]) -> Result<bool> {
-        if heirs.is_empty() {
-            return Ok(true);
-        }
-        let heirs = Arc::<[_]>::from(heirs);
-        let answer = self.retrying(0, move |ruler, query| {
-            let heirs = heirs.clone();
-            async move {
-                let (backend, groups) =
-                    (&*ruler.config.backend, Vec::from_iter(heirs.iter().map(Arc::as_ref)));
-                let found =
-                    Checkpoint::current(backend, &query, &groups, ruler.now_millis()).await?;
-                let since = ruler.now_millis() - START_MARGIN_MS / 2;
-                Ok(groups.iter().zip(found).all(|(heir, state)| {
-                    state.and_then(|state| state.time_ms) >= Some(since - heir.group.interval_ms())
-                }))
-            }
-        });
-        Ok(answer.await?.unwrap_or(false))
-    }
-
-    /// If other rules have its name, `window_ms` is sure to hold a sample of each.
-    async fn retire(&self, id: u64, state: &RuleState, window_ms: Option<i64>) -> Result<()> {
         let mut ended = self.recorded_series(state, |_| true).await?;
         ended.extend(alert::series(&state.alerts));
         let (interval, now) = (self.stored.group.interval_ms(), self.ruler.now_millis());
-        let last = state.sampled_ms.unwrap_or(self.sample_time(self.state.time_ms.unwrap_or(now)));
+        let last = self.last_sampled(state);
         // An evaluator that died before its checkpoint has given samples after the last.
         let removed = self.sample_time(self.stored.changed_ms);
-        if let (Some(example), Some(window_ms)) = (ended.first(), window_ms) {
-            let is_foreign =
-                |millis| millis > last.max(removed - 1) || (last - millis) % interval != 0;
-            let foreign = self.recorded_by_others(example, window_ms, is_foreign).await?;
-            ended.retain(|labels| foreign.as_ref().is_some_and(|all| !all.contains(labels)));
+        let since = heirs.iter().map(|heir| heir.sampled_ms(now)).min();
+        if let (Some(example), Some(since)) = (ended.first(), since) {
+            let is_foreign = |millis| {
+                (millis > last.max(removed - 1) || (last - millis) % interval != 0)
+                    && heirs.iter().any(|heir| is_late || heir.may_have_given(millis, now))
+            };
+            let Some(foreign) = self.recorded_by_others(example, since, is_foreign).await? else {
+                if is_late {
+                    self.announcer.forget(id);
+                }
+                return Ok(is_late);
+            };
+            // An heir that has an alert as pending will neither renew nor resolve it.
+            let is_pending = |labels: &Labels| {
+                foreign.contains(&labels.with(METRIC_NAME, FOR_STATE_METRIC))
+                    && !alert::is_among(labels, &foreign)
+            };
+            if !is_late && state.alerts.iter().any(|own| own.1.is_firing() && is_pending(own.0)) {
+                return Ok(false);
+            }
+            ended.retain(|labels| !foreign.contains(labels));
         }
-        // Such samples may lie at or after the first marker, so there is a second.
-        let due = now.clamp(last + 1, last + interval);
+        self.end(id, state, ended).await.map(|()| true)
+    }
+
+    async fn end(&self, id: u64, state: &RuleState, ended: Vec<Labels>) -> Result<()> {
+        let (last, now) = (self.last_sampled(state), self.ruler.now_millis());
+        // Samples that no checkpoint knows may lie at or after the first marker, so there is a second.
+        let due = now.clamp(last + 1, last + self.stored.group.interval_ms());
         for millis in BTreeSet::from([due, due.max(self.sample_time(now))]) {
             let mut output = Output::new(millis);
             output.add(id, Vec::new(), ended.clone());
@@ -137,7 +166,8 @@ impl Evaluator {
         }
         let ended: HashSet<Labels> = ended.into_iter().collect();
         let has_ended = |alert: &Labels| {
-            window_ms.is_none() || ended.contains(&alert.with(METRIC_NAME, FOR_STATE_METRIC))
+            !state.alerts.get(alert).is_some_and(|own| own.state().is_some())
+                || ended.contains(&alert.with(METRIC_NAME, FOR_STATE_METRIC))
         };
         self.announcer.retire(id, self.source(Arc::default()), &state.alerts, has_ended);
         Ok(())

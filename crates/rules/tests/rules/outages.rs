@@ -258,8 +258,7 @@ async fn a_rename_at_any_point_of_an_outage_loses_no_time_and_no_start() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Brief")]
-async fn known_issue_an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group() {
+async fn an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group() {
     let mut cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "Brief", "expr": between(30, 9999)}]);
     cluster.store("ns", &group("g", "2s", rules).to_string()).await;
@@ -352,8 +351,7 @@ async fn a_removed_rule_that_waits_does_not_fire_again_what_its_heir_has_resolve
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Over")]
-async fn known_issue_a_removed_rule_that_waits_for_minutes_fires_nothing_again() {
+async fn a_removed_rule_that_waits_for_minutes_fires_nothing_again() {
     assert_stays_resolved_beside("5m").await;
 }
 
@@ -391,8 +389,7 @@ async fn a_rule_that_is_removed_after_a_long_outage_is_resolved_by_its_next_eval
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Over")]
-async fn known_issue_a_removed_rule_is_resolved_although_outages_follow_each_other() {
+async fn a_removed_rule_is_resolved_although_outages_follow_each_other() {
     let cluster = Cluster::start(1).await;
     let rules = json!([{"alert": "Over", "expr": "vector(1)"}]);
     cluster.store("ns", &file([group("old", "2s", rules)])).await;

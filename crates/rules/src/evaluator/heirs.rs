@@ -1,0 +1,133 @@
+//! The groups that have a rule of a removed rule's name, and so may now give what it gave.
+
+use std::sync::Arc;
+
+use treering_core::Result;
+
+use super::Evaluator;
+use crate::{
+    catalog::Stored,
+    checkpoint::{Checkpoint, RuleState},
+    group::Definition,
+    rule::{Found, Rule},
+};
+
+/// For a changed group to reach its evaluator, and for its first samples to be stored.
+const START_MARGIN_MS: i64 = 20_000;
+/// A group that is changed this long after the removal is not waited for.
+pub const MAX_MOVE_MS: i64 = 300_000;
+
+pub struct Heir {
+    stored: Arc<Stored>,
+    /// Without its overflow.
+    state: Checkpoint,
+    /// When it should have stored a time since its last change.
+    pub due_ms: i64,
+}
+
+impl Heir {
+    pub fn rules<'a>(&'a self, name: &'a str) -> impl Iterator<Item = &'a Definition> {
+        self.stored.group.rules.iter().filter(move |rule| rule.name() == name)
+    }
+
+    /// Whether the removed rule has moved here as it was.
+    pub fn has_twin(&self, removed: &RuleState) -> bool {
+        let is_twin = |rule| Some(self.stored.group.fingerprint(rule)) == removed.definition;
+        self.rules(removed.name()).any(is_twin)
+    }
+
+    /// The time of its last samples. If it has stored none lately, the oldest that would count.
+    pub fn sampled_ms(&self, now: i64) -> i64 {
+        let group = &self.stored.group;
+        let oldest = || group.time_at(self.stored.key.id(), now - START_MARGIN_MS);
+        self.state.time_ms.unwrap_or_else(oldest) - group.query_offset_ms()
+    }
+
+    /// Whether a sample may be of its last time, or of a later one.
+    pub fn may_have_given(&self, millis: i64, now: i64) -> bool {
+        let since = millis - self.sampled_ms(now);
+        since >= 0 && since % self.stored.group.interval_ms() == 0
+    }
+
+    fn is_current(&self, now: i64) -> bool {
+        self.state.time_ms >= Some(now - START_MARGIN_MS / 2 - self.stored.group.interval_ms())
+    }
+
+    /// Whether its last time had an answer from each rule of this name that it now has.
+    fn has_evaluated(&self, name: &str, now: i64) -> bool {
+        let (group, sampled_ms) = (&self.stored.group, Some(self.sampled_ms(now)));
+        let Some(changed_ms) = self.state.changed_ms else { return now >= self.due_ms };
+        let has_answered = |(id, _)| {
+            self.state
+                .rules
+                .get(&id)
+                .is_some_and(|own| own.is_silent || own.sampled_ms == sampled_ms)
+        };
+        let rules = group.rule_ids().into_iter().zip(&group.rules);
+        changed_ms == self.stored.changed_ms
+            && rules.filter(|rule| rule.1.name() == name).all(has_answered)
+    }
+}
+
+impl Evaluator {
+    pub(super) async fn heirs(&self, is_removed: impl Fn(&str) -> bool) -> Result<Vec<Heir>> {
+        self.ruler.catalog.check().await?;
+        let groups = Arc::<[_]>::from(self.ruler.catalog.groups(|other| {
+            other.key.tenant == self.stored.key.tenant
+                && other.group.rules.iter().any(|rule| is_removed(rule.name()))
+        }));
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sought = groups.clone();
+        let states = self.retrying(0, move |ruler, query| {
+            let sought = sought.clone();
+            async move {
+                let groups = Vec::from_iter(sought.iter().map(Arc::as_ref));
+                Checkpoint::current(&*ruler.config.backend, &query, &groups, ruler.now_millis())
+                    .await
+            }
+        });
+        let mut states = states.await?.unwrap_or_default().into_iter();
+        let heir = |stored: &Arc<Stored>| {
+            let changed_ms = stored.changed_ms.min(self.stored.changed_ms + MAX_MOVE_MS);
+            let due_ms = changed_ms + stored.group.interval_ms() + START_MARGIN_MS;
+            Heir {
+                stored: stored.clone(),
+                state: states.next().flatten().unwrap_or_default(),
+                due_ms,
+            }
+        };
+        Ok(groups.iter().map(heir).collect())
+    }
+
+    /// Whether a lack of samples at an heir's last time shows that it does not give them.
+    pub(super) async fn has_spoken(&self, heir: &Heir, removed: &RuleState) -> Result<bool> {
+        let (now, name) = (self.ruler.now_millis(), removed.name());
+        if heir.state.time_ms.is_none() || !heir.has_evaluated(name, now) {
+            return Ok(false);
+        }
+        let fired = removed.alerts.values().filter_map(|alert| alert.fired_at).max();
+        let last = removed.sampled_ms.max(fired.map(|time| self.sample_time(time)));
+        let has_passed = Some(heir.sampled_ms(now)) >= last
+            && heir.state.time_ms >= Some(heir.stored.changed_ms);
+        if heir.is_current(now) {
+            return Ok(has_passed || now >= heir.due_ms);
+        } else if !has_passed || removed.alerts.is_empty() {
+            return Ok(false);
+        }
+        // A group that is behind sends the alerts of the present, and stores none of them.
+        let Stored { key, group, .. } = &*heir.stored;
+        let time = now - group.query_offset_ms() + self.stored.group.query_offset_ms();
+        for rule in heir.rules(name).flat_map(|rule| Rule::new(key.language, group, rule)) {
+            let Ok(Found::All(holding)) = self.ask(&Arc::new(rule), time, 0).await? else {
+                return Ok(false);
+            };
+            let is_ours = |labels| removed.alerts.get(labels).is_some_and(|own| own.is_firing());
+            if holding.iter().any(|outcome| is_ours(&outcome.labels)) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}

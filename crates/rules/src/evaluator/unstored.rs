@@ -1,0 +1,73 @@
+//! Finds again the alerts that a former evaluator may have sent, but not stored, for rules that
+//! have since been removed or changed.
+
+use std::sync::Arc;
+
+use treering_core::Result;
+
+use super::Evaluator;
+use crate::{
+    alert::{self, Alerts},
+    catalog::Former,
+    rule::{Alerting, Found, Rule},
+};
+
+/// An evaluator goes on with a rule until it learns of the change.
+const KNOWN_WITHIN_MS: i64 = 15_000;
+const MAX_TIMES: i64 = 200;
+
+impl Evaluator {
+    /// They become those of a removed rule, which ends them unless another gives them.
+    pub(super) async fn recall_unstored(&mut self) -> Result<()> {
+        let mut next = self.state.clone();
+        let is_unknown = |former: &&Former| self.state.changed_ms < Some(former.until_ms);
+        for former in self.stored.former.iter().filter(is_unknown) {
+            for definition in &former.group.rules {
+                let Ok(rule) = Rule::new(self.stored.key.language, &former.group, definition)
+                else {
+                    continue;
+                };
+                let fingerprint = former.group.fingerprint(definition);
+                let mut fired = self.replay(former, Arc::new(rule), fingerprint).await?;
+                if !fired.is_empty() && self.check_room(&Alerts::new(), &fired, 0).is_ok() {
+                    let state = next.rules.entry(fingerprint).or_default();
+                    // They may never have been sent, so they are not renewed.
+                    (state.definition, state.is_silent) = (Some(fingerprint), true);
+                    Arc::make_mut(&mut state.alerts).append(&mut fired);
+                }
+            }
+        }
+        self.commit(next);
+        Ok(())
+    }
+
+    /// The alerts that fired at any of the rule's times after the checkpoint.
+    async fn replay(&self, former: &Former, rule: Arc<Rule>, fingerprint: u64) -> Result<Alerts> {
+        let (group, mut fired) = (&former.group, Alerts::new());
+        let Some(alerting) = rule.alerting else { return Ok(fired) };
+        let known = self.state.rules.values().find(|own| own.definition == Some(fingerprint));
+        // A rule with no state may have taken its alerts' starts from another.
+        let alerting = Alerting { hold_ms: known.map_or(0, |_| alerting.hold_ms), ..alerting };
+        let stored = known.map(|own| own.alerts.clone()).unwrap_or_default();
+        let mut alerts = Alerts::clone(&stored);
+
+        let interval = group.interval_ms();
+        let end = self.ruler.now_millis().min(former.until_ms + KNOWN_WITHIN_MS);
+        let start = self.state.time_ms.unwrap_or(self.stored.created_ms);
+        let first = group.time_at(self.id, start.max(end - MAX_TIMES * interval)) + interval;
+        let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();
+        for time in (first..=end).step_by(interval as usize) {
+            let Ok(Found::All(holding)) = self.ask(&rule, time + shift, 0).await? else { break };
+            alerts = alert::advance(&alerts, alerting, holding, time);
+            for (labels, alert) in alerts.iter().filter(|own| own.1.is_firing()) {
+                if !stored.get(labels).is_some_and(|own| own.is_firing()) {
+                    fired.insert(labels.clone(), alert.clone());
+                }
+            }
+            if self.check_room(&Alerts::new(), &fired, 0).is_err() {
+                break;
+            }
+        }
+        Ok(fired)
+    }
+}
