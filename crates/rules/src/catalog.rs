@@ -395,6 +395,19 @@ mod tests {
     }
 
     #[test]
+    fn a_tenant_that_keeps_changing_its_rules_has_only_the_newest_kept_as_former() {
+        let key = json!({"tenant": "t", "language": "promql", "namespace": "n", "name": "g"});
+        let (key, mut groups): (GroupKey, _) =
+            (serde_json::from_value(key).unwrap(), Groups::new());
+        for now in 0..50 {
+            let rules = json!([{"alert": "A", "expr": format!("{now}{}", " ".repeat(100_000))}]);
+            let group = serde_json::from_value(json!({"name": "g", "rules": rules})).unwrap();
+            groups = changed(&groups, &[(key.clone(), Some(group))], now);
+        }
+        assert_eq!(Vec::from_iter(groups[&key].former.iter().map(|own| own.until_ms)), [48, 49]);
+    }
+
+    #[test]
     fn a_newer_format_is_not_taken_for_damage() {
         let object = zstd::encode_all(&br#"{"groups":{"a":1},"format":2}"#[..], 1).unwrap();
         assert!(matches!(decode(&object), Err(Error::Newer(_))));

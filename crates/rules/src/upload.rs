@@ -63,7 +63,7 @@ impl Upload {
     }
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct File {
     #[serde(default)]
@@ -75,5 +75,6 @@ struct File {
 /// The Prometheus Operator's `PrometheusRule`.
 #[derive(Deserialize)]
 struct Resource {
+    #[serde(deserialize_with = "nullable")]
     spec: File,
 }

@@ -96,9 +96,13 @@ impl Evaluator {
             };
             if let Ok(Found::All(mut outcomes)) = self.ask(rule, time, 0).await? {
                 let alerts = rules.entry(id).or_default();
+                let is_old = |own: &Outcome| alerts.get(&own.labels).is_some_and(Alert::is_firing);
                 // It has read an earlier time's samples, which must start no alert.
-                if rule.expr_may_read(unrecorded.iter().copied()) {
-                    outcomes.retain(|own| alerts.get(&own.labels).is_some_and(Alert::is_firing));
+                if !outcomes.iter().all(is_old)
+                    && (rule.expr_may_read(unrecorded.iter().copied())
+                        || self.reads_waiting_group(rule, time))
+                {
+                    outcomes.retain(is_old);
                 }
                 let next = alert::advance(alerts, alerting, outcomes, time);
                 if self.check_room(alerts, &next, 0).is_ok() {
@@ -110,6 +114,21 @@ impl Evaluator {
         }
         self.preview = Some((time, rules));
         Ok(())
+    }
+
+    /// Whether it may read what another group has yet to record after an outage. While writes fail,
+    /// that is as old as all else, and alerts go by what there is.
+    fn reads_waiting_group(&self, rule: &Rule, time: i64) -> bool {
+        let is_back = !self.writes_are_failing()
+            || self.ruler.outages.lock().unsettled(self.ruler.now_millis()).is_some();
+        if !is_back || self.trust(time) == Trust::Full {
+            return false;
+        }
+        let own = &self.stored.key;
+        let others =
+            self.ruler.catalog.groups(|other| other.key.tenant == own.tenant && other.key != *own);
+        let rules = others.iter().flat_map(|other| &other.group.rules);
+        rule.expr_may_read(rules.map(|rule| &*rule.record).filter(|name| !name.is_empty()))
     }
 
     /// The inner error is the rule's own. Its alerts and series then stay as they were.

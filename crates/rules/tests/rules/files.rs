@@ -120,3 +120,11 @@ async fn yaml_is_read_as_prometheus_reads_it() {
         assert!(status == 400 && reply.contains(cause), "{rest}: {reply}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resource_whose_spec_is_null_has_no_groups() {
+    let cluster = Cluster::start(1).await;
+    let head = "kind: PrometheusRule\nspec:";
+    cluster.store("ns", &format!("{head}\n---\n{head} {{groups: [{{name: g}}]}}")).await;
+    assert_eq!(cluster.call("GET", "/config/v1/rules/ns/g", "").await.0, 200);
+}

@@ -5,6 +5,7 @@ mod alerts;
 mod cluster;
 mod files;
 mod outages;
+mod removals;
 mod series;
 
 use cluster::{Cluster, START_MS};

@@ -473,3 +473,39 @@ async fn a_renamed_rules_alert_is_renewed_in_time_for_a_clock_that_stands_still_
         assert_eq!(cluster.alertmanager.firing_after(90_000).len(), 1, "after {second} s");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn after_an_outage_no_alert_fires_on_what_another_group_recorded_before_it() {
+    assert_spike_fires_nothing(true, "or vector(0)").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Lasting")]
+async fn known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before() {
+    assert_spike_fires_nothing(false, "or vector(0)").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Lasting")]
+async fn known_issue_no_alert_fires_on_a_recorded_series_that_ended_in_an_outage() {
+    assert_spike_fires_nothing(true, "unless other").await;
+}
+
+async fn assert_spike_fires_nothing(is_total: bool, rest: &str) {
+    let cluster = Cluster::start(1).await;
+    let spike = format!("({}) {rest}", between(20, 30));
+    let alerts = json!([
+        {"alert": "Lasting", "expr": "spike > 0", "for": "20s"},
+        {"alert": "Held", "expr": "steady", "for": "50s"},
+    ]);
+    let records =
+        json!([{"record": "spike", "expr": spike}, {"record": "steady", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("r", "5s", records), group("a", "5s", alerts)])).await;
+    for second in 0..200 {
+        cluster.faults.writes.store((30..90).contains(&second), Relaxed);
+        cluster.faults.reads.store((30..90).contains(&second) && is_total, Relaxed);
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Held"}"#]);
+}

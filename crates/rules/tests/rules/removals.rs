@@ -1,0 +1,138 @@
+//! A rule that is removed, moved or changed: what has ended goes soon, and what holds stays.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use serde_json::json;
+
+use crate::{NONE, between, cluster::Cluster, file, group};
+
+const OVER: &str = r#"{"alertname":"Over"}"#;
+const ON: &str = r#"{"alertname":"On"}"#;
+
+#[tokio::test(start_paused = true)]
+async fn an_ended_alert_goes_while_its_rule_is_renamed_again_and_again() {
+    let cluster = Cluster::start(2).await;
+    let rules =
+        json!([{"alert": "Over", "expr": between(0, 30)}, {"alert": "On", "expr": "vector(1)"}]);
+    for turn in 0..4 {
+        cluster.store("ns", &file([group(&format!("g{turn}"), "10s", rules.clone())])).await;
+        cluster.wait(if turn == 0 { 30 } else { 15 }).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+    assert!(!cluster.alertmanager.ended().contains(&ON.into()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn ended_alerts_go_while_outages_follow_each_other() {
+    for is_renamed in [false, true] {
+        let cluster = Cluster::start(1).await;
+        let rule =
+            |name, to| json!({"alert": name, "expr": format!("({}) unless up", between(0, to))});
+        let rules = json!([rule("Over", 40), rule("On", 9999)]);
+        cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+        cluster.wait(30).await;
+        for second in 30..200 {
+            cluster.faults.writes.store((second - 30) % 50 < 25, Relaxed);
+            if second == 45 && is_renamed {
+                cluster.store("ns", &file([group("new", "2s", rules.clone())])).await;
+            }
+            cluster.wait(1).await;
+        }
+        assert_eq!(cluster.alertmanager.firing(), [ON], "{is_renamed}");
+        assert!(!cluster.alertmanager.ended().contains(&ON.into()), "{is_renamed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_rule_ends_while_its_node_is_restarted_again_and_again() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("old", "2s", rules)])).await;
+    cluster.wait(30).await;
+    cluster.store("ns", &file([])).await;
+    for _ in 0..4 {
+        cluster.stop("a");
+        cluster.wait(20).await;
+        cluster.start_node("a");
+        cluster.wait(25).await;
+    }
+    assert_eq!(cluster.alertmanager.ended(), [OVER]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_that_an_outage_cuts_in_two_ends_nothing() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("g", "2s", rules.clone())])).await;
+    cluster.wait(30).await;
+    cluster.store("ns", &file([])).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(40).await;
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(45).await;
+    cluster.store("other", &file([group("g", "2s", rules)])).await;
+    cluster.wait(300).await;
+    assert_eq!(
+        (cluster.alertmanager.firing(), cluster.alertmanager.ended()),
+        (vec![ON.into()], vec![])
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_rules_next_evaluator_fires_nothing_that_its_heir_has_resolved() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": between(0, 50)}]);
+    cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+    cluster.wait(30).await;
+    let slow = group("slow", "1h", json!([{"alert": "Over", "expr": between(0, 0)}]));
+    cluster.store("ns", &file([group("new", "2s", rules), slow])).await;
+    cluster.wait(30).await;
+    cluster.stop("a");
+    cluster.start_node("a");
+    for _ in 0..60 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.firing(), NONE);
+    }
+}
+
+/// Writes fail from second 20 to 40. At that point the group is replaced, and its node restarted.
+async fn firing_after_replacement(expr: &str, next: (&str, &str, &str)) -> Vec<String> {
+    let mut cluster = Cluster::start(1).await;
+    let groups = |(name, alert, expr): (&str, &str, &str)| {
+        let rules = json!([{"alert": alert, "expr": expr, "for": "4s"}]);
+        file([group(name, "2s", rules)])
+    };
+    let beats = |seconds: std::ops::Range<i64>| {
+        Vec::from_iter(seconds.map(|second| (crate::START_MS + 1000 * second, 1.0)))
+    };
+    cluster.write(&[("__name__", "beat")], &beats(-10..20)).await;
+    cluster.store("ns", &groups(("g", "Over", expr))).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(20).await;
+    assert_eq!(cluster.alertmanager.firing(), [OVER]);
+    cluster.store("ns", &groups(next)).await;
+    cluster.stop("a");
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.write(&[("__name__", "beat")], &beats(20..200)).await;
+    cluster.start_node("a");
+    cluster.wait(120).await;
+    cluster.alertmanager.firing()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_was_never_stored_ends_after_any_change_of_its_rule() {
+    let (brief, never) = (&*between(25, 40), &*between(0, 0));
+    for next in [("new", "Over", brief), ("g", "Other", brief), ("g", "Over", never)] {
+        assert_eq!(firing_after_replacement(brief, next).await, NONE, "{next:?}");
+    }
+    let lasting = &*between(25, 9999);
+    assert_eq!(firing_after_replacement(lasting, ("new", "Over", lasting)).await, [OVER]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "still fires")]
+async fn known_issue_an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed() {
+    let expr = "absent_over_time(beat[5s])";
+    assert_eq!(firing_after_replacement(expr, ("g", "Over", expr)).await, NONE, "it still fires");
+}
