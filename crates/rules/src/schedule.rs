@@ -183,7 +183,9 @@ impl Turn {
             let probe_at = group.probe_at(next);
             if probe_at.is_some_and(|at| at <= now) && !is_due {
                 return group.probe().await;
-            } else if !is_due && group.make_up().await? {
+            } else if is_due {
+                group.probe_while_waiting().await?;
+            } else if group.make_up().await? {
                 return Ok(());
             }
             let wait = if is_deleted {

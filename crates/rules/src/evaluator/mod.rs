@@ -144,8 +144,12 @@ impl Evaluator {
 
     /// Learns whether writes work, with one that changes nothing.
     pub async fn probe(&self) -> Result<()> {
+        self.writing(self.write_probe()).await
+    }
+
+    async fn write_probe(&self) -> Result<()> {
         let batch = checkpoint::probe(&self.stored, self.ruler.config.host.time());
-        self.writing(self.ruler.config.sink.write(Arc::new(batch))).await.map(drop)
+        self.ruler.config.sink.write(Arc::new(batch)).await.map(drop)
     }
 
     /// Without it, a successor only has more to evaluate again.

@@ -10,7 +10,7 @@ use super::{Evaluator, recorded::equal};
 use crate::{
     catalog::Stored,
     checkpoint,
-    outage::{SETTLE_MS, SHORTEST_MS, Trust, probe_after},
+    outage::{Outages, SETTLE_MS, SHORTEST_MS, Trust, probe_after},
 };
 
 /// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
@@ -24,6 +24,7 @@ pub struct Senders {
     /// The end of the last outage that they were seen to have caught up with.
     resent_until: i64,
     look_at: i64,
+    probe_at: i64,
     /// The end of an outage, and the first metric that lacked samples of it.
     lagging: (i64, String),
 }
@@ -36,31 +37,48 @@ impl Evaluator {
         let last = self.state.time_ms.unwrap_or(created_ms).max(revived_ms);
         let failed =
             self.ruler.failed_writes.lock().clone().filter(|own| now < own.end + SETTLE_MS);
-        let (since, is_suspected) = match failed {
-            Some(failed) => (failed.start.min(last), true),
-            None if last + group.interval_ms() + LOST_TIME_MS < now => (last, true),
-            None if last < self.ruler.started_ms => self.follow_probes(last, now).await?,
-            None => (last, false),
+        let is_behind = last + group.interval_ms() + LOST_TIME_MS < now;
+        let is_suspected = failed.is_some() || is_behind;
+        if !is_suspected && last >= self.ruler.started_ms {
+            self.outages.get_mut().note(last..last, true);
+            return Ok(());
+        }
+        let probes = self.probes(last, now).await?;
+        *self.outages.get_mut() = match failed {
+            Some(failed) => retrace(failed.start.min(last)..failed.end, &probes, now),
+            None if is_behind => retrace(last..last, &probes, now),
+            None => {
+                let next = self.time_at(last) + self.stored.group.interval_ms();
+                let ((since, is_missed), mut own) =
+                    (follow_probes(last, &probes, next, now), Outages::default());
+                own.note(since..since, !is_missed);
+                own
+            }
         };
-        self.outages.get_mut().note(since..since, !is_suspected);
         Ok(())
     }
 
-    /// Up to when former evaluators probed on time after `last`, and whether a probe has been missed.
-    async fn follow_probes(&self, last: i64, now: i64) -> Result<(i64, bool)> {
+    async fn probes(&self, last: i64, now: i64) -> Result<Vec<i64>> {
         let stored = self.stored.clone();
         let probes = self.retrying(0, move |ruler, query| {
             let (stored, millis) = (stored.clone(), last..now.max(last));
             async move { checkpoint::probes(&*ruler.config.backend, &query, &stored, millis).await }
         });
-        let (next, mut worked_at) = (self.time_at(last) + self.stored.group.interval_ms(), last);
-        for at in probes.await?.unwrap_or_default() {
-            if at >= probe_after(worked_at, next).unwrap_or(next) + SHORTEST_MS {
-                return Ok((worked_at, true));
-            }
-            worked_at = at;
+        Ok(probes.await?.unwrap_or_default())
+    }
+
+    /// Shows a later evaluator that writes worked while this one waited. It does not show that
+    /// senders got through, so only a failure counts here.
+    pub async fn probe_while_waiting(&mut self) -> Result<()> {
+        let now = self.ruler.now_millis();
+        if now < self.senders.probe_at {
+            return Ok(());
         }
-        Ok((worked_at, probe_after(worked_at, next).is_none_or(|due| due < now)))
+        self.senders.probe_at = now + SHORTEST_MS;
+        match self.write_probe().await {
+            Ok(()) if self.ruler.now_millis() < self.senders.probe_at => Ok(()),
+            outcome => self.note_write(now, outcome),
+        }
     }
 
     pub fn trust(&self, time: i64) -> Trust {
@@ -144,4 +162,35 @@ impl Evaluator {
         timing.lookback += now - outage.start;
         Ok(matches!(self.read(text, timing).await?, Some(Data::Vector(late)) if late.is_empty()))
     }
+}
+
+/// Up to when former evaluators probed on time after `last`, and whether a probe has been missed.
+fn follow_probes(last: i64, probes: &[i64], next: i64, now: i64) -> (i64, bool) {
+    let mut worked_at = last;
+    for &at in probes {
+        if at >= probe_after(worked_at, next).unwrap_or(next) + SHORTEST_MS {
+            return (worked_at, true);
+        }
+        worked_at = at;
+    }
+    (worked_at, probe_after(worked_at, next).is_none_or(|due| due < now))
+}
+
+/// An outage that took at least `known` lasted until probes came steadily. So a move, which leaves
+/// only a short gap in them, does not begin the wait anew.
+fn retrace(known: Range<i64>, probes: &[i64], now: i64) -> Outages {
+    let (mut outages, mut worked_at) = (Outages::default(), known.start);
+    for &at in probes.iter().filter(|&&at| at > known.end).chain([&now]) {
+        if at - worked_at >= LOST_TIME_MS || worked_at == known.start {
+            outages = Outages::default();
+            outages.note(known.start..known.start, false);
+        } else if at - worked_at >= SHORTEST_MS * 3 / 2 || at == now {
+            outages.note(worked_at..worked_at, false);
+        }
+        if at < now {
+            outages.note(at..at, true);
+        }
+        worked_at = at;
+    }
+    outages
 }

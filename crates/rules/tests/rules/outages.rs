@@ -509,3 +509,13 @@ async fn assert_spike_fires_nothing(is_total: bool, rest: &str) {
     assert_eq!(cluster.alertmanager.ended(), NONE);
     assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Held"}"#]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_keep_moving_through_two_outages_end_nothing() {
+    assert_nothing_is_missed("30s", [200, 230], async |cluster, second| {
+        let is_out = (100..150).contains(&second) || (165..195).contains(&second);
+        cluster.faults.writes.store(is_out, Relaxed);
+        cluster.set_members(&[["a", "b"][second as usize / 20 % 2]]);
+    })
+    .await;
+}

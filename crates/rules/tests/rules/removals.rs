@@ -23,23 +23,24 @@ async fn an_ended_alert_goes_while_its_rule_is_renamed_again_and_again() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn ended_alerts_go_while_outages_follow_each_other() {
-    for is_renamed in [false, true] {
-        let cluster = Cluster::start(1).await;
-        let rule =
-            |name, to| json!({"alert": name, "expr": format!("({}) unless up", between(0, to))});
+async fn an_ended_alert_goes_while_its_group_keeps_moving_after_an_outage() {
+    for (input, is_renamed) in [("up", false), ("up", true), ("{job='any'}", false)] {
+        let cluster = Cluster::start(2).await;
+        let rule = |name, to| json!({"alert": name, "expr": format!("({}) unless {input}", between(0, to))});
         let rules = json!([rule("Over", 40), rule("On", 9999)]);
         cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
         cluster.wait(30).await;
-        for second in 30..200 {
-            cluster.faults.writes.store((second - 30) % 50 < 25, Relaxed);
+        for second in 30..170 {
+            cluster.faults.writes.store(second < 90, Relaxed);
+            cluster.set_members(&[["a", "b"][second / 25 % 2]]);
             if second == 45 && is_renamed {
                 cluster.store("ns", &file([group("new", "2s", rules.clone())])).await;
             }
             cluster.wait(1).await;
         }
-        assert_eq!(cluster.alertmanager.firing(), [ON], "{is_renamed}");
-        assert!(!cluster.alertmanager.ended().contains(&ON.into()), "{is_renamed}");
+        cluster.wait(15).await;
+        assert_eq!(cluster.alertmanager.firing(), [ON], "{input} {is_renamed}");
+        assert!(!cluster.alertmanager.ended().contains(&ON.into()), "{input} {is_renamed}");
     }
 }
 
@@ -89,8 +90,8 @@ async fn a_removed_rules_next_evaluator_fires_nothing_that_its_heir_has_resolved
     cluster.wait(30).await;
     cluster.stop("a");
     cluster.start_node("a");
-    for _ in 0..60 {
-        cluster.wait(1).await;
+    for _ in 0..600 {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         assert_eq!(cluster.alertmanager.firing(), NONE);
     }
 }
