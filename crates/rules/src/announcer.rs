@@ -5,13 +5,12 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use foldhash::HashSet;
 use parking_lot::Mutex;
 use treering_core::Labels;
 
 use crate::{
     Ruler,
-    alert::{self, Alert, Alerts},
+    alert::{Alert, Alerts},
     checkpoint::OUTAGE_TOLERANCE_MS,
     notifier::{Notice, RESEND_MS, Source},
 };
@@ -111,14 +110,10 @@ impl Announcer {
         self.send_due(rule, self.ruler.now_millis());
     }
 
-    pub fn renews(&self, id: u64) -> bool {
-        self.rules.lock().get(&id).is_some_and(|rule| !rule.alerts.is_empty())
-    }
-
-    /// Says no more of a removed rule's alerts that other rules' series show as firing.
-    pub fn cede(&self, id: u64, series: &HashSet<Labels>) {
+    /// Says no more of those alerts of a removed rule that another has taken over.
+    pub fn cede(&self, id: u64, is_taken: impl Fn(&Labels) -> bool) {
         if let Some(rule) = self.rules.lock().get_mut(&id) {
-            rule.alerts.retain(|labels, _| !alert::is_among(labels, series));
+            rule.alerts.retain(|labels, _| !is_taken(labels));
         }
     }
 
@@ -152,27 +147,15 @@ impl Announcer {
         released
     }
 
-    /// Resolves those alerts of a removed rule that have ended with it. A former evaluator may have
-    /// renewed those that are only `stored`.
-    pub fn retire(
-        &self,
-        id: u64,
-        source: Source,
-        stored: &Alerts,
-        has_ended: impl Fn(&Labels) -> bool,
-    ) {
-        let (sent, now) = (self.rules.lock().remove(&id), self.ruler.now_millis());
-        let (source, mut alerts) =
-            sent.map_or((Arc::new(source), BTreeMap::new()), |rule| (rule.source, rule.alerts));
-        for (labels, alert) in stored {
+    /// Resolves alerts of a removed rule, whichever evaluator has sent them.
+    pub fn resolve(&self, id: u64, source: Source, alerts: &Alerts) {
+        let own = self.rules.lock().get(&id).map(|rule| rule.source.clone());
+        let (source, now) = (own.unwrap_or_else(|| Arc::new(source)), self.ruler.now_millis());
+        self.cede(id, |labels| alerts.contains_key(labels));
+        for (labels, alert) in alerts {
             if let Some(notice) = notice(alert) {
-                alerts.entry(labels.clone()).or_insert((notice, None));
-            }
-        }
-        for (labels, (notice, _)) in alerts {
-            if notice.resolved_at.is_none() && has_ended(&labels) {
-                let notice = Notice { resolved_at: Some(now), ..notice };
-                self.ruler.notifier.send(&source, &labels, &notice, now);
+                let notice = Notice { resolved_at: Some(now.max(notice.fired_at)), ..notice };
+                self.ruler.notifier.send(&source, labels, &notice, now);
             }
         }
     }

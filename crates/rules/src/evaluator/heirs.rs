@@ -6,9 +6,11 @@ use treering_core::Result;
 
 use super::Evaluator;
 use crate::{
+    alert::Alerts,
     catalog::Stored,
     checkpoint::{Checkpoint, RuleState},
     group::Definition,
+    outage::Trust,
     rule::{Found, Rule},
 };
 
@@ -16,6 +18,7 @@ use crate::{
 const START_MARGIN_MS: i64 = 20_000;
 /// A group that is changed this long after the removal is not waited for.
 pub const MAX_MOVE_MS: i64 = 300_000;
+const MAX_ASKED_RULES: usize = 16;
 
 pub struct Heir {
     stored: Arc<Stored>,
@@ -102,32 +105,61 @@ impl Evaluator {
     }
 
     /// Whether a lack of samples at an heir's last time shows that it does not give them.
-    pub(super) async fn has_spoken(&self, heir: &Heir, removed: &RuleState) -> Result<bool> {
-        let (now, name) = (self.ruler.now_millis(), removed.name());
-        if heir.state.time_ms.is_none() || !heir.has_evaluated(name, now) {
-            return Ok(false);
-        }
+    pub(super) fn has_spoken(&self, heir: &Heir, removed: &RuleState) -> bool {
+        let (now, changed) = (self.ruler.now_millis(), heir.stored.changed_ms);
+        let has_passed = Some(heir.sampled_ms(now)) >= self.last_found(removed)
+            && heir.state.time_ms >= Some(changed);
+        // A group that began after an outage may know nothing of it.
+        let may_be_unaware = |settled| {
+            (self.stored.changed_ms - MAX_MOVE_MS..settled).contains(&changed)
+                && heir.state.time_ms < Some(settled)
+        };
+        heir.is_current(now)
+            && heir.has_evaluated(removed.name(), now)
+            && (has_passed || now >= heir.due_ms)
+            && self.trust_after(changed, 0) == Trust::Full
+            && !self.state.settled_ms.is_some_and(may_be_unaware)
+    }
+
+    /// In the time of samples.
+    fn last_found(&self, removed: &RuleState) -> Option<i64> {
         let fired = removed.alerts.values().filter_map(|alert| alert.fired_at).max();
-        let last = removed.sampled_ms.max(fired.map(|time| self.sample_time(time)));
-        let has_passed = Some(heir.sampled_ms(now)) >= last
-            && heir.state.time_ms >= Some(heir.stored.changed_ms);
-        if heir.is_current(now) {
-            return Ok(has_passed || now >= heir.due_ms);
-        } else if !has_passed || removed.alerts.is_empty() {
-            return Ok(false);
+        removed.sampled_ms.max(fired.map(|time| self.sample_time(time)))
+    }
+
+    /// The firing alerts of a removed rule that its heirs' rules find neither at `time` nor now.
+    pub(super) async fn unfound(
+        &self,
+        heirs: &[&Heir],
+        removed: &RuleState,
+        time: i64,
+    ) -> Result<Alerts> {
+        let mut alerts = Alerts::clone(&removed.alerts);
+        alerts.retain(|_, alert| alert.is_firing() && alert.fired_at <= Some(time));
+        let mut rules = Vec::new();
+        for heir in heirs {
+            let Stored { key, group, .. } = &*heir.stored;
+            let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();
+            let own =
+                heir.rules(removed.name()).flat_map(|own| Rule::new(key.language, group, own));
+            let own = own.filter(|rule| alerts.keys().any(|labels| rule.may_give(labels)));
+            rules.extend(own.map(|rule| (Arc::new(rule), shift)));
         }
-        // A group that is behind sends the alerts of the present, and stores none of them.
-        let Stored { key, group, .. } = &*heir.stored;
-        let time = now - group.query_offset_ms() + self.stored.group.query_offset_ms();
-        for rule in heir.rules(name).flat_map(|rule| Rule::new(key.language, group, rule)) {
-            let Ok(Found::All(holding)) = self.ask(&Arc::new(rule), time, 0).await? else {
-                return Ok(false);
-            };
-            let is_ours = |labels| removed.alerts.get(labels).is_some_and(|own| own.is_firing());
-            if holding.iter().any(|outcome| is_ours(&outcome.labels)) {
-                return Ok(false);
+        let may_keep = |rule: &Rule| rule.alerting.is_some_and(|own| own.keep_firing_ms > 0);
+        if rules.len() > MAX_ASKED_RULES || rules.iter().any(|(rule, _)| may_keep(rule)) {
+            return Ok(Alerts::new());
+        }
+        for time in [self.ruler.now_millis(), time] {
+            for (rule, shift) in &rules {
+                if alerts.is_empty() {
+                    break;
+                }
+                let Ok(Found::All(holding)) = self.ask(rule, time + shift, 0).await? else {
+                    return Ok(Alerts::new());
+                };
+                holding.iter().for_each(|outcome| _ = alerts.remove(&outcome.labels));
             }
         }
-        Ok(true)
+        Ok(alerts)
     }
 }

@@ -46,8 +46,10 @@ impl Evaluator {
         let (started, mut next) = (Instant::now(), self.state.clone());
         let is_news = is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time);
         let mut pass = self.pass(time, is_news);
-        // A new rule may have moved here, and what it does not find then ends.
-        if self.compiled().any(|(id, _)| !next.rules.contains_key(&id)) && self.reads_records() {
+        // A rule may have moved here, and what it does not find then ends.
+        let is_changed = next.changed_ms.is_some_and(|own| own != self.stored.changed_ms)
+            || self.compiled().any(|(id, _)| !next.rules.contains_key(&id));
+        if is_changed && self.reads_records() {
             self.confirm_ending(&mut pass).await?;
         }
         for (place, (id, rule)) in self.rules.iter().enumerate() {

@@ -8,8 +8,9 @@ use treering_core::{Labels, METRIC_NAME, Result};
 
 use super::{Evaluator, heirs::Heir};
 use crate::{
-    alert::{self, FOR_STATE_METRIC},
+    alert::{self, Alerts, FOR_STATE_METRIC},
     checkpoint::RuleState,
+    outage::Trust,
     output::Output,
 };
 
@@ -55,14 +56,29 @@ impl Evaluator {
             || Some(now) < next.settled_ms;
         let is_late = self.heirs_late_since.is_some_and(|since| now >= since + MAX_LATE_MS)
             && outage.is_none();
+        let mut has_ended = false;
         for (&id, state) in removed {
             let heirs = heirs.iter().filter(|heir| heir.rules(state.name()).next().is_some());
             let heirs = Vec::from_iter(heirs);
             let may_end = !may_still_move || heirs.iter().any(|heir| heir.has_twin(state));
             if may_end && self.retire(id, state, &heirs, is_late).await? {
+                self.announcer.forget(id);
                 next.rules.remove(&id);
-            } else if self.announcer.renews(id) {
-                self.announcer.cede(id, &self.fired_by_others(state).await?);
+                has_ended = true;
+            } else if state.worst() == Some("firing") {
+                let ceded = self.fired_by_others(state).await?;
+                self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
+                // Heirs may be behind for as long as outages follow each other.
+                let trusted = self.last_trusted(next.settled_ms).filter(|_| outage.is_some());
+                let Some(time) = trusted.filter(|_| may_end) else { continue };
+                let mut ended = self.unfound(&heirs, state, time).await?;
+                ended.retain(|labels, _| !alert::is_among(labels, &ceded));
+                if !ended.is_empty() {
+                    self.end(id, state, alert::series(&ended).collect()).await?;
+                    let alerts = &mut next.rules.entry(id).or_default().alerts;
+                    Arc::make_mut(alerts).retain(|labels, _| !ended.contains_key(labels));
+                    has_ended = true;
+                }
             }
         }
 
@@ -78,8 +94,7 @@ impl Evaluator {
         if self.rules.is_empty() {
             next.changed_ms = Some(changed);
         }
-        let has_changed =
-            next.rules.len() < self.state.rules.len() || next.settled_ms != self.state.settled_ms;
+        let has_changed = has_ended || next.settled_ms != self.state.settled_ms;
         self.commit(next);
         Ok(has_changed)
     }
@@ -91,6 +106,17 @@ impl Evaluator {
             .iter()
             .filter_map(|own| own.lock().unsettled(now))
             .max()
+    }
+
+    /// A late time, from the removal on, whose records have all been resent.
+    fn last_trusted(&self, settled_ms: Option<i64>) -> Option<i64> {
+        let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
+        let mut times = (changed..now).rev().step_by(LOOK_EVERY_MS[0] as usize).chain([changed]);
+        let is_settled = settled_ms.is_some_and(|settled| settled <= now)
+            && self.trust_after(now, i64::MAX) != Trust::None;
+        times
+            .find(|&time| self.trust_after(time, 0) == Trust::Full)
+            .or(is_settled.then_some(changed))
     }
 
     /// The time of a removed rule's last samples that are known.
@@ -119,10 +145,8 @@ impl Evaluator {
         heirs: &[&Heir],
         is_late: bool,
     ) -> Result<bool> {
-        for heir in heirs {
-            if !is_late && !self.has_spoken(heir, state).await? {
-                return Ok(false);
-            }
+        if !is_late && !heirs.iter().all(|heir| self.has_spoken(heir, state)) {
+            return Ok(false);
         }
         let mut ended = self.recorded_series(state, |_| true).await?;
         ended.extend(alert::series(&state.alerts));
@@ -137,9 +161,6 @@ impl Evaluator {
                     && heirs.iter().any(|heir| is_late || heir.may_have_given(millis, now))
             };
             let Some(foreign) = self.recorded_by_others(example, since, is_foreign).await? else {
-                if is_late {
-                    self.announcer.forget(id);
-                }
                 return Ok(is_late);
             };
             // An heir that has an alert as pending will neither renew nor resolve it.
@@ -165,11 +186,9 @@ impl Evaluator {
             self.store(&mut output, self.rules.len()).await?;
         }
         let ended: HashSet<Labels> = ended.into_iter().collect();
-        let has_ended = |alert: &Labels| {
-            !state.alerts.get(alert).is_some_and(|own| own.state().is_some())
-                || ended.contains(&alert.with(METRIC_NAME, FOR_STATE_METRIC))
-        };
-        self.announcer.retire(id, self.source(Arc::default()), &state.alerts, has_ended);
+        let mut alerts = Alerts::clone(&state.alerts);
+        alerts.retain(|labels, _| ended.contains(&labels.with(METRIC_NAME, FOR_STATE_METRIC)));
+        self.announcer.resolve(id, self.source(Arc::default()), &alerts);
         Ok(())
     }
 }

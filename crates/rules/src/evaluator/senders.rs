@@ -88,7 +88,7 @@ impl Evaluator {
         self.trust_after(time, self.senders.resent_until)
     }
 
-    fn trust_after(&self, time: i64, resent_until: i64) -> Trust {
+    pub(super) fn trust_after(&self, time: i64, resent_until: i64) -> Trust {
         let now = self.ruler.now_millis();
         let own = self.outages.lock().trust(time, now, resent_until);
         own.min(self.ruler.outages.lock().trust(time, now, resent_until))

@@ -137,3 +137,44 @@ async fn known_issue_an_alert_that_fired_for_lack_of_records_ends_although_its_n
     let expr = "absent_over_time(beat[5s])";
     assert_eq!(firing_after_replacement(expr, ("g", "Over", expr)).await, NONE, "it still fires");
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_heir_that_knows_nothing_of_an_outage_ends_nothing() {
+    for interval in ["2s", "1m"] {
+        let mut cluster = Cluster::start(1).await;
+        let rules = json!([{"alert": "On", "expr": "max_over_time(up[10s])"}]);
+        cluster.store("ns", &file([group("old", interval, rules.clone())])).await;
+        let mut backlog = Vec::new();
+        for second in 0..330 {
+            backlog.push((cluster.now_ms(), 1.0));
+            if !(100..195).contains(&second) {
+                cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+            }
+            match second {
+                100 => cluster.stop("a"),
+                150 => cluster.start_node("a"),
+                155 => cluster.store("ns", &file([group("new", interval, rules.clone())])).await,
+                _ => {}
+            }
+            cluster.wait(1).await;
+        }
+        assert_eq!(cluster.alertmanager.ended(), NONE, "{interval}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_ended_alert_goes_while_renames_and_outages_follow_each_other() {
+    let cluster = Cluster::start(1).await;
+    let rule = |name, to| json!({"alert": name, "expr": format!("({}) unless up", between(0, to))});
+    let rules = json!([rule("Over", 40), rule("On", 9999)]);
+    for second in 0..200 {
+        cluster.faults.writes.store(second >= 30 && (second - 30) % 50 < 25, Relaxed);
+        if second % 25 == 0 && second != 25 {
+            let name = format!("g{second}");
+            cluster.store("ns", &file([group(&name, "2s", rules.clone())])).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), [ON]);
+    assert!(!cluster.alertmanager.ended().contains(&ON.into()));
+}
