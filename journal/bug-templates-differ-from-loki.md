@@ -11,9 +11,11 @@
 8, as in Loki. `addf` and its kin compute with `bigdecimal`, where a float was rounded to look decimal: `subf 100.1 100` is 0.1. Case changes one
 character for one. A field of nothing is `<no value>`. Alerts' templates share all this.
 
-**Still different.** `int "1.9"` is 1 here, as in the source of Loki 3.7's `cast` library, but 0 in 3.5.8. `title` of the digraph `ǆ`, `%x` of a
-float, `%#g`, and `%q` of unassigned or formatting characters differ. `js` is refused by name.
+**Still different.** `int "1.9"` is 1 here, as in the source of Loki 3.7's `cast` library, but 0 in 3.5.8. `title` of the digraph `ǆ`
+differs. `js` is refused by name.
 
 **Test.** Sixteen more rows of `templates_give_what_they_give_in_go`, each with the text that `logcli` gave. All failed without the fix.
 
 **Cost.** One more library. Decimal arithmetic allocates. Not timed.
+
+**Second fix.** `%x` and `%b` of a float, `#` with a float or `%U`, zeros before `%c`, and `%q` of unassigned or formatting characters are now Go's too. Three more rows show it.

@@ -1,8 +1,9 @@
 //! `print`, `println` and `printf`, with Go's verbs.
 
-use std::fmt::Write;
+use std::{fmt::Write, sync::LazyLock};
 
 use itertools::Itertools;
+use regex::Regex;
 use treering_eval::text::general;
 
 use super::{Outcome, functions::Call, value::Value};
@@ -205,7 +206,7 @@ impl Style<'_> {
 fn formatted(value: Value<'_>, verb: char, style: Style<'_>) -> Option<(String, bool)> {
     let (mut text, may_fill) = match (value, verb) {
         (Value::Text(text), _) => (string(text, verb, style)?, true),
-        (Value::Int(number), _) => (integer(number, verb, style)?, false),
+        (Value::Int(number), _) => (integer(number, verb, style)?, matches!(verb, 'c' | 'q')),
         (Value::Float(number), _) => (float(number, verb, style)?, false),
         (Value::Bool(_), 't') | (Value::Time(_), 's') | (_, 'v') => (value.to_string(), true),
         _ => return None,
@@ -234,12 +235,19 @@ fn string(text: &str, verb: char, style: Style<'_>) -> Option<String> {
     })
 }
 
+/// Go's `strconv.IsPrint`.
+fn is_printable(character: char) -> bool {
+    static PRINTABLE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"[\pL\pM\pN\pP\pS ]").expect("it is a pattern"));
+    PRINTABLE.is_match(character.encode_utf8(&mut [0; 4]))
+}
+
 /// Go's `strconv.Quote`.
 fn quoted(text: &str, quote: char, only_ascii: bool) -> String {
     let mut out = String::from(quote);
     for character in text.chars() {
         let code = u32::from(character);
-        let is_hidden = only_ascii || character.is_control() || character.is_whitespace();
+        let is_hidden = only_ascii || !is_printable(character);
         let _ = match character {
             '\x07'..='\r' => write!(out, "\\{}", char::from(b"abtnvfr"[code as usize - 7])),
             _ if character == quote || character == '\\' => write!(out, "\\{character}"),
@@ -265,6 +273,12 @@ fn integer(number: i64, verb: char, style: Style<'_>) -> Option<String> {
         'b' => ("0b", format!("{size:b}")),
         'c' => return Some(character.into()),
         'q' => return Some(quoted(&character.to_string(), '\'', style.has('+'))),
+        'U' if style.has('#')
+            && i64::from(u32::from(character)) == number
+            && is_printable(character) =>
+        {
+            return Some(format!("U+{number:04X} '{character}'"));
+        }
         'U' => return Some(format!("U+{number:04X}")),
         _ => return None,
     };
@@ -286,11 +300,16 @@ fn float(number: f64, verb: char, style: Style<'_>) -> Option<String> {
     let precision = style.precision.map(|digits| digits.min(MAX_PRECISION));
     let decimals = precision.unwrap_or(6);
     let mut digits = match verb {
-        _ if !"eEfFgGv".contains(verb) => return None,
+        _ if !"beEfFgGvxX".contains(verb) => return None,
         _ if number.is_nan() => return Some(format!("{sign}NaN")),
         _ if number.is_infinite() => {
             return Some(format!("{}Inf", if sign.is_empty() { "+" } else { sign }));
         }
+        'b' => {
+            let (mantissa, exponent) = binary(size);
+            format!("{mantissa}p{exponent:+}")
+        }
+        'x' | 'X' => hexadecimal(size, precision),
         'f' | 'F' => format!("{size:.decimals$}"),
         'e' | 'E' => {
             let (digits, exponent) = scientific(size, decimals);
@@ -298,12 +317,52 @@ fn float(number: f64, verb: char, style: Style<'_>) -> Option<String> {
         }
         _ => precision.map_or_else(|| general(size), |digits| significant(size, digits.max(1))),
     };
+    if style.has('#') && !matches!(verb, 'b' | 'v') {
+        let least = if matches!(verb, 'g' | 'G' | 'x') { decimals } else { 0 };
+        digits = with_point(&digits, least);
+    }
     if verb.is_uppercase() {
         digits.make_ascii_uppercase();
     }
     let zeros =
         if style.fills() { style.width.saturating_sub(sign.len() + digits.len()) } else { 0 };
     Some([sign, &"0".repeat(zeros), &digits].concat())
+}
+
+/// A whole number, and the power of two that it is multiplied by.
+fn binary(size: f64) -> (u64, i32) {
+    match (size.to_bits() & ((1 << 52) - 1), (size.to_bits() >> 52) as i32) {
+        (fraction, 0) => (fraction, -1074),
+        (fraction, biased) => (fraction | 1 << 52, biased - 1075),
+    }
+}
+
+/// Go's `%x` of a float.
+fn hexadecimal(size: f64, decimals: Option<usize>) -> String {
+    let (mut mantissa, mut exponent) = binary(size);
+    let shift = mantissa.leading_zeros() - 11;
+    mantissa <<= shift;
+    exponent = if mantissa == 0 { 0 } else { exponent + 52 - shift as i32 };
+    if let Some(kept @ ..13) = decimals {
+        let unit = 1 << (52 - 4 * kept);
+        // A tie goes to the even.
+        mantissa = (mantissa + unit / 2 - 1 + mantissa / unit % 2) / unit * unit;
+        if mantissa == 1 << 53 {
+            (mantissa, exponent) = (1 << 52, exponent + 1);
+        }
+    }
+    let digits = format!("{mantissa:014x}");
+    let (fraction, width) = (digits[1..].trim_end_matches('0'), decimals.unwrap_or(0));
+    let number = format!("0x{}.{fraction:0<width$}", &digits[..1]);
+    format!("{}p{exponent:+03}", number.trim_end_matches('.'))
+}
+
+/// What `#` makes of a float: it has a point, and this many digits after any leading zeros.
+fn with_point(text: &str, least: usize) -> String {
+    let (number, exponent) = text.split_at(text.find('p').or(text.find('e')).unwrap_or(text.len()));
+    let count = number.trim_start_matches(['0', '.']).replace('.', "").len();
+    let zeros = "0".repeat(least.saturating_sub(count + usize::from(number == "0")));
+    [number, if number.contains('.') { "" } else { "." }, &zeros, exponent].concat()
 }
 
 /// Go's `%.3g`, for a `count` of 3.
