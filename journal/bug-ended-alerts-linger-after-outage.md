@@ -1,18 +1,23 @@
-# A removed rule's alerts lingered after a long outage (partly open)
+# A removed rule's alerts lingered after outages
 
 **Found by.** The outside check of alerts.
 
 **How it showed.** Five conditions ended in an outage of 260 s. Renames, kills and short outages followed, and the alerts went only four to five minutes later.
+CI's short run took 91 of its 100 s for the same reasons.
 
-**Cause.** There are two. A group's new evaluator does not send the alerts of a checkpoint that is over four minutes old, and a removed rule resolved only those that
-its evaluator had sent. The former evaluator had renewed them through the outage, so they were left to lapse. And no removed rule is ended within 60 s of an outage,
-while that run's faults were never so far apart.
+| Cause | Fix | Test, which failed before |
+| --- | --- | --- |
+| A removed rule resolved only the alerts that its present evaluator had sent | It also resolves those in its checkpoint | `a_rule_that_is_removed_after_a_long_outage_is_resolved_by_its_next_evaluator` |
+| It waited an interval and 20 s for each changed heir, so each rename began that anew | A checkpoint names the version of its group. The wait is over once each heir has evaluated its present rules. | `an_ended_alert_goes_while_its_rule_is_renamed_again_and_again` |
+| It ended nothing within 60 s of any outage | It waits that long for the first outage, and keeps the time in its checkpoint. Later ones hold it for 10 s. | `a_removed_rule_is_resolved_although_outages_follow_each_other`, `a_deleted_rule_ends_while_its_node_is_restarted_again_and_again` |
+| Each new heir waits for senders, so in a row of outages and renames none ever spoke | The removed rule asks its heirs' expressions itself, at a time whose records are complete and at the present | `an_ended_alert_goes_while_renames_and_outages_follow_each_other` |
+| A waiting group that moved took all the time since its last evaluation for one outage, and waited 60 s again | It probes while it waits, and the next evaluator reads from the probes when the outage ended | `an_ended_alert_goes_while_its_group_keeps_moving_after_an_outage` |
+| A group resolved nothing until it had caught up with the present | A past time resolves the alerts that no later evaluation has found | The same |
 
-**Fix.** A removed rule also resolves the alerts that are only in its checkpoint. It costs nothing.
+**Cost.** A small write every 4 s by each group that waits. A waiting removed rule reads its heirs' checkpoints every 4 to 30 s, and after an outage asks up to 16 of their rules twice.
+An edited group waits up to 60 s after an outage, as a new rule did.
 
-**Test.** `a_rule_that_is_removed_after_a_long_outage_is_resolved_by_its_next_evaluator`, which failed before.
+**What did not work.** Believing any heir that had evaluated the rule. On real nodes, one that was stored after a restart of all nodes knew of no outage, and evaluated before
+senders could have resent. The removed rule now judges an heir by the outages that it knows itself: `an_heir_that_knows_nothing_of_an_outage_ends_nothing`.
 
-**Still open.** While outages follow each other, a removed rule's alerts stay. `known_issue_a_removed_rule_is_resolved_although_outages_follow_each_other` is expected to fail.
-
-**What did not work.** Dropped on paper: not waiting once the groups of the same rule names are up to date. After an outage, the node of such a group may not yet know that it
-has gained the rule, and an alert that holds would be resolved.
+**What remains by design.** Outages of over 15 s with no write between them count as one, since senders may not have got through.

@@ -12,3 +12,9 @@ one that took its group began `for` again.
 **Cost.** In that hour, listing rules reads those alerts, as it did on 0.3.0. With more alerts than that, a later rollback, or a group that no old node has
 had, `for` still begins again.
 `known_issue_any_number_of_alerts_stay_where_the_release_before_reads_them` is expected to fail.
+
+**What does not work.** These were weighed, and none was built.
+
+- Keeping all alerts where 0.3.0 reads them. It reads them in one query, and [its group stops](bug-large-checkpoint-stops-group.md) once they pass `--query-memory`.
+- Keeping up to 1 MiB there always. [Listing rules](bug-rule-list-fails-with-many-alerts.md) then fails again.
+- Doing so only beside a node of 0.3.0. A member's entry in the map is the same in both releases, so that needs a new layout, and would not help a rollback.

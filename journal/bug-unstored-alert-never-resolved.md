@@ -1,4 +1,4 @@
-# An alert that was sent but never stored is left to lapse (open)
+# An alert that was sent but never stored was left to lapse (partly open)
 
 **Found by.** The outside check of alerts.
 
@@ -6,9 +6,18 @@
 was never told, and the alert lapsed after four minutes.
 
 **Cause.** Alerts are sent although writes fail, so no checkpoint may list one. A live group's next evaluator finds it again, since it makes up the times.
-A deleted group is stored without its rules, and ends only what its checkpoint has.
+A deleted group was stored without its rules, and ended only what its checkpoint had.
 
-**What was tried.** A deleted group now finishes its times on a node that still has its rules, which does not survive the kill. Keeping the rules of deleted
-groups for their hour would, but was dropped on paper: a tenant that stores and deletes groups would pass its limit on rules' memory many times over.
+**Fix.** A stored group keeps the alerting rules that it has lost or changed, for an hour. An evaluator whose checkpoint is older than that change evaluates them at the times
+between, and treats what fired as a removed rule's alerts. The outside check no longer excuses such alerts.
 
-**Test.** `known_issue_an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group` is expected to fail.
+**Test.** `an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group` and `an_alert_that_was_never_stored_ends_after_any_change_of_its_rule`, which failed before.
+
+**Cost.** Up to 8 MiB more of rules for a tenant, past which the oldest are dropped, and up to 200 queries for each such rule after a failure. Alertmanager may hear
+"resolved" for an alert that it never heard fire. A node of 0.3.0 drops the kept rules when it rewrites their object.
+
+**What did not work.** Finishing a deleted group's times on the node that still has its rules does not survive the kill.
+
+**Still open.** An alert such as `absent(up)` fires because writes fail, and the records come later. If its node is killed meanwhile, the bucket is the same as if that node had
+died before it sent anything, and no evaluation finds the alert. Only Alertmanager knows of it, and Treering never reads from one; that was not tried.
+`known_issue_an_alert_that_fired_for_lack_of_records_ends_although_its_node_is_killed` is expected to fail.

@@ -11,6 +11,7 @@
 //! - A checkpoint is stored only after all samples up to its time.
 //! - A series or alert ends only if writes work, senders have had time to catch up, and no other rule
 //!   gives it.
+//! - A removed rule answers for an alert until it has ended it, or another rule has fired it.
 //! - Evaluators never talk to each other.
 
 mod alert;
