@@ -53,6 +53,10 @@ pub struct Evaluator {
     /// Its part of [`Ruler::alert_bytes`].
     alert_bytes: usize,
     checkpointed_at: Timestamp,
+    /// Up to then, other evaluators may have sent alerts.
+    resumed_ms: i64,
+    /// The [`Stored::changed_ms`] up to which those have been sought for former rules.
+    recalled_ms: Option<i64>,
     /// When to look again whether removed rules can be ended.
     retire_at: i64,
     /// Since when that has waited for groups which are behind, although writes work.
@@ -96,6 +100,8 @@ impl Evaluator {
             outages: Default::default(),
             alert_bytes: 0,
             checkpointed_at: Timestamp::MIN,
+            resumed_ms: now,
+            recalled_ms: state.changed_ms,
             retire_at: 0,
             heirs_late_since: None,
             stored,
@@ -104,7 +110,6 @@ impl Evaluator {
         this.follow_twins();
         this.suspect_outage(now).await?;
         this.announce_stored(now).await?;
-        this.recall_unstored().await?;
         Ok(this)
     }
 

@@ -19,9 +19,13 @@ const MAX_TIMES: i64 = 200;
 impl Evaluator {
     /// They become those of a removed rule, which ends them unless another gives them.
     pub(super) async fn recall_unstored(&mut self) -> Result<()> {
+        if self.recalled_ms == Some(self.stored.changed_ms) {
+            return Ok(());
+        }
         let mut next = self.state.clone();
-        let is_unknown = |former: &&Former| self.state.changed_ms < Some(former.until_ms);
-        for former in self.stored.former.iter().filter(is_unknown) {
+        let is_unknown = |former: &&Former| self.recalled_ms < Some(former.until_ms);
+        let is_behind = self.state.time_ms < Some(self.resumed_ms);
+        for former in self.stored.former.iter().filter(is_unknown).filter(|_| is_behind) {
             for definition in &former.group.rules {
                 let Ok(rule) = Rule::new(self.stored.key.language, &former.group, definition)
                 else {
@@ -38,6 +42,7 @@ impl Evaluator {
             }
         }
         self.commit(next);
+        self.recalled_ms = Some(self.stored.changed_ms);
         Ok(())
     }
 
@@ -52,7 +57,7 @@ impl Evaluator {
         let mut alerts = Alerts::clone(&stored);
 
         let interval = group.interval_ms();
-        let end = self.ruler.now_millis().min(former.until_ms + KNOWN_WITHIN_MS);
+        let end = self.resumed_ms.min(former.until_ms + KNOWN_WITHIN_MS);
         let start = self.state.time_ms.unwrap_or(self.stored.created_ms);
         let first = group.time_at(self.id, start.max(end - MAX_TIMES * interval)) + interval;
         let shift = self.stored.group.query_offset_ms() - group.query_offset_ms();

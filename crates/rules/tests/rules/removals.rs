@@ -178,3 +178,21 @@ async fn an_ended_alert_goes_while_renames_and_outages_follow_each_other() {
     assert_eq!(cluster.alertmanager.firing(), [ON]);
     assert!(!cluster.alertmanager.ended().contains(&ON.into()));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_was_never_stored_ends_if_its_rule_goes_while_the_next_evaluator_waits() {
+    let mut cluster = Cluster::start(1).await;
+    let rule = |name| json!([{"alert": name, "expr": format!("({}) unless up", between(25, 45))}]);
+    cluster.store("ns", &file([group("g", "2s", rule("Over"))])).await;
+    cluster.wait(20).await;
+    cluster.faults.writes.store(true, Relaxed);
+    cluster.wait(20).await;
+    cluster.stop("a");
+    cluster.faults.writes.store(false, Relaxed);
+    cluster.wait(20).await;
+    cluster.start_node("a");
+    cluster.wait(4).await;
+    cluster.store("ns", &file([group("g", "2s", json!([]))])).await;
+    cluster.wait(90).await;
+    assert_eq!(cluster.alertmanager.ended(), [OVER]);
+}
