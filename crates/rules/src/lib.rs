@@ -19,6 +19,7 @@ mod announcer;
 mod api;
 mod catalog;
 mod checkpoint;
+mod clock;
 mod evaluator;
 mod group;
 mod notifier;
@@ -43,7 +44,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use treering_core::{Backend, Error, Query, Result, Sink, Tenant, Timestamp};
 
-use self::{catalog::Catalog, notifier::Notifier, outage::Outages};
+use self::{catalog::Catalog, clock::Jumps, notifier::Notifier, outage::Outages};
 
 /// Work that needs a [`Query`].
 pub type Job = Box<dyn FnOnce(Query) -> BoxFuture<'static, ()> + Send>;
@@ -85,6 +86,7 @@ pub struct Ruler {
     started_ms: i64,
     /// When this node could get no fresh map.
     outages: Mutex<Outages>,
+    jumps: Mutex<Jumps>,
     /// When one of its groups last could not write, for the groups that start after that.
     failed_writes: Mutex<Option<Range<i64>>>,
     /// What the alerts of its groups take.
@@ -96,7 +98,7 @@ pub struct Ruler {
 impl Ruler {
     pub fn new(config: Config) -> Arc<Self> {
         let (catalog, notifier) = (Catalog::new(config.store.clone()), Notifier::new(&config));
-        let (started_ms, (outages, failed_writes, alert_bytes)) =
+        let (started_ms, (outages, jumps, failed_writes, alert_bytes)) =
             (config.host.time().millis(), Default::default());
         let yaml_turn = Arc::new(Semaphore::new(1));
         Arc::new(Self {
@@ -105,6 +107,7 @@ impl Ruler {
             notifier,
             started_ms,
             outages,
+            jumps,
             failed_writes,
             alert_bytes,
             yaml_turn,
@@ -130,12 +133,22 @@ impl Ruler {
 
     async fn evaluators(&self) -> Result<Vec<String>> {
         let (started, evaluators) = (self.now_millis(), self.config.host.evaluators().await);
-        self.outages.lock().note(started..self.now_millis(), evaluators.is_ok());
+        let now = self.now_millis();
+        self.outages.lock().note(started..now, evaluators.is_ok());
+        if evaluators.is_err() {
+            self.jumps.lock().note_failure(started);
+        }
         evaluators
     }
 
+    /// It may lock `outages`.
     fn now_millis(&self) -> i64 {
-        self.config.host.time().millis()
+        let mut jumps = self.jumps.lock();
+        let now = self.config.host.time().millis();
+        if let Some(outage) = jumps.read(now) {
+            self.outages.lock().note(outage, true);
+        }
+        now
     }
 }
 

@@ -184,6 +184,9 @@ impl Evaluator {
     fn note_write<T>(&self, started: i64, outcome: Result<T>) -> Result<T> {
         let (mut outages, now) = (self.outages.lock(), self.ruler.now_millis());
         outages.note(started..now, outcome.is_ok());
+        if outcome.is_err() {
+            self.ruler.jumps.lock().note_failure(started);
+        }
         if let Some(since) = outages.failing_since().filter(|since| since + SHORTEST_MS <= now) {
             *self.ruler.failed_writes.lock() = Some(since..now);
         }

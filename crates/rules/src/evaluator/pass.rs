@@ -121,8 +121,9 @@ impl Evaluator {
     /// Whether it may read what another group has yet to record after an outage. While writes fail,
     /// that is as old as all else, and alerts go by what there is.
     fn reads_waiting_group(&self, rule: &Rule, time: i64) -> bool {
-        let is_back = !self.writes_are_failing()
-            || self.ruler.outages.lock().unsettled(self.ruler.now_millis()).is_some();
+        let now = self.ruler.now_millis();
+        let is_back =
+            !self.writes_are_failing() || self.ruler.outages.lock().unsettled(now).is_some();
         if !is_back || self.trust(time) == Trust::Full {
             return false;
         }

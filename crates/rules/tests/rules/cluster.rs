@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -43,6 +43,8 @@ pub struct Faults {
     pub refused_samples: AtomicBool,
     /// A query may hold only 6 MiB.
     pub little_memory: AtomicBool,
+    /// Unless it is 0, nodes' time stands here until a clock that is 90 s slow passes it.
+    pub map_time_ms: AtomicI64,
 }
 
 struct World {
@@ -98,7 +100,10 @@ struct Node(Arc<World>, String);
 #[async_trait]
 impl Host for Node {
     fn time(&self) -> Timestamp {
-        self.0.time()
+        match self.0.faults.map_time_ms.load(Relaxed) {
+            0 => self.0.time(),
+            millis => Timestamp::from_millis(millis.max(self.0.time().millis() - 90_000)),
+        }
     }
 
     async fn evaluators(&self) -> Result<Vec<String>> {

@@ -519,3 +519,18 @@ async fn groups_that_keep_moving_through_two_outages_end_nothing() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_time_stood_still_in_an_outage_waits_for_senders() {
+    for (end, is_total) in [(140, true), (220, true), (220, false)] {
+        assert_nothing_is_missed("5s", [end + 6, end + 30], async |cluster, second| {
+            cluster.faults.writes.store((100..end).contains(&second), Relaxed);
+            cluster.faults.reads.store((100..end).contains(&second) && is_total, Relaxed);
+            if second == 100 || second == end + 2 {
+                let millis = if second == 100 { cluster.now_ms() } else { 0 };
+                cluster.faults.map_time_ms.store(millis, Relaxed);
+            }
+        })
+        .await;
+    }
+}
