@@ -106,11 +106,18 @@ impl Database {
         self.state.read(|state| state.tables.iter().zip(held).map(lasting).sum())
     }
 
-    /// Flushes every table that has at least `bytes` in the log, to free memory.
+    /// Flushes every table that has at least `bytes` in the log, or has grown as if it had, to free
+    /// memory. A series' first sample after a flush takes far more memory than log.
     pub fn flush_larger_than(&self, bytes: u64) {
-        let is_large = |table: &TableState| table.applied_bytes - table.frozen_bytes >= bytes;
+        let held = *self.memory_bytes.lock();
+        let is_large = |(table, held): &(&mut TableState, u64)| {
+            let logged = table.applied_bytes - table.frozen_bytes;
+            let is_flushing = table.frozen_bytes > table.flushed_bytes;
+            let has_grown = *held >= table.resident_bytes + bytes * MEMORY_PER_LOG_BYTE;
+            logged >= bytes || (logged > 0 && has_grown && !is_flushing)
+        };
         self.state.update(|state| {
-            state.tables.iter_mut().filter(|table| is_large(table)).for_each(TableState::flush_now);
+            state.tables.iter_mut().zip(held).filter(is_large).for_each(|own| own.0.flush_now());
         });
     }
 

@@ -308,3 +308,19 @@ fn connections_that_stop_in_mid_request_stay_within_the_memory_and_keep_nobody_o
         }
     }
 }
+
+/// A series' first sample after a flush takes far more memory than log.
+#[test]
+fn one_sample_each_of_many_series_does_not_wait_for_the_timed_flush() {
+    let flags = [("TREERING_MEMORY", "256MiB"), ("TREERING_TENANT_SERIES", "500000")];
+    let cluster = Cluster::start(1, &flags);
+    let url = cluster.url(0);
+    for first in [0, 1].map(|_| (0..500_000).step_by(5000)).into_iter().flatten() {
+        let one = |n: u32| {
+            let (name, pod) = (format!("m{}", n % 50), n.to_string());
+            series(&[("__name__", &name), ("pod", &pod)], &[(now_millis(), 1.0)])
+        };
+        let request = remote_write(url, (first..first + 5000).map(one).collect());
+        assert_eq!(deliver(request).0, 204);
+    }
+}
