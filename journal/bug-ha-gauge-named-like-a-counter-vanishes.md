@@ -29,6 +29,18 @@ order invents none. Only what the lag puts outside the gap is hidden, which with
 
 **Test.** `a_steady_lag_neither_adds_a_fall_nor_leaves_a_longer_hole_than_itself` generates 3,000 histories, and failed before the fix.
 
+**Measured** on one node, with 300 generated pairs in each row, scrapes of 15 to 60 s with jitter, and one outage. Each cell is the pairs with an invented reset, and then those
+with a hole of over three intervals beyond the lag. Lags are up to 180 s.
+
+| Series | Lag | 0.3.0 | Before | After |
+| --- | --- | --- | --- | --- |
+| A counter that seldom restarts | None | 0, 0 | 0, 69 | 0, 0 |
+| | Some | 1, 0 | 0, 52 | 0, 0 |
+| A crash loop named `_total` | None | 0, 0 | 0, 226 | 0, 1 |
+| | Some | 66, 10 | 24, 157 | 1, 7 |
+| The same with no suffix | Some | 89, 9 | 163, 18 | 4, 0 |
+| A CPU counter that restarts do not halve | Some | 30, 10 | 85, 15 | 7, 0 |
+
 **Cost.** A gauge that climbs and falls back loses as many fillers as its replica lags, whatever its name. With a lag, each edge of a gap takes up to 80 passes over 20 minutes of samples, most of which end at once.
 
 **What remains.** A lag cannot be measured if the replicas do not overlap, if it changes, or if they scrape more often than every 5 s. Without overlap no rule is right. Let the first

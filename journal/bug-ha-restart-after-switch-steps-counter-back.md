@@ -42,7 +42,8 @@ replica had missed a whole run. So a known counter's fillers are also hidden bes
 counter, and two cases that had been thought beyond telling: `a_counter_with_a_gauges_name_that_restarts_thrice_falls_only_thrice` and
 `a_counter_that_seldom_rises_and_restarts_twice_falls_only_twice`.
 
-**What remains.** Where no one lag fits, those counters are still taken for gauges. And a target that restarts like clockwork, as often as the replica lags, has no fix:
+**What remains.** Where no one lag fits, those counters are still taken for gauges. Seed 71,774 of the generated crash loops, the only one of 80,000, also steps back there: each replica has one reading of a run.
+And a target that restarts like clockwork, as often as the replica lags, has no fix:
 
 | | One history | Another |
 | --- | --- | --- |
