@@ -1,12 +1,15 @@
-# Lines that differ only in bytes that are not UTF-8 can count once (open)
+# Lines that differed only in bytes that are not UTF-8 counted once
 
 **Found by** comparing the manual's rule for such bytes with its promise that distinct inputs stay distinct.
 
-**How it shows.** Two requests each have a line of one stream and nanosecond, in Latin-1: `cafè` and `café`. Both are acknowledged, and one line is returned.
+**How it showed.** Two requests each had a line of one stream and nanosecond, in Latin-1: `cafè` and `café`. Both were acknowledged, and one line was returned.
 
-**Cause.** Such bytes become U+FFFD before a line's identity is taken, so these are [identical lines](bug-identical-lines-merged.md).
+**Cause.** Such bytes became U+FFFD before a line's identity was taken, so these were [identical lines](bug-identical-lines-merged.md).
 
-**No fix has been tried.** A hash of the bytes as sent could go into the line's origin or metadata. That changes the identity of every such line, so without
-an alias a resend across the upgrade would double, which is likelier than the merge.
+**Fix.** A line that shows U+FFFD in its text, its metadata or its stream's labels has a hash of those fields, as they were sent, in its origin (`ingest/gaps.rs`).
+The hash is the same in any batch, and the origins of earlier releases are its aliases. A hash in the metadata would have shown in answers, and had no alias.
 
-**Test.** `known_issue_lines_that_differ_only_in_bytes_that_are_not_utf_8_both_count`, in `e2e/translation.rs`, is expected to fail.
+**Tests.** `e2e/broken_text.rs` sends each protocol and field, and failed before. `crates/logs/tests/repeats` has each kind of clock, new batches and the upgrade.
+
+**Cost.** Each line is searched for U+FFFD. Such a line can now count twice if it is resent [during a rolling upgrade](bug-rolling-upgrade-doubles-lines.md),
+or in another protocol while its stream's labels are not UTF-8. One that an earlier release stored still hides its later twins.

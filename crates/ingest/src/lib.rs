@@ -7,6 +7,7 @@ mod admission;
 mod body;
 mod counts;
 mod decoded;
+mod gaps;
 mod grpc;
 mod gzip;
 mod http;

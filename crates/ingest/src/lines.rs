@@ -42,18 +42,28 @@ pub(crate) struct Lines<'a> {
     stream: Result<Option<String>, (Reason, String)>,
     /// The metadata of a line that came with none.
     level_alone: String,
+    /// The hash of the stream's [gaps](crate::gaps), if its labels show any.
+    stream_gaps: Option<u64>,
 }
 
 impl<'a> Lines<'a> {
     pub fn new(context: &'a Context<'a>, body_bytes: usize) -> Self {
         let mut batch = LogBatchBuilder::new(context.tenant);
         batch.reserve(body_bytes);
-        let (refusals, expanded_bytes, level_alone) = Default::default();
-        Self { context, batch, refusals, expanded_bytes, stream: Ok(None), level_alone }
+        let (refusals, expanded_bytes, level_alone, stream_gaps) = Default::default();
+        Self {
+            context,
+            batch,
+            refusals,
+            expanded_bytes,
+            stream: Ok(None),
+            level_alone,
+            stream_gaps,
+        }
     }
 
     /// Starts the stream that the next lines belong to.
-    pub fn stream(&mut self, labels: &mut LabelSet) -> Result<()> {
+    pub fn stream(&mut self, labels: &mut LabelSet, gaps: impl FnOnce() -> u64) -> Result<()> {
         if labels.get(SERVICE_NAME).is_none() {
             let service = labels.first_of(&SERVICE_LABELS);
             let service = service.unwrap_or("unknown_service").to_owned();
@@ -66,6 +76,7 @@ impl<'a> Lines<'a> {
         let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
         let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
+        self.stream_gaps = shows_gaps(packed.packed()).then(gaps);
         self.stream = check_label_limits(&packed, packed.clone().count()).map(|()| level);
         if self.stream.is_ok() {
             self.batch.stream(packed);
@@ -83,8 +94,14 @@ impl<'a> Lines<'a> {
         self.refusals.add(Reason::Malformed, 1, cause);
     }
 
-    /// Adds a line. `metadata` is left as it was given.
-    pub fn push(&mut self, time: Timestamp, line: &str, metadata: &mut LabelSet) -> Result<()> {
+    /// Adds a line. `metadata` is left as it was given. `gaps` hashes [those](crate::gaps) of both.
+    pub fn push(
+        &mut self,
+        time: Timestamp,
+        line: &str,
+        metadata: &mut LabelSet,
+        gaps: impl FnOnce() -> u64,
+    ) -> Result<()> {
         let stream_level = match &self.stream {
             Ok(level) => level.as_deref(),
             Err((reason, cause)) => {
@@ -117,7 +134,11 @@ impl<'a> Lines<'a> {
             });
         } else {
             self.context.memory.keep(LINE_ROW_BYTES)?;
+            let own = (shows_gaps(line) || shows_gaps(packed.packed())).then(gaps);
             self.batch.push(time, line, packed);
+            if let Some(gaps) = self.stream_gaps.into_iter().chain(own).reduce(u64::wrapping_add) {
+                self.batch.set_gaps(gaps);
+            }
         }
         self.expanded_bytes += bytes.max(metadata.given_bytes());
         metadata.truncate(given);
@@ -131,6 +152,11 @@ impl<'a> Lines<'a> {
             self.expanded_bytes,
         )
     }
+}
+
+#[inline]
+fn shows_gaps(text: &str) -> bool {
+    !text.is_ascii() && text.contains("\u{fffd}")
 }
 
 fn add_level(metadata: &mut LabelSet, stream_level: Option<&str>, line: &str) {

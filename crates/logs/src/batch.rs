@@ -38,6 +38,8 @@ pub(crate) struct Row {
     pub ordinal: u64,
     pub time: Timestamp,
     pub text: Range<usize>,
+    /// A hash of the bytes that U+FFFD stands for in it or its stream. Zero only if there is none.
+    pub gaps: u32,
 }
 
 impl LogBatchBuilder {
@@ -76,7 +78,12 @@ impl LogBatchBuilder {
         let texts = &mut self.batch.texts;
         let start = texts.len();
         put_text(line, metadata, texts);
-        self.batch.rows.push(Row { stream, ordinal: 0, time, text: start..texts.len() });
+        self.batch.rows.push(Row { stream, ordinal: 0, time, text: start..texts.len(), gaps: 0 });
+    }
+
+    /// Says that the last entry or its stream has U+FFFD, with a hash of what was sent in its place.
+    pub fn set_gaps(&mut self, hash: u64) {
+        self.batch.rows.last_mut().expect("an entry was added").gaps = (hash as u32).max(1);
     }
 
     /// Ends a request of log lines, whose clocks may have only whole seconds.

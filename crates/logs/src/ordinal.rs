@@ -20,6 +20,10 @@ const HASH_BITS: u32 = 37;
 const FORMAT_2_FIRST: u64 = 1 << 38;
 /// The bits of that hash that a placed origin has too.
 const FORMAT_2_MASK: u64 = (1 << 14) - 1;
+/// Set in the origin of a line with U+FFFD that is known by its content, above its gaps' hash.
+const GAPS: u64 = 1 << 37;
+/// Set with that, in place of [`Origin::OBSERVED`].
+const GAPS_OBSERVED: u64 = 1 << 36;
 
 /// Two hashes of a request.
 #[derive(Clone, Copy, Default)]
@@ -44,7 +48,7 @@ pub(crate) struct Origin(u64);
 
 impl Origin {
     /// A line at a finer time, and any line of format 1.
-    const NONE: Self = Self(0);
+    pub const NONE: Self = Self(0);
     /// Format 2's, for a second that begins inside its request.
     const FORMAT_2_LATER: Self = Self(1);
     /// A fine clock's line that falls on a whole second.
@@ -60,6 +64,32 @@ impl Origin {
         Self(PLACED | (place as u64) << HASH_BITS | order | lines)
     }
 
+    /// For a line that has U+FFFD in place of bytes with this hash.
+    pub fn with_gaps(self, hash: u32) -> Self {
+        let hash = u64::from(hash);
+        match self {
+            Self::NONE | Self::BY_CHANCE => Self(GAPS | hash),
+            Self::OBSERVED => Self(GAPS | GAPS_OBSERVED | hash),
+            // Format 2 needs no bits of it, so these can name its copy that is known by content.
+            _ if self.place() == Place::Unsure as u64 => {
+                Self(self.0 & !FORMAT_2_MASK | hash & FORMAT_2_MASK)
+            }
+            _ => self,
+        }
+    }
+
+    fn place(self) -> u64 {
+        (self.0 & !PLACED) >> HASH_BITS
+    }
+
+    fn has_gaps(self) -> bool {
+        self.0 & (PLACED | FORMAT_2_FIRST | GAPS) == GAPS
+    }
+
+    fn as_gaps(self) -> Self {
+        Self(GAPS | self.0 & FORMAT_2_MASK)
+    }
+
     pub fn first_ordinal(self) -> u64 {
         self.0 << COUNT_BITS
     }
@@ -70,14 +100,17 @@ impl Origin {
 
     /// The origins that a copy of this line may have, besides its own.
     fn aliases(self) -> [Option<Self>; 3] {
+        let of_observed = [Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST)];
         let others = match self {
             Self::BY_CHANCE => [None, None],
-            Self::OBSERVED => [Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST)],
+            Self::OBSERVED => of_observed,
+            _ if self.has_gaps() && self.0 & GAPS_OBSERVED != 0 => of_observed,
+            _ if self.has_gaps() => [None, None],
             _ if self.0 & PLACED == 0 => return [None; 3],
-            _ => match (self.0 & !PLACED) >> HASH_BITS {
+            _ => match self.place() {
                 place if place == Place::First as u64 => [Some(self.as_format_2_first()), None],
                 place if place == Place::Later as u64 => [Some(Self::FORMAT_2_LATER), None],
-                _ => [Some(Self::BY_CHANCE), None],
+                _ => [Some(Self::BY_CHANCE), Some(self.as_gaps())],
             },
         };
         [Some(Self::NONE), others[0], others[1]]
@@ -86,6 +119,7 @@ impl Origin {
     /// What others' aliases call it.
     fn names(self) -> [Option<Self>; 2] {
         match self.0 & (PLACED | FORMAT_2_FIRST) {
+            0 if self.has_gaps() => [Some(self.as_gaps()), None],
             0 => [Some(self), None],
             FORMAT_2_FIRST => [Some(self.as_format_2_first()), Some(Self::ANY_FORMAT_2_FIRST)],
             _ => [None, None],
@@ -170,7 +204,8 @@ pub(crate) fn count_identical(rows: &mut [Row], texts: &[u8]) {
     let mut counts = HashMap::new();
     let instants = rows.chunk_by_mut(|a, b| (a.stream, a.time) == (b.stream, b.time));
     for row in instants.filter(|rows| rows.len() > 1).flatten() {
-        let count = counts.entry((row.stream, row.time, &texts[row.text.clone()])).or_insert(0);
+        let line = (row.stream, row.time, row.ordinal, &texts[row.text.clone()]);
+        let count = counts.entry(line).or_insert(0);
         row.ordinal += std::mem::replace(count, *count + 1);
     }
 }

@@ -69,8 +69,10 @@ pub(crate) fn set_origins(
                     name.map_or_else(|| of(Place::Unsure), |name| Origin::of(name, Place::Unsure))
                 }
                 None if is_whole => Origin::BY_CHANCE,
+                None if row.gaps != 0 => Origin::NONE,
                 None => continue,
             };
+            let origin = if row.gaps == 0 { origin } else { origin.with_gaps(row.gaps) };
             ordinals.push((at, origin.first_ordinal()));
         }
         start += stream.len();
@@ -86,7 +88,7 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
         for row in stream {
             let own = xxh3_64_with_seed(&texts[row.text.clone()], seed ^ row.time.0 as u64);
             request.lines = request.lines.wrapping_add(own);
-            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain);
+            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain ^ u64::from(row.gaps));
         }
         request.order = request.order.wrapping_add(chain);
     }
@@ -171,7 +173,7 @@ impl<'a> Storm<'a> {
         let mut instants = BTreeMap::new();
         for row in rows {
             let chain = instants.entry(row.time).or_insert(row.time.0 as u64);
-            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain);
+            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain ^ u64::from(row.gaps));
         }
         Some(Self { edges, instants, texts })
     }

@@ -2,6 +2,7 @@
 
 use std::{borrow::Cow, fmt};
 
+use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
 use treering_core::{Error, Result, Timestamp};
@@ -9,6 +10,7 @@ use treering_core::{Error, Result, Timestamp};
 use super::{push_metadata, start_stream};
 use crate::{
     decoded::{Context, Decoded, excerpt},
+    gaps::{self, Repaired},
     label_set::LabelSet,
     lines::{Lines, text},
 };
@@ -37,13 +39,13 @@ struct Entry<'a>(
 );
 
 pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
-    let body = text(body);
-    let body = body.trim_start_matches('\u{feff}');
+    let repaired = Repaired::new(body);
+    let body = repaired.text.trim_start_matches('\u{feff}');
     let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
     // Setting each stream apart takes one more pass, and so waits until one is bad.
     if let Ok(Push { streams }) = serde_json::from_str(body) {
         for stream in streams.into_iter().flatten() {
-            push_stream(&mut lines, &mut labels, stream)?;
+            push_stream(&mut lines, &mut labels, &repaired, stream)?;
         }
         return Ok(lines.finish());
     }
@@ -51,7 +53,7 @@ pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded>
         .map_err(|error| Error::Invalid(format!("the body is not a Loki push in JSON: {error}")))?;
     for json in push.streams.into_iter().flatten() {
         match Stream::deserialize(json) {
-            Ok(stream) => push_stream(&mut lines, &mut labels, stream)?,
+            Ok(stream) => push_stream(&mut lines, &mut labels, &repaired, stream)?,
             Err(error) => lines.malformed_line(|| cause(error, json)),
         }
     }
@@ -62,14 +64,19 @@ fn cause(error: serde_json::Error, json: &RawValue) -> String {
     format!("{error} of {}", excerpt(json.get()))
 }
 
-fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Stream<'_>) -> Result<()> {
+fn push_stream(
+    lines: &mut Lines<'_>,
+    labels: &mut LabelSet,
+    body: &Repaired<'_>,
+    stream: Stream<'_>,
+) -> Result<()> {
     match read_labels(stream.stream, labels) {
-        Ok(()) => start_stream(lines, labels)?,
+        Ok(()) => start_stream(lines, labels, || label_gaps(body, stream.stream))?,
         Err(error) => lines.malformed_stream(cause(error, stream.stream.unwrap_or(RawValue::NULL))),
     }
     for json in stream.values.into_iter().flatten().flatten() {
         match read_entry(json, labels) {
-            Ok((time, line)) => lines.push(time, &line, labels)?,
+            Ok((time, line)) => lines.push(time, &line, labels, || entry_gaps(body, json))?,
             Err(error) => lines.malformed_line(|| cause(error, json)),
         }
     }
@@ -119,6 +126,40 @@ fn read_labels(json: Option<&RawValue>, labels: &mut LabelSet) -> serde_json::Re
 
     labels.clear();
     json.map_or(Ok(()), |json| json.deserialize_map(Visitor(labels)))
+}
+
+fn entry_gaps(body: &Repaired<'_>, entry: &RawValue) -> u64 {
+    let parts = Vec::<&RawValue>::deserialize(entry).unwrap_or_default();
+    let line = parts.get(1).map_or(0, |line| gaps::of_text(&sent_string(body, line)));
+    line.wrapping_add(label_gaps(body, parts.get(2).copied()))
+}
+
+fn label_gaps(body: &Repaired<'_>, labels: Option<&RawValue>) -> u64 {
+    struct Visitor<'a>(&'a Repaired<'a>);
+
+    impl<'de> de::Visitor<'de> for Visitor<'_> {
+        type Value = u64;
+
+        fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+            f.write_str("an object of labels")
+        }
+
+        fn visit_map<A: de::MapAccess<'de>>(self, mut map: A) -> Result<u64, A::Error> {
+            let mut sum = 0u64;
+            while let Some((name, value)) = map.next_entry()? {
+                let value = gaps::of_text(&sent_string(self.0, value));
+                sum = sum.wrapping_add(gaps::named(&sent_string(self.0, name), value));
+            }
+            Ok(sum)
+        }
+    }
+
+    labels.and_then(|json| json.deserialize_map(Visitor(body)).ok()).unwrap_or(0)
+}
+
+/// Empty for any other value.
+fn sent_string(body: &Repaired<'_>, json: &RawValue) -> Bytes {
+    serde_json::from_slice(body.as_sent(json)).unwrap_or_default()
 }
 
 /// A string, or a number or boolean that a hand-written sender left unquoted, as it was written.

@@ -12,6 +12,7 @@ use treering_core::{
 pub(crate) use self::json::decode_json;
 use crate::{
     decoded::{Context, Decoded, excerpt},
+    gaps,
     label_set::LabelSet,
     lines::{Lines, field_text, text},
     otlp::isolated,
@@ -27,9 +28,10 @@ pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Deco
 }
 
 fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>) -> Result<()> {
-    let written = field_text(stream.bytes(1)?);
+    let sent = stream.bytes(1)?;
+    let written = field_text(sent);
     match parse_labels(&written, labels) {
-        Some(()) => start_stream(lines, labels)?,
+        Some(escaped) => start_stream(lines, labels, || escaped.wrapping_add(gaps::of_text(sent)))?,
         None => lines.malformed_stream(format!(
             "the labels {:?} are not in the form {{name=\"value\", ...}}",
             excerpt(&written)
@@ -45,7 +47,7 @@ fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>)
 fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>) -> Result<()> {
     let (mut time, mut line) = (Timestamp(0), &[][..]);
     metadata.clear();
-    for field in entry {
+    for field in entry.clone() {
         match field? {
             (1, Value::Bytes(stamp)) => time = timestamp(stamp)?,
             (2, Value::Bytes(bytes)) => line = bytes,
@@ -56,7 +58,11 @@ fn push_entry(lines: &mut Lines<'_>, metadata: &mut LabelSet, entry: Fields<'_>)
             _ => {}
         }
     }
-    lines.push(time, &field_text(line), metadata)
+    lines.push(time, &field_text(line), metadata, || {
+        let pairs = entry.repeated(3).flatten().flat_map(|pair| Fields(pair).pair());
+        let pairs = pairs.map(|(name, value)| gaps::named(name, gaps::of_text(value)));
+        pairs.fold(gaps::of_text(line), u64::wrapping_add)
+    })
 }
 
 fn timestamp(message: &[u8]) -> Result<Timestamp> {
@@ -71,13 +77,17 @@ fn timestamp(message: &[u8]) -> Result<Timestamp> {
     Ok(Timestamp::from_secs(secs).plus_nanos(nanos))
 }
 
-fn start_stream(lines: &mut Lines<'_>, labels: &mut LabelSet) -> Result<()> {
+fn start_stream(
+    lines: &mut Lines<'_>,
+    labels: &mut LabelSet,
+    gaps: impl FnOnce() -> u64,
+) -> Result<()> {
     if labels.len() == 0 {
         lines.malformed_stream("a stream needs at least one label".into());
     } else if let Some(name) = labels.repeated_name() {
         lines.malformed_stream(format!("a stream has the label {:?} twice", excerpt(name)));
     } else {
-        return lines.stream(labels);
+        return lines.stream(labels, gaps);
     }
     Ok(())
 }
@@ -87,40 +97,42 @@ fn push_metadata(metadata: &mut LabelSet, name: &str, value: &str) -> Result<()>
     metadata.check_size()
 }
 
-/// Reads `{a="b", "c.d"="e"}`.
-fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<()> {
+/// Reads `{a="b", "c.d"="e"}`, and returns the hash of the gaps that its values' escapes leave.
+fn parse_labels(written: &str, labels: &mut LabelSet) -> Option<u64> {
     labels.clear();
+    let mut all_gaps = 0u64;
     let mut rest = written.trim().strip_prefix('{')?.strip_suffix('}')?.trim_start();
     while !rest.is_empty() {
         let name = if rest.starts_with('"') {
-            unquote(&mut rest)?
+            unquote(&mut rest)?.0
         } else {
             let (name, after) = rest.split_at(rest.find(|c: char| c == '=' || c.is_whitespace())?);
             rest = after;
             name.into()
         };
         rest = rest.trim_start().strip_prefix('=')?.trim_start();
-        let value = unquote(&mut rest).filter(|_| !name.is_empty())?;
+        let (value, own) = unquote(&mut rest).filter(|_| !name.is_empty())?;
+        all_gaps = all_gaps.wrapping_add(gaps::named(name.as_bytes(), own));
         push_metadata(labels, &name, &value).ok()?;
         rest = rest.trim_start();
         if !rest.is_empty() {
             rest = rest.strip_prefix(',')?.trim_start();
         }
     }
-    Some(())
+    Some(all_gaps)
 }
 
-/// Takes a string in Go's double-quoted syntax from the front of `rest`.
-fn unquote<'a>(rest: &mut &'a str) -> Option<Cow<'a, str>> {
+/// Takes a string in Go's double-quoted syntax from the front of `rest`, with its gaps' hash.
+fn unquote<'a>(rest: &mut &'a str) -> Option<(Cow<'a, str>, u64)> {
     let inside = rest.strip_prefix('"')?;
     let (plain, after) = inside.split_at(memchr::memchr2(b'"', b'\\', inside.as_bytes())?);
     if let Some(after) = after.strip_prefix('"') {
         *rest = after;
-        return Some(plain.into());
+        return Some((plain.into(), 0));
     }
     let (unescaped, length) = literal::quoted(rest).ok()?;
     *rest = &rest[length..];
-    Some(text(&unescaped).into_owned().into())
+    Some((text(&unescaped).into_owned().into(), gaps::of_text(&unescaped)))
 }
 
 #[cfg(test)]

@@ -12,11 +12,13 @@ use base64::{
 };
 use prost::encoding::{self as wire, WireType};
 use prost_reflect::{DescriptorPool, FieldDescriptor, Kind, MessageDescriptor};
-use serde::de::{self, DeserializeSeed, Deserializer, IgnoredAny, Unexpected, Visitor};
+use serde::de::{
+    self, Deserialize, DeserializeSeed, Deserializer, IgnoredAny, Unexpected, Visitor,
+};
 use serde_json::value::RawValue;
 use treering_core::{Error, Result, Signal};
 
-use crate::{decoded::excerpt, lines::text};
+use crate::{decoded::excerpt, gaps::Repaired, lines::text};
 
 static DESCRIPTORS: LazyLock<DescriptorPool> = LazyLock::new(|| {
     DescriptorPool::decode(opentelemetry_proto::DESCRIPTORS).expect("the descriptors are valid")
@@ -45,6 +47,8 @@ pub(super) struct Transcoded {
     /// How many records were left out, and why the first was.
     pub refused: u64,
     pub cause: Option<String>,
+    /// Whether strings stay as they were sent, although they are not UTF-8.
+    keeps_gaps: bool,
 }
 
 pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
@@ -57,16 +61,17 @@ pub(super) fn to_protobuf(signal: Signal, json: &[u8]) -> Result<Transcoded> {
         return Ok(Transcoded::default());
     }
     let descriptor = &DESCRIPTORS.get_message_by_name(name).expect("OTLP has this message");
-    let transcode = |json: &[u8], isolates| {
-        let (mut reader, mut out) =
-            (serde_json::Deserializer::from_slice(json), Default::default());
+    let transcode = |json: &[u8], isolates: Option<&Repaired<'_>>| {
+        let json = isolates.map_or(json, |body| body.text.as_bytes());
+        let mut reader = serde_json::Deserializer::from_slice(json);
+        let mut out = Transcoded { keeps_gaps: signal == Signal::Logs, ..Default::default() };
         reader.deserialize_map(Message { descriptor, isolates, out: &mut out })?;
         reader.end().map(|()| out)
     };
     // Reading each record apart scans the text once for each level, so it is the second try.
     let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(json);
-    let out: Transcoded = (transcode(json, false)
-        .or_else(|_| transcode(text(json).as_bytes(), true)))
+    let out: Transcoded = (transcode(json, None)
+        .or_else(|_| transcode(json, Some(&Repaired::new(json)))))
     .map_err(|error| Error::Invalid(format!("the body is not OTLP JSON: {error}")))?;
     // Unknown fields are skipped, so another signal's request would pass for an empty one.
     if out.protobuf.is_empty()
@@ -120,8 +125,8 @@ fn count_records(field: &FieldDescriptor, json: &RawValue) -> u64 {
 /// Writes the fields of one JSON object.
 struct Message<'a> {
     descriptor: &'a MessageDescriptor,
-    /// Whether a record that cannot be read is left out, instead of failing the whole.
-    isolates: bool,
+    /// The body, if a record that cannot be read is left out, instead of failing the whole.
+    isolates: Option<&'a Repaired<'a>>,
     out: &'a mut Transcoded,
 }
 
@@ -150,7 +155,7 @@ impl<'de> Visitor<'de> for Message<'_> {
 struct Field<'a> {
     field: &'a FieldDescriptor,
     is_item: bool,
-    isolates: bool,
+    isolates: Option<&'a Repaired<'a>>,
     out: &'a mut Transcoded,
 }
 
@@ -245,6 +250,11 @@ impl<'de> Visitor<'de> for Field<'_> {
     fn visit_some<D: Deserializer<'de>>(self, reader: D) -> Result<(), D::Error> {
         match self.field.kind() {
             _ if self.field.is_list() && !self.is_item => reader.deserialize_seq(self),
+            Kind::String if let Some(body) = self.isolates => {
+                let sent = body.as_sent(Deserialize::deserialize(reader)?);
+                let mut string = serde_json::Deserializer::from_slice(sent);
+                string.deserialize_bytes(self).map_err(de::Error::custom)
+            }
             // As bytes, because JavaScript senders cut strings between the halves of a surrogate.
             Kind::String => reader.deserialize_bytes(self),
             _ => reader.deserialize_any(self),
@@ -256,7 +266,7 @@ impl<'de> Visitor<'de> for Field<'_> {
             return Err(self.refuse(Unexpected::Seq));
         }
         let Self { field, isolates, out, .. } = self;
-        if !isolates || !RECORDS.iter().chain(&HOLDERS).any(|name| *name == field.name()) {
+        if isolates.is_none() || !RECORDS.iter().chain(&HOLDERS).any(|name| *name == field.name()) {
             while items.next_element_seed(Field { field, is_item: true, isolates, out })?.is_some()
             {
             }
@@ -287,7 +297,11 @@ impl<'de> Visitor<'de> for Field<'_> {
         Ok(())
     }
 
-    fn visit_bytes<E: de::Error>(self, bytes: &[u8]) -> Result<(), E> {
+    fn visit_bytes<E: de::Error>(mut self, bytes: &[u8]) -> Result<(), E> {
+        if self.out.keeps_gaps && self.field.kind() == Kind::String {
+            self.put_bytes(bytes);
+            return Ok(());
+        }
         self.visit_str(&text(bytes))
     }
 

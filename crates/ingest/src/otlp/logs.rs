@@ -1,5 +1,7 @@
 //! OTLP logs as Loki streams, with Loki's default choice of labels.
 
+use std::cell::LazyCell;
+
 use treering_core::{
     Result,
     proto::{Fields, Value},
@@ -7,10 +9,14 @@ use treering_core::{
 
 use super::{
     isolated,
-    value::{push_attribute, push_flattened, push_id, reading_bytes, timestamp, write_text},
+    value::{
+        attribute_gaps, push_attribute, push_flattened, push_id, reading_bytes, timestamp,
+        value_gaps, write_text,
+    },
 };
 use crate::{
     decoded::{Context, Decoded},
+    gaps,
     label_set::{LabelSet, MAX_GIVEN_BYTES, Origin},
     lines::{Lines, field_text},
     memory::Memory,
@@ -70,7 +76,9 @@ impl Reader<'_> {
     }
 
     fn push_resource(&mut self, resource_logs: Fields<'_>) -> Result<()> {
-        let of_resource = isolated(self.start_stream(resource_logs.bytes(1)?))?;
+        let resource = resource_logs.bytes(1)?;
+        let of_resource = isolated(self.start_stream(resource))?;
+        let resource_part = LazyCell::new(|| resource_gaps(resource, false));
         let resource_length = self.metadata.len();
         for scope_logs in resource_logs.repeated(2) {
             let scope_logs = Fields(scope_logs?);
@@ -79,13 +87,16 @@ impl Reader<'_> {
             let of_scope = isolated(push_scope(&mut self.metadata, &scope_logs))?;
             let scope_length = self.metadata.len();
             self.metadata.origin = Origin::Record;
-            for record in scope_logs.repeated(2) {
+            let shared = LazyCell::new(|| scope_gaps(&scope_logs).wrapping_add(*resource_part));
+            for record in scope_logs.clone().repeated(2) {
                 if let Some(cause) = of_resource.as_ref().or(of_scope.as_ref()) {
                     self.lines.malformed_line(|| cause.clone());
                     continue;
                 }
                 self.metadata.truncate(scope_length);
-                let read = record.map_err(Into::into).and_then(|record| self.push_record(record));
+                let read = record
+                    .map_err(Into::into)
+                    .and_then(|record| self.push_record(record, || *shared));
                 self.refuse_malformed(read)?;
             }
         }
@@ -100,21 +111,56 @@ impl Reader<'_> {
         for attribute in Fields(resource).repeated(1) {
             let attribute = attribute?;
             let (key, _) = Fields(attribute).pair()?;
-            if STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key) {
+            if is_label(key) {
                 push_attribute(&mut self.labels, attribute)?;
             } else {
                 push_flattened(&mut self.metadata, "", attribute, 0)?;
             }
         }
-        self.lines.stream(&mut self.labels)
+        self.lines.stream(&mut self.labels, || resource_gaps(resource, true))
     }
 
-    fn push_record(&mut self, record: &[u8]) -> Result<()> {
+    fn push_record(&mut self, record: &[u8], shared_gaps: impl FnOnce() -> u64) -> Result<()> {
         self.memory.scratch(reading_bytes(record))?;
         self.line.clear();
         let nanos = read_record(record, &mut self.line, &mut self.metadata)?;
-        self.lines.push(timestamp(nanos), &self.line, &mut self.metadata)
+        let gaps = || record_gaps(record).wrapping_add(shared_gaps());
+        self.lines.push(timestamp(nanos), &self.line, &mut self.metadata, gaps)
     }
+}
+
+fn is_label(key: &[u8]) -> bool {
+    STREAM_ATTRIBUTES.iter().any(|name| name.as_bytes() == key)
+}
+
+/// Of the attributes that become labels, or of the others.
+fn resource_gaps(resource: &[u8], of_labels: bool) -> u64 {
+    let is_meant =
+        |own: &&[u8]| Fields(own).pair().is_ok_and(|(key, _)| is_label(key) == of_labels);
+    let attributes = Fields(resource).repeated(1).flatten().filter(is_meant);
+    attributes.map(|own| attribute_gaps(own, 0)).fold(0, u64::wrapping_add)
+}
+
+fn scope_gaps(scope_logs: &Fields<'_>) -> u64 {
+    let of_field = |field| match field {
+        (1, Value::Bytes(name)) => gaps::named(b"scope_name", gaps::of_text(name)),
+        (2, Value::Bytes(version)) => gaps::named(b"scope_version", gaps::of_text(version)),
+        (3, Value::Bytes(attribute)) => attribute_gaps(attribute, 0),
+        _ => 0,
+    };
+    let scope = Fields(scope_logs.bytes(1).unwrap_or_default());
+    scope.map_while(Result::ok).map(of_field).fold(0, u64::wrapping_add)
+}
+
+fn record_gaps(record: &[u8]) -> u64 {
+    let of_field = |field| match field {
+        (3, Value::Bytes(severity)) => gaps::named(b"severity_text", gaps::of_text(severity)),
+        (5, Value::Bytes(body)) => value_gaps(body, 0),
+        (6, Value::Bytes(attribute)) => attribute_gaps(attribute, 0),
+        (12, Value::Bytes(name)) => gaps::named(b"event_name", gaps::of_text(name)),
+        _ => 0,
+    };
+    Fields(record).map_while(Result::ok).map(of_field).fold(0, u64::wrapping_add)
 }
 
 fn push_scope(metadata: &mut LabelSet, scope_logs: &Fields<'_>) -> Result<()> {

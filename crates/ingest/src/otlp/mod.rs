@@ -45,7 +45,7 @@ pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Resu
 
 /// Decodes one in JSON.
 pub(crate) fn decode_json(context: &Context<'_>, signal: Signal, body: &[u8]) -> Result<Decoded> {
-    let json::Transcoded { protobuf, refused, cause } = json::to_protobuf(signal, body)?;
+    let json::Transcoded { protobuf, refused, cause, .. } = json::to_protobuf(signal, body)?;
     let mut decoded = decode(context, signal, protobuf.into())?;
     if let Some(cause) = cause {
         decoded.refusals.add(Reason::Malformed, refused, || cause);

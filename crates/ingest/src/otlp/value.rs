@@ -11,6 +11,7 @@ use treering_core::{
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{
+    gaps,
     label_set::{LabelSet, MAX_GIVEN_BYTES},
     lines::{cut, field_text, text},
 };
@@ -169,6 +170,28 @@ fn write_json(out: &mut String, value: &[u8], depth: usize, all_entries: &mut us
     };
     _ = write!(out, "{scalar}");
     Ok(())
+}
+
+/// The hash of a `KeyValue`'s [gaps].
+pub(super) fn attribute_gaps(attribute: &[u8], depth: usize) -> u64 {
+    Fields(attribute).pair().map_or(0, |(key, value)| gaps::named(key, value_gaps(value, depth)))
+}
+
+/// That of an `AnyValue`'s.
+pub(super) fn value_gaps(value: &[u8], depth: usize) -> u64 {
+    // Flattened maps and the JSON inside them each have their own limit.
+    match Fields(value).next().filter(|_| depth <= 2 * MAX_NESTING) {
+        Some(Ok((1, Value::Bytes(string)))) => gaps::of_text(string),
+        Some(Ok((5, Value::Bytes(list)))) => {
+            let items = Fields(list).repeated(1).flatten().map(|own| value_gaps(own, depth + 1));
+            items.fold(0, |before, own| gaps::named(b"", before).wrapping_add(own))
+        }
+        Some(Ok((6, Value::Bytes(map)))) => {
+            let entries = Fields(map).repeated(1).flatten();
+            entries.map(|own| attribute_gaps(own, depth + 1)).fold(0, u64::wrapping_add)
+        }
+        _ => 0,
+    }
 }
 
 fn check_depth(depth: usize) -> Result<()> {

@@ -21,11 +21,14 @@ fn labels(stream: u32) -> Labels {
 
 /// Kinds from here on are observed at a nanosecond of their own.
 const OBSERVED: u32 = 1000;
+/// Each multiple of this in a kind stands for other bytes that are not UTF-8.
+const GAP: u32 = 10_000;
 
 fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
+    let (kind, gap) = (kind % GAP, if kind < GAP { "" } else { "\u{fffd}" });
     let nanos = START_MS * 1_000_000 + i64::from(kind);
     (
-        format!("GET /{kind} 200"),
+        format!("GET /{kind}{gap} 200"),
         (kind >= OBSERVED).then(|| ("observed_timestamp", nanos.to_string())),
     )
 }
@@ -36,6 +39,9 @@ fn builder(request: &[Line]) -> LogBatchBuilder {
         let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
         builder.stream(labels(stream).iter());
         builder.push(time, &line, Labels::from_pairs(metadata).iter());
+        if kind >= GAP {
+            builder.set_gaps((kind / GAP).into());
+        }
     }
     builder
 }
@@ -144,6 +150,8 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
         requests.truncate(10);
         requests.push(vec![(0, 0, OBSERVED + 1), (0, 1000, OBSERVED + 2), (1, 0, OBSERVED + 3)]);
         requests.push(vec![(0, 0, 1), (0, 1, 1), (0, 1, 1), (0, 2, 1), (1, 0, 1), (1, 1, 2)]);
+        let with_gaps = |own: &Vec<Line>| own.iter().map(|l| (l.0, l.1, l.2 + 7 * GAP)).collect();
+        requests.extend(Vec::from_iter(requests.iter().skip(7).map(with_gaps)));
         for (request, earlier) in requests
             .iter()
             .flat_map(|own| [(own, earlier::format_1(own)), (own, earlier::format_2(own))])
@@ -279,6 +287,40 @@ async fn finer_times_count_once_however_they_are_split() {
         for sizes in [[1, 30], [30, 1], [1, 2], [2, 3], [7, 4]] {
             assert_eq!(count(sizes.iter().flat_map(|&size| log.chunks(size))).await, 30);
         }
+    }
+}
+
+#[tokio::test]
+async fn lines_that_differ_only_in_their_gaps_all_count_with_any_clock() {
+    let requests: [&[Line]; 6] = [
+        &[(0, 1, 0)],
+        &[(0, 0, 0)],
+        &[(0, 0, 0), (0, 1000, 0)],
+        &[(0, 0, 0), (0, 1, 0)],
+        &[(0, 0, OBSERVED + 1)],
+        &[(0, 1, 0), (0, 1, 0), (0, 2, 0), (0, 3, 0)],
+    ];
+    for request in requests {
+        let with =
+            |gap| Vec::from_iter(request.iter().map(|own| (own.0, own.1, own.2 + gap * GAP)));
+        let sent = [1, 2, 1, 2].map(|gap| today(&with(gap)));
+        assert_eq!(count_batches(sent, 3).await, 2 * request.len() as u64, "{request:?}");
+    }
+}
+
+#[tokio::test]
+async fn lines_with_gaps_count_once_however_they_are_split() {
+    let log: Vec<Line> = (0..30).map(|n| (0, 1 + i64::from(n / 3), (1 + n % 3) * GAP)).collect();
+    assert_eq!(count([30, 1, 2].iter().flat_map(|&size| log.chunks(size))).await, 30);
+    let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, GAP)]);
+    assert_eq!(count([&alone[..], &beside]).await, 2);
+}
+
+#[tokio::test]
+async fn a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offset() {
+    let log: Vec<Line> = (1..=12).map(|n| (0, n.into(), n)).collect();
+    for offset in 0..8 {
+        assert_eq!(count(log[..8].chunks(4).chain(log[offset..].chunks(3))).await, 12, "{offset}");
     }
 }
 

@@ -2,6 +2,7 @@
 //! that answers in 20 to 200 ms.
 
 mod access;
+mod broken_text;
 mod clients;
 mod commands;
 mod coordination;

@@ -426,33 +426,3 @@ fn an_odd_record_in_json_refuses_only_itself() {
     let reply = post(url, "metrics", &json!({"resourceMetrics": [resource(&[], json!([odd]))]}));
     assert_eq!(reply["partialSuccess"]["rejectedDataPoints"], "2", "{reply}");
 }
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn known_issue_lines_that_differ_only_in_bytes_that_are_not_utf_8_both_count() {
-    use opentelemetry_proto::tonic::{
-        collector::logs::v1::ExportLogsServiceRequest,
-        common::v1::{AnyValue, any_value},
-        logs::v1::{LogRecord, ResourceLogs, ScopeLogs},
-    };
-    let cluster = Cluster::start(1, &[]);
-    let url = cluster.url(0);
-    let record = LogRecord {
-        time_unix_nano: now_millis() as u64 * 1_000_000 - 1,
-        body: Some(AnyValue { value: Some(any_value::Value::StringValue("caf?".into())) }),
-        ..Default::default()
-    };
-    let scope_logs = vec![ScopeLogs { log_records: vec![record], ..Default::default() }];
-    let resource_logs = vec![ResourceLogs { scope_logs, ..Default::default() }];
-    let mut body = prost::Message::encode_to_vec(&ExportLogsServiceRequest { resource_logs });
-    let at = body.windows(4).position(|bytes| bytes == b"caf?").unwrap() + 3;
-    // Two letters of Latin-1.
-    for letter in [0xe8, 0xe9] {
-        body[at] = letter;
-        let request = HTTP.post(format!("{url}/v1/logs")).body(body.clone());
-        assert_eq!(deliver(request.header("content-type", "application/x-protobuf")).0, 200);
-    }
-    let found = lines(url, "unknown_service");
-    assert_eq!(found[0].0, "caf\u{fffd}");
-    assert_eq!(found.len(), 2, "known issue: a line is known by its stored text");
-}
