@@ -15,7 +15,8 @@ but nodes of the release before could not have read it, and their list of servic
 under its first plain element, where it was already found. For the others, a search under that name scans, if the list of services has a name that
 nothing is found under. `a_service_whose_name_is_no_text_is_listed_and_found_under_the_name_that_is_shown` failed before.
 
-**Still open** for an empty array, which leaves no trace in that list. Always scanning would find it, and would make every list of nameless operations read all
-retained spans. `known_issue_a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown` is expected to fail.
+**Third fix.** An empty array left no trace in that list, and a null name was hidden there by an empty one. A worker now marks a list that has any such name.
+The scan also missed an array with an empty name beside others, and now asks for the empty name too.
+`a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown` failed before.
 
 **Cost.** The list of services is two look-ups, and a third for the names that read as base64 or JSON. A worker of the release before answers the second by a scan.

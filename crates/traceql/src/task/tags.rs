@@ -108,6 +108,16 @@ impl Names {
     }
 }
 
+/// Among all the names of services, says that some equal nothing. As text those may read like others.
+pub const ODD_SERVICE: Datum = Datum::Nil;
+
+fn is_odd(value: Value) -> bool {
+    match value {
+        Value::Array(mut elements) => elements.all(|own| is_odd(own.into())),
+        other => matches!(other, Value::Opaque(_)),
+    }
+}
+
 struct Distinct {
     values: BTreeSet<Datum>,
     limit: usize,
@@ -144,6 +154,8 @@ impl Values {
             && let Some(filter) = exact_filter(&condition)
             && stored.first().is_some_and(|stored| is_plain(stored.place))
         {
+            let marks_odd =
+                limit == usize::MAX && condition == Expr::TRUE && field == Field::service_name();
             for field in &stored {
                 // Storage counts an array as one value, though it may add none.
                 let mut asked = limit;
@@ -153,6 +165,9 @@ impl Values {
                     values
                         .iter()
                         .try_for_each(|own| distinct.add(vec![Value::from(own).into()]))?;
+                    if marks_odd && values.iter().any(|own| is_odd(own.into())) {
+                        distinct.values.insert(ODD_SERVICE);
+                    }
                     if values.len() < asked {
                         break;
                     }

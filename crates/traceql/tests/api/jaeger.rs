@@ -249,10 +249,25 @@ async fn a_service_whose_name_is_no_text_is_listed_and_found_under_the_name_that
 }
 
 #[tokio::test]
-#[should_panic(expected = "is not found under")]
-async fn known_issue_a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown()
-{
-    assert_found_as_shown(&[json!([])]).await;
+async fn a_service_whose_name_is_an_empty_array_is_found_under_the_name_that_is_shown() {
+    assert_found_as_shown(&[json!([]), json!([[]]), json!(["", "x3"])]).await;
+}
+
+#[tokio::test]
+async fn a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others_there_are() {
+    let server = Server::new().await;
+    let names = json!([7, "007", "+7", "7.0", 0.5, "0.50", 1000, "1e3", ["", "x3"], {}]);
+    for (id, name) in (1u64..).zip(items(&names)) {
+        let resource = json!({ "service.name": name });
+        server.write(&[Span { resource, ..span(id.into(), id, 0, "", "add") }]).await;
+    }
+    let services = ["7", "007", "+7", "7.0", "0.5", "0.50", "1000", "1e3"].map(|name| (name, 1));
+    for (service, count) in services.into_iter().chain([("OTLPResourceNoServiceName", 2)]) {
+        let found =
+            server.json("/jaeger/api/traces", &[("service", service), ("start", "1")]).await;
+        let shown = items(&found["data"]).iter().map(|own| &own["processes"]["p1"]["serviceName"]);
+        assert_eq!(Vec::from_iter(shown), vec![service; count]);
+    }
 }
 
 async fn assert_found_as_shown(names: &[serde_json::Value]) {

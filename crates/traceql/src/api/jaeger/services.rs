@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use futures::future::try_join_all;
-use treering_core::Result;
+use treering_core::{Result, TimeRange};
 
 use super::{is, is_text, model::NO_SERVICE, texts};
 use crate::{
     api::search::typed_readings,
-    syntax::{Comparison, Expr, Field, Intrinsic},
-    task::Querier,
-    value::Literal,
+    syntax::{Comparison, Expr, Field, Intrinsic, Stage},
+    task::{ODD_SERVICE, Querier},
+    value::{Datum, Literal},
 };
 
 /// Few enough for storage to answer without a scan.
@@ -30,12 +30,24 @@ pub async fn services(querier: &Querier) -> Result<BTreeSet<String>> {
 /// The spans of a service, by the name under which it is listed.
 pub async fn is_service(querier: &Querier, name: &str) -> Result<Expr> {
     if name != NO_SERVICE {
-        return Ok(is_named(name));
+        let text = is_text(Field::service_name(), name);
+        if typed_readings(name).is_none() {
+            return Ok(text);
+        }
+        // The number 7 is also a reading of `007` and `7.0`, but is shown as neither.
+        let all = all_names(querier).await?;
+        let is_shown = |own: &Datum| !matches!(own, Datum::Text(_)) && own.to_string() == name;
+        return Ok(if all.iter().any(is_shown) { is_named(name) } else { text });
     }
     // That takes a scan, so it is asked only where it may find something.
     let (_, has_odd) = stored_names(querier).await?;
-    let others = if has_odd { Expr::Not(Box::new(has_name())) } else { Expr::lacks_service() };
-    Ok(Expr::Any(vec![is_named(name), others]))
+    let odd = has_odd.then(|| Expr::Not(Box::new(has_name())));
+    Ok(Expr::Any([is_named(name), Expr::lacks_service()].into_iter().chain(odd).collect()))
+}
+
+async fn all_names(querier: &Querier) -> Result<Vec<Datum>> {
+    let all = vec![Stage::Filter(Expr::TRUE)];
+    querier.tag_values(Field::service_name(), all, TimeRange::ALL, usize::MAX).await
 }
 
 fn is_named(name: &str) -> Expr {
@@ -55,21 +67,23 @@ fn has_name() -> Expr {
     Expr::Any(tests.map(|(how, value)| Expr::compare(Field::service_name(), how, value)).into())
 }
 
-/// The names that spans are found under, and whether there are others: null, bytes or a map.
+/// The names that spans are found under, and whether there are others: null, bytes, a map or `[]`.
 /// Look-ups give those as text too, but they equal nothing.
 async fn stored_names(querier: &Querier) -> Result<(BTreeSet<String>, bool)> {
     let names_if = |condition| texts(querier, Field::service_name(), condition, usize::MAX);
     let may_be_odd = |name: &String| {
         name.starts_with(['{', '[']) || BASE64_STANDARD.decode(name).is_ok() || name == "NaN"
     };
+    let (odd, all): (Vec<_>, Vec<_>) =
+        all_names(querier).await?.into_iter().partition(|own| *own == ODD_SERVICE);
     let (doubtful, mut names): (Vec<_>, Vec<_>) =
-        names_if(Expr::TRUE).await?.into_iter().partition(may_be_odd);
+        all.iter().map(Datum::to_string).partition(may_be_odd);
     let finds =
         |name: &String| if name.is_empty() { Expr::lacks_service() } else { is_named(name) };
     let looks = doubtful.chunks(NAMES_PER_LOOK);
     let looks = looks.map(|some| names_if(Expr::Any(some.iter().map(finds).collect())));
     let found = BTreeSet::from_iter(try_join_all(looks).await?.into_iter().flatten());
-    let has_odd = doubtful.iter().any(|name| !found.contains(name));
+    let has_odd = !odd.is_empty() || doubtful.iter().any(|name| !found.contains(name));
     names.extend(doubtful.into_iter().filter(|name| found.contains(name)));
     Ok((names.into_iter().collect(), has_odd))
 }
