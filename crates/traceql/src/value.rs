@@ -193,9 +193,9 @@ impl<'a> Value<'a> {
         }
     }
 
-    /// `=~`, or `!~` if `wanted` is false.
-    pub fn matches(self, pattern: &Matcher, wanted: bool) -> bool {
-        self.quantify(!wanted, |own| Some(pattern.matches(&own.as_text()?) == wanted))
+    /// `=~`, or `!~` if `wanted` is false. `test` gives `None` once the query has stopped.
+    pub fn matches(self, test: impl Fn(&str) -> Option<bool>, wanted: bool) -> bool {
+        self.quantify(!wanted, |own| Some(test(&own.as_text()?)? == wanted))
     }
 
     #[inline]

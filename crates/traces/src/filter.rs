@@ -2,9 +2,12 @@
 
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
-use treering_core::{MatchOp, Matcher};
+use treering_core::{MatchOp, Matcher, budget::Account};
 
 use crate::{Field, Place, Value, Values, value::Type};
+
+/// A pattern that takes fewer is run without asking whether its query goes on.
+const FEW_COMPARISONS: usize = 512;
 
 /// A condition on one span.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -137,11 +140,21 @@ impl Test {
     fn passes_scalar(&self, value: Value) -> bool {
         match (self, value) {
             (Self::Present, _) => true,
-            (Self::Text(matcher), Value::Str(text)) => matcher.matches(text),
+            (Self::Text(matcher), Value::Str(text)) => may_match(matcher, text),
             (Self::Number { min, max }, Value::Int(n)) => (*min..=*max).contains(&(n as f64)),
             (Self::Number { min, max }, Value::Double(n)) => (*min..=*max).contains(&n),
             (Self::Bool(wanted), Value::Bool(truth)) => *wanted == truth,
             _ => false,
         }
     }
+}
+
+/// A batch is tested without a pause, so a pattern passes everything once its query has stopped.
+#[inline]
+fn may_match(matcher: &Matcher, text: &str) -> bool {
+    if matcher.width() == 1 || text.len().saturating_mul(matcher.width()) < FEW_COMPARISONS {
+        return matcher.matches(text);
+    }
+    let check = || Ok(Account::current().map_or(Ok(()), |account| account.hold(0))?);
+    check().and_then(|()| matcher.matches_checked(text, check)).unwrap_or(true)
 }

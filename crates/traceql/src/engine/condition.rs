@@ -71,7 +71,9 @@ impl Node {
             Self::All(list) => list.iter().all(|node| of(node).is_true()),
             Self::Any(list) => list.iter().any(|node| of(node).is_true()),
             Self::Compare(comparison, left, right) => of(left).compare(*comparison, of(right)),
-            Self::Matches(operand, pattern, wanted) => of(operand).matches(pattern, *wanted),
+            Self::Matches(operand, pattern, wanted) => {
+                of(operand).matches(|text| frame.matches(pattern, text), *wanted)
+            }
             Self::Exists(operand, wanted) => of(operand).is_nil() != *wanted,
         })
     }

@@ -1,13 +1,13 @@
 //! Binds a query's fields to stored columns, and reads their values from a batch.
 
 use std::{
-    cell::{OnceCell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     ops::Range,
     sync::Weak,
 };
 
 use foldhash::{HashMap, HashSet};
-use treering_core::{Charge, Error, Query, Result};
+use treering_core::{Charge, Error, Matcher, Query, Result, budget::Refusal};
 use treering_traces::{self as traces, Place, Spans, Value as Stored};
 
 use super::{Row, tree::Forest};
@@ -191,6 +191,10 @@ pub struct TraceFacts {
     pub duration_nanos: u64,
 }
 
+const COMPARISONS_PER_CHECK: usize = 1 << 20;
+/// What a step of any loop counts as.
+const STEP_COMPARISONS: usize = 32;
+
 /// One batch, with whatever has been derived from it so far.
 pub struct Frame<'a> {
     pub spans: &'a Spans,
@@ -201,6 +205,8 @@ pub struct Frame<'a> {
     projection: &'a Projection,
     /// Dead once nobody waits for the result.
     wanted: Weak<()>,
+    /// About how much work was done since the query was last asked whether it goes on.
+    comparisons: Cell<usize>,
     trace_of_row: OnceCell<Vec<u32>>,
     facts: OnceCell<Vec<TraceFacts>>,
     forest: OnceCell<RefCell<Forest>>,
@@ -225,6 +231,7 @@ impl<'a> Frame<'a> {
             failure: OnceCell::new(),
             projection,
             wanted,
+            comparisons: Cell::new(0),
             trace_of_row: OnceCell::new(),
             facts: OnceCell::new(),
             forest: OnceCell::new(),
@@ -240,7 +247,31 @@ impl<'a> Frame<'a> {
     /// this, and return anything once it is true.
     #[inline]
     pub fn is_abandoned(&self) -> bool {
+        self.is_abandoned_before(STEP_COMPARISONS)
+    }
+
+    #[inline]
+    fn is_abandoned_before(&self, comparisons: usize) -> bool {
+        let done = self.comparisons.get().saturating_add(comparisons);
+        self.comparisons.set(if done < COMPARISONS_PER_CHECK { done } else { 0 });
+        // Whoever waits may have no core on which to stop waiting. Counting fails once it should.
+        if done >= COMPARISONS_PER_CHECK
+            && let Err(error) = self.query.charge(0)
+        {
+            self.fail(error);
+        }
         self.wanted.strong_count() == 0 || self.failure.get().is_some()
+    }
+
+    /// `None` if the batch is abandoned first.
+    #[inline]
+    pub fn matches(&self, pattern: &Matcher, text: &str) -> Option<bool> {
+        let check = |comparisons| match self.is_abandoned_before(comparisons) {
+            true => Err(Error::from(Refusal::Cancelled)),
+            false => Ok(()),
+        };
+        check(text.len().saturating_mul(pattern.width())).ok()?;
+        pattern.matches_checked(text, || check(COMPARISONS_PER_CHECK)).ok()
     }
 
     /// Abandons the batch from a loop that returns no errors, and fails the query.

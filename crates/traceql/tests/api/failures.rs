@@ -1,14 +1,22 @@
 //! Faults that users of other trace stores have met: doubled counts, huge and broken traces.
 
+use std::{sync::Arc, time::Duration};
+
+use axum::{body::Body, http::Request};
 use opentelemetry_proto::tonic::trace::v1::TracesData;
 use prost::Message;
+use rand::{Rng, SeedableRng, rngs::StdRng};
 use serde_json::json;
-use treering_core::{Phase, QueryLimits, Timestamp};
+use tower::ServiceExt;
+use treering_core::{
+    Phase, Query, QueryLimits, Timestamp,
+    budget::{self, Budget, Rank},
+};
 
 use crate::{
     grafana::span_count,
     language::series,
-    server::{MILLISECOND, SECOND, Server, Span, T0, span, span_ids},
+    server::{MILLISECOND, SECOND, Server, Span, T0, span, span_ids, target},
 };
 
 #[tokio::test]
@@ -121,7 +129,7 @@ fn an_abandoned_query_stops_in_the_middle_of_a_batch() {
     runtime.block_on(server.write(&(1..=20).map(many).collect::<Vec<_>>()));
     let endless = format!("{{ ({}false) = true }}", "event:name=link.a||".repeat(1_500));
     let request = runtime.spawn(async move { server.span_ids(&endless).await });
-    std::thread::sleep(std::time::Duration::from_millis(500));
+    std::thread::sleep(Duration::from_millis(500));
     request.abort();
     assert!(runtime.block_on(request).unwrap_err().is_cancelled());
 }
@@ -139,14 +147,14 @@ fn an_abandoned_query_of_thousands_of_patterns_stops_too() {
     let patterns = (0..1_500).map(|n| format!(".a=~`.*x.*{n}.*z.`"));
     let query = format!("{{{}}}", itertools::join(patterns, "||"));
     let request = runtime.spawn(async move { server.span_ids(&query).await });
-    std::thread::sleep(std::time::Duration::from_secs(2));
+    std::thread::sleep(Duration::from_secs(2));
     request.abort();
     let (ended, has_ended) = std::sync::mpsc::channel();
     std::thread::spawn(move || {
         drop(runtime);
         ended.send(())
     });
-    has_ended.recv_timeout(std::time::Duration::from_secs(20)).unwrap();
+    has_ended.recv_timeout(Duration::from_secs(20)).unwrap();
 }
 
 /// The newest spans pass the prefilter but not the query, so the search must go on past them.
@@ -171,5 +179,51 @@ async fn a_search_finds_the_newest_matches_behind_thousands_of_near_misses() {
         if round % 2 == 1 {
             server.local.flush().await.unwrap();
         }
+    }
+}
+
+/// With one core, the task that would drop the evaluation cannot run beside it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_pattern_gives_up_its_only_core_when_the_client_leaves() {
+    let (server, mut random) = (Server::new().await, StdRng::seed_from_u64(1));
+    let mut spans = |key: &str, ids: std::ops::Range<u64>, bytes| {
+        let each = ids.map(|id| {
+            let text: String =
+                (0..bytes).map(|_| if random.random() { 'x' } else { 'y' }).collect();
+            Span { attributes: json!({ key: text }), ..span(1, id, 0, "a", "b") }
+        });
+        Vec::from_iter(each)
+    };
+    server.write(&spans("many", 1..2_000, 4_000)).await;
+    server.write(&spans("long", 2_000..2_001, 7 << 20)).await;
+    let slow = format!("`.*x{}z.*`", "[xy]{900}".repeat(4));
+    // Storage tests the first two, and evaluation the others.
+    for condition in ["span.many =~ $", "span.long =~ $", "!(span.many =~ $)", "!(span.long =~ $)"]
+    {
+        let budget = Budget::start(budget::Config::default(), tokio::runtime::Handle::current());
+        let budget = budget.unwrap();
+        let query = || {
+            Query::new(server.tenant.clone(), server.limits).on(Some(budget.query(Rank::default())))
+        };
+        let text = format!("{{ {} }}", condition.replace('$', &slow));
+        let params = [("q", &*text), ("start", "1"), ("end", "2000000000")];
+        let own = query();
+        let request = Request::get(target("/api/search", &params)).extension(own.clone());
+        let router = treering_traceql::router(Arc::new(server.local.clone()));
+        let reply = own.run(router.oneshot(request.body(Body::empty()).unwrap()));
+        let reply = tokio::time::timeout(Duration::from_secs(2), reply).await;
+        assert!(reply.is_err(), "{condition}: {reply:?}");
+        drop(own);
+        let ended = async {
+            while budget.query_bytes() > 0 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+            // A cheap query would get a spare thread.
+            let heavy = query();
+            heavy.expect(Duration::from_secs(60));
+            heavy.run(async {}).await
+        };
+        let ended = tokio::time::timeout(Duration::from_secs(20), ended).await;
+        assert!(ended.is_ok(), "{condition} goes on");
     }
 }
