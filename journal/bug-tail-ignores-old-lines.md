@@ -14,5 +14,6 @@
 of those counts, so a stretch may be named as dropped for a line that they would have removed.
 
 **Still open.** A line over 5 minutes late is named as dropped, and not sent, if its second has lines that the tail never read. Lines carry no order of
-arrival, so only reading and remembering the whole range at the opening could tell the new one. That was not tried, as it has no bound.
+arrival, so only reading and remembering the whole range at the opening could tell the new one. A store with `u` that gains `l` ends just as one
+with `l` that gains `u`, and their counts are the same throughout. Reading it all was not tried, as it has no bound.
 `known_issue_a_late_line_is_sent_although_its_second_has_unread_ones` is expected to fail.

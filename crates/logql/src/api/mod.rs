@@ -46,7 +46,8 @@ pub fn router(backend: Arc<dyn Backend>) -> Router {
         .route("/patterns", json(patterns::mined))
         .route("/drilldown-limits", json(drilldown_limits))
         .route("/status/buildinfo", json(build_info))
-        .route("/tail", get(tail::open));
+        // HTTP/2 opens a WebSocket with CONNECT.
+        .route("/tail", get(tail::open).connect(tail::open));
     Router::new().nest("/loki/api/v1", routes).with_state(backend)
 }
 

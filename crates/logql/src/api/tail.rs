@@ -299,10 +299,12 @@ impl Tail {
         }
         entries.extend(self.unseen(earlier, &mut ids)?);
 
+        let sent = ids.iter().counts_by(|id| self.second_of(id.0));
         // Retention can lower a count.
         let is_dropped = |&&(number, stored): &&(i64, f64)| {
+            let unsent = stored - sent.get(&number).copied().unwrap_or(0) as f64;
             let second = self.seconds.get(&number);
-            second.is_some_and(|second| second.known_from.is_some() && second.stored < stored)
+            second.is_some_and(|second| second.known_from.is_some() && second.stored < unsent)
         };
         let dropped = changed.iter().filter(is_dropped).map(|&(second, _)| second).collect();
         for id in ids {

@@ -240,3 +240,22 @@ async fn known_issue_a_late_line_is_sent_although_its_second_has_unread_ones() {
     let frame = next_frame(&mut socket).await;
     assert!(frame["streams"][0]["values"][0][1] == "late", "{frame}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_late_line_that_is_sent_is_not_also_named_as_dropped() {
+    let old = (now().0 / SECOND - 9000) * SECOND;
+    let line = |time: i64, text: &str| Line::new(r#"app="a""#, time, text, "");
+    let store =
+        Store::new(Layout::Head, &[line(old + 1, "unread"), line(old + 2, "history")]).await;
+    let params = [("query", "{app=`a`}"), ("since", "30d"), ("limit", "1")];
+    let mut socket = open(store.router(), &params).await;
+    until(&mut socket, "history").await;
+    for (time, text) in [(old + 3, "late"), (now().0, "last")] {
+        store.write(&[line(time, text)]).await;
+        let frame = next_frame(&mut socket).await;
+        assert!(frame["streams"][0]["values"][0][1] == text, "{frame}");
+    }
+    store.write(&[line(old, "among the unread"), line(old + 4, "later")]).await;
+    until(&mut socket, "later").await;
+    assert_eq!(items(&next_frame(&mut socket).await["dropped_entries"]).len(), 1);
+}

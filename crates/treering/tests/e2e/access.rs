@@ -184,6 +184,37 @@ fn a_tail_closes_when_its_token_is_revoked() {
     assert!(frame.reason.contains("token"), "{frame}");
 }
 
+/// Browsers do this wherever the server's settings allow it.
+#[test]
+fn a_tail_opens_over_http2() {
+    use hyper_util::rt::{TokioExecutor, TokioIo};
+    use tokio::io::AsyncReadExt;
+    let cluster = Cluster::start(1, &[]);
+    let (url, runtime) = (cluster.url(0), tokio::runtime::Runtime::new().unwrap());
+    let mut socket = runtime.block_on(async {
+        let stream = tokio::net::TcpStream::connect(url.trim_start_matches("http://")).await;
+        let stream = TokioIo::new(stream.unwrap());
+        let link = hyper::client::conn::http2::handshake(TokioExecutor::new(), stream).await;
+        let (mut client, connection) = link.unwrap();
+        tokio::spawn(connection);
+        let request =
+            hyper::Request::connect(format!("{url}/loki/api/v1/tail?query=%7Bapp=%22a%22%7D"))
+                .extension(hyper::ext::Protocol::from_static("websocket"))
+                .header("sec-websocket-version", "13");
+        let reply = client.send_request(request.body(String::new()).unwrap()).await.unwrap();
+        assert_eq!(reply.status(), 200);
+        TokioIo::new(hyper::upgrade::on(reply).await.unwrap())
+    });
+    let lines = json!([{"stream": {"app": "a"}, "values": [[nanos(now_millis()), "news"]]}]);
+    assert_eq!(deliver(loki_push(url, lines)).0, 204);
+    let mut frames = Vec::new();
+    while !String::from_utf8_lossy(&frames).contains("news") {
+        let patience = std::time::Duration::from_secs(60);
+        let read = async { tokio::time::timeout(patience, socket.read_buf(&mut frames)).await };
+        assert_ne!(runtime.block_on(read).unwrap().unwrap(), 0);
+    }
+}
+
 #[test]
 fn a_tail_is_told_that_its_node_is_stopping() {
     let cluster = Cluster::start(1, &[]);
