@@ -15,9 +15,12 @@ while it is active, and takes no room from others.
 | Use only the rule without order | A runaway beside many small services would leave them almost no room |
 | Learn established streams from the newest files | A new epoch has none |
 
-**Tests.** Three in `crates/logs/tests/limits.rs`: both orders, streams that replace others, and a runaway on a new owner.
+**Second fix.** A runaway that sent first on the new owner took half of the limit, and established services were refused for it. A service that brings more
+than half of the limit cannot have been admitted whole by any owner, so it is now left out of that pass.
 
-**Cost.** After a takeover or cutover a tenant can hold up to twice its limit on a writer. If a runaway sends first on the new owner, it can still take half of
-the limit before established services return.
+**Tests.** In `crates/logs/tests/limits.rs`: both orders, streams that replace others, and runaways that come last, first and many at once.
 
-**Still open** for such a runaway.
+**Cost.** After a takeover or cutover a tenant can hold up to twice its limit on a writer.
+
+**Still open** for a runaway that has not reached half of the limit when the others return. It looks like an established service.
+`known_issue_a_runaway_that_has_not_yet_shown_itself_displaces_no_established_stream` is expected to fail.

@@ -14,6 +14,8 @@ pub(crate) struct Arrivals {
     by_service: HashMap<u32, usize>,
     /// How many services have each number of streams.
     sizes: BTreeMap<usize, usize>,
+    /// Services that brought more than any owner admits of one. They are not among `sizes`.
+    runaways: HashSet<u32>,
 }
 
 impl Arrivals {
@@ -21,8 +23,16 @@ impl Arrivals {
     pub fn admit(&mut self, stream: u64, service: u32, limit: usize) -> bool {
         if self.streams.contains(&stream) {
             return true;
+        } else if self.runaways.contains(&service) || self.streams.len() / 2 >= limit {
+            return false;
         }
         let size = self.by_service.get(&service).copied().unwrap_or(0);
+        if 2 * size >= limit {
+            // Its share with the last owner may have been far smaller, so it must displace nobody.
+            self.runaways.insert(service);
+            self.resize(size, 0);
+            return false;
+        }
         self.resize(size, size + 1);
         if self.streams.len() >= limit / 2 && !self.fits(limit) {
             self.resize(size + 1, size);

@@ -86,3 +86,30 @@ async fn exemplars_have_a_limit_of_their_own_and_rules_checkpoints_have_none() {
     assert_eq!(send(&local, "anonymous", &[("metric", 0..50)]).await, 0);
     assert_eq!(send(&local, "anonymous/rules", &[("group", 0..1000)]).await, 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_runaway_that_sends_first_on_a_new_owner_displaces_no_established_stream() {
+    let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
+    for round in 0..5 {
+        let wild = [("wild", 1000 * round..1000 * (round + 1))];
+        assert!(send(&local, "anonymous", &wild).await >= 2 * 500);
+        assert_eq!(send(&local, "anonymous", &[("web", 0..200), ("api", 0..490)]).await, 0);
+        tokio::time::advance(Duration::from_secs(590)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_runaways_on_a_new_owner_get_at_most_twice_the_limit() {
+    let local = Local::new(Arc::new(LogEngine::new(100))).await.unwrap();
+    let names = Vec::from_iter((0..20).map(|number| format!("wild {number}")));
+    let all = Vec::from_iter(names.iter().map(|name| (&**name, 0..100)));
+    assert!(send(&local, "anonymous", &all).await >= 2 * 1800);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_runaway_that_has_not_yet_shown_itself_displaces_no_established_stream() {
+    let local = Local::new(Arc::new(LogEngine::new(1000))).await.unwrap();
+    let refused = send(&local, "anonymous", &[("wild", 0..400), ("api", 0..490)]).await;
+    assert_eq!(refused, 0, "known issue: a new owner cannot tell which service is established");
+}
