@@ -28,11 +28,23 @@ millisecond, each alone in two requests.
 The server gets the very same bytes, and cannot know whether a reply arrived. An unchanged resend must count once, so this counts once.
 It is the case of the script, which still fails.
 
-**Left open by choice.** With a finer clock, `[a, x]` then `[x, b]` counts `x` once. A sender that logged `x` twice in a millisecond sends
-those bytes. So does one that logged it once, lost the reply to `[a, x]`, and resent it as `[x, b]` and `[a]`. Keeping both would mean
-knowing every line by its request, and then every re-batched retry of any log would double. The same holds for a whole second's line
-that comes twice in a stream that also has finer times. Waiting to see whether `a` comes again would tell most such histories apart, but a line's
-count would then rest on other lines, in other files and epochs, and change after it was shown. That was weighed on paper only.
+**Nor where** a twin lies at the edge of two requests, with a clock of milliseconds:
+
+| | One sender | Another |
+| --- | --- | --- |
+| Its file | `a`, `x`, `x`, `b` | `a`, `x`, `b` |
+| First request | `[a, x]` | `[a, x]`. It then restarts, with the offset after `a` saved |
+| Second request | `[x, b]` | `[x, b]` |
+| Right count of `x` | 2 | 1 |
+
+The second is what an agent that saves its offsets on a timer does after a crash. Nothing else is ever sent, so waiting would not tell them apart.
+Counting `x` once loses the first sender's line, and counting it twice doubles the second's resend.
+
+It counts once. The other choice, to keep a request's first line although it was another's last, would not stop at this case. A file that is read again is
+cut in new places, and a line would double wherever a new cut falls beside an old one, which in a quiet stream is most cuts. That needs only a restart,
+while the loss needs a text twice in one millisecond, exactly at a cut. A request that itself shows such twins, as a storm's does, already gets the
+other choice. This was weighed on paper, and `a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offset` holds the second history.
+The same goes for a whole second's line that comes twice in a stream that also has finer times.
 
 **Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and
 `a_storm_of_identical_lines_with_milliseconds_counts_exactly`. The two cases above are there as tests that are expected to fail.

@@ -13,6 +13,7 @@ not, so it puts both copies in one file, and a file is trusted to have no repeat
 | New gateways give the old origins until the last old node has gone | They would go on losing lines that were sent once, and that outranks counting a resend once |
 | Look for repeats inside every file | Counts could no longer come from a file's index, for as long as the file lives |
 
-It takes a request that was stored and not answered, and nodes of both versions. The changelog gives the step that avoids it: stop all nodes first.
+The same goes for a line [with U+FFFD](bug-lines-merge-in-bytes-that-are-no-text.md), at any time. It takes a request that was stored and not answered, and nodes of both versions. The changelog gives the step that avoids it: stop all nodes first.
 
 **Test.** `treering-faults run --scenario rolling-upgrade` shows it, and allows exactly this. It needs a build of d01889f, so CI does not run it.
+`known_issue_a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies` is expected to fail, with a stand-in for the old compactor.

@@ -2,9 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use async_trait::async_trait;
 use bytes::Bytes;
 use treering_columns::cursor::{put_bytes, put_signed, put_varint};
-use treering_core::{Batch, Key, Signal, Tenant, Timestamp};
+use treering_core::{
+    Batch, Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Key, Phase, Result, Signal,
+    Table, Tenant, Timestamp, tiers,
+};
+use treering_logs::LogEngine;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::{Line, builder, content, labels};
@@ -79,5 +84,38 @@ impl Batch for Format2 {
             part.extend(header.map(u64::to_le_bytes).into_iter().flatten().chain(body));
         }
         part.into()
+    }
+}
+
+/// Compacts as format 2's nodes do if no two lines have equal origins: it knows no aliases, and keeps all.
+pub struct Format2Compactor(pub LogEngine);
+
+#[async_trait]
+impl Engine for Format2Compactor {
+    fn signal(&self) -> Signal {
+        Signal::Logs
+    }
+
+    async fn open(&self, files: Files, list: FileList) -> Result<Arc<dyn Table>> {
+        self.0.open(files, list).await
+    }
+
+    fn plan(&self, list: &[FileMeta], phase: Phase) -> Vec<Job> {
+        self.0.plan(list, phase)
+    }
+
+    async fn compact(&self, job: &Job, files: &Files, out: &FileWriter) -> Result<Vec<FileMeta>> {
+        let (FileMeta { level, sequence, .. }, mut run) =
+            (tiers::successor(&job.inputs), Vec::new());
+        for input in &job.inputs {
+            let alone = Job { inputs: vec![input.clone()], detail: Bytes::new() };
+            let written = self.0.compact(&alone, files, out).await?;
+            run.extend(written.into_iter().map(|file| FileMeta { level, sequence, ..file }));
+        }
+        Ok(run)
+    }
+
+    async fn verify(&self, files: &Files, list: &[FileMeta], bounds: Bounds) -> Result<u64> {
+        self.0.verify(files, list, bounds).await
     }
 }

@@ -165,6 +165,28 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_a_resend_counts_once_although_a_node_of_format_2_compacts_both_copies() {
+    let local =
+        Local::new(Arc::new(earlier::Format2Compactor(LogEngine::default()))).await.unwrap();
+    let count = async || {
+        volumes(&local.shard(&Query::default()), &[], TimeRange::ALL).await.unwrap()[0].entries
+    };
+    let request = [(0, 1000, 2)];
+    for batch in [earlier::format_2(&request), today(&request)] {
+        local.write(batch).await.unwrap();
+        local.flush().await.unwrap();
+    }
+    assert_eq!(count().await, 1);
+    local.compact(Phase::Closed).await.unwrap();
+    assert_eq!(
+        count().await,
+        1,
+        "known issue: one compaction's files are trusted to have no repeats"
+    );
+}
+
+#[tokio::test]
 async fn a_log_that_goes_on_across_the_upgrade_from_format_2_counts_exactly() {
     let log = access_log();
     for (size, per_flush) in [(37, 3), (37, 100), (250, 1), (1000, 2)] {
