@@ -11,7 +11,7 @@ use treering_eval::http::{Params, json_reply};
 use super::{Reply, optional_time_range, search::tag_field, usage};
 use crate::{
     syntax::{self, AttributeScope, Field, Intrinsic, Stage},
-    task::Querier,
+    task::{ODD_SERVICE, Querier},
     value::{Datum, KINDS, STATUSES},
 };
 
@@ -91,7 +91,10 @@ async fn values(
         Field::Intrinsic(Intrinsic::Kind) => Ok(keywords(&KINDS)),
         // Nearly every span has its own, so there is nothing to suggest.
         Field::Intrinsic(Intrinsic::Duration | Intrinsic::TraceDuration) => Ok(Vec::new()),
-        _ => querier.tag_values(field, pipeline, time, limit).await,
+        _ => {
+            let values = querier.tag_values(field, pipeline, time, limit).await?;
+            Ok(values.into_iter().filter(|own| *own != ODD_SERVICE).collect())
+        }
     }
 }
 

@@ -268,6 +268,11 @@ async fn a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others
         let shown = items(&found["data"]).iter().map(|own| &own["processes"]["p1"]["serviceName"]);
         assert_eq!(Vec::from_iter(shown), vec![service; count]);
     }
+    let listed = server.json("/api/search/tag/service.name/values", &[]).await;
+    assert_eq!(
+        listed["tagValues"],
+        json!(["", "+7", "0.5", "0.50", "007", "1000", "1e3", "7", "7.0", "x3"])
+    );
 }
 
 async fn assert_found_as_shown(names: &[serde_json::Value]) {
