@@ -151,7 +151,7 @@ impl Coordinator {
         (map.generation, map.nonce) = (base.generation + 1, cx.random());
         map.coordinator = Some(term.lease);
         if spare::is_restored(&base) {
-            time::lift_horizon(&mut map, cx.view.store_time().end);
+            time::lift_horizon(&mut map, cx.view.store_time().start);
         }
         let (own, spared) = (self.membership.describe(), term.spared.get());
         let (ranges, is_gathered) = self.with_roster(|roster, now| {

@@ -39,6 +39,8 @@ pub(super) struct Clocks {
 }
 
 /// Puts a restored spare's horizon past any that the lost map can have had.
+///
+/// The `store` time is no earlier than the spare's copying, which came after the loss.
 pub(super) fn lift_horizon(map: &mut Map, store: Timestamp) {
     let lead = spare::reach(map).max(USUAL_LEAD.min(map.max_future)) + TRUSTED_DRIFT;
     map.horizon = map.horizon.max(step_after(map.time.max(store).plus_nanos(nanos(lead))));

@@ -1,6 +1,7 @@
 //! A map that is lost, rolled back or stored anew, and its cure from the spare.
 
 use bytes::Bytes;
+use object_store::ObjectStoreExt;
 use tokio::time::sleep;
 use treering_core::Signal;
 
@@ -213,4 +214,25 @@ fn a_folder_of_deleted_objects_is_no_trace_of_a_database() {
         cluster.send_now(Signal::Logs, 1).await;
         assert_eq!((cluster.audit(0).await, cluster.problems().await), (5, String::new()));
     });
+}
+
+#[test]
+fn the_horizon_leads_no_further_for_a_cure_that_comes_late() {
+    for seed in 0..4 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 2, Config::new("")).await;
+            let world = &cluster.world;
+            cluster.send_ahead(590).await;
+            sleep(seconds(3)).await;
+            let (spare, lost) = (cluster.last_spare(), world.store.map().unwrap());
+            world.store.tamper(&layout::map(), None);
+            sleep(seconds(600)).await;
+            Client::new(world, None, true).put(&layout::map(), spare.into()).await.unwrap();
+            sleep(seconds(15)).await;
+            let (map, most) = (world.store.map().unwrap(), nanos(seconds(675)));
+            assert!(map.horizon > lost.horizon && map.generation > lost.generation);
+            assert!(map.horizon <= world.now().plus_nanos(most), "seed {seed}");
+            assert_eq!(cluster.audit(0).await, 10);
+        });
+    }
 }
