@@ -43,7 +43,8 @@ Counting `x` once loses the first sender's line, and counting it twice doubles t
 It counts once. The other choice, to keep a request's first line although it was another's last, would not stop at this case. A file that is read again is
 cut in new places, and a line would double wherever a new cut falls beside an old one, which in a quiet stream is most cuts. That needs only a restart,
 while the loss needs a text twice in one millisecond, exactly at a cut. A request that itself shows such twins, as a storm's does, already gets the
-other choice. This was weighed on paper, and `a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offset` holds the second history.
+other choice. Giving it to all was tried, with one origin for first instants and another for last ones. That kept `x`, but a file of 12 lines that was read again
+counted 13 (`a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_offset`), and 30 lines that were split anew counted 40.
 The same goes for a whole second's line that comes twice in a stream that also has finer times.
 
 **Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and

@@ -9,4 +9,4 @@
 **Test.** `a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others_there_are`, which failed before.
 
 **Cost.** One more look-up for a name that reads as a number or a boolean. If a tenant has both the integer 7 and the double 7.0 as names, each still finds
-both, since a query's comparisons cannot tell them apart.
+both, since a query's comparisons cannot tell them apart. `known_issue_an_integer_and_a_double_that_are_equal_name_two_services` is expected to fail.

@@ -9,7 +9,7 @@
 **Fix.** A line that shows U+FFFD in its text, its metadata or its stream's labels has a hash of those fields, as they were sent, in its origin (`ingest/gaps.rs`).
 The hash is the same in any batch, and the origins of earlier releases are its aliases. A hash in the metadata would have shown in answers, and had no alias.
 
-**Tests.** `e2e/broken_text.rs` sends each protocol and field, and failed before. `crates/logs/tests/repeats` has each kind of clock, new batches and the upgrade.
+**Tests.** `e2e/broken_text.rs` sends each protocol and field. `crates/logs/tests/repeats` has each kind of clock, which fails without the new origins, and new batches and the upgrade.
 
 **Cost.** Each line is searched for U+FFFD. Such a line can now count twice if it is resent [during a rolling upgrade](bug-rolling-upgrade-doubles-lines.md),
 or in another protocol while its stream's labels are not UTF-8. One that an earlier release stored still hides its later twins.

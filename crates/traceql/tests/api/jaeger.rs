@@ -275,6 +275,18 @@ async fn a_service_is_found_by_no_other_spelling_of_a_number_and_whatever_others
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_an_integer_and_a_double_that_are_equal_name_two_services() {
+    let server = Server::new().await;
+    for (id, name) in [(1, json!(7)), (2, json!(7.0))] {
+        let resource = json!({ "service.name": name });
+        server.write(&[Span { resource, ..span(id.into(), id, 0, "", "add") }]).await;
+    }
+    let found = server.json("/jaeger/api/traces", &[("service", "7"), ("start", "1")]).await;
+    assert_eq!(items(&found["data"]).len(), 1, "known issue: they compare as equal");
+}
+
 async fn assert_found_as_shown(names: &[serde_json::Value]) {
     for name in names {
         let server = Server::new().await;
