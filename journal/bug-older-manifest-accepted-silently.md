@@ -15,7 +15,7 @@ refuses that spare, so a copy that is accepted still has its log.
 **Test.** `sim::lost_manifests::an_older_copy_of_a_live_manifest_hides_nothing` kills the node at 39 moments, and lacks acknowledged
 records without the fix.
 
-**Cost.** No request. Slots are kept up to 3 s longer, or 10 s under a coordinator of 0.2, which notes nothing.
+**Cost.** No request. Slots are kept up to 3 s longer, or [until the map is written again](bug-log-deleted-before-map-knows.md).
 
 Footers could say where each database's last section lay, which would need no map. That is a new layout of slots, which would stop a rolling
 upgrade, and says nothing once a later owner has another log.

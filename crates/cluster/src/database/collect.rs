@@ -8,12 +8,12 @@ use std::{
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectMeta, path::Path};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use treering_core::{Error, Result, Timestamp};
 
 use super::{
     Shared,
-    manifest::{Manifest, listed_logs},
+    manifest::{Listed, Manifest, listed_logs},
 };
 use crate::{
     Holding, Map,
@@ -24,6 +24,8 @@ use crate::{
 };
 
 const UNPIN_EVERY: Duration = Duration::from_secs(4);
+/// Several writes of the map. It learns nothing of a database that has no owner.
+const NOTED_WITHIN: Duration = Duration::from_secs(10);
 const MANIFESTS_AT_ONCE: usize = 32;
 
 /// Lets a live writer trim its log past the databases that it has released.
@@ -34,8 +36,11 @@ pub(crate) async fn keep_unpinning(shared: Arc<Shared>) {
         let least_version =
             cx.view.map().least_version(database).max(Manifest::first_version(token));
         let logs = listed_logs(&cx.data, database, least_version).await;
-        let has_expired = cx.view.map().database(database).is_none();
-        if has_expired || logs.is_ok_and(|logs| logs.iter().all(|log| log.token != token)) {
+        let map = cx.view.map();
+        let is_free = |Listed { logs, version }| {
+            map.least_version(database) >= version && logs.iter().all(|log| log.token != token)
+        };
+        if map.database(database).is_none() || logs.is_ok_and(is_free) {
             wal.forget(Target { database, token });
         }
     };
@@ -64,7 +69,7 @@ pub(crate) async fn seal_dropped_logs(cx: &Context, first_epoch: u32) -> Result<
     let ids = folders.iter().filter_map(layout::parse_database);
     let logs_of = async |id| match listed_logs(&cx.data, id, 0).await {
         Err(Error::Stale(_) | Error::Corrupt(_)) => Ok(Vec::new()),
-        other => other,
+        other => other.map(|listed| listed.logs),
     };
     let listed = stream::iter(Vec::from_iter(ids.filter(|id| id.epoch < first_epoch))).map(logs_of);
     let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
@@ -137,25 +142,30 @@ async fn collect(cx: &Context, emptied: &mut BTreeMap<LogId, Timestamp>) -> Resu
     let is_flushed =
         |holding| matches!(holding, Holding::Dormant(own) if own.expires != Some(Timestamp::MIN));
     let awake = map.databases().filter(|database| !is_flushed(database.holding));
-    let listed = stream::iter(Vec::from_iter(awake))
-        .map(|database| listed_logs(&cx.data, database.id, map.least_version(database.id)));
-    let listed = listed.buffered(MANIFESTS_AT_ONCE).try_concat().await?;
-    let needed: BTreeSet<_> = listed.iter().filter_map(|entry| entry.source.log()).collect();
+    let list =
+        async |id| listed_logs(&cx.data, id, map.least_version(id)).await.map(|own| (id, own));
+    let listed = stream::iter(Vec::from_iter(awake.map(|database| database.id))).map(list);
+    let listed: BTreeMap<_, _> = listed.buffered(MANIFESTS_AT_ONCE).try_collect().await?;
+    let entries = listed.values().flat_map(|own| &own.logs);
+    let needed: BTreeSet<_> = entries.filter_map(|entry| entry.source.log()).collect();
+    let is_behind = |map: &Map, id| {
+        map.holding(id).is_some()
+            && listed.get(&id).is_some_and(|own| map.least_version(id) < own.version)
+    };
+    let noted = cx.view.until(|map| !listed.keys().any(|&id| is_behind(map, id)));
+    let later = timeout(NOTED_WITHIN, noted).await.unwrap_or_else(|_| cx.view.map());
+    // The map lacks a waking for having been rolled back, or accepts manifests that list more logs.
+    let may_be_needed = |Target { database, token }| {
+        matches!(map.holding(database), Some(Holding::Dormant(_)))
+            && map.least_version(database) < Manifest::first_version(token)
+            || is_behind(&later, database)
+    };
     for (log, garbage) in sealed.into_iter().filter(|(log, _)| !needed.contains(log)) {
-        if !is_needed_unknown_to(cx, &map, log).await {
+        if owners_in(&cx.data, log).await.is_ok_and(|all| !all.into_iter().any(may_be_needed)) {
             cx.delete(garbage).await;
         }
     }
     Ok(())
-}
-
-/// Whether a log has records of a waking that `map` lacks for having been rolled back.
-async fn is_needed_unknown_to(cx: &Context, map: &Map, log: LogId) -> bool {
-    let Ok(owners) = owners_in(&cx.data, log).await else { return true };
-    owners.into_iter().any(|Target { database, token }| {
-        matches!(map.holding(database), Some(Holding::Dormant(_)))
-            && map.least_version(database) < Manifest::first_version(token)
-    })
 }
 
 /// By this floor, retention has dropped any record that a paused writer could still have in hand.

@@ -1,11 +1,8 @@
 //! Changing an open database's manifest and its spare, and telling readers what has changed.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
-use tokio::{
-    sync::{Mutex, MutexGuard},
-    time::timeout,
-};
+use tokio::sync::{Mutex, MutexGuard};
 use treering_core::{Result, Signal};
 
 use super::{
@@ -21,8 +18,6 @@ use crate::{
 
 /// A reader whose list is older than these is sent all of it.
 const KEPT_DELTAS: usize = 256;
-/// Several writes of the map. A coordinator of version 0.2 never notes a spare's version.
-const NOTED_WITHIN: Duration = Duration::from_secs(10);
 
 impl Database {
     async fn lock_unless_held<'a, T>(&self, lock: &'a Mutex<T>) -> MutexGuard<'a, T> {
@@ -114,8 +109,7 @@ impl Database {
             let newer =
                 |state: &State| (state.spare.version > freed_by).then(|| state.spare.clone());
             let spare = self.state.find(newer).await;
-            let noted = self.cx.view.until(|map| map.least_version(database) >= spare.version);
-            let _ = timeout(NOTED_WITHIN, noted).await;
+            self.cx.view.until(|map| map.least_version(database) >= spare.version).await;
             self.stream.note_flushed(spare.first_needed(token));
             freed_by = spare.version;
         }

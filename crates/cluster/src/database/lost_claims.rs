@@ -16,6 +16,7 @@ use crate::{
     context::{self, Context},
     layout,
     protocol::message::Target,
+    safeguard::{self, Safeguard},
     wal::{self, LogId, Source},
 };
 
@@ -33,6 +34,10 @@ pub(crate) struct Unreported(Mutex<BTreeMap<(DatabaseId, Token), MemberId>>);
 impl Unreported {
     /// The holders of leases before `below` that `manifest` does not show to have been used.
     fn suspects(&self, id: DatabaseId, manifest: &Manifest, below: Token) -> Vec<MemberId> {
+        // The look would mend much of what a stale owner overwrites.
+        if !safeguard::holds(Safeguard::ManifestToken) {
+            return Vec::new();
+        }
         let all = self.0.lock();
         let leases = all.range((id, Token(0))..(id, below));
         let unclaimed = leases.filter(|((_, token), _)| !manifest.follows_claim_of(*token));

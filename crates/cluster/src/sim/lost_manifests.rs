@@ -379,6 +379,63 @@ fn a_query_without_the_owner_does_not_trust_a_manifest_that_has_lost_its_claim()
     }
 }
 
+/// One coordinator that does not write, and one writer, whose first records the map knows of.
+async fn with_split_roles(seed: u64) -> (Cluster, Vec<(Path, Bytes)>) {
+    let config = Config { max_future: None, ..hurried(DAY) };
+    let world = World::new(seed, config.clone(), 5..20);
+    world.boot_with(0, Config { roles: Roles { writer: false, ..Roles::ALL }, ..config.clone() });
+    sleep(seconds(5)).await;
+    world.boot_with(1, Config { roles: Roles { coordinator: false, ..Roles::ALL }, ..config });
+    let cluster = Cluster { clients: Clients::new(&world), world };
+    cluster.send_now(Signal::Metrics, 1).await;
+    sleep(seconds(60)).await;
+    let older = cluster.world.store.find("0-0/manifest");
+    (cluster, older)
+}
+
+#[test]
+fn no_slot_is_trimmed_that_the_map_has_not_let_go_however_long_it_is_not_written() {
+    for seed in 0..4 {
+        simulate(async {
+            let (cluster, older) = with_split_roles(seed).await;
+            cluster.world.hosts()[0].kill();
+            cluster.clients.avoided.lock().insert(0);
+            for _ in 0..8 {
+                let send = cluster.send_now(Signal::Metrics, 1);
+                tokio::time::timeout(seconds(5), send)
+                    .await
+                    .expect("a stale map still takes writes");
+                sleep(seconds(4)).await;
+            }
+            cluster.kill(1).await;
+            cluster.put_back(older);
+            cluster.world.boot(0);
+            cluster.assert_has_all_or_names_the_manifest(45).await;
+        });
+    }
+}
+
+#[test]
+fn nor_is_the_log_of_the_last_writer_to_stop_deleted() {
+    for seed in 0..4 {
+        simulate(async {
+            let (cluster, older) = with_split_roles(seed).await;
+            cluster.send_now(Signal::Metrics, 1).await;
+            let (writer, node) = (&cluster.world.hosts()[1], cluster.node(1));
+            let log = format!("writer/{}", node.id());
+            writer.run(async move { node.shutdown().await }).await;
+            writer.kill();
+            sleep(seconds(400)).await;
+            cluster.put_back(older);
+            cluster.world.boot(1);
+            sleep(seconds(30)).await;
+            assert_eq!(cluster.audit(0).await, 10);
+            sleep(seconds(400)).await;
+            assert!(cluster.world.store.find(&log).iter().all(|own| own.1.starts_with(b"TRSEAL")));
+        });
+    }
+}
+
 #[test]
 fn a_manifest_that_cannot_be_read_holds_up_no_election() {
     simulate(async {

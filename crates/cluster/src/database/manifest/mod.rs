@@ -10,7 +10,9 @@ pub(crate) use file_set::{Delta, FileSet};
 pub(crate) use gap::{Gap, advise};
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
-pub(crate) use stored::{Spare, Stored, copy_to_spare, listed_logs, spare_version, superseded};
+pub(crate) use stored::{
+    Listed, Spare, Stored, copy_to_spare, listed_logs, spare_version, superseded,
+};
 use treering_core::{Changes, FileMeta, Result, Signal, TimeRange, Timestamp, Weigh};
 
 use crate::{Dormant, Token, Usage, layout, wal::Source};

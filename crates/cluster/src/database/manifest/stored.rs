@@ -55,20 +55,28 @@ async fn resolve(mut manifest: Manifest, bucket: &Bucket, id: DatabaseId) -> Res
     Ok(Arc::new(manifest))
 }
 
-/// The logs that a database's manifest or its spare needs. Fails if that cannot be known, as it
+/// The logs that a database's manifest or its spare needs.
+pub(crate) struct Listed {
+    pub logs: Vec<LogEntry>,
+    /// The spare's. A map that has not reached it accepts older copies, which may need others.
+    pub version: u64,
+}
+
+/// Fails if they cannot be known, as it
 /// cannot without a manifest of at least `least_version`.
 pub(crate) async fn listed_logs(
     bucket: &Bucket,
     id: DatabaseId,
     least_version: u64,
-) -> Result<Vec<LogEntry>> {
+) -> Result<Listed> {
     let (own, spare) = read_both(bucket, id).await?;
     let (own, spare) =
         (own.ok_or_else(|| out_of_date(id))?.0?, spare.map(|own| own.0).transpose()?);
     if own.version < least_version {
         return Err(out_of_date(id));
     }
-    Ok([own].iter().chain(&spare).flat_map(Manifest::needed_logs).collect())
+    let logs = [&own].into_iter().chain(&spare).flat_map(Manifest::needed_logs).collect();
+    Ok(Listed { logs, version: spare.unwrap_or(own).version })
 }
 
 /// Zero if there is no spare.
