@@ -79,7 +79,8 @@ impl Database {
             tokio::select! {
                 biased;
                 () = self.state.until(is_urgent) => {}
-                () = self.timed_turn(flush_at) => {}
+                // A resend must outlast the loss of this flush. Under load, its bytes matter more.
+                () = self.timed_turn(flush_at) => self.stream.forget_records(),
             }
             // A successor is replaying these records, and will flush them itself.
             self.state.until(|state| !state.is_held).await;

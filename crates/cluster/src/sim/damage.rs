@@ -499,3 +499,29 @@ fn an_object_of_a_newer_version_is_not_called_damaged() {
         }
     });
 }
+
+/// Returns how many records are left, if five are resent between the loss of their file and its acceptance.
+async fn resend_after_losing_the_flush(config: Config) -> usize {
+    let cluster = Cluster::start(39, 1, config).await;
+    let (world, clients) = (&cluster.world, &cluster.clients);
+    let records = clients.records(5, 1, world.now());
+    clients.send(Signal::Logs, records.clone()).await;
+    sleep(seconds(6)).await;
+    let (path, _) = cluster.take_away("segments/").remove(0);
+    clients.send(Signal::Logs, records).await;
+    cluster.node(0).accept_loss(path.as_ref()).await.unwrap();
+    count(&cluster, Signal::Logs).await
+}
+
+#[test]
+fn a_resend_is_stored_again_once_its_first_copy_has_been_flushed_for_its_age() {
+    let config = Config { flush_interval: seconds(4), ..Config::new("") };
+    assert_eq!(simulate(resend_after_losing_the_flush(config)), 5);
+}
+
+#[test]
+#[should_panic = "the resend is gone"]
+fn known_issue_so_it_is_after_a_flush_for_size() {
+    let config = Config { flush_bytes: 10, ..Config::new("") };
+    assert_eq!(simulate(resend_after_losing_the_flush(config)), 5, "the resend is gone");
+}
