@@ -14,6 +14,10 @@ Building the index again would need a job that reads segments without replacing 
 **Tests** (`traces/tests/traces/losses.rs`). `giving_up_an_index_file_loses_no_trace_and_no_name` found 38,610 of 100,000 traces before, and
 `a_segment_that_has_outlived_its_oldest_index_is_still_found` none of 100.
 
+The script that found it no longer runs. It waits for exactly three files: the flush, the segment and the index. A flush now has [a spare](bug-lost-span-file-blocks-new-traces.md)
+too, so there are two and then four, and it gives up waiting. With four, and the last two taken for the segment and the index, it passes.
+`damage::after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found` does the same on a real node, and also demands all 20 spans where the script asks only for equal counts.
+
 **Cost.** About three more requests for each such segment in a look-up, until it expires.
 
 Asking each segment whose times no index covers was considered too. It finds nothing once indexes have been merged across the hole, or if the lost file was

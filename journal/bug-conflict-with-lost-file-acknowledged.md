@@ -24,6 +24,12 @@ was undone for this case, so both are stored. `known_issue_an_heir_without_the_n
 
 **Rejected.** Storing each series' newest time a second time at every flush: it takes a new kind of file, which would end rolling upgrades.
 
-**Still open.** A table does not know of [a lost slot](../docs/log.md#damage), so a sample that conflicts with one in it is stored, and is hidden once the slot is back.
-A gap with no footer covers all times up to the takeover, so deferring by its times would refuse every sender's backlog.
+**No fix is possible for [a lost slot](../docs/log.md#damage) either.** Its footer gives only times. In one history the slot has another value for the sample, which must be refused. In
+the other it has only other series, and the sample must be stored. What is left in the bucket is the same. So it is stored, and hidden once the slot is back.
 `gaps::known_issue_a_sample_that_a_gap_contradicts_is_not_stored` is expected to fail.
+
+**Still open,** and wider than that proof: a gap in samples takes in the later slots of its log, and a table does not know of theirs either. Those can be read, so their samples of
+known series could be compared. That was not tried.
+
+**Two gaps.** The files of all restored gaps have the sequence 0. If two contradict each other, the one that is restored first wins, or the later if the first has been merged by then.
+Reads and merges order them alike: `gaps::no_compaction_changes_which_of_two_restored_gaps_wins` passed with no change.

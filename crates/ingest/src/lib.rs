@@ -30,3 +30,4 @@ mod stream_id;
 pub use http::refuse;
 pub use ledger::{Ledger, TenantUsage};
 pub use service::{Config, Ingest};
+pub use spellings::{SPELLINGS_FOLDER, check_spellings};

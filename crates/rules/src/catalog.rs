@@ -28,6 +28,7 @@ use crate::{
     group::{Definition, Group, GroupKey},
 };
 
+pub const GROUPS_FOLDER: &str = "rules/groups";
 /// Part of the storage format.
 const SHARDS: usize = 32;
 const FORMAT: u32 = 1;
@@ -116,7 +117,7 @@ fn changed_path() -> Path {
 }
 
 fn folder() -> Path {
-    Path::from("rules/groups")
+    Path::from(GROUPS_FOLDER)
 }
 
 fn path_of(shard: usize) -> Path {
@@ -335,6 +336,11 @@ fn encode(groups: &Groups) -> Vec<u8> {
 }
 
 /// The text is never whole in memory, since it repeats what groups share.
+/// Fails unless an object of [`GROUPS_FOLDER`] can be read.
+pub fn check_groups(bytes: &[u8]) -> Result<()> {
+    decode(bytes).map(drop)
+}
+
 fn decode(bytes: &[u8]) -> Result<Groups> {
     fn read<T: DeserializeOwned>(bytes: &[u8]) -> Result<Contents<T>> {
         let damaged = |error: &dyn std::error::Error| Error::Corrupt(error.to_string());

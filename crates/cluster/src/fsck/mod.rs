@@ -5,7 +5,7 @@ mod logs;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Mutex;
 use treering_core::{Cache, Error, Files, Result, Signal};
@@ -20,9 +20,13 @@ use crate::{
 
 const PARALLEL_DATABASES: usize = 8;
 const PARALLEL_OBJECTS: usize = 8;
+const PARALLEL_SMALL_OBJECTS: usize = 64;
 const CACHE_BYTES: u64 = 256 << 20;
 /// A running owner may delete what the manifest in hand lists, and then the check starts over.
 const ATTEMPTS: usize = 3;
+
+/// Fails unless an object's bytes are sound.
+type Check = fn(&[u8]) -> Result<()>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FsckReport {
@@ -48,6 +52,19 @@ impl FsckReport {
         Ok(None)
     }
 
+    async fn check_each(&mut self, bucket: &Bucket, folder: &Path, check: Check) -> Result<()> {
+        let read = |path: Path| async move {
+            let Some(object) = bucket.get(&path).await? else { return Ok(()) };
+            check(&object.bytes).map_err(|error| error.in_object(path))
+        };
+        let paths = Vec::from_iter(bucket.list(folder).await?.into_iter().map(|own| own.location));
+        let mut checks = stream::iter(paths).map(read).buffered(PARALLEL_SMALL_OBJECTS);
+        while let Some(checked) = checks.next().await {
+            self.note(checked)?;
+        }
+        Ok(())
+    }
+
     fn merge(&mut self, other: Self) {
         self.databases += other.databases;
         self.files += other.files;
@@ -60,7 +77,12 @@ impl FsckReport {
 
 /// Verifies every checksum, that every named object exists,
 /// and that every record, in a file or a log, lies in its database's keys and times.
-pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
+/// `others` are the folders that the cluster does not write itself.
+pub async fn fsck(
+    store: Arc<dyn ObjectStore>,
+    engines: &Engines,
+    others: &[(&str, Check)],
+) -> Result<FsckReport> {
     let bucket = Bucket::data(store).giving_up_after(PATIENCE);
     let no_cluster = || Error::Invalid("there is no map here: check the bucket and prefix".into());
     let evidence = Evidence::gather(&bucket).await?;
@@ -70,10 +92,9 @@ pub async fn fsck(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<Fsck
     report.generation = map.generation;
     report.note(evidence.check(&map))?;
 
-    for path in bucket.list(&layout::spares()).await?.into_iter().map(|spare| spare.location) {
-        if let Some(spare) = bucket.get(&path).await? {
-            report.note(Map::unframe(&spare.bytes).map_err(|error| error.in_object(path)))?;
-        }
+    report.check_each(&bucket, &layout::spares(), |bytes| Map::unframe(bytes).map(drop)).await?;
+    for &(folder, check) in others {
+        report.check_each(&bucket, &folder.into(), check).await?;
     }
 
     let checker =

@@ -297,7 +297,8 @@ fn a_sealed_log_costs_its_writer_only_a_moment() {
         assert!(cluster.longest_wait(seal).await < seconds(7));
         assert_eq!(cluster.total(|counters| counters.databases_failed), 4);
         cluster.audit(0).await;
-        let report = crate::fsck(Client::new(&cluster.world, None, false), &toy::engines()).await;
+        let report =
+            crate::fsck(Client::new(&cluster.world, None, false), &toy::engines(), &[]).await;
         assert_eq!(report.unwrap().problems, Vec::<String>::new());
     });
 }

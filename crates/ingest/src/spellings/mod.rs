@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::entries::{Entries, Level, SEVERAL};
 pub(crate) use self::stored::Spellings;
+pub use self::stored::{SPELLINGS_FOLDER, check_spellings};
 
 const SHARDS: u64 = 256;
 const SHARDS_AT_ONCE: usize = 32;

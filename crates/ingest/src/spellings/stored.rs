@@ -13,6 +13,7 @@ use treering_core::{Error, Result, Tenant};
 
 use super::entries::Entries;
 
+pub const SPELLINGS_FOLDER: &str = "spellings";
 /// About 50 MB.
 const CACHED_ENTRIES: u64 = 2 << 20;
 /// What an object's copy takes when it is empty.
@@ -75,7 +76,7 @@ impl Spellings {
         let (key, met) = ((tenant.seed(), number), Arc::new(met));
         let (shard, _) =
             self.shards.get_or_insert_with(&key, || Result::<_>::Ok(Weighed::default()))?;
-        let path = Path::from(format!("spellings/{:016x}/{number:02x}", key.0));
+        let path = Path::from(format!("{SPELLINGS_FOLDER}/{:016x}/{number:02x}", key.0));
         shard.waiting.lock().push(Arc::downgrade(&met));
         let settle = async {
             let mut failures = 0;
@@ -152,6 +153,11 @@ async fn add_to_spare(store: Arc<dyn ObjectStore>, path: Path, entries: Entries)
         }
         sleep(RETRY_AFTER * (1 << doublings)).await;
     }
+}
+
+/// Fails unless an object of [`SPELLINGS_FOLDER`] can be read.
+pub fn check_spellings(bytes: &[u8]) -> Result<()> {
+    Entries::decode(bytes).map(drop)
 }
 
 /// A damaged object counts as empty, so that the tenant can still write.

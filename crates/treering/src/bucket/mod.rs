@@ -3,6 +3,7 @@
 mod bulk_delete;
 mod connection;
 mod credentials;
+pub mod fsck;
 mod metered;
 mod probe;
 mod spread;

@@ -9,7 +9,7 @@ use treering_cluster::FsckReport;
 
 use super::{Target, print};
 use crate::{
-    bucket::{Bucket, Traffic},
+    bucket::{Bucket, Traffic, fsck},
     signals,
 };
 
@@ -53,6 +53,5 @@ async fn check(Args { store, target }: &Args) -> Result<FsckReport> {
     };
     let store = bucket.connect(Traffic::Command)?;
     bucket.probe(&store).await?;
-    Ok(treering_cluster::fsck(store, &signals::engines(Default::default(), Default::default()))
-        .await?)
+    Ok(fsck::run(store, &signals::engines(Default::default(), Default::default())).await?)
 }

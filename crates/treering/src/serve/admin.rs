@@ -93,7 +93,7 @@ async fn fsck(State(admin): Shared) -> Response {
     let Env { store, engines, spawner, .. } = admin.env.clone();
     let check = async move {
         tokio::select! {
-            report = treering_cluster::fsck(store, &engines) => drop(sender.send(report)),
+            report = crate::bucket::fsck::run(store, &engines) => drop(sender.send(report)),
             () = sender.closed() => {}
         }
     };

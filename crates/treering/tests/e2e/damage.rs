@@ -1,13 +1,15 @@
-//! A bucket that has lost its files of metrics, labels among them.
+//! A bucket that has lost files, labels among them, or has damaged objects.
 
 use std::{fs, path::PathBuf};
 
 use serde_json::json;
 
 use crate::{
-    harness::{Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, treering},
+    harness::{
+        Cluster, HTTP, eventually, get_json, now_millis, only_value, promql, treering, write_file,
+    },
     lost_objects::{object, restore},
-    senders::{deliver, loki_push, nanos, remote_write, series},
+    senders::{deliver, loki_push, nanos, otlp_spans, remote_write, series, span},
 };
 
 const HOUR_MS: i64 = 3_600_000;
@@ -130,4 +132,59 @@ fn a_running_owner_stores_lost_labels_again() {
             assert!(text.contains("/segments/"), "{text}");
         })
     });
+}
+
+#[test]
+fn fsck_names_a_damaged_object_of_rules_or_of_spellings() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, prefix) = (cluster.url(0), cluster.dir.path().join("store/treering/dev"));
+    let rules = "groups: [{name: g, rules: [{alert: A, expr: vector(1)}]}]";
+    treering(&["rules", "load", &write_file(cluster.dir.path(), "r.yml", rules), "--url", url]);
+    let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
+    let metrics = json!([{"metrics": [{"name": "a.b", "gauge": {"dataPoints": [point]}}]}]);
+    let body = json!({"resourceMetrics": [{"scopeMetrics": metrics}]});
+    assert_eq!(deliver(HTTP.post(format!("{url}/v1/metrics")).json(&body)).0, 200);
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
+
+    let first_in = |folder| fs::read_dir(folder).unwrap().map(|own| own.unwrap().path()).max();
+    let spellings = first_in(prefix.join("spellings")).and_then(first_in);
+    for file in [first_in(prefix.join("rules/groups")), spellings].map(Option::unwrap) {
+        restore(&cluster, &file, b"junk".into());
+        let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
+        assert!(report.contains(&format!("{} is damaged", object(&file))), "{report}");
+    }
+}
+
+#[test]
+fn after_a_trace_index_is_given_up_fsck_is_clean_and_every_trace_is_found() {
+    let variables = [("TREERING_FLUSH_INTERVAL", "1s"), ("TREERING_QUIET_AFTER", "3s")];
+    let (cluster, at) = (Cluster::start(1, &variables), now_millis() - 300_000);
+    let url = cluster.url(0);
+    assert_eq!(deliver(otlp_spans(url, (1..=20).map(|id| span("s", id, at)).collect())).0, 200);
+    // The flush and its spare, and then the compaction's segment and index.
+    let folder = cluster.dir.path().join("store/treering/dev/db/0-0/segments");
+    let index = eventually("a compaction", || {
+        let mut files = Vec::from_iter(fs::read_dir(&folder).ok()?.map(|own| own.unwrap().path()));
+        files.retain(|file| file.extension().is_some_and(|own| own == "obj"));
+        files.sort();
+        (files.len() == 4).then(|| files.remove(3))
+    });
+    fs::remove_file(&index).unwrap();
+    assert!(HTTP.post(format!("{url}/admin/empty-caches")).send().unwrap().status().is_success());
+    eventually("the manifest to list it", || {
+        let report = HTTP.post(format!("{url}/admin/fsck")).send().unwrap().text().unwrap();
+        report.contains(&object(&index)).then_some(())
+    });
+    assert!(treering(&["accept-loss", &object(&index), "--url", url]).contains("traces of"));
+
+    assert!(treering(&["fsck", "--url", url]).contains("no problems"));
+    let (start, end) = ((at / 1000 - 60).to_string(), (at / 1000 + 60).to_string());
+    let count = [("q", "{}|count_over_time()"), ("start", &start), ("end", &end), ("step", "60s")];
+    let found = get_json(url, "/api/metrics/query_range", &count);
+    let samples = found["series"][0]["samples"].as_array().unwrap();
+    assert_eq!(samples.iter().filter_map(|own| own["value"].as_f64()).sum::<f64>(), 20.0);
+    for id in 1..=20 {
+        let trace = get_json(url, &format!("/jaeger/api/traces/{id:x}"), &[]);
+        assert_eq!(trace["data"][0]["spans"].as_array().unwrap().len(), 1);
+    }
 }

@@ -1,0 +1,14 @@
+//! The check of a whole bucket: the cluster's objects, and those of gateways and rules.
+
+use std::sync::Arc;
+
+use object_store::ObjectStore;
+use treering_cluster::{Engines, FsckReport};
+use treering_core::Result;
+use treering_ingest::{SPELLINGS_FOLDER, check_spellings};
+use treering_rules::{GROUPS_FOLDER, check_groups};
+
+pub async fn run(store: Arc<dyn ObjectStore>, engines: &Engines) -> Result<FsckReport> {
+    let others = [(GROUPS_FOLDER, check_groups as _), (SPELLINGS_FOLDER, check_spellings as _)];
+    treering_cluster::fsck(store, engines, &others).await
+}
