@@ -232,6 +232,26 @@ async fn the_window_grows_on_a_clear_link_and_is_cut_when_a_queue_stands() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "writes queue behind")]
+async fn known_issue_cold_queries_leave_no_queue_on_a_slow_link() {
+    // What a link of 22 MB/s carries while the store takes its 110 ms to answer.
+    let (budget, link_bytes) = (budget(Config::default()), 22_000 * 110);
+    let started = Arc::new(AtomicUsize::new(0));
+    let gets = (0..200).map(|_| {
+        let started = started.clone();
+        download(MIB / 4, async move { (started.fetch_add(1, SeqCst), pending::<()>().await) })
+    });
+    let _task = query(&budget, 1000).spawn(join_all(gets));
+    eventually(|| started.load(SeqCst) as u64 * MIB / 4 == budget.download_window_bytes()).await;
+    for _ in 0..6 {
+        budget.observe_link(Duration::from_millis(80));
+        sleep(Duration::from_millis(260)).await;
+    }
+    let window_bytes = budget.download_window_bytes();
+    assert!(window_bytes <= link_bytes, "writes queue behind {window_bytes} bytes of reads");
+}
+
+#[tokio::test]
 async fn the_reads_of_writes_are_bounded_too_and_fewer_while_the_store_is_crowded() {
     let (write_threads, mut writes) = (WriteThreads::default(), Builder::new_multi_thread());
     write_threads.watch(&mut writes, 1);
