@@ -1,0 +1,47 @@
+"""No query should wait over 2 s in a rolling restart.
+
+A node that has just started has an empty cache. It is asked about spans in 32 ranges, which is
+what eight writers have.
+"""
+
+import os
+import time
+
+from lab import Lab, call, expect_failure, until_ok
+
+RANGES, SERVICES = 32, 256
+
+
+def batch(service: int) -> dict[str, object]:
+    now = str(time.time_ns())
+    span: dict[str, object] = {"traceId": os.urandom(16).hex(), "spanId": os.urandom(8).hex()}
+    span |= {"name": "get", "startTimeUnixNano": now, "endTimeUnixNano": now}
+    span["attributes"] = [{"key": "user", "value": {"stringValue": f"u{service}"}}]
+    name = {"key": "service.name", "value": {"stringValue": f"s{service}"}}
+    return {"resource": {"attributes": [name]}, "scopeSpans": [{"spans": [span]}]}
+
+
+def trial(lab: Lab) -> tuple[bool, str]:
+    lab.init(RANGES)
+    [node] = lab.start_nodes(1, "--flush-interval=1s")
+    until_ok(node, "/v1/traces", {"resourceSpans": [batch(n) for n in range(SERVICES)]})
+    time.sleep(8)
+    lab.kill(node)
+    [node] = lab.start_nodes(1)
+    # This waits for every database to open, and reads no spans.
+    until_ok(node, "/api/v1/labels")
+    time.sleep(3)
+
+    def ask() -> float:
+        began, now = time.monotonic(), int(time.time())
+        path = "/api/v2/search/tag/span.user/values"
+        status, text = call(node, path, q='{name="get"}', start=now - 600, end=now + 600)
+        if status != 200 or text.count('"u') != SERVICES:
+            raise RuntimeError(f"the look-up got {status}: {text[:200]}")
+        return time.monotonic() - began
+
+    cold, warm = ask(), ask()
+    return cold <= 2, f"a look-up took {cold:.1f} s, and then {warm:.1f} s"
+
+
+expect_failure(trial)
