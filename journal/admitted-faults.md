@@ -77,16 +77,16 @@ Its journal and manual owned up to these. Each was compared with today's code an
 
 | Fault | State |
 | --- | --- |
-| A trace search took 3.35 s in a rolling restart, of 2 s promised | Open. It was seen once, and its cause is not known. [A wait in handoffs](bug-read-waits-for-lease-in-handoff.md) has since gone. |
-| Failover under heavy load takes over 3.5 s | [Open](bug-many-ranges-slow-failover.md) |
-| Cold queries delay writes on a slow link | Open: see [the incident](bug-incident-collapse.md) and [the known limits](../docs/overload.md#known-limits) |
+| A trace search took 3.35 s in a rolling restart, of 2 s promised | [Open](bug-cold-trace-queries-outwait-restart.md) |
+| Failover under heavy load takes over 3.5 s | [Fixed for many ranges](bug-many-ranges-slow-failover.md), and open for a heavy load |
+| Cold queries delay writes on a slow link | [Open](bug-cold-queries-delay-writes.md) |
 | A busy owner sheds queries while others idle | Assumption: they get 503 |
 | Recording rules left holes | [Fixed](bug-skipped-times-leave-holes.md), but for [slow senders](bug-catch-up-before-senders.md) |
 | Rules buffer only so much, and start afresh after an hour | Assumption |
 | After a 503, a rule file may be stored in part | Assumption, as for any write that is not acknowledged. Sending it again completes it. |
 | An object of rule groups has no spare | Assumption: the store is durable. The APIs name it, and other groups go on. |
 | A tenant can hold twice its series after a cutover, and more streams after a takeover | Assumption: nobody is refused within a limit for it. But see [a runaway service](bug-restart-refuses-established-streams.md). |
-| A tenant within its limit was refused for good | [Fixed](bug-shared-series-limit-refuses-for-good.md) |
+| A tenant within its limit was refused for good | [Open](bug-shared-series-limit-refuses-for-good.md) |
 | A paused writer reported a loss falsely | [Fixed](bug-paused-owner-reports-false-loss.md) |
 | A node that the coordinator cannot reach, or that stalls, loses its databases | Assumption: they move, and nothing is lost |
 | An SDK that exports directly drops spans past 1,500 a second | Assumption: they were never sent. The manual says to use a collector. |
@@ -94,5 +94,24 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | Two kinds of trace query became slower | No promise, and not measured again |
 | There is no deletion or retention by tenant | No promise |
 | The manual was out of date on the ruler, the floor and the map's writes | Fixed |
+
+## What is not settled
+
+These are neither fixed, nor shown to have no fix, nor among the README's known issues with a test of their own.
+
+| Fault | What is lacking |
+| --- | --- |
+| Failover under heavy load takes over 3.5 s | It has no test. With three clusters on four cores, writes resumed after up to 4.3 s in 0.3.0 and 6.4 s on `4605b18`, in one run each. |
+| The collapse at a cutover at peak load, with one writer short of CPU, or with one range a writer | The first recovers only at 2% of the size. The others were not run again. The test of starved writers covers none of them. |
+| The wrong answers of the collapsed incident, and of run 43001 | Their like has since had no wrong answer. The runs themselves were never explained in full. |
+| A burst of new series, the leaving of many nodes, and slower trace queries | Not measured again |
+| Three vanished attempts at a slot, and a store that passes the probe but checks conditions late | Argued above, and not tested |
+| Every other assumption above | It is a stated limit, and behaves as it did. |
+| The benchmark leaves some answers unchecked, and the outside check sends no wrong credentials or oversized requests | Unchanged |
+| No run on a cloud, Kubernetes, Docker or Grafana's server, or for 30 days at full size | Unchanged |
+
+The manual of 0.3.0 contradicted itself or its aims in 23 places. Where it still states a limit beside a promise, the promise stands and the limit is a known issue: the incident,
+resent lines, a log's last slots, a fast sender, large tenants on one writer, and late lines in a tail. A failover under load is in the table above. One more rests on an assumption: a file outlives
+every query only if all nodes have the same `--query-timeout`.
 
 The tests that it admitted to weakening have [their own entry](weakened-tests.md).

@@ -26,6 +26,9 @@ No answer was wrong in any run. That also holds where the cluster collapsed, so 
 | 9 | As 6, with the fixes to wakes | 1 | 154 s | 167 s | Passed |
 | 10 | The same | 2 | 111 s | 140 s | Passed |
 | 11 | The same | 3 | 136 s | 146 s | Passed |
+| 12 | `4605b18` | 1 | 118 s | 121 s | Passed |
+| 13 | The same | 2 | 87 s | 106 s | Passed |
+| 14 | The same | 3 | 157 s | 172 s | Passed |
 
 Other work shared the cores in every run, at times heavily. The likely cause of run 6's idle link, not confirmed, is that the proxy waited for a core. From run 7
 on it has had a higher priority, and the nodes were not changed for it. The link's speed from the store was raised from 3 to 7 MB/s after run 2, before any fix was run.
@@ -33,11 +36,24 @@ on it has had a higher priority, and the nodes were not changed for it. The link
 Two small changes came after run 11: a leaving or drained owner is no longer waited for, and probes no longer list.
 
 In runs 9 to 11 senders were up to 171, 144 and 163 s behind. Of about 10,000 queries in each, 1,849, 1,136 and 1,059 failed.
-Each audit found about 41 million records, each once.
+Each audit found about 41 million records, each once. The audits of runs 12 to 14 were exact too, and their backlogs needed 91, 76 and 142 s.
+
+## Short of cores
+
+`--up 200 --down 200 --cpus LIST` lifts the link's limit, and confines all 48 nodes to some cores. These runs are of `4605b18`, with seed 1. No answer was wrong.
+
+| Run | Cores | Outcome |
+| --- | --- | --- |
+| 15 | 2 | **Collapsed** as the writers joined, until it was stopped at 630 s. Not judged: other work starved the store and the link |
+| 16 | 2 | **Collapsed** as the writers joined, with a core to spare for the store, the link and the senders. It was stopped 110 s after the load had ended |
+
+In run 16 the 12 writers first carried the usual load. From 80 s on the nodes used both cores and acknowledged next to nothing. Members lost their leases 437 times, 55 handoffs
+were forced, and the proxy reached its limit of 9,951 connections. A profile of four nodes had no one cause: writes took 32%, transfers 24%, the control thread 19% and
+queries and takeovers 18%. A node had a 24th of a core, which is far less than any real one, and what 48 nodes need when idle was not measured.
 
 ## What it shows, and what not
 
-- The margin is 10 to 29 s. Catching up takes up to a quarter longer than the backlog's bytes alone, so a longer surge would miss this bound.
+- The margin is 3 to 29 s. Catching up takes up to 30% longer than the backlog's bytes alone, so a longer surge would miss this bound.
 - On a full link a takeover took 6 to 29 s in run 9, and every write waits for it.
 - The link gives each connection its turn and drops nothing, which is kinder than a real one.
 - Writers never ran out of memory, and the 36 did not leave.

@@ -359,7 +359,31 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
 | A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
 | After an outage of 260 s, renames and kills, five ended alerts fired on for 4 to 5 minutes | `alerts` 2, 10 minutes | **Open**, and not excused. No firing alert was dropped. |
-| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | The check's fault. The horizon is lifted from the latest that the store's time can be, which is less certain while no map is written. |
+| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | Excused at first, and no longer. The horizon was lifted by as long as there had been no map, which the manual does not allow. |
 
 Run 43001 was repeated on one machine, as `mixed` for 630 s with a retention of 10 minutes and every probe but `rule`. On `7f98c05` every promise held, in 37,477
 acknowledged records and 30,032 answers of probes. That fits the guess that 43001's probes had outlasted their retention. Its own history was not judged again.
+
+## Narrower allowances
+
+A second reading found four places where the check excused more than the manual does. Each has a doctored history.
+
+| Allowance | Now |
+| --- | --- |
+| Any damaged slot or file excused every acknowledged conflict | The sample's epoch must have had a takeover in that round. The object must be a slot that was written as the first value was, or a later file of the database that was taken over. From outside, a sample's range and a file's signal are unknown, so these still count alike. |
+| Any round on the map excused a horizon that led by a minute and the round's length | A minute, and only after a spare was copied over it |
+| Such a round made the check forget all epochs and tokens | Only the generation and the floor may go back |
+| Overlapping faults stopped an alert's clock twice | Once |
+
+These runs of `damage` are of `4605b18`. Every promise held in each.
+
+| Seed | Targets | Store | Check | Rounds |
+| --- | --- | --- | --- | --- |
+| 7101 | All | Built in | Before | 4 |
+| 7102 | Rules, without `--probes rule`, so there was nothing to damage | Built in | Before | 0 |
+| 6 | As in CI | Built in | Narrowed | 1 |
+| 7105 | The map and its spare | Built in | Narrowed | 6 |
+| 7106 | The map, its spare, manifests, a slot and a log | MinIO | Narrowed | 5 |
+| 7107 | Slots, a log and a file | Built in | Narrowed | 4 |
+
+Seed 7103 was stopped to free its cores. Seed 7104, on MinIO, stalled for minutes while a run of the incident had its cores and most of the machine's ports, and was stopped too.

@@ -1,7 +1,7 @@
 """No query should wait over 2 s in a rolling restart.
 
-A node that has just started has an empty cache. It is asked about spans in 32 ranges, which is
-what eight writers have.
+A node that has just started has an empty cache. It is asked about spans in 16 ranges, which is
+what four writers have.
 """
 
 import os
@@ -9,7 +9,7 @@ import time
 
 from lab import Lab, call, expect_failure, until_ok
 
-RANGES, SERVICES = 32, 256
+RANGES, SERVICES = 16, 128
 
 
 def batch(service: int) -> dict[str, object]:
