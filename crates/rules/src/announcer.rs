@@ -51,6 +51,31 @@ fn notice(alert: &Alert) -> Option<Notice> {
     Some(Notice { annotations: alert.annotations.clone(), fired_at, resolved_at })
 }
 
+impl Announced {
+    fn new(source: Arc<Source>, time: i64) -> Self {
+        Self {
+            renewed_until: time + source.interval_ms + OUTAGE_TOLERANCE_MS,
+            source,
+            alerts: BTreeMap::new(),
+            last_found: BTreeMap::new(),
+            time,
+            next_resend: time,
+            resend_ms: RESEND_MS,
+        }
+    }
+
+    fn firing(&self) -> Alerts {
+        let firing = |(labels, (notice, _)): (&Labels, &(Notice, _))| {
+            let Notice { ref annotations, fired_at, resolved_at } = *notice;
+            let (annotations, active_at, fired_at) =
+                (annotations.clone(), fired_at, Some(fired_at));
+            let alert = Alert { annotations, active_at, fired_at, ..Alert::default() };
+            resolved_at.is_none().then(|| (labels.clone(), alert))
+        };
+        self.alerts.iter().filter_map(firing).collect()
+    }
+}
+
 impl Announcer {
     pub fn new(ruler: Arc<Ruler>) -> Self {
         Self { ruler, rules: Mutex::default() }
@@ -80,18 +105,33 @@ impl Announcer {
             }
         }
         if !after.is_empty() {
-            let renewed_until = time + source.interval_ms + OUTAGE_TOLERANCE_MS;
-            let rule = Announced {
-                source,
-                alerts: after,
-                last_found,
-                time,
-                next_resend: now,
-                resend_ms: RESEND_MS,
-                renewed_until,
-            };
+            let rule = Announced { alerts: after, last_found, ..Announced::new(source, time) };
             self.send_due(rules.entry(id).or_insert(rule), now);
         }
+    }
+
+    /// Sends the alerts that fired at a past time, and that no later evaluation has sent.
+    pub fn add_missed(&self, id: u64, source: Source, alerts: &Alerts, time: i64) {
+        let mut rules = self.rules.lock();
+        for (labels, alert) in alerts.iter().filter(|own| own.1.is_firing()) {
+            let rule =
+                rules.entry(id).or_insert_with(|| Announced::new(Arc::new(source.clone()), time));
+            if rule
+                .alerts
+                .get(labels)
+                .is_none_or(|(own, _)| own.resolved_at.is_some_and(|at| at < time))
+            {
+                rule.alerts.extend(notice(alert).map(|notice| (labels.clone(), (notice, None))));
+                rule.last_found.insert(labels.clone(), time);
+            }
+        }
+        if let Some(rule) = rules.get_mut(&id) {
+            self.send_due(rule, self.ruler.now_millis());
+        }
+    }
+
+    pub fn firing(&self, id: u64) -> Alerts {
+        self.rules.lock().get(&id).map(Announced::firing).unwrap_or_default()
     }
 
     /// Takes a rule's alerts as of a past time. Resolves those that had ended by then, unless they
@@ -128,20 +168,13 @@ impl Announcer {
 
     /// Notes that rules are removed. Returns the firing alerts of those that had not been noted.
     pub fn release(&self, is_removed: impl Fn(u64) -> bool) -> Vec<(u64, Alerts)> {
-        let firing = |(labels, (notice, _)): (&Labels, &(Notice, _))| {
-            let Notice { ref annotations, fired_at, .. } = *notice;
-            let (annotations, active_at, fired_at) =
-                (annotations.clone(), fired_at, Some(fired_at));
-            let alert = Alert { annotations, active_at, fired_at, ..Alert::default() };
-            (labels.clone(), alert)
-        };
         let mut released = Vec::new();
         for (&id, rule) in self.rules.lock().iter_mut() {
             if is_removed(id) && rule.resend_ms != REMOVED_RESEND_MS {
                 rule.resend_ms = REMOVED_RESEND_MS;
                 // Its heir may fire them again.
                 rule.alerts.retain(|_, (notice, _)| notice.resolved_at.is_none());
-                released.push((id, rule.alerts.iter().map(firing).collect()));
+                released.push((id, rule.firing()));
             }
         }
         released

@@ -49,6 +49,9 @@ pub struct Checkpoint {
     /// [`Stored::changed_ms`] of the rules that gave this state. Release 0.3.0 wrote none.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub changed_ms: Option<i64>,
+    /// That of those rules.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interval_ms: Option<i64>,
     /// When the first outage after a removal of rules is got over.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub settled_ms: Option<i64>,

@@ -1,5 +1,5 @@
-//! Without the store, the time of a node with a slow clock stands still, and it jumps afterwards.
-//! An outage would so seem short, or long past.
+//! Outages that show only as a jump of the time. A paused node makes no attempt that could fail.
+//! And without the store, the time of a node with a slow clock stands still, and jumps afterwards.
 
 use std::{ops::Range, time::Duration};
 
@@ -7,6 +7,8 @@ use tokio::time::Instant;
 
 use crate::outage::SHORTEST_MS;
 
+/// A running node reads the time each second.
+const PAUSE_MS: i64 = SHORTEST_MS + 1000;
 /// A later jump is not put down to a failure.
 const JUMPS_WITHIN: Duration = Duration::from_secs(30);
 
@@ -23,10 +25,14 @@ impl Jumps {
         self.failures = Some((since, Instant::now()));
     }
 
-    /// Takes a reading of the time. If that has jumped after failures, returns their outage.
+    /// Takes a reading of the time. Returns the outage that a jump of it shows.
     pub fn read(&mut self, now: i64) -> Option<Range<i64>> {
         let (before, at) = self.last_read.replace((now, Instant::now()))?;
-        let has_jumped = now - before - at.elapsed().as_millis() as i64 >= SHORTEST_MS;
+        let elapsed_ms = at.elapsed().as_millis() as i64;
+        if elapsed_ms >= PAUSE_MS {
+            return Some(before..now);
+        }
+        let has_jumped = now - before - elapsed_ms >= SHORTEST_MS;
         let since = self.failing_since().filter(|_| has_jumped)?;
         self.failures = None;
         Some(since..now)

@@ -35,6 +35,7 @@ use std::{
     collections::BTreeMap,
     ops::Range,
     sync::{Arc, atomic::AtomicUsize},
+    time::Duration,
 };
 
 use async_trait::async_trait;
@@ -117,7 +118,14 @@ impl Ruler {
 
     /// Evaluates this node's groups and sends their alerts, until it is dropped.
     pub async fn run(self: Arc<Self>) {
-        tokio::join!(self.catalog.follow(), self.notifier.run(&self), schedule::run(&self));
+        let keep_reading_the_time = async {
+            loop {
+                self.now_millis();
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let (rules, alerts) = (self.catalog.follow(), self.notifier.run(&self));
+        tokio::join!(keep_reading_the_time, rules, alerts, schedule::run(&self));
     }
 
     async fn query<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
@@ -147,7 +155,9 @@ impl Ruler {
         let mut jumps = self.jumps.lock();
         let now = self.config.host.time().millis();
         if let Some(outage) = jumps.read(now) {
-            self.outages.lock().note(outage, true);
+            let mut outages = self.outages.lock();
+            outages.note(outage.start..outage.start, false);
+            outages.note(outage, true);
         }
         now
     }

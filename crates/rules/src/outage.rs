@@ -73,6 +73,10 @@ impl Outages {
         self.recent.last().map(|outage| outage.end).zip(settled)
     }
 
+    pub fn last(&self) -> Option<Range<i64>> {
+        self.recent.last().cloned()
+    }
+
     pub fn overlaps(&self, time: Range<i64>) -> bool {
         self.recent.iter().any(|outage| outage.start <= time.end && time.start <= outage.end)
     }

@@ -159,6 +159,9 @@ impl Turn {
         if !group.writes_are_failing() && group.retire_removed_rules().await? {
             group.checkpoint().await?;
         }
+        if is_finishing {
+            group.cede_while_finishing(changed_ms).await?;
+        }
         self.step(group, if is_finishing { last } else { group.time_at(now) }).await.map(|()| true)
     }
 
@@ -167,18 +170,25 @@ impl Turn {
         let (interval, now) = (group.stored.group.interval_ms(), self.ruler.now_millis());
         let (next, is_deleted) = (next_time(group, now), group.stored.is_deleted);
         let is_due = next <= latest && !is_deleted;
-        let is_recent = |time| now - time <= interval + NEWS_MS;
+        // What a deleted group finds is past, and its heirs may know better.
+        let may_speak = !self.stored.is_deleted;
+        let is_recent = |time| may_speak && now - time <= interval + NEWS_MS;
         // The wait for senders comes on top of an outage.
         let mut time = next.max(group.time_at(latest - MAX_CATCH_UP * interval - SETTLE_MS));
-        if is_due && (group.trust(time) == Trust::None || !is_recent(time)) {
-            group.preview(latest).await?;
-        }
         if is_due && group.trust(time) == Trust::None {
+            if may_speak {
+                group.preview(latest).await?;
+            }
             group.look_for_senders(time).await?;
+        }
+        let waits =
+            is_due && (group.trust(time) == Trust::None || group.lacks_inputs(time).await?);
+        if is_due && may_speak && (waits || !is_recent(time)) {
+            group.preview(latest).await?;
         }
         if group.writes_are_failing() {
             return group.probe().await;
-        } else if !is_due || group.trust(time) == Trust::None {
+        } else if !is_due || waits {
             self.behind = None;
             let probe_at = group.probe_at(next);
             if probe_at.is_some_and(|at| at <= now) && !is_due {
@@ -207,7 +217,7 @@ impl Turn {
         }
         let previous = group.state.time_ms.unwrap_or(next);
         let outcome = group.evaluate(time, is_recent(time)).await;
-        if outcome.is_err() {
+        if outcome.is_err() && may_speak {
             group.preview(latest).await?;
         }
         outcome?;
@@ -226,11 +236,16 @@ impl Turn {
 
 /// The first time that a group has not evaluated.
 fn next_time(group: &Evaluator, now: i64) -> i64 {
-    let Stored { created_ms, revived_ms, .. } = *group.stored;
+    let Stored { created_ms, revived_ms, changed_ms, .. } = *group.stored;
     let interval = group.stored.group.interval_ms();
     let first = group.time_at(created_ms.max(revived_ms) - 1) + interval;
     match group.state.time_ms {
-        Some(last) => first.max(group.time_at(last) + interval),
+        Some(last) => {
+            // A longer interval had left out no time before the change.
+            let longer = group.state.interval_ms.filter(|&former| former > interval);
+            let done = longer.map_or(last, |former| last.max(changed_ms.min(last + former) - 1));
+            first.max(group.time_at(done) + interval)
+        }
         None if now - first <= OUTAGE_TOLERANCE_MS => first,
         None => group.time_at(now),
     }

@@ -74,24 +74,11 @@ impl Heir {
 
 impl Evaluator {
     pub(super) async fn heirs(&self, is_removed: impl Fn(&str) -> bool) -> Result<Vec<Heir>> {
-        self.ruler.catalog.check().await?;
         let groups = Arc::<[_]>::from(self.ruler.catalog.groups(|other| {
             other.key.tenant == self.stored.key.tenant
                 && other.group.rules.iter().any(|rule| is_removed(rule.name()))
         }));
-        if groups.is_empty() {
-            return Ok(Vec::new());
-        }
-        let sought = groups.clone();
-        let states = self.retrying(0, move |ruler, query| {
-            let sought = sought.clone();
-            async move {
-                let groups = Vec::from_iter(sought.iter().map(Arc::as_ref));
-                Checkpoint::current(&*ruler.config.backend, &query, &groups, ruler.now_millis())
-                    .await
-            }
-        });
-        let mut states = states.await?.unwrap_or_default().into_iter();
+        let mut states = self.checkpoints(&groups, self.ruler.now_millis()).await?.into_iter();
         let heir = |stored: &Arc<Stored>| {
             let changed_ms = stored.changed_ms.min(self.stored.changed_ms + MAX_MOVE_MS);
             let due_ms = changed_ms + stored.group.interval_ms() + START_MARGIN_MS;

@@ -4,6 +4,7 @@ mod arrears;
 mod heirs;
 mod inheritance;
 mod pass;
+mod producers;
 mod recorded;
 mod retirement;
 mod senders;
@@ -18,7 +19,7 @@ use std::{
 use tokio::time::sleep;
 use treering_core::{Error, Query, Result, Timestamp};
 
-use self::{arrears::Arrears, senders::Senders};
+use self::{arrears::Arrears, producers::Producers, senders::Senders};
 use crate::{
     Ruler,
     alert::{self, Alerts},
@@ -48,6 +49,7 @@ pub struct Evaluator {
     preview: Option<(i64, BTreeMap<u64, Arc<Alerts>>)>,
     arrears: Arrears,
     senders: Senders,
+    producers: Producers,
     /// Of this group's own writes.
     outages: parking_lot::Mutex<Outages>,
     /// Its part of [`Ruler::alert_bytes`].
@@ -59,6 +61,7 @@ pub struct Evaluator {
     recalled_ms: Option<i64>,
     /// When to look again whether removed rules can be ended.
     retire_at: i64,
+    cede_at: i64,
     /// Since when that has waited for groups which are behind, although writes work.
     heirs_late_since: Option<i64>,
 }
@@ -103,6 +106,8 @@ impl Evaluator {
             resumed_ms: now,
             recalled_ms: state.changed_ms,
             retire_at: 0,
+            cede_at: 0,
+            producers: Producers::default(),
             heirs_late_since: None,
             stored,
         };
@@ -124,7 +129,7 @@ impl Evaluator {
             }
             let mut alerts = state.alerts.clone();
             if is_removed {
-                let ceded = self.fired_by_others(state).await?;
+                let ceded = self.fired_by_others(state, self.stored.changed_ms).await?;
                 Arc::make_mut(&mut alerts).retain(|labels, _| !alert::is_among(labels, &ceded));
             }
             self.announcer.update(id, source, &alerts, time, Absent::Unknown);

@@ -10,7 +10,7 @@ use treering_core::{Error, Labels, METRIC_NAME, Result};
 
 use super::{Evaluator, recorded::rule_name};
 use crate::{
-    alert::{self, Alert, Alerts, FOR_STATE_METRIC},
+    alert::{self, ALERT_METRICS, Alert, Alerts, FOR_STATE_METRIC},
     announcer::Absent,
     checkpoint::{Checkpoint, RuleState, fingerprint},
     outage::Trust,
@@ -27,6 +27,8 @@ pub(super) struct Pass {
     time: i64,
     /// Whether Alertmanagers hear of it.
     is_news: bool,
+    /// Whether they hear at least of the alerts that they have missed.
+    is_recent: bool,
     /// Whether a recording rule has failed for a passing reason.
     was_refused: bool,
     pub output: Output,
@@ -36,16 +38,22 @@ pub(super) struct Pass {
 }
 
 impl Evaluator {
-    pub(super) fn pass(&self, time: i64, is_news: bool) -> Pass {
-        let output = Output::new(self.sample_time(time));
-        Pass { time, is_news, was_refused: false, output, has_probed: false, grown_bytes: 0 }
+    pub(super) fn pass(&self, time: i64, is_recent: bool) -> Pass {
+        Pass {
+            time,
+            is_news: is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time),
+            is_recent,
+            was_refused: false,
+            output: Output::new(self.sample_time(time)),
+            has_probed: false,
+            grown_bytes: 0,
+        }
     }
 
     /// Fails if the cluster cannot answer or store, or senders may still owe what the time needs.
     pub async fn evaluate(&mut self, time: i64, is_recent: bool) -> Result<()> {
         let (started, mut next) = (Instant::now(), self.state.clone());
-        let is_news = is_recent && self.preview.as_ref().is_none_or(|preview| preview.0 <= time);
-        let mut pass = self.pass(time, is_news);
+        let mut pass = self.pass(time, is_recent);
         // A rule may have moved here, and what it does not find then ends.
         let is_changed = next.changed_ms.is_some_and(|own| own != self.stored.changed_ms)
             || self.compiled().any(|(id, _)| !next.rules.contains_key(&id));
@@ -72,6 +80,7 @@ impl Evaluator {
         }
         (next.time_ms, next.seconds) = (Some(time), started.elapsed().as_secs_f64());
         next.changed_ms = Some(self.stored.changed_ms);
+        next.interval_ms = Some(self.stored.group.interval_ms());
         self.report(&next);
         histogram!("treering_rule_group_duration_seconds").record(started.elapsed());
         let previous = self.state.time_ms;
@@ -79,7 +88,7 @@ impl Evaluator {
         if pass.was_refused {
             self.owe(previous.unwrap_or(time), time + self.stored.group.interval_ms());
         }
-        self.preview.take_if(|_| is_news);
+        self.preview.take_if(|_| pass.is_news);
         Ok(())
     }
 
@@ -90,20 +99,13 @@ impl Evaluator {
             Some((_, rules)) => rules.clone(),
             None => self.state.rules.iter().map(|(&id, rule)| (id, rule.alerts.clone())).collect(),
         };
-        let mut unrecorded = HashSet::default();
         for (id, rule) in self.compiled() {
-            let Some(alerting) = rule.alerting else {
-                unrecorded.insert(&*rule.name);
-                continue;
-            };
+            let Some(alerting) = rule.alerting else { continue };
             if let Ok(Found::All(mut outcomes)) = self.ask(rule, time, 0).await? {
                 let alerts = rules.entry(id).or_default();
                 let is_old = |own: &Outcome| alerts.get(&own.labels).is_some_and(Alert::is_firing);
                 // It has read an earlier time's samples, which must start no alert.
-                if !outcomes.iter().all(is_old)
-                    && (rule.expr_may_read(unrecorded.iter().copied())
-                        || self.reads_waiting_group(rule, time))
-                {
+                if !outcomes.iter().all(is_old) && self.reads_unstored(rule, time) {
                     outcomes.retain(is_old);
                 }
                 let next = alert::advance(alerts, alerting, outcomes, time);
@@ -118,20 +120,22 @@ impl Evaluator {
         Ok(())
     }
 
-    /// Whether it may read what another group has yet to record after an outage. While writes fail,
-    /// that is as old as all else, and alerts go by what there is.
-    fn reads_waiting_group(&self, rule: &Rule, time: i64) -> bool {
+    /// Whether it may read what its group has yet to store, or what another has after an outage.
+    /// While writes fail, other groups' samples are as old as all else, and alerts go by them.
+    fn reads_unstored(&self, rule: &Rule, time: i64) -> bool {
         let now = self.ruler.now_millis();
         let is_back =
             !self.writes_are_failing() || self.ruler.outages.lock().unsettled(now).is_some();
-        if !is_back || self.trust(time) == Trust::Full {
-            return false;
+        let others_wait = is_back && (self.trust(time) != Trust::Full || self.awaits_producers());
+        let own = &self.stored;
+        let mut groups = vec![own.clone()];
+        if others_wait {
+            groups.extend(self.ruler.catalog.groups(|other| other.key.tenant == own.key.tenant));
         }
-        let own = &self.stored.key;
-        let others =
-            self.ruler.catalog.groups(|other| other.key.tenant == own.tenant && other.key != *own);
-        let rules = others.iter().flat_map(|other| &other.group.rules);
-        rule.expr_may_read(rules.map(|rule| &*rule.record).filter(|name| !name.is_empty()))
+        let rules = groups.iter().flat_map(|stored| &stored.group.rules);
+        let recorded = rules.map(|rule| &*rule.record).filter(|name| !name.is_empty());
+        let of_alerts = ALERT_METRICS.into_iter().filter(|name| rule.expr.contains(name));
+        rule.expr_may_read(recorded.chain(of_alerts))
     }
 
     /// The inner error is the rule's own. Its alerts and series then stay as they were.
@@ -226,11 +230,16 @@ impl Evaluator {
             self.confirm_ending(pass).await?;
         }
         pass.output.add(id, samples, ended);
+        let source = self.source(rule.expr.clone());
         if pass.is_news {
-            let source = self.source(rule.expr.clone());
             self.announcer.update(id, source, &after, pass.time, Absent::Resolved);
-        } else if self.trust(pass.time) == Trust::Full {
-            self.announcer.resolve_ended(id, &after, pass.time);
+        } else {
+            if pass.is_recent {
+                self.announcer.add_missed(id, source, &after, pass.time);
+            }
+            if self.trust(pass.time) == Trust::Full {
+                self.announcer.resolve_ended(id, &after, pass.time);
+            }
         }
         state.alerts = Arc::new(after);
         Ok(Ok(()))

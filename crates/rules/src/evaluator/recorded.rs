@@ -1,6 +1,8 @@
 //! What rules have recorded, read back. Series and alerts go by their labels, whichever group or
 //! node gave them.
 
+use std::sync::Arc;
+
 use foldhash::{HashMap, HashSet};
 use treering_core::{Labels, METRIC_NAME, Result};
 use treering_promql::{Data, Timing};
@@ -8,7 +10,8 @@ use treering_promql::{Data, Timing};
 use super::Evaluator;
 use crate::{
     alert::{ALERT_METRICS, FOR_STATE_METRIC, NAME_LABEL},
-    checkpoint::{RuleState, fingerprint},
+    catalog::Stored,
+    checkpoint::{Checkpoint, RuleState, fingerprint},
     rule::number,
 };
 
@@ -90,6 +93,26 @@ impl Evaluator {
         };
         let foreign = all.into_iter().filter(|own| own.points.iter().any(|own| is_foreign(own.0)));
         Ok(Some(foreign.map(|series| series.labels).collect()))
+    }
+
+    /// The newest of each group that has stored one since about `millis`. None if the query fails.
+    pub(super) async fn checkpoints(
+        &self,
+        groups: &Arc<[Arc<Stored>]>,
+        millis: i64,
+    ) -> Result<Vec<Option<Checkpoint>>> {
+        if groups.is_empty() {
+            return Ok(Vec::new());
+        }
+        let sought = groups.clone();
+        let states = self.retrying(0, move |ruler, query| {
+            let sought = sought.clone();
+            async move {
+                let groups = Vec::from_iter(sought.iter().map(Arc::as_ref));
+                Checkpoint::current(&*ruler.config.backend, &query, &groups, millis).await
+            }
+        });
+        Ok(states.await?.unwrap_or_default())
     }
 
     /// `None` if the query itself fails, which must not stop the group.

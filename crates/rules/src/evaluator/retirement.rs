@@ -48,6 +48,11 @@ impl Evaluator {
         let mut next = self.state.clone();
         let removed = Vec::from_iter(self.state.rules.iter().filter(|own| !kept.contains(own.0)));
         let names: HashSet<_> = removed.iter().map(|rule| rule.1.name()).collect();
+        // An object of other groups that cannot be read must not stop this one's evaluations.
+        if self.ruler.catalog.check().await.is_err() {
+            self.retire_at = self.ruler.now_millis() + LOOK_EVERY_MS[0];
+            return Ok(false);
+        }
         let heirs = self.heirs(|name| names.contains(name)).await?;
         let (now, outage) = (self.ruler.now_millis(), self.last_outage());
         // A tool whose move met an outage sends the rest again. Later outages do not begin that anew.
@@ -67,7 +72,7 @@ impl Evaluator {
                 next.rules.remove(&id);
                 has_ended = true;
             } else if state.worst() == Some("firing") {
-                let ceded = self.fired_by_others(state).await?;
+                let ceded = self.fired_by_others(state, changed).await?;
                 self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
                 // Heirs may be behind for as long as outages follow each other.
                 let trusted = self.last_trusted(next.settled_ms).filter(|_| outage.is_some());
@@ -100,6 +105,23 @@ impl Evaluator {
         Ok(has_changed)
     }
 
+    /// A deleted group that is behind still has its rules, and renews their alerts.
+    pub async fn cede_while_finishing(&mut self, deleted_ms: i64) -> Result<()> {
+        let now = self.ruler.now_millis();
+        if now < self.cede_at {
+            return Ok(());
+        }
+        for (id, _) in self.compiled() {
+            let mut state = self.state.rules.get(&id).cloned().unwrap_or_default();
+            state.alerts = Arc::new(self.announcer.firing(id));
+            state.sampled_ms = Some(self.sample_time(self.time_at(deleted_ms)));
+            let ceded = self.fired_by_others(&state, deleted_ms).await?;
+            self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
+        }
+        self.cede_at = now + LOOK_EVERY_MS[0];
+        Ok(())
+    }
+
     /// When it ended, and when others will have caught up, if that is still to come.
     fn last_outage(&self) -> Option<(i64, i64)> {
         let now = self.ruler.now_millis();
@@ -128,12 +150,16 @@ impl Evaluator {
 
     /// The series of a removed rule's alerts that another group has given since. That group has the
     /// last word on them.
-    pub(super) async fn fired_by_others(&self, state: &RuleState) -> Result<HashSet<Labels>> {
+    pub(super) async fn fired_by_others(
+        &self,
+        state: &RuleState,
+        removed_ms: i64,
+    ) -> Result<HashSet<Labels>> {
         let Some(example) = alert::series(&state.alerts).next() else {
             return Ok(HashSet::default());
         };
         let (last, interval) = (self.last_sampled(state), self.stored.group.interval_ms());
-        let since = last.max(self.sample_time(self.stored.changed_ms));
+        let since = last.max(self.sample_time(removed_ms));
         let is_foreign = |millis| (millis - last) % interval != 0;
         Ok(self.recorded_by_others(&example, since, is_foreign).await?.unwrap_or_default())
     }

@@ -16,6 +16,7 @@ use crate::{
 /// A group whose checkpoint is this much behind its interval has waited for more than a takeover.
 const LOST_TIME_MS: i64 = 15_000;
 const LOOK_EVERY_MS: i64 = 1500;
+const MINUTE_MS: i64 = 60_000;
 /// The samples of a longer outage are too many to count, so its senders get their whole time.
 const MAX_COUNTED_MS: i64 = 300_000;
 
@@ -117,6 +118,12 @@ impl Evaluator {
         Some(inputs)
     }
 
+    /// The metrics that its rules read by name.
+    pub(super) fn named_inputs(&self) -> HashSet<&str> {
+        let names = self.compiled().filter_map(|(_, rule)| rule.metrics_read()).flatten();
+        names.map(String::as_str).collect()
+    }
+
     /// Ends a time's wait for slow senders, if all that the group reads has caught up.
     pub async fn look_for_senders(&mut self, time: i64) -> Result<()> {
         if self.ruler.now_millis() < self.senders.look_at
@@ -146,17 +153,20 @@ impl Evaluator {
     }
 
     /// Whether each series that has not ended has a sample since the outage. Some senders resend out
-    /// of order, so it must also have about as many from the outage as from the time before.
+    /// of order, so it must also have as many from the outage as from the time before.
     async fn has_caught_up(&self, metric: &str, outage: &Range<i64>) -> Result<bool> {
         if outage.end - outage.start > MAX_COUNTED_MS {
             return Ok(false);
         }
         let (all, now) = (format!("{{{}}}", equal(METRIC_NAME, metric)), self.ruler.now_millis());
-        let [start, end] = [outage.start, outage.end].map(|millis| millis as f64 / 1000.0);
-        let window = format!("{all}[{}ms]", outage.end - outage.start);
+        // Usual intervals divide a minute, so two such windows have the same count.
+        let window_ms = (outage.end - outage.start + MINUTE_MS - 1) / MINUTE_MS * MINUTE_MS;
+        let [start, end] =
+            [outage.end - window_ms, outage.end].map(|millis| millis as f64 / 1000.0);
+        let window = format!("{all}[{window_ms}ms]");
         let text = format!(
             "count(timestamp({all}) < {end} or ({all} and (count_over_time({window} @ {end}) \
-             or 0 * timestamp({all})) < count_over_time({window} @ {start}) - 1))"
+             or 0 * timestamp({all})) < count_over_time({window} @ {start})))"
         );
         let mut timing = Timing::instant(now);
         timing.lookback += now - outage.start;

@@ -37,6 +37,7 @@ const TENANT_LABEL: &str = "tenant";
 const OWNER_LABEL: &str = "treering_tenant";
 
 /// The rule that an alert is of.
+#[derive(Clone)]
 pub struct Source {
     tenant: Tenant,
     language: Language,

@@ -1,6 +1,10 @@
 //! Stands for an Alertmanager, where the last word on a set of labels decides its state.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use axum::{Json, Router, extract::DefaultBodyLimit, http::StatusCode, routing::post};
 use parking_lot::Mutex;
@@ -16,6 +20,7 @@ pub struct State {
     ends: BTreeMap<String, i64>,
     /// The alerts that have been heard as resolved, or had lapsed when they were heard again.
     pub ended: Vec<String>,
+    pub fired: BTreeSet<String>,
 }
 
 pub struct Alertmanager {
@@ -40,6 +45,7 @@ impl Alertmanager {
             for alert in alerts {
                 let end: jiff::Timestamp = alert["endsAt"].as_str().unwrap().parse().unwrap();
                 let (labels, end) = (alert["labels"].to_string(), end.as_millisecond());
+                state.fired.extend((end > now).then(|| labels.clone()));
                 let before = state.ends.insert(labels.clone(), end);
                 if before.unwrap_or(end).min(end) <= now {
                     state.ended.push(labels);

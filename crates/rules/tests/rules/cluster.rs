@@ -14,7 +14,7 @@ use axum::{
     body::{Body, Bytes},
     http::Request,
 };
-use object_store::memory::InMemory;
+use object_store::{ObjectStoreExt, memory::InMemory};
 use parking_lot::Mutex;
 use serde_json::Value;
 use tokio::{task::JoinHandle, time::Instant};
@@ -193,6 +193,18 @@ impl Cluster {
             alert_bytes: 64 << 20,
         });
         self.nodes.push((address.into(), ruler.clone(), tokio::spawn(ruler.run())));
+    }
+
+    /// Damages an object of groups that holds none.
+    pub async fn damage_rules(&self) {
+        for shard in 0..32 {
+            let path = format!("rules/groups/{shard:02}").into();
+            if self.store.head(&path).await.is_err() {
+                self.store.put(&path, "damaged".into()).await.unwrap();
+                self.store.put(&"rules/changed".into(), "damaged".into()).await.unwrap();
+                return;
+            }
+        }
     }
 
     pub fn cut_off(&self, address: &str) {

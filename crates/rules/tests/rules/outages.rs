@@ -486,8 +486,7 @@ async fn known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before(
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "Lasting")]
-async fn known_issue_no_alert_fires_on_a_recorded_series_that_ended_in_an_outage() {
+async fn no_alert_fires_on_a_recorded_series_that_ended_in_an_outage() {
     assert_spike_fires_nothing(true, "unless other").await;
 }
 
@@ -533,4 +532,103 @@ async fn a_node_whose_time_stood_still_in_an_outage_waits_for_senders() {
         })
         .await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_all_nodes_ends_nothing() {
+    let cluster = Cluster::start(1).await;
+    let rules = |n| json!([{"alert": format!("Up{n}"), "expr": "max_over_time(up[20s])"}]);
+    cluster.store("ns", &file((0..6).map(|n| group(&format!("g{n}"), "10s", rules(n))))).await;
+    let mut backlog = Vec::new();
+    for second in 0..200 {
+        if second == 60 {
+            backlog.extend((0..40).map(|n| (cluster.now_ms() + 1000 * n, 1.0)));
+            tokio::time::advance(std::time::Duration::from_secs(40)).await;
+        }
+        backlog.push((cluster.now_ms(), 1.0));
+        if !(60..66).contains(&second) {
+            cluster.write(&[("__name__", "up")], &std::mem::take(&mut backlog)).await;
+        }
+        cluster.wait(1).await;
+    }
+    assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 6));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "sender")]
+async fn known_issue_rules_wait_for_senders_that_could_reach_no_gateway() {
+    assert_nothing_is_missed("5s", [140, 140], async |_, _| {}).await;
+}
+
+/// Writes fail from second 40 to 80. A series of `dead` has stopped, so its readers wait in full.
+async fn after_an_outage_with_a_dead_series(groups: Vec<serde_json::Value>) -> Cluster {
+    let cluster = Cluster::start(1).await;
+    cluster.write(&[("__name__", "dead")], &[(cluster.now_ms(), 1.0)]).await;
+    cluster.store("ns", &file(groups)).await;
+    for second in 0..240 {
+        cluster.faults.writes.store((40..80).contains(&second), Relaxed);
+        cluster.wait(1).await;
+    }
+    cluster
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_waiting_group_fires_nothing_on_what_it_has_yet_to_store() {
+    let rules = json!([
+        {"alert": "Above", "expr": "spike", "for": "20s"},
+        {"record": "spike", "expr": format!("({}) unless dead < 0", between(30, 40))},
+        {"alert": "Cause", "expr": between(50, 999)},
+        {"alert": "Symptom", "expr": format!("({}) unless on () ALERTS{{alertname='Cause'}}", between(50, 999))},
+    ]);
+    let cluster = after_an_outage_with_a_dead_series(vec![group("g", "5s", rules)]).await;
+    assert_eq!(cluster.alertmanager.ended(), NONE);
+    assert_eq!(cluster.alertmanager.firing(), [r#"{"alertname":"Cause"}"#]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alert_that_began_and_ended_while_its_group_waited_is_sent() {
+    let rules = json!([
+        {"record": "level", "expr": format!("({}) or 0 * sum(dead)", between(45, 110))},
+        {"alert": "Level", "expr": "level > 0"},
+    ]);
+    let cluster = after_an_outage_with_a_dead_series(vec![group("g", "5s", rules)]).await;
+    assert_eq!(cluster.alertmanager.state.lock().fired, [r#"{"alertname":"Level"}"#.into()].into());
+    assert_eq!(cluster.alertmanager.firing(), NONE);
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_an_outage_a_group_stays_behind_the_one_that_it_reads() {
+    let base = json!([
+        {"record": "first", "expr": "sum(dead) * time()"},
+        {"record": "second", "expr": "first"},
+        {"record": "level", "expr": "second"},
+    ]);
+    let copy = json!([{"record": "copy", "expr": "level"}]);
+    let groups = vec![group("base", "5s", base), group("reader", "5s", copy)];
+    let copies = after_an_outage_with_a_dead_series(groups).await.samples("copy").await;
+    assert!(copies.len() > 44 && steps(&copies) == [5000], "{copies:?}");
+    assert!(copies.iter().all(|own| own.0 as f64 / 1000.0 - own.1 <= 10.0), "{copies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_group_waits_for_the_last_request_of_a_sender() {
+    let cluster = Cluster::start(1).await;
+    let rules = json!([{"record": "sum", "expr": "sum_over_time(delta[30s])"}]);
+    for second in 0..260 {
+        cluster.faults.writes.store((125..165).contains(&second), Relaxed);
+        let sent = match second {
+            140 => None,
+            190 => Some(140),
+            _ => (second % 10 == 0).then_some(second),
+        };
+        for at in sent.into_iter().chain((second == 190).then_some(190)) {
+            cluster.write(&[("__name__", "delta")], &[(crate::START_MS + 1000 * at, 1.0)]).await;
+        }
+        if second == 40 {
+            cluster.store("ns", &group("g", "5s", rules.clone()).to_string()).await;
+        }
+        cluster.wait(1).await;
+    }
+    let sums = cluster.samples("sum").await;
+    assert!(sums.len() > 40 && sums.iter().all(|own| own.1 == 3.0), "{sums:?}");
 }

@@ -196,3 +196,79 @@ async fn an_alert_that_was_never_stored_ends_if_its_rule_goes_while_the_next_eva
     cluster.wait(90).await;
     assert_eq!(cluster.alertmanager.ended(), [OVER]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_removed_rule_does_not_resolve_again_what_its_heir_has_fired() {
+    let cluster = Cluster::start(1).await;
+    let rules =
+        json!([{"alert": "On", "expr": format!("{} or {}", between(0, 20), between(80, 999))}]);
+    cluster.store("ns", &file([group("old", "2s", rules.clone())])).await;
+    cluster.wait(70).await;
+    let slow = group("slow", "1h", json!([{"alert": "On", "expr": between(0, 0)}]));
+    cluster.store("ns", &file([group("new", "2s", rules), slow])).await;
+    cluster.wait(15).await;
+    for _ in 0..200 {
+        cluster.wait(1).await;
+        assert_eq!(cluster.alertmanager.firing(), [ON]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_goes_as_the_interval_changes_ends() {
+    let cluster = Cluster::start(1).await;
+    for (team, interval) in [("old", "10s"), ("new", "30s")] {
+        let labels = json!({"team": team});
+        let rules = json!([
+            {"record": "one", "expr": "vector(1)", "labels": labels},
+            {"alert": "On", "expr": "vector(1)", "labels": labels},
+        ]);
+        cluster.store("ns", &file([group("g", interval, rules)])).await;
+        cluster.wait(70).await;
+    }
+    assert_eq!((cluster.now("one").await, cluster.alertmanager.firing().len()), (1, 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shorter_interval_evaluates_nothing_before_the_change() {
+    let cluster = Cluster::start(1).await;
+    let clock = json!({"record": "clock", "expr": "time()"});
+    cluster.store("ns", &file([group("g", "5m", json!([clock]))])).await;
+    while cluster.samples("clock").await.is_empty() {
+        cluster.wait(1).await;
+    }
+    cluster.wait(100).await;
+    let changed = cluster.now_ms();
+    cluster.store("ns", &file([group("g", "10s", json!([clock]))])).await;
+    cluster.wait(60).await;
+    let samples = cluster.samples("clock").await;
+    assert!((changed..changed + 10_000).contains(&samples[1].0), "{samples:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_object_of_other_groups_stops_no_group_that_has_lost_a_rule() {
+    let cluster = Cluster::start(1).await;
+    let rules = ["clock", "other"].map(|name| json!({"record": name, "expr": "time()"}));
+    cluster.store("ns", &file([group("g", "5s", json!(rules))])).await;
+    cluster.wait(20).await;
+    cluster.store("ns", &file([group("g", "5s", json!(rules[..1]))])).await;
+    cluster.damage_rules().await;
+    cluster.wait(60).await;
+    assert_eq!(cluster.now("last_over_time(clock[10s])").await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_group_that_is_behind_fires_nothing_that_its_heir_has_resolved() {
+    let cluster = Cluster::start(2).await;
+    cluster.set_members(&["a"]);
+    let over = json!({"alert": "Over", "expr": between(0, 105)});
+    let old = json!([over, {"record": "waits", "expr": "absent({job='any'})"}]);
+    cluster.store("ns", &file([group("old", "2s", old)])).await;
+    for second in 0..250 {
+        cluster.faults.writes.store((20..95).contains(&second), Relaxed);
+        if second == 96 {
+            cluster.store("ns", &file([group("new", "2s", json!([over]))])).await;
+        }
+        cluster.wait(1).await;
+        assert!(second < 112 || cluster.alertmanager.firing().is_empty(), "at {second}");
+    }
+}

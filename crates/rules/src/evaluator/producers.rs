@@ -1,0 +1,61 @@
+//! After an outage, a group stays behind the groups that record what it reads.
+
+use std::{ops::Range, sync::Arc};
+
+use treering_core::Result;
+
+use super::Evaluator;
+use crate::outage::SETTLE_MS;
+
+/// They wait for senders too, and then have their times to make up.
+const PATIENCE_MS: i64 = 2 * SETTLE_MS;
+const LOOK_EVERY_MS: i64 = 1000;
+
+#[derive(Default)]
+pub struct Producers {
+    /// The group's times up to this have all their recorded inputs.
+    complete_until: i64,
+    /// The end of the last outage that they have got over.
+    caught_up_with: i64,
+    look_at: i64,
+}
+
+impl Evaluator {
+    pub(super) fn awaits_producers(&self) -> bool {
+        self.awaited_outage().is_some()
+    }
+
+    fn awaited_outage(&self) -> Option<Range<i64>> {
+        let since = (self.ruler.now_millis() - PATIENCE_MS).max(self.producers.caught_up_with);
+        let last = [&self.outages, &self.ruler.outages].map(|own| own.lock().last());
+        let recent = last.into_iter().flatten().filter(|outage| outage.end > since);
+        recent.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+    }
+
+    /// Whether a group that records what this one reads has yet to reach `time`.
+    pub async fn lacks_inputs(&mut self, time: i64) -> Result<bool> {
+        let (Some(outage), now) = (self.awaited_outage(), self.ruler.now_millis()) else {
+            return Ok(false);
+        };
+        if time > self.producers.complete_until && now >= self.producers.look_at {
+            let (own, inputs) = (&self.stored, self.named_inputs());
+            let groups = Arc::<[_]>::from(self.ruler.catalog.groups(|other| {
+                other.key.tenant == own.key.tenant
+                    && other.key != own.key
+                    && other.group.rules.iter().any(|rule| inputs.contains(&*rule.record))
+            }));
+            let states = self.checkpoints(&groups, time.min(outage.start)).await?;
+            let next_times = groups.iter().zip(states).map(|(other, state)| {
+                let last = state.and_then(|state| state.time_ms).unwrap_or(other.created_ms);
+                other.group.time_at(other.key.id(), last) + other.group.interval_ms()
+            });
+            let until = next_times.min().unwrap_or(i64::MAX);
+            (self.producers.complete_until, self.producers.look_at) = (until, now + LOOK_EVERY_MS);
+            if until > now {
+                self.producers.caught_up_with = outage.end;
+                self.producers.complete_until = now;
+            }
+        }
+        Ok(time > self.producers.complete_until)
+    }
+}
