@@ -130,8 +130,13 @@ impl Announcer {
         }
     }
 
-    pub fn firing(&self, id: u64) -> Alerts {
-        self.rules.lock().get(&id).map(Announced::firing).unwrap_or_default()
+    pub fn firing(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<(u64, Alerts)> {
+        let rules = self.rules.lock();
+        rules
+            .iter()
+            .filter(|rule| is_wanted(*rule.0))
+            .map(|(&id, rule)| (id, rule.firing()))
+            .collect()
     }
 
     /// Takes a rule's alerts as of a past time. Resolves those that had ended by then, unless they

@@ -59,7 +59,7 @@ pub struct Stored {
     pub is_deleted: bool,
 }
 
-/// Alerting rules that a group has lost, by which any node can tell what they may have sent.
+/// Rules that a group has lost. They tell any node what may have been sent, and what is on the move.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Former {
     pub until_ms: i64,
@@ -68,7 +68,7 @@ pub struct Former {
 
 impl Stored {
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
-        let lost = Former { until_ms: now, group: self.group.alerts_lost_to(next) };
+        let lost = Former { until_ms: now, group: self.group.rules_lost_to(next) };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
     }
 

@@ -155,11 +155,11 @@ impl Group {
         Self { name: self.name.clone(), interval, query_offset, ..Self::default() }
     }
 
-    /// Its alerting rules that `next` does not have as they are, without their annotations.
-    pub fn alerts_lost_to(&self, next: &Self) -> Self {
+    /// Its rules that `next` does not have as they are, without their annotations.
+    pub fn rules_lost_to(&self, next: &Self) -> Self {
         let kept = BTreeSet::from_iter(next.rules.iter().map(|rule| next.fingerprint(rule)));
         let lost = (self.rules.iter())
-            .filter(|rule| rule.record.is_empty() && !kept.contains(&self.fingerprint(rule)))
+            .filter(|rule| !kept.contains(&self.fingerprint(rule)))
             .map(|rule| Definition { annotations: Texts::default(), ..rule.clone() });
         let (rules, labels) = (lost.collect(), self.labels.clone());
         Self { rules, labels, limit: self.limit, ..self.without_rules() }

@@ -159,9 +159,7 @@ impl Turn {
         if !group.writes_are_failing() && group.retire_removed_rules().await? {
             group.checkpoint().await?;
         }
-        if is_finishing {
-            group.cede_while_finishing(changed_ms).await?;
-        }
+        group.cede(changed_ms, is_finishing).await?;
         self.step(group, if is_finishing { last } else { group.time_at(now) }).await.map(|()| true)
     }
 

@@ -66,19 +66,20 @@ impl Evaluator {
         for (&id, state) in removed {
             let heirs = heirs.iter().filter(|heir| heir.rules(state.name()).next().is_some());
             let heirs = Vec::from_iter(heirs);
-            let may_end = !may_still_move || heirs.iter().any(|heir| heir.has_twin(state));
+            let may_end = heirs.iter().any(|heir| heir.has_twin(state))
+                || !may_still_move && !self.is_moving_on(state.name());
+            // Heirs may be behind for as long as outages follow each other.
+            let trusted = outage.and_then(|_| self.last_trusted(next.settled_ms));
             if may_end && self.retire(id, state, &heirs, is_late).await? {
                 self.announcer.forget(id);
                 next.rules.remove(&id);
                 has_ended = true;
-            } else if state.worst() == Some("firing") {
-                let ceded = self.fired_by_others(state, changed).await?;
-                self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
-                // Heirs may be behind for as long as outages follow each other.
-                let trusted = self.last_trusted(next.settled_ms).filter(|_| outage.is_some());
-                let Some(time) = trusted.filter(|_| may_end) else { continue };
+            } else if let Some(time) = trusted.filter(|_| may_end) {
                 let mut ended = self.unfound(&heirs, state, time).await?;
-                ended.retain(|labels, _| !alert::is_among(labels, &ceded));
+                if !ended.is_empty() {
+                    let ceded = self.fired_by_others(state, changed).await?;
+                    ended.retain(|labels, _| !alert::is_among(labels, &ceded));
+                }
                 if !ended.is_empty() {
                     self.end(id, state, alert::series(&ended).collect()).await?;
                     let alerts = &mut next.rules.entry(id).or_default().alerts;
@@ -105,17 +106,34 @@ impl Evaluator {
         Ok(has_changed)
     }
 
-    /// A deleted group that is behind still has its rules, and renews their alerts.
-    pub async fn cede_while_finishing(&mut self, deleted_ms: i64) -> Result<()> {
+    /// Whether another group has just lost a rule of this name, whose next group may not show yet.
+    fn is_moving_on(&self, name: &str) -> bool {
+        let (own, now) = (&self.stored.key, self.ruler.now_millis());
+        let others = self
+            .ruler
+            .catalog
+            .with_deleted(|other| other.key.tenant == own.tenant && other.key != *own);
+        others.iter().flat_map(|other| &other.former).any(|former| {
+            former.group.rules.iter().any(|rule| rule.name() == name)
+                && (now < former.until_ms + DELETION_GRACE_MS
+                    || self.trust_after(former.until_ms, 0) != Trust::Full)
+        })
+    }
+
+    /// Stops renewing the alerts that other groups have fired since their rules were removed. A
+    /// deleted group that `is_finishing` still has its rules.
+    pub async fn cede(&mut self, removed_ms: i64, is_finishing: bool) -> Result<()> {
         let now = self.ruler.now_millis();
         if now < self.cede_at {
             return Ok(());
         }
-        for (id, _) in self.compiled() {
-            let mut state = self.state.rules.get(&id).cloned().unwrap_or_default();
-            state.alerts = Arc::new(self.announcer.firing(id));
-            state.sampled_ms = Some(self.sample_time(self.time_at(deleted_ms)));
-            let ceded = self.fired_by_others(&state, deleted_ms).await?;
+        let kept =
+            HashSet::from_iter(self.rules.iter().map(|rule| rule.0).filter(|_| !is_finishing));
+        for (id, alerts) in self.announcer.firing(|id| !kept.contains(&id)) {
+            let known = self.state.rules.get(&id).and_then(|own| own.sampled_ms);
+            let mut state = RuleState::default();
+            (state.alerts, state.sampled_ms) = (Arc::new(alerts), known);
+            let ceded = self.fired_by_others(&state, removed_ms).await?;
             self.announcer.cede(id, |labels| alert::is_among(labels, &ceded));
         }
         self.cede_at = now + LOOK_EVERY_MS[0];
@@ -144,7 +162,7 @@ impl Evaluator {
 
     /// The time of a removed rule's last samples that are known.
     fn last_sampled(&self, state: &RuleState) -> i64 {
-        let time = || self.state.time_ms.unwrap_or(self.ruler.now_millis());
+        let time = || self.state.time_ms.unwrap_or(self.time_at(self.stored.changed_ms));
         state.sampled_ms.unwrap_or_else(|| self.sample_time(time()))
     }
 

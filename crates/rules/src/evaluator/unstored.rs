@@ -26,7 +26,7 @@ impl Evaluator {
         let is_unknown = |former: &&Former| self.recalled_ms < Some(former.until_ms);
         let is_behind = self.state.time_ms < Some(self.resumed_ms);
         for former in self.stored.former.iter().filter(is_unknown).filter(|_| is_behind) {
-            for definition in &former.group.rules {
+            for definition in former.group.rules.iter().filter(|rule| rule.record.is_empty()) {
                 let Ok(rule) = Rule::new(self.stored.key.language, &former.group, definition)
                 else {
                     continue;

@@ -272,3 +272,20 @@ async fn a_deleted_group_that_is_behind_fires_nothing_that_its_heir_has_resolved
         assert!(second < 112 || cluster.alertmanager.firing().is_empty(), "at {second}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_rule_that_moves_on_before_it_is_evaluated_ends_nothing() {
+    let cluster = Cluster::start(1).await;
+    let rules =
+        json!([{"record": "one", "expr": "vector(1)"}, {"alert": "On", "expr": "vector(1)"}]);
+    cluster.store("ns", &file([group("first", "2s", rules.clone())])).await;
+    cluster.wait(30).await;
+    cluster.store("ns", &file([group("second", "1h", rules.clone())])).await;
+    for turn in 0..4 {
+        cluster.wait(20).await;
+        cluster.store("ns", &file([])).await;
+        cluster.wait(9).await;
+        cluster.store("ns", &file([group(&format!("g{turn}"), "1h", rules.clone())])).await;
+        assert_eq!((cluster.alertmanager.ended(), cluster.now("one").await), (vec![], 1));
+    }
+}
