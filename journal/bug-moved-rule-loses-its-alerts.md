@@ -18,4 +18,5 @@
 `a_removed_rule_that_waits_for_minutes_fires_nothing_again`.
 
 **Cost.** 35 bytes for each rule in a checkpoint, and a query or two when a rule with `keep_firing_for` is new. A removed rule that waits with firing alerts
-reads `ALERTS` every 4 to 30 s.
+reads `ALERTS` every 4 s. So does a deleted group that is behind, which sends nothing new:
+`a_deleted_group_that_is_behind_fires_nothing_that_its_heir_has_resolved`.

@@ -8,7 +8,7 @@ was never told, and the alert lapsed after four minutes.
 **Cause.** Alerts are sent although writes fail, so no checkpoint may list one. A live group's next evaluator finds it again, since it makes up the times.
 A deleted group was stored without its rules, and ended only what its checkpoint had.
 
-**Fix.** A stored group keeps the alerting rules that it has lost or changed, for an hour. An evaluator whose checkpoint is older than that change evaluates them at the times
+**Fix.** A stored group keeps the rules that it has lost or changed, for an hour. An evaluator whose checkpoint is older than that change evaluates them at the times
 between, and treats what fired as a removed rule's alerts. The outside check no longer excuses such alerts.
 
 **Test.** `an_alert_that_was_sent_but_never_stored_is_resolved_with_its_group` and `an_alert_that_was_never_stored_ends_after_any_change_of_its_rule`, which failed before.

@@ -12,9 +12,9 @@
 
 **Cost.** Such an alert fires up to 60 s later after an outage.
 
-**Still open**, in two cases.
+**Second fix.** The outside tests of clients and of the operator's tools found the same for an alert above its recording rule, and for one that reads `ALERTS`. Those now wait too:
+`a_waiting_group_fires_nothing_on_what_it_has_yet_to_store`. If the recorded series itself ended, the reader went on before its marker was stored, until
+[readers stayed behind](bug-chained-groups-record-stale-values.md): `no_alert_fires_on_a_recorded_series_that_ended_in_an_outage`. Both failed before.
 
-- While writes fail, the last sample of any series counts for 5 minutes. A spike that has ended and a fault that lasts leave the same records, and the second needs its alert, so no
-  fix is possible. `known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before` shows it.
-- If the recorded series itself ends, its group waits 60 s to mark that, and the reader waits only 48 s for it. The fix above was tried, and does not reach this.
-  `known_issue_no_alert_fires_on_a_recorded_series_that_ended_in_an_outage` is expected to fail.
+**Still open.** While writes fail, the last sample of any series counts for 5 minutes. A spike that has ended and a fault that lasts leave the same records, and the second needs its alert, so no
+fix is possible. `known_issue_while_writes_fail_no_alert_fires_on_the_last_sample_before` shows it.

@@ -164,7 +164,7 @@ async fn an_heir_that_knows_nothing_of_an_outage_ends_nothing() {
 
 #[tokio::test(start_paused = true)]
 async fn an_ended_alert_goes_while_renames_and_outages_follow_each_other() {
-    let cluster = Cluster::start(1).await;
+    let mut cluster = Cluster::start(1).await;
     let rule = |name, to| json!({"alert": name, "expr": format!("({}) unless up", between(0, to))});
     let rules = json!([rule("Over", 40), rule("On", 9999)]);
     for second in 0..200 {
@@ -172,6 +172,10 @@ async fn an_ended_alert_goes_while_renames_and_outages_follow_each_other() {
         if second % 25 == 0 && second != 25 {
             let name = format!("g{second}");
             cluster.store("ns", &file([group(&name, "2s", rules.clone())])).await;
+        }
+        if second == 50 {
+            cluster.stop("a");
+            cluster.start_node("a");
         }
         cluster.wait(1).await;
     }
@@ -282,7 +286,7 @@ async fn a_rule_that_moves_on_before_it_is_evaluated_ends_nothing() {
     cluster.wait(30).await;
     cluster.store("ns", &file([group("second", "1h", rules.clone())])).await;
     for turn in 0..4 {
-        cluster.wait(20).await;
+        cluster.wait(12).await;
         cluster.store("ns", &file([])).await;
         cluster.wait(9).await;
         cluster.store("ns", &file([group(&format!("g{turn}"), "1h", rules.clone())])).await;
