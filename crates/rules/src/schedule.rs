@@ -236,14 +236,14 @@ impl Turn {
 fn next_time(group: &Evaluator, now: i64) -> i64 {
     let Stored { created_ms, revived_ms, changed_ms, .. } = *group.stored;
     let interval = group.stored.group.interval_ms();
-    let first = group.time_at(created_ms.max(revived_ms) - 1) + interval;
+    let began = created_ms.max(revived_ms) - 1;
+    let last = group.state.time_ms.unwrap_or(began);
+    // A longer interval had left out no time before the change.
+    let longer = group.state.interval_ms.filter(|&former| former > interval);
+    let done = longer.map_or(last, |former| last.max(changed_ms.min(last + former) - 1));
+    let first = group.time_at(done.max(began)) + interval;
     match group.state.time_ms {
-        Some(last) => {
-            // A longer interval had left out no time before the change.
-            let longer = group.state.interval_ms.filter(|&former| former > interval);
-            let done = longer.map_or(last, |former| last.max(changed_ms.min(last + former) - 1));
-            first.max(group.time_at(done) + interval)
-        }
+        Some(_) => first,
         None if now - first <= OUTAGE_TOLERANCE_MS => first,
         None => group.time_at(now),
     }

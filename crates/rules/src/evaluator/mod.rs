@@ -138,6 +138,7 @@ impl Evaluator {
     }
 
     pub fn replace(&mut self, stored: Arc<Stored>) {
+        self.state.interval_ms.get_or_insert(self.stored.group.interval_ms());
         (self.rules, self.stored, self.retire_at) = (compile(&stored), stored, 0);
         self.arrears = Arrears::default();
         self.follow_twins();

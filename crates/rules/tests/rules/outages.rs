@@ -615,7 +615,7 @@ async fn a_group_waits_for_the_last_request_of_a_sender() {
     let cluster = Cluster::start(1).await;
     let rules = json!([{"record": "sum", "expr": "sum_over_time(delta[30s])"}]);
     for second in 0..260 {
-        cluster.faults.writes.store((131..168).contains(&second), Relaxed);
+        cluster.faults.writes.store((129..165).contains(&second), Relaxed);
         let sent = match second {
             140 => None,
             190 => Some(140),

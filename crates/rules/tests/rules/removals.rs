@@ -234,18 +234,20 @@ async fn a_rule_that_goes_as_the_interval_changes_ends() {
 
 #[tokio::test(start_paused = true)]
 async fn a_shorter_interval_evaluates_nothing_before_the_change() {
-    let cluster = Cluster::start(1).await;
-    let clock = json!({"record": "clock", "expr": "time()"});
-    cluster.store("ns", &file([group("g", "5m", json!([clock]))])).await;
-    while cluster.samples("clock").await.is_empty() {
-        cluster.wait(1).await;
+    for (interval, earlier) in [("5m", 1), ("1h", 0)] {
+        let cluster = Cluster::start(1).await;
+        let rules = json!([{"record": "clock", "expr": "time()"}]);
+        cluster.store("ns", &file([group("g", interval, rules.clone())])).await;
+        while cluster.samples("clock").await.len() < earlier {
+            cluster.wait(1).await;
+        }
+        cluster.wait(100).await;
+        let changed = cluster.now_ms();
+        cluster.store("ns", &file([group("g", "10s", rules)])).await;
+        cluster.wait(60).await;
+        let samples = cluster.samples("clock").await;
+        assert!((changed..changed + 10_000).contains(&samples[earlier].0), "{samples:?}");
     }
-    cluster.wait(100).await;
-    let changed = cluster.now_ms();
-    cluster.store("ns", &file([group("g", "10s", json!([clock]))])).await;
-    cluster.wait(60).await;
-    let samples = cluster.samples("clock").await;
-    assert!((changed..changed + 10_000).contains(&samples[1].0), "{samples:?}");
 }
 
 #[tokio::test(start_paused = true)]
