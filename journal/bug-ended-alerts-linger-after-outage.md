@@ -14,7 +14,7 @@ CI's short run took 91 of its 100 s for the same reasons.
 | A waiting group that moved took all the time since its last evaluation for one outage, and waited 60 s again | It probes while it waits, and the next evaluator reads from the probes when the outage ended | `an_ended_alert_goes_while_its_group_keeps_moving_after_an_outage` |
 | A group resolved nothing until it had caught up with the present | A past time resolves the alerts that no later evaluation has found | The same |
 
-**Cost.** A small write every 4 s by each group that waits. A waiting removed rule reads its heirs' checkpoints every 4 to 30 s, and after an outage asks up to 16 of their rules twice.
+**Cost.** A small write every 4 s by each group that waits. A waiting removed rule probes and reads its heirs' checkpoints every 4 to 30 s, and after an outage asks up to 16 of their rules twice.
 An edited group waits up to 60 s after an outage, as a new rule did.
 
 **What did not work.** Believing any heir that had evaluated the rule. On real nodes, one that was stored after a restart of all nodes knew of no outage, and evaluated before

@@ -18,7 +18,7 @@ use crate::{
 const DELETION_GRACE_MS: i64 = 10_000;
 /// A group that stays behind while writes work is waited for this long.
 const MAX_LATE_MS: i64 = 300_000;
-/// Heirs are looked at less often while none is due.
+/// Heirs are looked at less often while none is due, and there has been no outage.
 const LOOK_EVERY_MS: [i64; 2] = [4000, 30_000];
 
 impl Evaluator {
@@ -53,6 +53,7 @@ impl Evaluator {
             self.retire_at = self.ruler.now_millis() + LOOK_EVERY_MS[0];
             return Ok(false);
         }
+        self.probe().await?;
         let heirs = self.heirs(|name| names.contains(name)).await?;
         let (now, outage) = (self.ruler.now_millis(), self.last_outage());
         // A tool whose move met an outage sends the rest again. Later outages do not begin that anew.
@@ -69,7 +70,7 @@ impl Evaluator {
             let may_end = heirs.iter().any(|heir| heir.has_twin(state))
                 || !may_still_move && !self.is_moving_on(state.name());
             // Heirs may be behind for as long as outages follow each other.
-            let trusted = outage.and_then(|_| self.last_trusted(next.settled_ms));
+            let trusted = next.settled_ms.and_then(|settled| self.last_trusted(settled));
             if may_end && self.retire(id, state, &heirs, is_late).await? {
                 self.announcer.forget(id);
                 next.rules.remove(&id);
@@ -91,12 +92,10 @@ impl Evaluator {
 
         let due = heirs.iter().map(|heir| heir.due_ms).max().unwrap_or(now);
         let is_done = next.rules.keys().all(|id| kept.contains(id));
-        if !is_done && now >= due {
-            self.probe().await?;
-        }
-        let is_overdue = !is_done && now >= due && self.last_outage().is_none();
+        let is_overdue = !is_done && now >= due && outage.is_none();
         self.heirs_late_since = is_overdue.then(|| self.heirs_late_since.unwrap_or(now));
-        self.retire_at = now + ((due - now) / 8).clamp(LOOK_EVERY_MS[0], LOOK_EVERY_MS[1]);
+        let wait = next.settled_ms.map_or((due - now) / 8, |_| 0);
+        self.retire_at = now + wait.clamp(LOOK_EVERY_MS[0], LOOK_EVERY_MS[1]);
         next.settled_ms.take_if(|_| is_done);
         if self.rules.is_empty() {
             next.changed_ms = Some(changed);
@@ -150,11 +149,10 @@ impl Evaluator {
     }
 
     /// A late time, from the removal on, whose records have all been resent.
-    fn last_trusted(&self, settled_ms: Option<i64>) -> Option<i64> {
+    fn last_trusted(&self, settled_ms: i64) -> Option<i64> {
         let (now, changed) = (self.ruler.now_millis(), self.stored.changed_ms);
         let mut times = (changed..now).rev().step_by(LOOK_EVERY_MS[0] as usize).chain([changed]);
-        let is_settled = settled_ms.is_some_and(|settled| settled <= now)
-            && self.trust_after(now, i64::MAX) != Trust::None;
+        let is_settled = settled_ms <= now && self.trust_after(now, i64::MAX) != Trust::None;
         times
             .find(|&time| self.trust_after(time, 0) == Trust::Full)
             .or(is_settled.then_some(changed))
