@@ -8,13 +8,13 @@ loss of a whole log, however long it had been idle.
 **Cause.** Only later slots said that a slot was stored.
 
 **Fix.** A writer copies its last stored footer to `ends/LOG`: once two ticks have passed without a slot, and
-every 10 s. A scan reads that beside its listing, and takes it for one more footer. Gaps, mending and `fsck` needed no change, and
+about every 2 s. A scan reads that beside its listing, and takes it for one more footer. Gaps, mending and `fsck` needed no change, and
 nodes of 0.2 ignore it.
 
 **Test.** In `sim::gaps`, `the_loss_of_an_idle_logs_last_slots_is_noticed` and `a_busy_log_that_is_lost_whole_hides_nothing_and_can_be_restored` fail without
 it. `known_issue_the_loss_of_a_slot_just_before_its_writers_death_is_noticed` shows what is left, and is expected to fail.
 
-**Cost.** A busy log makes 0.1 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
+**Cost.** A busy log makes 0.5 more PUTs a second, beside its 3.6. A trickle makes up to twice as many as before, and never more than a
 busy log. Each look at a log takes one more GET, in parallel.
 
 The first version knew only of the slots up to the note. After the loss of a whole busy log, queries of its last seconds were silently short,
@@ -25,6 +25,10 @@ a log would take a thousand commands.
 **What is left** is a writer that dies before it has noted its end, which is the very case of the script that found this. Two histories
 then leave the same bucket: the slot was stored, acknowledged and deleted; or the writer died before its PUT landed. The second is every
 crash under load, and must open without an error. To tell them apart, something else must be stored before each acknowledgment.
+
+The window was 11 s for a busy log, whose end was at first noted every 10 s. It is now 3 s: `so_is_the_loss_of_a_busy_logs_last_three_seconds` failed before.
+In the simulation, a writer of 16 ranges went from 4.08 to 4.47 requests a second, and the throttling test's uploads from 1.81 to 1.90 times the usual bytes.
+Further PUTs could narrow it a little more, but GCS and R2 take one write a second to an object, and none would cover the last slot.
 
 | Option | Verdict |
 | --- | --- |

@@ -127,6 +127,24 @@ fn the_loss_of_an_idle_logs_last_slots_is_noticed() {
     }
 }
 
+#[test]
+fn so_is_the_loss_of_a_busy_logs_last_three_seconds() {
+    for seed in 0..10 {
+        simulate(async {
+            let cluster = Cluster::start(seed, 1, Config::new("")).await;
+            cluster.under_load(seconds(1) / 10, 5, sleep(seconds(14 + seed))).await;
+            cluster.kill(0).await;
+            let slots = cluster.world.store.find("/log/");
+            slots
+                .iter()
+                .rev()
+                .take(11)
+                .for_each(|(path, _)| cluster.world.store.tamper(path, None));
+            assert!(cluster.problems().await.contains("is missing"), "seed {seed}");
+        });
+    }
+}
+
 /// The bucket is then as if the writer had died just before it stored that slot.
 #[test]
 #[should_panic = "lacks the acknowledged"]

@@ -17,9 +17,8 @@ const MAGIC: &layout::Magic = b"TRLEND\x01\x00";
 /// A log that has stored nothing for this many ticks is idle. Noting its end then never takes more
 /// PUTs than a busy log makes.
 const IDLE_TICKS: u32 = 2;
-/// A log that is not idle says so this soon, and then this often.
+/// A log that has not become idle in this time is noted as it is.
 const BUSY_AFTER: Duration = Duration::from_secs(1);
-const BUSY_EVERY: Duration = Duration::from_secs(10);
 /// GCS and R2 take one write a second to an object.
 const LEAST_GAP: Duration = Duration::from_secs(1);
 
@@ -42,8 +41,7 @@ impl Log {
                 let next_slot = || slot_from(self.queue.read(|queue| queue.stored_below));
                 while timeout(self.interval() * IDLE_TICKS, next_slot()).await.is_ok() {}
             };
-            let is_idle =
-                timeout(if was_idle { BUSY_AFTER } else { BUSY_EVERY }, idle).await.is_ok();
+            let is_idle = timeout(BUSY_AFTER, idle).await.is_ok();
             // It would take a slot's turn.
             if self.cx.data.is_failing() {
                 continue;
