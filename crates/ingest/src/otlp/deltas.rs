@@ -117,4 +117,26 @@ mod tests {
             [Some(Err(Reason::TooNew)), Some(moved), Some(Err(Reason::SeriesLimit)), None];
         assert_eq!([0, 1, 2, 3].map(outcome), expected);
     }
+
+    /// As when retention has dropped the file of their claims, and not that of their values.
+    #[tokio::test]
+    #[should_panic(expected = "a resend has a third place")]
+    async fn known_issue_deltas_keep_their_places_when_their_claims_are_gone() {
+        let mut places = std::collections::BTreeSet::new();
+        for order in [[1, 2], [2, 1]] {
+            let claims =
+                order.map(|own| Claim { name: 0, series: 0, millis: 5000, fingerprint: own });
+            // With no claim stored, the first to come gets the millisecond.
+            let write = async |batch: Arc<dyn Batch>| {
+                let mut refusals = Refusals::default();
+                if batch.places().len() == 2 {
+                    refusals.add_row(Reason::Conflict, 1, String::new);
+                }
+                Ok(refusals)
+            };
+            let moves = settle(&Tenant::default(), &claims, write).await.unwrap();
+            places.extend([0, 1].map(|at| moves.of(at).map_or(5000, |own| own.clone().unwrap())));
+        }
+        assert_eq!(places.len(), 2, "a resend has a third place");
+    }
 }
