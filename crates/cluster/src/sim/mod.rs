@@ -23,6 +23,7 @@ mod log;
 mod lost_manifests;
 mod mistakes;
 mod openings;
+mod overload;
 mod recovery;
 mod retention;
 mod scale;

@@ -1,0 +1,99 @@
+//! Writers that are short of cores, and senders that never give up.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
+use treering_core::{Signal, Sink, Tenant};
+
+use super::{
+    cluster::{Cluster, seconds},
+    simulate,
+    world::Host,
+};
+use crate::Config;
+
+/// The writers share their cores among all requests in progress, each of which adds this to every wait.
+const DELAY_PER_REQUEST: Duration = Duration::from_millis(10);
+const LOOK_EVERY: Duration = Duration::from_millis(10);
+
+/// As a request waits before it is decoded.
+async fn is_admitted(host: &Host, signal: Signal) -> bool {
+    let (node, tenant) = (host.node().unwrap(), Tenant::default());
+    let room = async {
+        while node.check_room(&tenant, signal).is_err() {
+            sleep(LOOK_EVERY).await;
+        }
+    };
+    timeout(seconds(4), room).await.is_ok()
+}
+
+impl Cluster {
+    /// Sends one request until it is acknowledged, and holds a copy of `in_progress` during each try.
+    async fn insist(&self, in_progress: &Arc<()>) {
+        let (signal, now) = (self.clients.any_signal(), self.world.now());
+        let records = self.clients.records(30, 1024, now);
+        self.clients.expect(signal, &records);
+        loop {
+            sleep(self.world.millis(30..130)).await;
+            let host = self.world.any_host();
+            if is_admitted(&host, signal).await {
+                let _counted = in_progress.clone();
+                if self.clients.try_send(&host, signal, &records).await.is_ok() {
+                    return;
+                }
+            }
+        }
+    }
+
+    async fn share_cores(&self, in_progress: &Arc<()>) {
+        loop {
+            let delay = DELAY_PER_REQUEST * (Arc::strong_count(in_progress) - 1) as u32;
+            self.world.hosts().iter().for_each(|host| *host.write_delay.lock() = delay);
+            sleep(LOOK_EVERY).await;
+        }
+    }
+}
+
+#[test]
+fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
+    for seed in 0..3 {
+        simulate(async {
+            let (cluster, in_progress) =
+                (Cluster::start(seed, 8, Config::new("")).await, Arc::new(()));
+            let sender = async || {
+                for _ in 0..4 {
+                    cluster.insist(&in_progress).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                sent = timeout(seconds(90), join_all((0..150).map(|_| sender()))) => {
+                    assert!(sent.is_ok(), "the overload feeds itself");
+                }
+                () = cluster.share_cores(&in_progress) => {}
+            }
+            cluster.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+            assert_eq!(cluster.audit(0).await, 150 * 4 * 30);
+        });
+    }
+}
+
+#[test]
+fn requests_that_fail_for_another_cause_hold_up_no_others() {
+    simulate(async {
+        let cluster = Cluster::start(0, 3, Config::new("")).await;
+        let hosts = cluster.world.hosts();
+        let outage = async {
+            hosts[1..].iter().for_each(|host| host.pause());
+            sleep(seconds(15)).await;
+            hosts[1..].iter().for_each(|host| host.resume());
+        };
+        cluster.longest_wait(outage).await;
+        assert!(cluster.client_errors() > 0);
+        sleep(seconds(1)).await;
+        for signal in Signal::ALL.repeat(100) {
+            assert_eq!(cluster.node(0).check_room(&Tenant::default(), signal), Ok(()));
+        }
+    });
+}
