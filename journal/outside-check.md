@@ -359,7 +359,7 @@ replace it. A further run of 42014 with the faulty clock, made to count threads,
 | New samples of HA pairs fail by name after a loss, as do new traces beside lost manifests | `damage` 2 and 4 | Open, and excused |
 | A line that falls on a whole second doubles if gateways of both versions take it | `rolling-upgrade` 1 | Open, and excused |
 | After an outage of 260 s, renames and kills, five ended alerts fired on for 4 to 5 minutes | `alerts` 2, 10 minutes | **Open**, and not excused. No firing alert was dropped. |
-| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | Excused at first, and no longer. The horizon was lifted by as long as there had been no map, which the manual does not allow. |
+| A restored spare's horizon was 222 s ahead, where the check allowed 200 | `damage` 4 and 7 | Excused at first, but it was [a bug](bug-late-cure-lifts-horizon-too-far.md). |
 
 Run 43001 was repeated on one machine, as `mixed` for 630 s with a retention of 10 minutes and every probe but `rule`. On `7f98c05` every promise held, in 37,477
 acknowledged records and 30,032 answers of probes. That fits the guess that 43001's probes had outlasted their retention. Its own history was not judged again.
@@ -375,7 +375,7 @@ A second reading found four places where the check excused more than the manual 
 | Such a round made the check forget all epochs and tokens | Only the generation and the floor may go back |
 | Overlapping faults stopped an alert's clock twice | Once |
 
-These runs of `damage` are of `4605b18`. Every promise held in each.
+These runs of `damage` are of `4605b18`, unless another commit is named. Every promise held in all but one.
 
 | Seed | Targets | Store | Check | Rounds |
 | --- | --- | --- | --- | --- |
@@ -385,5 +385,8 @@ These runs of `damage` are of `4605b18`. Every promise held in each.
 | 7105 | The map and its spare | Built in | Narrowed | 6 |
 | 7106 | The map, its spare, manifests, a slot and a log | MinIO | Narrowed | 5 |
 | 7107 | Slots, a log and a file | Built in | Narrowed | 4 |
+| 7108 | Rules. **Failed**, since [`fsck` did not read them](bug-fsck-misses-damaged-rules.md). It passes on `e6d9d15` | Built in | Narrowed | 6 |
+| 7109 | Those of `loss` | MinIO | Narrowed | 3 |
+| 7110 | All, on `e6d9d15` | Built in | Narrowed | 5 |
 
 Seed 7103 was stopped to free its cores. Seed 7104, on MinIO, stalled for minutes while a run of the incident had its cores and most of the machine's ports, and was stopped too.
