@@ -1,0 +1,35 @@
+# Writers that are short of cores collapse, and stay down after the surge
+
+**Open.** One cause is fixed, and the case that first showed the bug still fails.
+
+**Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
+no cores, as real ones would.
+
+**How it showed.** Nothing was acknowledged from the joining on, and the nodes used both cores long after the surge. No answer was wrong.
+
+**A shorter form** takes 3 minutes, and has no proxy, new epoch, kill or pause. The 36 join at 45 s, and the surge starts to fall at 75 s. 32 nodes on one core collapse
+too. 12 or 24 on one core stalled for 30 to 40 s, and recovered.
+
+**One cause** is the senders' retries. With the senders stopped, the collapsed cluster took writes again within 10 s, so in that form lost leases, forced handoffs and
+reconnections do not sustain themselves. A request needs nearly every writer. With the whole backlog in progress each misses its deadline, and comes again. A gateway's
+window does not help: it is at least an eighth of the memory for requests, and each of 48 gateways has only a few.
+
+**Fix for that.** When a request fails while writers say that their cores are busy, its gateway halves the rate at which it starts the flow's requests (`gateway/throttle.rs`).
+Requests that are stored in time raise it again. `a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off` fails without it. Leases, fencing and reads are unchanged.
+
+| One run each | Before | After |
+| --- | --- | --- |
+| The shorter form | No probe's write was stored from 50 s until the senders were stopped at 150 s. 177 losses of leases | 101 of 110 were from 90 to 200 s. 1 loss. Senders were 97 s behind at 184 s and had begun to gain. It was not audited |
+| The first case | Nothing was acknowledged from 70 s | A trickle until about 150 s, and **then nothing**, to the end at 590 s. 413 losses of leases |
+
+**Cost.** After such a failure a flow may get as little as one request in 10 s through each gateway, for up to 30 s. That includes a quiet tenant whose request failed in
+another's storm. Each request takes a lock three more times, which was not measured.
+
+**Left.**
+
+- The throttle needs a writer's refusal, and a deeper overload may delay that past the deadline. The first case's late errors were such time-outs.
+  A simulation of 400 senders recovered all the same, so this is not confirmed. Throttling at every time-out was not tried, since it would also slow the
+  recovery from a failover or an outage of the store.
+- Connections to the store are not bounded. They rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the
+  proxy at its limit of 9,951 from 200 s on, store requests kept failing, and hardly any database opened. That is the likeliest second cause, and is not confirmed.
+- A connection between nodes that is silent for 0.8 s is replaced. In the collapse 34,000 had been closed within a minute.
