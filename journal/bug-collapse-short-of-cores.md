@@ -28,7 +28,7 @@ another's storm. Each request takes a lock three more times, which was not measu
 **Left.**
 
 - The throttle needs a writer's refusal, and a deeper overload may delay that past the deadline. The first case's late errors were such time-outs.
-  A simulation of 400 senders recovered all the same, so this is not confirmed. Throttling at every time-out was not tried, since it would also slow the
+  In simulation 400 senders recover all the same, and 1,000 do not (`known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline`). Throttling at every time-out was not tried, since it would also slow the
   recovery from a failover or an outage of the store.
 - Connections to the store are not bounded. They rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the
   proxy at its limit of 9,951 from 200 s on, store requests kept failing, and hardly any database opened. That is the likeliest second cause, and is not confirmed.

@@ -55,28 +55,35 @@ impl Cluster {
     }
 }
 
+fn work_off_backlog(seed: u64, senders: usize, limit: Duration) {
+    simulate(async {
+        let (cluster, in_progress) = (Cluster::start(seed, 8, Config::new("")).await, Arc::new(()));
+        let sender = async || {
+            for _ in 0..4 {
+                cluster.insist(&in_progress).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            sent = timeout(limit, join_all((0..senders).map(|_| sender()))) => {
+                assert!(sent.is_ok(), "the overload feeds itself");
+            }
+            () = cluster.share_cores(&in_progress) => {}
+        }
+        cluster.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
+        assert_eq!(cluster.audit(0).await, senders * 4 * 30);
+    });
+}
+
 #[test]
 fn a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off() {
-    for seed in 0..3 {
-        simulate(async {
-            let (cluster, in_progress) =
-                (Cluster::start(seed, 8, Config::new("")).await, Arc::new(()));
-            let sender = async || {
-                for _ in 0..4 {
-                    cluster.insist(&in_progress).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                sent = timeout(seconds(90), join_all((0..150).map(|_| sender()))) => {
-                    assert!(sent.is_ok(), "the overload feeds itself");
-                }
-                () = cluster.share_cores(&in_progress) => {}
-            }
-            cluster.world.hosts().iter().for_each(|host| *host.write_delay.lock() = Duration::ZERO);
-            assert_eq!(cluster.audit(0).await, 150 * 4 * 30);
-        });
-    }
+    (0..3).for_each(|seed| work_off_backlog(seed, 150, seconds(90)));
+}
+
+#[test]
+#[should_panic(expected = "the overload feeds itself")]
+fn known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline() {
+    work_off_backlog(0, 1000, seconds(600));
 }
 
 #[test]
