@@ -1,4 +1,4 @@
-# A removed rule's alerts lingered after outages
+# A removed rule's alerts lingered after outages (partly open)
 
 **Found by.** The outside check of alerts.
 
@@ -20,4 +20,6 @@ An edited group waits up to 60 s after an outage, as a new rule did.
 **What did not work.** Believing any heir that had evaluated the rule. On real nodes, one that was stored after a restart of all nodes knew of no outage, and evaluated before
 senders could have resent. The removed rule now judges an heir by the outages that it knows itself: `an_heir_that_knows_nothing_of_an_outage_ends_nothing`.
 
-**What remains by design.** Outages of over 15 s with no write between them count as one, since senders may not have got through.
+**Still open.** The run of 10 minutes with `--seed 3 --nodes 3 --rate 2` still fails: its slowest alert went after 120 s without a fault, where 100 are allowed. Its cause has not been traced.
+Outages of over 15 s with no write between them count as one, since senders may not have got through, and nothing ends until 60 s after the last.
+`known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again` is expected to fail.

@@ -16,6 +16,9 @@ between, and treats what fired as a removed rule's alerts. The outside check no 
 **Cost.** Up to 8 MiB more of rules for a tenant, past which the oldest are dropped, and up to 200 queries for each such rule after a failure. Alertmanager may hear
 "resolved" for an alert that it never heard fire. A node of 0.3.0 drops the kept rules when it rewrites their object.
 
+**Second fix.** The outside test of this fix edited a threshold and restarted the node, and alerts that held were resolved. The edited rule's new samples were taken for the former
+rule's own. Only times before the change now count as those: `an_edit_and_a_restart_end_no_alert_that_holds` failed before.
+
 **What did not work.** Finishing a deleted group's times on the node that still has its rules does not survive the kill.
 
 **Still open.** An alert such as `absent(up)` fires because writes fail, and the records come later. If its node is killed meanwhile, the bucket is the same as if that node had

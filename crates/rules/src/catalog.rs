@@ -5,9 +5,9 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{BufReader, BufWriter},
-    sync::Arc,
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
@@ -26,6 +26,7 @@ use treering_core::{Error, Result};
 use crate::{
     checkpoint::OUTAGE_TOLERANCE_MS,
     group::{Definition, Group, GroupKey},
+    rule::Rule,
 };
 
 pub const GROUPS_FOLDER: &str = "rules/groups";
@@ -57,6 +58,18 @@ pub struct Stored {
     /// A deleted group stays for a while, without rules, so that any node can end its alerts.
     #[serde(skip)]
     pub is_deleted: bool,
+    #[serde(skip)]
+    inputs: Inputs,
+}
+
+/// Worked out from the rules when first asked for, so it tells no two groups apart.
+#[derive(Clone, Debug, Default)]
+struct Inputs(OnceLock<BTreeSet<String>>);
+
+impl PartialEq for Inputs {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
 }
 
 /// Rules that a group has lost. They tell any node what may have been sent, and what is on the move.
@@ -67,6 +80,15 @@ pub struct Former {
 }
 
 impl Stored {
+    /// The metrics that its rules read by name.
+    pub fn named_inputs(&self) -> &BTreeSet<String> {
+        self.inputs.0.get_or_init(|| {
+            let Self { key, group, .. } = self;
+            let rules = group.rules.iter().flat_map(|rule| Rule::new(key.language, group, rule));
+            rules.flat_map(|rule| rule.metrics_read().unwrap_or_default().to_vec()).collect()
+        })
+    }
+
     fn former_after(&self, next: &Group, now: i64) -> Vec<Former> {
         let lost = Former { until_ms: now, group: self.group.rules_lost_to(next) };
         self.former.iter().cloned().chain((!lost.group.rules.is_empty()).then_some(lost)).collect()
@@ -74,8 +96,8 @@ impl Stored {
 
     pub fn deleted(&self, now: i64) -> Self {
         let (key, group) = (self.key.clone(), self.group.without_rules());
-        let former = self.former_after(&group, now);
-        Self { key, group, former, changed_ms: now, is_deleted: true, ..*self }
+        let (former, inputs) = (self.former_after(&group, now), Inputs::default());
+        Self { key, group, former, inputs, changed_ms: now, is_deleted: true, ..*self }
     }
 
     pub fn is_forgotten(&self, now: i64) -> bool {
@@ -284,6 +306,7 @@ fn changed(groups: &Groups, changes: &[(GroupKey, Option<Group>)], now: i64) -> 
                 former: old.map_or_else(Vec::new, |old| old.former_after(&group, now)),
                 group,
                 is_deleted: false,
+                inputs: Inputs::default(),
             },
         };
         groups.insert(key, Arc::new(stored));

@@ -2,10 +2,11 @@
 
 use std::{ops::Range, sync::Arc};
 
+use foldhash::HashSet;
 use treering_core::Result;
 
 use super::Evaluator;
-use crate::outage::SETTLE_MS;
+use crate::{catalog::Stored, outage::SETTLE_MS};
 
 /// They wait for senders too, and then have their times to make up.
 const PATIENCE_MS: i64 = 2 * SETTLE_MS;
@@ -32,18 +33,33 @@ impl Evaluator {
         recent.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
     }
 
+    /// The groups that record what this one reads, but for those that read from it, even through
+    /// others. Groups in such a ring would wait for each other.
+    fn producers(&self) -> Vec<Arc<Stored>> {
+        let (own, catalog) = (&self.stored, &self.ruler.catalog);
+        let mut others =
+            catalog.groups(|other| other.key.tenant == own.key.tenant && other.key != own.key);
+        let is_producer =
+            |other: &Arc<Stored>| records(other).any(|name| own.named_inputs().contains(name));
+        let mut readers = vec![own.clone()];
+        while !readers.is_empty() && others.iter().any(is_producer) {
+            let derived = HashSet::from_iter(readers.iter().flat_map(|reader| records(reader)));
+            let is_reader = |other: &mut Arc<Stored>| {
+                other.named_inputs().iter().any(|name| derived.contains(&**name))
+            };
+            readers = others.extract_if(.., is_reader).collect();
+        }
+        others.retain(is_producer);
+        others
+    }
+
     /// Whether a group that records what this one reads has yet to reach `time`.
     pub async fn lacks_inputs(&mut self, time: i64) -> Result<bool> {
         let (Some(outage), now) = (self.awaited_outage(), self.ruler.now_millis()) else {
             return Ok(false);
         };
         if time > self.producers.complete_until && now >= self.producers.look_at {
-            let (own, inputs) = (&self.stored, self.named_inputs());
-            let groups = Arc::<[_]>::from(self.ruler.catalog.groups(|other| {
-                other.key.tenant == own.key.tenant
-                    && other.key != own.key
-                    && other.group.rules.iter().any(|rule| inputs.contains(&*rule.record))
-            }));
+            let groups = Arc::<[_]>::from(self.producers());
             let states = self.checkpoints(&groups, time.min(outage.start)).await?;
             let next_times = groups.iter().zip(states).map(|(other, state)| {
                 let last = state.and_then(|state| state.time_ms).unwrap_or(other.created_ms);
@@ -58,4 +74,8 @@ impl Evaluator {
         }
         Ok(time > self.producers.complete_until)
     }
+}
+
+fn records(stored: &Stored) -> impl Iterator<Item = &str> {
+    stored.group.rules.iter().map(|rule| &*rule.record).filter(|name| !name.is_empty())
 }

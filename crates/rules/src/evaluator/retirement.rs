@@ -160,8 +160,10 @@ impl Evaluator {
 
     /// The time of a removed rule's last samples that are known.
     fn last_sampled(&self, state: &RuleState) -> i64 {
-        let time = || self.state.time_ms.unwrap_or(self.time_at(self.stored.changed_ms));
-        state.sampled_ms.unwrap_or_else(|| self.sample_time(time()))
+        // The group's times since the change are those of its other rules.
+        let before = self.time_at(self.stored.changed_ms - 1);
+        let time = self.state.time_ms.map_or(before, |time| time.min(before));
+        state.sampled_ms.unwrap_or(self.sample_time(time))
     }
 
     /// The series of a removed rule's alerts that another group has given since. That group has the

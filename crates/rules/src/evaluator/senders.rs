@@ -118,12 +118,6 @@ impl Evaluator {
         Some(inputs)
     }
 
-    /// The metrics that its rules read by name.
-    pub(super) fn named_inputs(&self) -> HashSet<&str> {
-        let names = self.compiled().filter_map(|(_, rule)| rule.metrics_read()).flatten();
-        names.map(String::as_str).collect()
-    }
-
     /// Ends a time's wait for slow senders, if all that the group reads has caught up.
     pub async fn look_for_senders(&mut self, time: i64) -> Result<()> {
         if self.ruler.now_millis() < self.senders.look_at

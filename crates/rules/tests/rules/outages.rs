@@ -632,3 +632,40 @@ async fn a_group_waits_for_the_last_request_of_a_sender() {
     let sums = cluster.samples("sum").await;
     assert!(sums.len() > 40 && sums.iter().all(|own| own.1 == 3.0), "{sums:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn groups_that_share_a_name_or_read_each_other_go_on_after_an_outage() {
+    for records in [&["x", "x"][..], &["x", "y"], &["x", "y", "z"]] {
+        let cluster = Cluster::start(1).await;
+        let groups = (0..records.len()).map(|n| {
+            let rules = json!([
+                {"record": records[n], "expr": "time()", "labels": {"n": n.to_string()}},
+                {"alert": "Low", "expr": format!("{} < 0", records[(n + 1) % records.len()])},
+            ]);
+            group(&format!("g{n}"), "5s", rules)
+        });
+        cluster.store("ns", &file(groups)).await;
+        for second in 0..140 {
+            cluster.faults.writes.store((40..70).contains(&second), Relaxed);
+            cluster.wait(1).await;
+        }
+        let current = cluster.now("last_over_time({__name__=~'x|y|z'}[10s])").await;
+        assert_eq!(current, records.len(), "{records:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it lingers")]
+async fn known_issue_an_ended_alert_goes_while_its_node_is_stopped_again_and_again() {
+    let mut cluster = Cluster::start(1).await;
+    let rules = json!([{"alert": "Over", "expr": format!("({}) unless up", between(0, 40))}]);
+    cluster.store("ns", &group("g", "2s", rules).to_string()).await;
+    cluster.wait(30).await;
+    for _ in 0..4 {
+        cluster.stop("a");
+        cluster.wait(25).await;
+        cluster.start_node("a");
+        cluster.wait(30).await;
+    }
+    assert_eq!(cluster.alertmanager.firing(), NONE, "it lingers");
+}

@@ -295,3 +295,21 @@ async fn a_rule_that_moves_on_before_it_is_evaluated_ends_nothing() {
         assert_eq!((cluster.alertmanager.ended(), cluster.now("one").await), (vec![], 1));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_edit_and_a_restart_end_no_alert_that_holds() {
+    let mut cluster = Cluster::start(1).await;
+    let groups = |limit| {
+        let rules =
+            |n| json!([{"alert": format!("Full{n}"), "expr": format!("vector(95) > {limit}")}]);
+        file((0..10).map(|n| group(&format!("g{n}"), "30s", rules(n))))
+    };
+    cluster.store("ns", &groups(80)).await;
+    cluster.wait(70).await;
+    cluster.store("ns", &groups(90)).await;
+    cluster.stop("a");
+    cluster.wait(12).await;
+    cluster.start_node("a");
+    cluster.wait(200).await;
+    assert_eq!((cluster.alertmanager.ended(), cluster.alertmanager.firing().len()), (vec![], 10));
+}
