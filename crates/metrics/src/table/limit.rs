@@ -9,6 +9,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use foldhash::HashMap;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use treering_core::Overrides;
 
@@ -198,18 +199,23 @@ impl SeriesLimit {
             // It is in memory already, and must not end for what another tenant began meanwhile.
             return room;
         }
-        // A backlog begins just after its series' last samples, so its first hour ends in the time for
-        // which their room was given to others.
-        let claim = claim.map(|own| Claim { last: Tick(own.first.0 + IDLE_TICKS / 2), ..own });
-        let mut all = total.peak(claim);
-        if all > self.affordable {
-            // What one tenant has gained by a takeover is not taken from the others.
-            let large = by_tenant.values().filter(|own| own.series as usize > self.affordable);
-            let excess = large.map(|own| own.peak(claim).saturating_sub(self.affordable));
-            all = all.saturating_sub(excess.sum()).max(self.affordable);
+        let beside =
+            |all: usize| self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
+        let mut shared = beside(total.peak(claim));
+        if shared == 0 && room.own > 0 {
+            // What a tenant has gained by a takeover, or by going on, is not taken from the others.
+            let others = by_tenant.iter().filter(|own| &**own.0 != tenant);
+            shared = beside(self.due(others.map(|own| own.1.peak(claim))) + room.series);
         }
-        room.shared = self.affordable.saturating_sub((2 * all + room.series).div_ceil(3));
-        room
+        Room { shared, ..room }
+    }
+
+    /// How many of some tenants' series would have had room as new ones, the largest tenant's first.
+    fn due(&self, tenants: impl Iterator<Item = usize>) -> usize {
+        let largest_first = tenants.sorted_unstable().rev();
+        largest_first.fold(0, |all, own| {
+            all + own.min(self.affordable.saturating_sub((2 * all).div_ceil(3)))
+        })
     }
 
     fn add(&self, pool: Pool, tenant: &Arc<str>, change: &Census, sign: i64) {
