@@ -114,7 +114,7 @@ impl Database {
         let is_large = |(table, held): &(&mut TableState, u64)| {
             let logged = table.applied_bytes - table.frozen_bytes;
             let is_flushing = table.frozen_bytes > table.flushed_bytes;
-            let has_grown = *held >= table.resident_bytes + bytes * MEMORY_PER_LOG_BYTE;
+            let has_grown = *held >= table.emptied_bytes + bytes * MEMORY_PER_LOG_BYTE;
             logged >= bytes || (logged > 0 && has_grown && !is_flushing)
         };
         self.state.update(|state| {
@@ -137,6 +137,7 @@ impl Database {
     pub(super) async fn flush_with_gaps(&self, signal: Signal, mut gaps: Vec<Gap>) -> Result<()> {
         let index = signal as usize;
         let Frozen { position, sequence, has_records, caught_up } = self.freeze(index);
+        let held_at_freeze = self.memory_bytes.lock()[index];
         let (stem, files) = match has_records {
             true => self.write_frozen(self.tables[index].clone(), sequence).await?,
             false => Default::default(),
@@ -162,6 +163,7 @@ impl Database {
         };
         self.commit(change, has_records.then_some(signal)).await?;
         self.release_stem(&stem, true);
+        let grown_bytes = self.memory_bytes.lock()[index].saturating_sub(held_at_freeze);
         self.measure_memory();
         let held_bytes = self.memory_bytes.lock()[index];
         self.state.update(|state| {
@@ -170,6 +172,7 @@ impl Database {
             // What arrived during the flush is no bloat, though a storm brings plenty.
             let arrived_bytes = table.unflushed_bytes() * MEMORY_PER_LOG_BYTE;
             table.resident_bytes = held_bytes.saturating_sub(arrived_bytes);
+            table.emptied_bytes = held_bytes.saturating_sub(grown_bytes);
         });
         self.cx.count(|counters| {
             counters.flushes += u64::from(has_records);

@@ -21,6 +21,7 @@ mod lifecycle;
 mod links;
 mod log;
 mod lost_manifests;
+mod memory;
 mod mistakes;
 mod openings;
 mod overload;

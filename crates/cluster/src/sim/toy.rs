@@ -32,6 +32,8 @@ thread_local! {
     pub static SERIES_BYTES: Cell<usize> = const { Cell::new(0) };
     /// What it holds instead, by the time of its first record.
     pub static SERIES_BYTES_FROM: RefCell<BTreeMap<Timestamp, usize>> = RefCell::default();
+    /// What a table holds for each unflushed record.
+    pub static RECORD_BYTES: Cell<usize> = const { Cell::new(size_of::<Record>()) };
     /// How long a reader waits for a core at the owner.
     pub static READ_SECONDS: Cell<u64> = const { Cell::new(0) };
     /// Whether a table, like that of real metrics, logs no part that it remembers having applied.
@@ -292,7 +294,7 @@ impl Table for ToyTable {
 
     fn memory_bytes(&self) -> usize {
         let head = self.0.lock();
-        (head.open.len() + head.frozen.len()) * size_of::<Record>()
+        (head.open.len() + head.frozen.len()) * RECORD_BYTES.get()
             + head.known.len() * size_of::<Key>()
             + head.list.first().filter(|_| self.1).map_or(0, |file| series_bytes(file.time.start))
     }

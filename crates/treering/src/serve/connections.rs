@@ -1,7 +1,8 @@
 //! Keeps the buffers of open connections within a share of the memory.
 //!
-//! Past it, those that have been silent longest are closed. Connections that are being answered and
-//! the others are each sure of half, so that neither kind can crowd out the other.
+//! Past it, those that have been silent longest are closed. One whose request has arrived is only
+//! waiting for the node, and its work would be wasted, so it goes only if such ones alone take
+//! twice the share. The others are sure of half, so that a newcomer is always heard.
 
 use std::{
     collections::HashMap,
@@ -42,7 +43,9 @@ pub struct Connection {
     read: AtomicUsize,
     most_read: AtomicUsize,
     active_ms: AtomicU64,
-    requests: AtomicUsize,
+    /// In progress, and those of them whose bodies are still being read.
+    requests: Arc<()>,
+    bodies: Arc<()>,
     pub closed: CancellationToken,
 }
 
@@ -55,9 +58,10 @@ impl Connections {
     pub fn add(self: &Arc<Self>) -> Arc<Connection> {
         let mut open = self.open.lock();
         open.last_id += 1;
-        let (read, most_read, active_ms, requests, closed) = Default::default();
+        let (read, most_read, active_ms, requests, bodies, closed) = Default::default();
         let (all, id) = (self.clone(), open.last_id);
-        let new = Arc::new(Connection { all, id, read, most_read, active_ms, requests, closed });
+        let new =
+            Arc::new(Connection { all, id, read, most_read, active_ms, requests, bodies, closed });
         new.touch();
         open.by_id.insert(id, (new.clone(), 0));
         open.count(id, BASE_BYTES, self.room);
@@ -71,27 +75,31 @@ impl Open {
             self.bytes = self.bytes + bytes - std::mem::replace(counted, bytes);
         }
         if self.bytes > room {
-            // With some to spare, so that the next need no sorting.
-            self.close_down_to(room - room / 16);
+            self.make_room(room);
         }
     }
 
-    fn close_down_to(&mut self, bytes: usize) {
+    fn make_room(&mut self, room: usize) {
         let mut kinds: [(usize, Vec<_>); 2] = Default::default();
         for (&id, (connection, counted)) in &self.by_id {
-            let kind = &mut kinds[usize::from(connection.requests.load(Relaxed) > 0)];
+            let kind = &mut kinds[usize::from(connection.awaits_reply())];
             kind.0 += counted;
             kind.1.push((connection.active_ms.load(Relaxed), id));
         }
-        kinds.iter_mut().for_each(|kind| kind.1.sort_unstable_by(|a, b| b.cmp(a)));
-        while self.bytes > bytes {
-            let larger = &mut kinds[usize::from(kinds[1].0 > kinds[0].0)];
-            let Some((closed, counted)) = larger.1.pop().and_then(|(_, id)| self.remove(id)) else {
-                return;
-            };
-            larger.0 -= counted;
-            closed.closed.cancel();
-            counter!("treering_connections_closed_for_memory_total").increment(1);
+        let limits = [room.saturating_sub(kinds[1].0).max(room / 2), 2 * room];
+        for ((mut bytes, mut ids), limit) in kinds.into_iter().zip(limits) {
+            if bytes <= limit {
+                continue;
+            }
+            ids.sort_unstable_by(|a, b| b.cmp(a));
+            // With some to spare, so that the next need no sorting.
+            while bytes > limit - limit / 16
+                && let Some((closed, counted)) = ids.pop().and_then(|(_, id)| self.remove(id))
+            {
+                bytes -= counted;
+                closed.closed.cancel();
+                counter!("treering_connections_closed_for_memory_total").increment(1);
+            }
         }
     }
 
@@ -101,7 +109,7 @@ impl Open {
 }
 
 impl Connection {
-    fn touch(&self) {
+    pub fn touch(&self) {
         self.active_ms.store(self.all.began.elapsed().as_millis() as u64, Relaxed);
     }
 
@@ -118,23 +126,18 @@ impl Connection {
         self.read.store(0, Relaxed);
     }
 
-    pub fn answering(self: &Arc<Self>) -> Answering {
-        self.requests.fetch_add(1, Relaxed);
-        Answering(self.clone())
+    /// Returns what to hold until the request's reply begins, and until its body has been read.
+    pub fn begin_request(&self) -> [Arc<()>; 2] {
+        [self.requests.clone(), self.bodies.clone()]
+    }
+
+    fn awaits_reply(&self) -> bool {
+        Arc::strong_count(&self.requests) > Arc::strong_count(&self.bodies)
     }
 
     /// It has ended, or now belongs to a peer or a tail.
     pub fn forget(&self) {
         self.all.open.lock().remove(self.id);
-    }
-}
-
-pub struct Answering(Arc<Connection>);
-
-impl Drop for Answering {
-    fn drop(&mut self) {
-        self.0.touch();
-        self.0.requests.fetch_sub(1, Relaxed);
     }
 }
 
@@ -150,18 +153,19 @@ mod tests {
 
     #[test]
     fn a_flood_of_either_kind_spares_the_other_and_the_newest() {
-        for is_answered in [false, true] {
+        for (is_answered, spared) in [(false, 14..=15), (true, 46..=50)] {
             let all = Connections::new(ROOM);
             let add = |is_answered: bool| {
                 let connection = all.add();
-                (is_answered.then(|| connection.answering()), connection)
+                let [request, body] = connection.begin_request();
+                ((request, (!is_answered).then_some(body)), connection)
             };
             let others = Vec::from_iter((0..40).map(|_| add(!is_answered)));
             let flood = (0..1000).map(|_| add(is_answered)).inspect(|new| new.1.has_read(1 << 20));
             let flood = Vec::from_iter(flood);
             assert!(others.iter().all(|other| is_open(&other.1)));
             let left = flood.iter().filter(|own| is_open(&own.1)).count();
-            assert!((10..=15).contains(&left), "{left}");
+            assert!(spared.contains(&left), "{left}");
             assert!(flood[1000 - left..].iter().all(|own| is_open(&own.1)));
         }
     }

@@ -16,7 +16,8 @@ use axum::{
     http::{HeaderValue, Request, StatusCode, Version, header},
 };
 use futures::TryFutureExt;
-use hyper::service::service_fn;
+use http_body_util::BodyExt;
+use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     server::conn::auto,
@@ -187,7 +188,7 @@ async fn converse(
     Limits { until, max_stall }: Limits,
     end: CancellationToken,
 ) {
-    let service = service_fn(|mut request: Request<_>| {
+    let service = service_fn(|mut request: Request<Incoming>| {
         request.extensions_mut().insert(ConnectInfo(peer));
         let is_old = Instant::now() > until;
         if is_old && request.version() == Version::HTTP_2 {
@@ -196,8 +197,15 @@ async fn converse(
         // HTTP/1.1 has no GOAWAY, and closing it when idle could cross a request on its way.
         let closes = is_old && request.version() < Version::HTTP_2;
         let stalled = (request.version() == Version::HTTP_2).then(|| own.closed.clone());
-        let answering = own.answering();
+        let ([answering, reading], own) = (own.begin_request(), own.clone());
+        let request = request.map(|body| {
+            body.map_err(move |error| {
+                let _held_as_long_as_the_body = &reading;
+                error
+            })
+        });
         routes.clone().call(request).map_ok(move |mut response| {
+            own.touch();
             drop(answering);
             if closes && response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 response

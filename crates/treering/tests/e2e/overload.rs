@@ -39,6 +39,27 @@ fn count_lines(url: &str, tenant: &str) -> u64 {
     only_value(&serde_json::from_str::<Value>(&text).unwrap()["data"]["result"]) as u64
 }
 
+/// Returns the address of the store's faults.
+fn hold_logs(cluster: &Cluster) -> String {
+    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
+    let no_log = json!({"rules": [{"fault": "black_hole", "key_contains": "/log/"}]});
+    HTTP.put(&faults).json(&no_log).send().unwrap().error_for_status().unwrap();
+    faults
+}
+
+#[cfg(target_os = "linux")]
+fn connect_and_send(url: &str, text: &str) -> std::net::TcpStream {
+    use std::{io::Write, net::TcpStream};
+
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+    let limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    _ = stream.write_all(text.as_bytes());
+    stream
+}
+
 fn assert_within_memory(cluster: &Cluster) {
     for node in cluster.nodes.iter().filter(|_| cfg!(target_os = "linux")) {
         let status = fs::read_to_string(format!("/proc/{}/status", node.pid)).unwrap();
@@ -263,9 +284,7 @@ fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_aga
     const REQUESTS: u64 = 150;
     let cluster = Cluster::start(1, &[MEMORY, ("TREERING_CORES", "1")]);
     let (url, millis) = (cluster.url(0), now_millis() - 1000);
-    let faults = format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"]);
-    let no_log = json!({"rules": [{"fault": "black_hole", "key_contains": "/log/"}]});
-    HTTP.put(&faults).json(&no_log).send().unwrap().error_for_status().unwrap();
+    let faults = hold_logs(&cluster);
     let request = |number| push(url, "backlog", number, 4000, millis);
     let time_refusal = |number| {
         let (request, began) = (request(number), Instant::now());
@@ -284,22 +303,11 @@ fn a_backlog_larger_than_the_memory_for_requests_waits_instead_of_being_sent_aga
 #[test]
 #[cfg(target_os = "linux")]
 fn connections_that_stop_in_mid_request_stay_within_the_memory_and_keep_nobody_out() {
-    use std::{io::Write, net::TcpStream};
-
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-
-    let limit = getrlimit(Resource::Nofile);
-    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
     let head = format!("POST /api/v1/write HTTP/1.1\r\nx: {}", "x".repeat(70_000));
     for sent in [head.clone(), head + "\r\ncontent-length: 100\r\n\r\nx"] {
         let cluster = Cluster::start(1, &[MEMORY]);
         let url = cluster.url(0);
-        let open = |_| {
-            let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-            _ = stream.write_all(sent.as_bytes());
-            stream
-        };
-        let _open = Vec::from_iter((0..9000).map(open));
+        let _open = Vec::from_iter((0..9000).map(|_| connect_and_send(url, &sent)));
         crate::senders::write_all_signals(url, 0..100, now_millis());
         assert_eq!(crate::senders::count_all_signals(url, now_millis()), [100; 3]);
         for _ in 0..50 {
@@ -309,18 +317,28 @@ fn connections_that_stop_in_mid_request_stay_within_the_memory_and_keep_nobody_o
     }
 }
 
-/// A series' first sample after a flush takes far more memory than log.
 #[test]
-fn one_sample_each_of_many_series_does_not_wait_for_the_timed_flush() {
-    let flags = [("TREERING_MEMORY", "256MiB"), ("TREERING_TENANT_SERIES", "500000")];
-    let cluster = Cluster::start(1, &flags);
-    let url = cluster.url(0);
-    for first in [0, 1].map(|_| (0..500_000).step_by(5000)).into_iter().flatten() {
-        let one = |n: u32| {
-            let (name, pod) = (format!("m{}", n % 50), n.to_string());
-            series(&[("__name__", &name), ("pod", &pod)], &[(now_millis(), 1.0)])
-        };
-        let request = remote_write(url, (first..first + 5000).map(one).collect());
-        assert_eq!(deliver(request).0, 204);
+#[cfg(target_os = "linux")]
+fn senders_whose_requests_have_arrived_are_answered_though_their_buffers_pass_the_share() {
+    use std::io::{BufRead, BufReader};
+
+    let cluster = Cluster::start(1, &[MEMORY]);
+    let (url, millis) = (cluster.url(0), now_millis() - 1000);
+    assert_eq!(deliver(push(url, "many", 0, 1, millis)).0, 204);
+    hold_logs(&cluster);
+    let send = |number: u32| {
+        let stream =
+            json!({"stream": {"app": "a"}, "values": [[nanos(millis), number.to_string()]]});
+        let body = json!({"streams": [stream]}).to_string() + &" ".repeat(80_000);
+        let head = "POST /loki/api/v1/push HTTP/1.1\r\ncontent-type: application/json";
+        // Slowly enough for the node to have read the earlier ones.
+        thread::sleep(Duration::from_millis(1));
+        connect_and_send(url, &format!("{head}\r\ncontent-length: {}\r\n\r\n{body}", body.len()))
+    };
+    for (number, stream) in Vec::from_iter((0..1500).map(send)).into_iter().enumerate() {
+        let mut status = String::new();
+        _ = BufReader::new(stream).read_line(&mut status);
+        assert!(status.starts_with("HTTP/1.1 503"), "sender {number} got {status:?}");
     }
+    assert_within_memory(&cluster);
 }
