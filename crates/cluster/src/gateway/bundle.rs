@@ -6,7 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
-use treering_core::{Outcome, Result, Signal, Timestamp};
+use treering_core::{Batch, Outcome, Result, Timestamp};
 
 use super::tally::Tally;
 use crate::{
@@ -58,13 +58,14 @@ impl Bundle {
     }
 
     fn push(&mut self, part: Bytes, sources: &mut [Parcel]) {
-        let PartHead { target, signal, tenant, newest, is_compressed, .. } = sources[0].head;
+        let head @ PartHead { newest, is_compressed, .. } = sources[0].head;
         let newest = sources.iter().fold(newest, |newest, parcel| newest.max(parcel.head.newest));
         let packed = match sources.iter().map(|parcel| parcel.loose_rows).sum() {
             Some(rows) => Packed::of_rows(part, rows),
             None => Packed { bytes: part, is_compressed },
         };
-        self.heads.push(PartHead::new(target, (tenant, signal), newest, &packed));
+        let (length, is_compressed) = (packed.bytes.len() as u64, packed.is_compressed);
+        self.heads.push(PartHead { newest, length, is_compressed, ..head });
         self.parts.push(packed.bytes);
         let (is_joined, mut end) = (sources.len() > 1, 0);
         let waiters = sources.iter_mut().filter_map(|parcel| {
@@ -105,8 +106,10 @@ impl Bundle {
 }
 
 impl PartHead {
-    pub fn new(target: Target, flow: (u64, Signal), newest: Timestamp, part: &Packed) -> Self {
+    pub fn new(target: Target, batch: &dyn Batch, newest: Timestamp, part: &Packed) -> Self {
         let (length, is_compressed) = (part.bytes.len() as u64, part.is_compressed);
-        Self { target, signal: flow.1, tenant: flow.0, newest, length, is_compressed }
+        let (signal, tenant, is_annex) =
+            (batch.signal(), batch.tenant().seed(), batch.tenant().is_annex());
+        Self { target, signal, tenant, newest, length, is_compressed, is_annex }
     }
 }

@@ -34,8 +34,7 @@ impl Gateway {
             let Some(part) = batch.introduce(&rows) else { continue };
             let part = Packed::of_rows(part, rows.len());
             let target = Target { database, token: lease.token };
-            let flow = (batch.tenant().seed(), batch.signal());
-            let head = PartHead::new(target, flow, Timestamp::MIN, &part);
+            let head = PartHead::new(target, batch, Timestamp::MIN, &part);
             let parcel = Parcel { head, part: part.bytes, loose_rows: None, waiter: None };
             self.outbox.post(&map, [(lease.member, parcel)]);
         }

@@ -244,7 +244,6 @@ impl Gateway {
         parts: &[Part],
         tally: &Arc<Tally>,
     ) -> Vec<Option<Target>> {
-        let (signal, tenant) = (batch.signal(), batch.tenant().seed());
         let mut parcels = Vec::with_capacity(parts.len());
         let target =
             |(at, &Part { database, ref rows, newest, ref encoded, .. }): (usize, &Part)| {
@@ -254,7 +253,7 @@ impl Gateway {
                 };
                 let target = Target { database, token: lease.token };
                 let parcel = Parcel {
-                    head: PartHead::new(target, (tenant, signal), newest, encoded),
+                    head: PartHead::new(target, batch, newest, encoded),
                     part: encoded.bytes.clone(),
                     loose_rows: (!encoded.is_compressed).then_some(rows.len()),
                     waiter: Some((tally.clone(), at)),
@@ -354,7 +353,7 @@ impl Gateway {
                 part = Packed::of_rows(part.bytes, rows.len());
             }
             let send = async |lease: Lease, target| {
-                let head = PartHead::new(target, (tenant, signal), newest, &part);
+                let head = PartHead::new(target, batch, newest, &part);
                 match known {
                     Some(outcome) => outcome,
                     None => {

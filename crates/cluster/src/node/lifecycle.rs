@@ -7,7 +7,7 @@ use treering_core::{Error, Result};
 
 use super::{Node, Parts};
 use crate::{
-    Cordon, Holding, Lease, Map, Placement,
+    Cordon, Holding, Lease, Map, Placement, Roles,
     protocol::timers::{POLL_EVERY, STORE_LEASE, SUSPECT_AFTER, WRITABLE_FOR},
 };
 
@@ -47,6 +47,8 @@ impl Node {
             "no other node can call it: check --advertise, and any firewall"
         } else if cx.view.age() > if is_alone { STORE_LEASE } else { WRITABLE_FOR } {
             "it cannot read the map from the object store"
+        } else if cordon == Some(Cordon::Store) && others_serve(&map, cx.config.roles) {
+            "the object store fails its requests, or is slow for them, and not for other nodes"
         } else if !map.members.contains_key(&cx.id) {
             "no coordinator has admitted it yet"
         } else if !cx.links.are_all_proven(&map) {
@@ -94,4 +96,12 @@ impl Node {
         let has_left = |map: &Map| !map.members.contains_key(&cx.id);
         let _ = timeout(LEAVE_WITHIN, cx.view.until(has_left)).await;
     }
+}
+
+/// Whether members that are well take the requests that a node of these roles would.
+fn others_serve(map: &Map, own: Roles) -> bool {
+    let well = || map.members.values().filter(|member| !member.leaving).map(|member| member.roles);
+    own.gateway
+        && well().any(|roles| roles.gateway)
+        && (!own.querier || well().any(|roles| roles.querier))
 }

@@ -166,6 +166,9 @@ pub(crate) struct PartHead {
     pub newest: Timestamp,
     pub length: u64,
     pub is_compressed: bool,
+    /// Exemplars and metadata are stored as lines, but a request of samples fails without them.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_annex: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -2,11 +2,12 @@
 
 use futures::future::join_all;
 use tokio::time::sleep;
-use treering_core::Signal;
+use treering_core::{Signal, Sink, Tenant};
 
 use super::{
     cluster::{Cluster, seconds},
-    simulate, toy,
+    simulate,
+    toy::{self, ToyBatch},
 };
 use crate::Config;
 
@@ -28,5 +29,23 @@ fn records_that_take_far_more_memory_than_log_do_not_wait_for_the_timed_flush() 
         };
         join_all((0..10).map(sender)).await;
         assert_eq!(cluster.audit(0).await, 3000);
+    });
+}
+
+#[test]
+fn exemplars_share_the_room_that_is_kept_for_samples() {
+    simulate(async {
+        let config = Config { memory_bytes: 4_000_000, ..Config::new("") };
+        let cluster = Cluster::start(9, 1, config).await;
+        let (world, host) = (&cluster.world, cluster.world.any_host());
+        let send = async |tenant: Tenant| {
+            let records = cluster.clients.records(500, 64, world.now());
+            let (node, batch) = (host.node().unwrap(), ToyBatch::of(tenant, Signal::Logs, records));
+            host.run(async move { node.write(batch).await }).await.unwrap().is_ok()
+        };
+        let tenants = (0..400).map(|number| Tenant::from_stored(&format!("t{number}")));
+        let taken = join_all(tenants.chain([Tenant::default().annex("exemplars")]).map(send)).await;
+        assert!(taken[0] && !taken[399], "logs fill the writer");
+        assert!(taken[400]);
     });
 }

@@ -75,8 +75,12 @@ pub struct ToyBatch {
 
 impl ToyBatch {
     pub fn new(signal: Signal, records: Vec<Record>) -> Arc<Self> {
+        Self::of(Tenant::default(), signal, records)
+    }
+
+    pub fn of(tenant: Tenant, signal: Signal, records: Vec<Record>) -> Arc<Self> {
         let places = records.iter().map(|record| (record.key, record.time)).collect();
-        Arc::new(Self { tenant: Tenant::default(), signal, records, places })
+        Arc::new(Self { tenant, signal, records, places })
     }
 }
 

@@ -141,8 +141,13 @@ impl Writer {
         arrived_at: Duration,
     ) -> impl Future<Output = Result<Outcome>> + use<> {
         let part = Packed { bytes: part, is_compressed: head.is_compressed };
-        let admitted =
-            self.shared.budget.admit(head.signal, head.tenant, part.plain_length(), arrived_at);
+        let admitted = self.shared.budget.admit(
+            head.signal,
+            head.is_annex,
+            head.tenant,
+            part.plain_length(),
+            arrived_at,
+        );
         // A refused part's bytes are freed now, since no budget covers them.
         let (writer, admitted) = (self.clone(), admitted.map(|admitted| (admitted, part)));
         async move {

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Write,
     sync::Arc,
 };
 
@@ -14,7 +15,7 @@ use treering_core::{
 };
 use treering_eval::{
     http::now,
-    json::{push_labels, push_list, push_time},
+    json::{push_labels, push_list, push_string, push_time},
     text::push_float,
 };
 use treering_metrics::ReplicaLabels;
@@ -100,19 +101,25 @@ pub(super) async fn metadata(call: Call) -> Result<Reply, Failure> {
     let since = now().plus_nanos(-(METADATA_LOOKBACK.as_nanos() as i64));
     let time = TimeRange::new(since, Timestamp::MAX);
     let lines = call.metadata_lines(time).await?;
-    let distinct: BTreeSet<_> = lines.iter().filter_map(|line| Metadata::from_line(line)).collect();
-    let mut metrics = BTreeMap::<&str, Vec<_>>::new();
-    for Metadata { metric, kind, help, unit } in distinct {
-        let fits =
-            metrics.get(metric).map_or(metrics.len() < most_metrics, |own| own.len() < per_metric);
-        if fits && wanted.is_none_or(|wanted| wanted == metric) {
-            metrics
-                .entry(metric)
-                .or_default()
-                .push(json!({ "type": kind, "help": help, "unit": unit }));
-        }
+    call.query.charge(lines.len() * size_of::<Metadata>())?;
+    let mut all = Vec::from_iter(lines.iter().filter_map(|line| Metadata::from_line(line)));
+    all.retain(|own| wanted.is_none_or(|wanted| wanted == own.metric));
+    all.sort_unstable();
+    all.dedup();
+    let mut reply = Reply::new();
+    let (out, mut counted) = (&mut reply.body, 0);
+    out.push('{');
+    for (index, own) in all.chunk_by(|a, b| a.metric == b.metric).take(most_metrics).enumerate() {
+        out.push_str(if index > 0 { "," } else { "" });
+        push_string(out, own[0].metric);
+        push_list(out, [":[", "]"], own.iter().take(per_metric), |out, own| {
+            _ = write!(out, "{}", json!({ "type": own.kind, "help": own.help, "unit": own.unit }));
+        });
+        call.query.charge(out.len() - std::mem::replace(&mut counted, out.len()))?;
+        tokio::task::coop::consume_budget().await;
     }
-    Ok(Reply::of(&metrics))
+    out.push('}');
+    Ok(reply)
 }
 
 pub(super) async fn exemplars(

@@ -396,6 +396,26 @@ async fn metadata_that_many_gateways_stored_takes_the_memory_of_one_copy() {
 }
 
 #[tokio::test]
+async fn a_reply_of_metadata_counts_against_its_query() {
+    let local =
+        Local::new(Arc::new(LogEngine::default())).await.unwrap().with_worker(treering_logql::work);
+    // JSON takes six bytes for each of these.
+    let (now, help) = (treering_eval::http::now(), "\u{1}".repeat(1000));
+    let mut batch = LogBatchBuilder::new(&Tenant::default().annex(METADATA));
+    batch.stream(Metadata::stream().iter());
+    for number in 0..10_000 {
+        let line = Metadata { metric: &format!("m{number}"), kind: "gauge", help: &help, unit: "" };
+        batch.push(now.plus_nanos(-number), line.line().packed(), Default::default());
+    }
+    local.write(Arc::new(batch.finish())).await.unwrap();
+    let mut client = Client::of(local);
+    client.2.memory_bytes = 56 << 20;
+    assert_eq!(client.data("metadata", &[("limit", "10")]).await.as_object().unwrap().len(), 10);
+    let all = Request::get("/api/v1/metadata").body(Body::empty()).unwrap();
+    assert_eq!(client.send(all).await.0, 422);
+}
+
+#[tokio::test]
 async fn slow_matchers_stop_with_their_query() {
     stop_slow_matchers(Layout::Scattered, "!~", "x").await;
 }

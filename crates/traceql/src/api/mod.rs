@@ -1,5 +1,6 @@
 //! The HTTP routes, and what their handlers share.
 
+mod hits_json;
 mod jaeger;
 mod metrics;
 mod otlp_json;

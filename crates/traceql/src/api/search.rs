@@ -1,23 +1,17 @@
 //! Tempo's search: TraceQL in `q`, or the older `tags`.
 
-use serde_json::{Value as Json, json};
 use treering_core::{Error, QueryLimits, Result};
 use treering_eval::http::{Params, json_reply};
 
-use super::{
-    Reply, check_trace_limit, optional_time_range,
-    otlp_json::{labels, message},
-    push_array, usage,
-};
+use super::{Reply, check_trace_limit, hits_json::HitsJson, optional_time_range, usage};
 use crate::{
     syntax::{self, AttributeScope, Comparison, Expr, Field, Intrinsic, SetOp, Stage},
-    task::{Hit, Querier, ShownSet, ShownSpan},
-    value::{KINDS, Literal, STATUS_ERROR, STATUSES, Value, keyword_code},
+    task::Querier,
+    value::{KINDS, Literal, STATUS_ERROR, STATUSES, keyword_code},
 };
 
 const DEFAULT_TRACES: usize = 20;
 const DEFAULT_SPANS_PER_SET: usize = 3;
-const NO_ROOT: &str = "<root span not yet received>";
 const OWN_PARAMETERS: [&str; 8] =
     ["q", "tags", "minDuration", "maxDuration", "limit", "spss", "start", "end"];
 
@@ -30,9 +24,9 @@ pub async fn search(querier: Querier, params: Params) -> Reply {
     };
     let ids = querier.find(&pipeline, optional_time_range(&params)?, limit).await?;
     let hits = querier.describe(pipeline, ids, spans_per_set).await?;
-    let mut body = String::from("{\"traces\":");
-    push_array(&mut body, hits.iter().map(hit));
-    Ok(json_reply(format!("{body},\"metrics\":{}}}", usage(&querier))))
+    let mut reply = HitsJson::new(&querier.query);
+    reply.push_hits(&hits).await?;
+    Ok(json_reply(reply.finish(usage(&querier))))
 }
 
 fn pipeline(params: &Params, limits: &QueryLimits) -> Result<Vec<Stage>> {
@@ -162,39 +156,4 @@ fn tag_condition(key: &str, value: &str) -> Result<Expr> {
         equal.into_iter().chain([Expr::Matches { operand, pattern: pattern.clone(), wanted: true }])
     });
     Ok(Expr::Any(tests.collect()))
-}
-
-fn hit(hit: &Hit) -> Json {
-    let (service, name) = hit.root.as_ref().map_or((NO_ROOT, ""), |(a, b)| (a, b));
-    let services = hit.services.iter().map(|(service, &(spans, errors))| {
-        (service, message([("spanCount", spans.into()), ("errorCount", errors.into())]))
-    });
-    message([
-        ("traceID", Value::TraceId(hit.id).to_string().into()),
-        ("rootServiceName", service.into()),
-        ("rootTraceName", name.into()),
-        ("startTimeUnixNano", hit.start.0.to_string().into()),
-        ("durationMs", (hit.duration_nanos / 1_000_000).min(u32::MAX.into()).into()),
-        ("spanSet", hit.sets.first().map(span_set).into()),
-        ("spanSets", hit.sets.iter().map(span_set).collect()),
-        ("serviceStats", services.collect()),
-    ])
-}
-
-fn span_set(set: &ShownSet) -> Json {
-    message([
-        ("spans", set.spans.iter().map(span).collect()),
-        ("matched", set.matched.into()),
-        ("attributes", labels(&set.attributes)),
-    ])
-}
-
-fn span(span: &ShownSpan) -> Json {
-    message([
-        ("spanID", Value::SpanId(span.id).to_string().into()),
-        ("name", span.name.as_str().into()),
-        ("startTimeUnixNano", span.start.0.to_string().into()),
-        ("durationNanos", json!(span.duration_nanos.to_string())),
-        ("attributes", labels(&span.attributes)),
-    ])
 }

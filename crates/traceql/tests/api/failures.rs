@@ -227,3 +227,16 @@ async fn a_slow_pattern_gives_up_its_only_core_when_the_client_leaves() {
         assert!(ended.is_ok(), "{condition} goes on");
     }
 }
+
+#[tokio::test]
+async fn the_reply_of_a_search_counts_against_its_query() {
+    let server = Server::new().await;
+    let service: &'static str = "\u{1}".repeat(1000).leak();
+    server.write(&Vec::from_iter((1..=2000).map(|id| span(1, id, 0, service, "get")))).await;
+    let limits = QueryLimits { memory_bytes: 16 << 20, ..server.limits };
+    let small = Server { limits, ..server };
+    for (spans, expected) in [("100", 200), ("0", 422)] {
+        let search = [("q", "{} | select(resource.service.name)"), ("spss", spans)];
+        assert_eq!(small.text("/api/search", &search).await.0, expected);
+    }
+}

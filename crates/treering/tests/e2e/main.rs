@@ -23,7 +23,7 @@ mod reads;
 mod remote_write;
 mod rules;
 mod senders;
-mod sick_querier;
+mod sick_node;
 mod slow_link;
 mod startup;
 mod tenants;

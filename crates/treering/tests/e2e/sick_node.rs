@@ -1,4 +1,4 @@
-//! Rules on a querier for which the store is partly failing.
+//! Rules and readiness on a node for which the store is partly failing.
 
 use std::process::Command;
 
@@ -9,7 +9,7 @@ use crate::{
         Cluster, HTTP, Running, TREERING, eventually, free_ports, now_millis, only_value, promql,
         treering,
     },
-    senders::{deliver, write_all_signals},
+    senders::{deliver, nanos, write_all_signals},
 };
 
 /// Starts a node with a key of its own, for which `operation` then meets `fault`.
@@ -59,6 +59,7 @@ fn rules_run_while_the_only_querier_is_cordoned() {
     });
     load_and_await_groups(&querier, 1);
     assert!(is_cordoned());
+    HTTP.get(format!("{querier}/ready")).send().unwrap().error_for_status().unwrap();
 }
 
 #[test]
@@ -66,4 +67,31 @@ fn a_querier_that_cannot_list_runs_its_share_of_new_groups() {
     let cluster = Cluster::start(1, &[]);
     let _node = join_and_fail(&cluster, "querier", "list", json!("internal_error"));
     load_and_await_groups(cluster.url(0), 24);
+}
+
+/// New names of OTLP and Loki need a PUT by their gateway.
+#[test]
+fn a_gateway_that_cannot_put_leaves_its_load_balancer_while_others_can_serve() {
+    let cluster = Cluster::start(1, &[]);
+    let (_node, sick) =
+        join_and_fail(&cluster, "gateway,writer,querier", "put", json!("internal_error"));
+    let ready = || HTTP.get(format!("{sick}/ready")).send().unwrap();
+    eventually("the node to fail its check", || {
+        write_all_signals(cluster.url(0), 0..100, now_millis());
+        ready().text().unwrap().contains("fails its requests").then_some(())
+    });
+    HTTP.delete(format!("{}/_faults", cluster.nodes[0].env["AWS_ENDPOINT"])).send().unwrap();
+    eventually("the node to pass it", || ready().error_for_status().ok());
+}
+
+#[test]
+#[should_panic(expected = "did not take new names")]
+fn known_issue_a_gateway_that_cannot_put_takes_new_names() {
+    let cluster = Cluster::start(1, &[]);
+    let (_node, sick) = join_and_fail(&cluster, "gateway", "put", json!("internal_error"));
+    let point = json!({"timeUnixNano": nanos(now_millis()), "asDouble": 1});
+    let metric = json!({"name": "heat", "gauge": {"dataPoints": [point]}});
+    let body = json!({"resourceMetrics": [{"scopeMetrics": [{"metrics": [metric]}]}]});
+    let reply = HTTP.post(format!("{sick}/v1/metrics")).json(&body).send().unwrap();
+    assert_eq!(reply.text().unwrap(), "{}");
 }
