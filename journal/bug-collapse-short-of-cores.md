@@ -1,6 +1,6 @@
 # Writers that are short of cores collapse, and stay down after the surge
 
-**Open.** One cause is fixed, and the case that first showed the bug still fails.
+**Open.** One attempt helped in a milder case, and was undone for what it cost.
 
 **Found by** the outside test of the incident: `scripts/narrow_incident.py --cpus A,B --up 200 --down 200`, which puts 48 nodes on 2 cores. The 36 that join bring
 no cores, as real ones would.
@@ -14,22 +14,22 @@ too. 12 or 24 on one core stalled for 30 to 40 s, and recovered.
 reconnections do not sustain themselves. A request needs nearly every writer. With the whole backlog in progress each misses its deadline, and comes again. A gateway's
 window does not help: it is at least an eighth of the memory for requests, and each of 48 gateways has only a few.
 
-**Fix for that.** When a request fails while writers say that their cores are busy, its gateway halves the rate at which it starts the flow's requests (`gateway/throttle.rs`).
-Requests that are stored in time raise it again. `a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off` fails without it. Leases, fencing and reads are unchanged.
+**The attempt.** When a request failed while writers said that their cores were busy, its gateway halved the rate at which it started the flow's requests, down to one in 10 s.
+Requests that were stored in time raised it again.
 
 | One run each | Before | After |
 | --- | --- | --- |
 | The shorter form | No probe's write was stored from 50 s until the senders were stopped at 150 s. 177 losses of leases | 101 of 110 were from 90 to 200 s. 1 loss. Senders were 97 s behind at 184 s and had begun to gain. It was not audited |
 | The first case | Nothing was acknowledged from 70 s | A trickle until about 150 s, and **then nothing**, to the end at 590 s. 413 losses of leases |
 
-**Cost.** After such a failure a flow may get as little as one request in 10 s through each gateway, for up to 30 s. That includes a quiet tenant whose request failed in
-another's storm. Each request takes a lock three more times, which was not measured.
+**Why it was undone.** It outlasted a short want of cores, which is far more common than a collapse. In simulation, after 6 s of that, 200 requests took 11.7 s, and under 2 s without it
+(`a_short_want_of_cores_holds_up_no_writes_once_it_is_over`). It also slowed a flow whose request had failed for any other cause in another's storm. And it needed a writer's refusal,
+which a deeper overload delays past the deadline: in simulation 400 senders recovered, and 1,000 did not.
 
-**Left.**
+**Test.** `sim::overload::known_issue_a_backlog_that_is_too_much_for_the_writers_cores_is_worked_off`, which is expected to fail.
 
-- The throttle needs a writer's refusal, and a deeper overload may delay that past the deadline. The first case's late errors were such time-outs.
-  In simulation 400 senders recover all the same, and 1,000 do not (`known_issue_so_is_one_that_delays_the_writers_refusals_past_the_deadline`). Throttling at every time-out was not tried, since it would also slow the
-  recovery from a failover or an outage of the store.
+**Other leads.**
+
 - Connections to the store are not bounded. They rose from 300 to about 8,000 as the writers joined, probably for replays, and stayed open. In the first case they held the
   proxy at its limit of 9,951 from 200 s on, store requests kept failing, and hardly any database opened. That is the likeliest second cause, and is not confirmed.
 - A connection between nodes that is silent for 0.8 s is replaced. In the collapse 34,000 had been closed within a minute.

@@ -9,7 +9,6 @@ mod receipts;
 mod route;
 mod sampler;
 mod tally;
-mod throttle;
 mod timetable;
 
 use std::{sync::Arc, time::Duration};
@@ -23,7 +22,6 @@ use parking_lot::Mutex;
 use receipts::{Receipt, Receipts};
 use sampler::Sampler;
 use tally::Tally;
-use throttle::Throttle;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use treering_core::{
     Batch, DatabaseId, Error, Outcome, Reason, Refusals, Result, Signal, Tenant, TimeRange,
@@ -83,7 +81,6 @@ pub(crate) struct Gateway {
     outbox: Arc<Outbox>,
     sampler: Mutex<Sampler>,
     brakes: Brakes,
-    throttle: Throttle,
     damaged: Sightings,
     reader: Arc<Reader>,
     receipts: Receipts,
@@ -107,22 +104,15 @@ impl Gateway {
             membership,
             sampler,
             brakes: Brakes::default(),
-            throttle: Throttle::default(),
             damaged: Sightings::default(),
         }
     }
 
     pub fn check_room(&self, tenant: &Tenant, signal: Signal) -> Result<()> {
-        let flow = (tenant.seed(), signal);
-        self.brakes.check(flow, self.cx.now()).and_then(|()| self.throttle.pass(flow))
+        self.brakes.check((tenant.seed(), signal), self.cx.now())
     }
 
     pub async fn write(&self, batch: &dyn Batch) -> Result<Refusals> {
-        let mut attempt = self.throttle.begin((batch.tenant().seed(), batch.signal()));
-        self.write_parts(batch).await.inspect(|_| attempt.is_stored = true)
-    }
-
-    async fn write_parts(&self, batch: &dyn Batch) -> Result<Refusals> {
         let (deadline, began) = (Instant::now() + WRITE_DEADLINE, self.cx.now());
         let awaited = "a map that can route these timestamps: is a coordinator running?";
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
@@ -365,7 +355,6 @@ impl Gateway {
                 Ok(Some(outcome)) => outcome,
                 Ok(None) => continue,
                 Err(cause) if cause.is_transient() => {
-                    self.throttle.note_refusal(&cause);
                     self.brakes.apply((tenant, signal), cause.clone(), self.cx.now());
                     if Instant::now() >= offer_until {
                         self.outbox.expect_retries();
