@@ -1,4 +1,4 @@
-# An old database that cannot open stops late writes to other old epochs
+# An old database that cannot open stops late writes to other old epochs (open)
 
 **Found by** the outside test of [the turns that old epochs take](bug-late-write-wakes-too-much.md), which caused it. d01889f takes the write in 3 s, but could fill a writer's memory.
 
@@ -7,11 +7,12 @@ of 100,000 samples then got 503 for all of 120 s. Live writes go on, and nothing
 
 **Cause.** An epoch of unknown size loads beside no other (`coordinator/wakes.rs`), and a load has no time limit.
 
-**Fix.** A database whose owners have not served it for a minute, be it opening or closing, counts for its known memory and takes no turn.
+**An attempt that was undone.** A database that had not been served for a minute took no turn. That cured it, but [let large ones load together](bug-stalled-wakes-load-together.md), which is worse.
 
-**Tests.** `sim::turns::a_database_that_cannot_open_lets_others_wake` failed before. `every_waiter_gets_its_turn_in_any_mix` has stuck databases too.
+**Rejected without building.**
 
-**Cost.** The other epoch still waits that minute. While several cannot open, one more starts to load each minute, and if they all recover together they can
-pass the writers' share of memory until they are dormant again.
+- Putting the stuck one back to sleep. It has claimed its manifest, which then lists a log, so only an owner can close it.
+- Leaving it without an owner while others have their turns. After an outage it could not be queried for minutes, and a new coordinator would grant all such at once.
+- Letting only one epoch pass it. Two large ones can already be too much, and a node that restarts loads both again.
 
-**Rejected without building.** Putting the stuck one back to sleep. It has claimed its manifest, which then lists a log, so only an owner can close it.
+**Test.** `sim::turns::known_issue_a_database_that_cannot_open_lets_others_wake`, which is expected to fail.

@@ -4,8 +4,8 @@
 //! that are open, or as large as this coordinator last heard. An epoch of which it has not heard loads
 //! beside no other.
 //!
-//! Every wait ends. Once the longest is overdue, only *light* databases may wake before it or stay
-//! open past their turn, and it wakes when no others are left.
+//! Once the longest wait is overdue, only *light* databases may wake before it or stay open past
+//! their turn, and it wakes when no others are left.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -143,6 +143,9 @@ pub(super) struct Room<'a> {
     has_heavy: bool,
     /// One that is overdue has not fitted.
     is_reserved: bool,
+    /// One may never give its room back, so none is kept for a waiter. It still counts, since it
+    /// may go on loading at any time.
+    has_stalled: bool,
 }
 
 /// A database's share of an epoch. That of a cluster that was larger counts for more than one.
@@ -155,7 +158,7 @@ impl<'a> Room<'a> {
     pub fn new(map: &Map, roster: &'a Roster) -> Self {
         let sleepers = &roster.sleepers;
         let (epochs, spare_share, free_share, awake, blind, loading) = Default::default();
-        let (light, light_share, has_heavy, is_reserved) = Default::default();
+        let (light, light_share, has_heavy, is_reserved, has_stalled) = Default::default();
         let mut room = Self {
             sleepers,
             epochs,
@@ -168,21 +171,20 @@ impl<'a> Room<'a> {
             light_share,
             has_heavy,
             is_reserved,
+            has_stalled,
         };
         let (mut held, mut largest) = (0.0, f32::MIN_POSITIVE);
         let (mut open, mut ended_sums, mut in_turn) = (0.0, Vec::new(), Vec::new());
         for index in 0..map.epochs.len() {
             let (mut shares, has_ended) = (Vec::new(), map.epoch_time(index).end <= map.time);
             for database in map.databases_of(index) {
+                room.has_stalled |= has_ended && sleepers.is_stalled(database.id);
                 let lease = database.holding.leases().next();
                 match lease.and_then(|lease| roster.report(database.id, lease)) {
                     _ if matches!(database.holding, Holding::Dormant(_)) => {}
                     // It would never end its turn, so it takes none.
                     Some(report) if has_ended && report.cannot_sleep => {
                         held += report.resident_share
-                    }
-                    _ if has_ended && sleepers.is_stalled(database.id) => {
-                        held += sleepers.shares.get(&database.id).unwrap_or(&0.0)
                     }
                     Some(report) if !report.is_loading => {
                         shares.push(report.resident_share);
@@ -276,7 +278,7 @@ impl<'a> Room<'a> {
             self.note_loading(map, index, id);
             self.note_turn(id, share);
         }
-        self.is_reserved |= is_overdue && !wakes;
+        self.is_reserved |= is_overdue && !wakes && !self.has_stalled;
         wakes
     }
 }
