@@ -11,10 +11,10 @@ failed until listings worked again.
 the controls then failed their probes, and a node whose PUTs hung was never cordoned, which is worse.
 
 **Fix.** Listings have a report and a probe of their own (`coordinator/listings.rs`), beside the test of writes and with no bearing on it. A member that fails
-it four times while its controls pass is cordoned, and stays so until it can list.
+it four times while it has a database to open and [the other writers pass](bug-unlisting-cordon-stops-writes.md) is cordoned, and stays so until it can list.
 
-**Tests,** in `sim::openings`. `a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open` and `and_it_returns_only_once_it_can_list` failed before.
+**Tests,** in `sim::listings`. `a_node_whose_listings_alone_fail_gives_up_what_it_cannot_open` and `and_it_returns_only_once_it_can_list` failed before.
 `listings_that_are_slow_for_all_cordon_nobody_and_hide_no_other_fault` guards against the first attempt's harm.
 
-**Cost.** While a member reports a slow listing or is cordoned for the store, up to three empty listings every 2 s. Writes still wait for the cordon, some 15 s. A member of 0.3.0
+**Cost.** While a member is tested, one empty listing by each writer every 2.5 s, and three while it is cordoned for the store. Writes still wait for the cordon, some 15 s. A member of 0.3.0
 is not tested, and is no control.

@@ -1,6 +1,8 @@
 //! Cordoning a member that cannot list, and so can take no database over.
 //!
 //! This test is apart from that of writes, which must work even where listings are slow for all.
+//! What is open needs no listings, so a cordon is worth its risk only if the member holds something
+//! up, and its heirs can list.
 
 use std::time::Duration;
 
@@ -11,9 +13,10 @@ use treering_core::Result;
 use super::{
     Coordinator,
     health::{CONTROLS, PROBE_PAUSE, SLOW_PUT, SLOW_ROUNDS},
+    roster::Roster,
 };
 use crate::{
-    Cordon, MemberId,
+    Cordon, Map, MemberId, Placement,
     context::Context,
     layout,
     protocol::{
@@ -34,45 +37,83 @@ pub(crate) async fn probe_listing(cx: &Context) -> Duration {
     }
 }
 
+/// The databases that a member owns and has not opened.
+fn unopened(map: &Map, roster: &Roster, id: MemberId) -> Vec<Placement> {
+    let is_unopened = |database: &Placement| {
+        let lease = database.holding.leases().next().filter(|lease| lease.member == id);
+        let report = lease.and_then(|lease| roster.report(database.id, lease));
+        report.is_some_and(|own| own.is_loading)
+    };
+    map.databases().filter(is_unopened).collect()
+}
+
 impl Coordinator {
     pub(super) async fn watch_listings(&self, id: MemberId, address: &str) -> Result<()> {
         let mut failures = 0;
         loop {
-            let is_cordoned =
-                self.with_roster(|roster, _| roster.cordons.get(&id) == Some(&Cordon::Store))?;
-            let is_slow = self.with_peer(id, |peer, _| peer.last.list_latency > QUICK)?;
-            let is_due = is_cordoned || is_slow || failures > 0;
-            let has_failed = is_due && self.fails_to_list_alone(id, address).await?;
+            let is_slow =
+                self.with_peer(id, |peer, _| peer.last.list_latency > QUICK)? || failures > 0;
+            let map = self.cx.view.map();
+            let controls =
+                self.with_roster(|roster, _| self.controls(&map, roster, id, is_slow))?;
+            let has_failed = match &controls {
+                Some((others, needed)) => self.fails_to_list_alone(address, others, *needed).await,
+                None => false,
+            };
             failures = if has_failed { failures + 1 } else { 0 };
             self.with_peer(id, |peer, _| peer.cannot_list = has_failed)?;
-            // Most could still serve what they have open, and the rest could not carry that.
-            let members = self.cx.view.map().members.len();
-            let is_spared = self.with_roster(|roster, _| roster.cordons.len() >= members / 2)?;
-            if failures >= SLOW_ROUNDS && !is_spared {
+            if failures >= SLOW_ROUNDS {
                 self.set_cordon(id, Cordon::Store, true)?;
             }
             if !has_failed {
-                sleep(if is_due { PROBE_PAUSE } else { HEARTBEAT_EVERY }).await;
+                sleep(if controls.is_some() { PROBE_PAUSE } else { HEARTBEAT_EVERY }).await;
             }
         }
     }
 
-    async fn fails_to_list_alone(&self, id: MemberId, address: &str) -> Result<bool> {
+    /// If a member is due a test, the writers to compare it with, and how many of them must pass.
+    fn controls(
+        &self,
+        map: &Map,
+        roster: &Roster,
+        id: MemberId,
+        is_slow: bool,
+    ) -> Option<(Vec<String>, usize)> {
+        let is_cordoned = roster.cordons.get(&id) == Some(&Cordon::Store);
+        if !is_cordoned && !is_slow {
+            return None;
+        }
+        let writers = || map.members.iter().filter(|(_, member)| member.roles.writer);
+        let heirs = Vec::from_iter(writers().filter(|&(&other, own)| other != id && !own.leaving));
+        let is_calm = |id| roster.peers.get(id).is_some_and(|own| own.last.list_latency <= QUICK);
+        let calm = heirs.iter().filter(|(other, _)| is_calm(other));
+        let mut calm = Vec::from_iter(calm.map(|(_, member)| member.address.clone()));
+        let unopened = unopened(map, roster, id);
+        let needed = if is_cordoned {
+            calm.sort_by_cached_key(|_| self.cx.random());
+            calm.truncate(CONTROLS);
+            1
+        } else if unopened.iter().any(|database| database.is_current(map)) {
+            // Nearly every request fails already. Heirs that cannot list are cordoned in their turn.
+            let staying = writers().filter(|(_, own)| !own.leaving || own.cordon.is_some());
+            staying.count().div_ceil(2)
+        } else if !unopened.is_empty() {
+            heirs.len()
+        } else {
+            return None;
+        };
+        (1..=calm.len()).contains(&needed).then_some((calm, needed))
+    }
+
+    async fn fails_to_list_alone(&self, address: &str, controls: &[String], needed: usize) -> bool {
         let (cx, began) = (&self.cx, self.cx.now());
         if self.time_listing(address).await.is_none_or(|taken| taken < FAILED_AFTER) {
-            return Ok(false);
+            return false;
         }
         cx.sleep_until(began + FAILED_AFTER).await;
-        let mut controls = self.with_roster(|roster, now| {
-            let map = cx.view.map();
-            let is_calm = |other| other != id && roster.peers[&other].last.list_latency <= QUICK;
-            let calm = roster.available(&map, now).filter(|&(other, ..)| is_calm(other));
-            Vec::from_iter(calm.map(|(_, member, _)| member.address.clone()))
-        })?;
-        controls.sort_by_cached_key(|_| cx.random());
-        let probes = controls.iter().take(CONTROLS).map(|control| self.time_listing(control));
+        let probes = controls.iter().map(|control| self.time_listing(control));
         let times = join_all(Vec::from_iter(probes)).await;
-        Ok(!times.is_empty() && times.iter().all(|taken| taken.is_some_and(|own| own <= QUICK)))
+        times.into_iter().flatten().filter(|&taken| taken <= QUICK).count() >= needed
     }
 
     /// A member of an earlier release does not answer.

@@ -19,6 +19,7 @@ mod gaps;
 mod housekeeping;
 mod lifecycle;
 mod links;
+mod listings;
 mod log;
 mod lost_manifests;
 mod memory;

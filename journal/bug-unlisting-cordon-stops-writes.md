@@ -1,0 +1,16 @@
+# The cordon for listings stopped writes that needed none
+
+**Found by** the outside test of [that cordon](bug-unlisting-node-keeps-databases.md), which caused it. It was never released.
+
+**How it showed.** Listings failed on most writers, and nothing else was wrong. In simulation writes then waited until listings worked again, 181 s, with three or four of five
+writers, and with both of two beside nodes of other roles. With one of five they waited 3 s.
+
+**Cause.** A writer needs no listing for what it has open, but was cordoned all the same. Its controls were any two members, and its databases went to writers that could not list either.
+
+**Fix.** A member is tested only while it owns a database that it has not opened, and its controls are the other writers. All must pass. If that database is current, nearly every
+request fails already, so half of the writers are enough, and an heir that cannot list is cordoned in its turn.
+
+**Tests,** in `sim::listings`. `writers_that_have_nothing_to_open_need_no_listings` failed before. `two_that_cannot_list_give_up_what_they_inherit_to_the_others` guards the second rule.
+
+**Cost.** Each further heir that cannot list adds about 15 s to the wait, and so does being the coordinator. If two writers cannot list, late writes to an old database that one of them
+wakes wait until either can.
