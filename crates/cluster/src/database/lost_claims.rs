@@ -124,7 +124,7 @@ async fn claim_again(
     unclaimed: &mut BTreeMap<DatabaseId, (Token, Stored)>,
     is_suspect: impl Fn(MemberId) -> bool,
 ) -> Result<()> {
-    if unclaimed.is_empty() {
+    if unclaimed.is_empty() || !safeguard::holds(Safeguard::ManifestToken) {
         return Ok(());
     }
     for (owner @ Target { database, token }, log) in logged_owners(cx, is_suspect).await? {
