@@ -11,4 +11,8 @@ The test had been put back with a reply of 340 MiB, and so passed.
 
 **Test.** `a_refused_charge_crowds_out_nobody_and_an_unsent_reply_does`, with its old proportions, fails without the fix.
 
-**Cost.** A query that needs nearly the whole share now gets 503 while small queries or unsent replies hold the rest. Alone it still runs.
+**A regression.** The attack on the fix showed that a query too large for `--query-memory` then got 503 beside any small one, where it was owed 422, and was retried
+without end: its own limit is the share. So a query that alone holds seven eighths of the share keeps the extra eighth.
+`beside_a_small_query_one_that_fits_runs_and_one_that_never_will_is_told_so` failed without that.
+
+**Cost.** A large query gets 503 sooner while other queries or unsent replies hold over an eighth of the share.

@@ -78,12 +78,15 @@ impl Account {
         let (Some(usage), memory) = (self.usage(), &self.budget().0.memory) else { return Ok(()) };
         usage.refusal().map_or(Ok(()), Err)?;
         let limit = memory.limit_bytes;
-        let is_large = usage.held_bytes.load(Relaxed) + bytes > limit / SMALL_PARTS;
+        let own = usage.held_bytes.load(Relaxed) + bytes;
+        let is_large = own > limit / SMALL_PARTS;
         if is_large && !usage.was_large.swap(true, Relaxed) {
             self.budget().with_queue(|queue| queue.update(usage.id));
         }
+        // Beside any other query, one would else meet the share before its own limit, at each try.
+        let slack = if own > limit - limit / 8 { limit / 8 } else { 0 };
         // Small queries may go further on both counts, so that large ones cannot fail them.
-        let (ceiling, kept) = if is_large { (0, limit / 4) } else { (limit / 4, 0) };
+        let (ceiling, kept) = if is_large { (slack, limit / 4) } else { (limit / 4, 0) };
         if memory.headroom.bytes() <= kept + bytes {
             return Err(Refusal::Headroom);
         }

@@ -329,6 +329,27 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn beside_a_small_query_one_that_fits_runs_and_one_that_never_will_is_told_so() {
+        let config = Config { query_bytes: SHARE, ..Config::default() };
+        let budget = Budget::start(config, Handle::current()).unwrap();
+        let small = Growing::start(&budget, 50 * MIB);
+        small.step().await.unwrap();
+        for (mebibytes, fits) in [(318, true), (400, false)] {
+            let large = Growing::start(&budget, mebibytes * MIB);
+            for _ in 0..10 {
+                _ = large.step().await;
+            }
+            match large.outcome.await.unwrap() {
+                Ok(()) => assert!(fits),
+                Err(error) => assert!(!fits && matches!(error, Error::Limit(_)), "{error}"),
+            }
+            while budget.query_bytes() > 5 << 20 {
+                sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    #[tokio::test]
     async fn in_a_storm_some_heavy_queries_finish_and_every_modest_one() {
         let config = Config { query_bytes: SHARE, ..Config::default() };
         let budget = Budget::start(config, Handle::current()).unwrap();
