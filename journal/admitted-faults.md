@@ -11,7 +11,7 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | The loss of a log's last slots, or of a whole log, went unnoticed | [Fixed, but for slots stored just before a crash](bug-last-slot-lost-unnoticed.md), which is open |
 | Identical whole-second lines, each alone in its request, count once | [No fix](bug-identical-lines-merged.md), where the requests are the same |
 | So do identical lines with one finer time, in separate requests | [No fix](bug-identical-lines-merged.md) |
-| OTLP streams that differ only in spelling were one series | [Fixed](bug-stream-id-counts-twice.md), but for the two cases that it lists |
+| OTLP streams that differ only in spelling were one series | [Fixed](bug-stream-id-counts-twice.md), but for the two cases that it lists, which are open |
 | A lost file of marks hid a late sample | [Fixed](bug-restored-marks-hide-late-samples.md) |
 | There is one copy of each file and slot | Assumption: the store is durable. Queries fail by name. |
 | Two deltas of one series with the same start, end and value are one | No fix: they have the bytes of a resend. Two different ones in a millisecond share a fingerprint once in 2^32. |
@@ -29,7 +29,7 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | An unchanged resend of such lines across the upgrade from 0.2.1 counted twice | [Fixed](bug-rebatched-whole-seconds-double.md) |
 | A node that was paused with its clock answered stale | Fixed, [alone](bug-lone-frozen-node-answers-stale.md) and [with others](bug-two-frozen-nodes-answer-stale.md) |
 | Samples stored before a label named replicas read as two series | Assumption: the setting applies as samples are written |
-| An HA replica that lags by over 200 s can step a counter back | Assumption, of the lag. Restarts are [fixed, but for counters named like gauges](bug-ha-restart-after-switch-steps-counter-back.md), which is open. |
+| An HA replica that lags by over 200 s can step a counter back | Assumption, of the lag. Restarts are [fixed where the lag can be measured](bug-ha-restart-after-switch-steps-counter-back.md), and open elsewhere. |
 | An HA gauge lost samples at a switch | [Fixed](bug-ha-gauge-loses-fillers.md). That the second replica stands in until the first's samples arrive is an assumption. |
 | The later of two deltas in a millisecond is stored up to a second earlier, or refused | Assumption. It counts once, and the refusal is explicit. |
 | A raised retention shows expired records beside holes | Assumption: what is past the retention may be gone |
@@ -38,7 +38,7 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | A tail names a line that is over 5 minutes late as dropped | [Open](bug-tail-ignores-old-lines.md) |
 | Tag names came from spans outside the range | No longer: the model test of traces compares them by range. Which values come past `limit` is arbitrary, as the manual says. |
 | The query languages differ from their originals in listed ways | Assumption |
-| Text that is not UTF-8, colliding attributes and very fine histograms are changed on the way in | Assumption. That lines which differ only in such bytes can merge is [open](bug-lines-merge-in-bytes-that-are-no-text.md). |
+| Text that is not UTF-8, colliding attributes and very fine histograms are changed on the way in | Assumption. That lines which differed only in such bytes merged is [fixed](bug-lines-merge-in-bytes-that-are-no-text.md). |
 | A query without a time uses its node's clock | Assumption |
 
 ## Crashes and stalls
@@ -46,11 +46,11 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | Fault | State |
 | --- | --- |
 | A cutover at peak load collapsed the cluster, and the collapse outlasted its load | See [the incident](bug-incident-collapse.md) |
-| So did small writers, a writer short of CPU, and one range a writer | The same |
+| So did small writers, a writer short of CPU, and one range a writer | The same. Writers that are far short of cores [still do](bug-collapse-short-of-cores.md). |
 | A burst of new series puts senders 18 to 30 s behind | Assumption: writes may be delayed. Not measured again. |
 | When many nodes leave, the rest may refuse spans for some seconds | Assumption: they can carry the load. The refusal is a 503. |
 | Resent samples that were flushed are checked 32 at a time | Assumption: the rest get 503 |
-| Memory could pass its limit | Many causes are fixed, as in [flushes](bug-many-span-keys-crash-loop.md) and [compactions](bug-log-compaction-memory.md). That connections are not counted is [open](bug-connections-pass-memory.md). |
+| Memory could pass its limit | Many causes are fixed, as in [flushes](bug-many-span-keys-crash-loop.md) and [compactions](bug-log-compaction-memory.md). So are [connections](bug-connections-pass-memory.md). |
 | If three attempts at a slot all vanish, its log waits 10 s | Assumption: availability during a fault is not promised, and no lease moves. More copies would add to the load of a store that is only slow. |
 | Without both manifests, or without the map, writes stop until someone acts | Assumption: the bucket is not damaged |
 | A lost slot failed every signal for all times | [Fixed](bug-damaged-last-slot-blocks-new-reads.md). That it fails reads of whole traces has [no fix](bug-lost-span-file-blocks-new-traces.md). |
@@ -78,7 +78,7 @@ Its journal and manual owned up to these. Each was compared with today's code an
 | Fault | State |
 | --- | --- |
 | A trace search took 3.35 s in a rolling restart, of 2 s promised | [Open](bug-cold-trace-queries-outwait-restart.md) |
-| Failover under heavy load takes over 3.5 s | [Fixed for many ranges](bug-many-ranges-slow-failover.md), and open for a heavy load |
+| Failover under heavy load takes over 3.5 s | [Fixed for many ranges](bug-many-ranges-slow-failover.md), and [open](bug-failover-under-load.md) for a heavy load |
 | Cold queries delay writes on a slow link | [Open](bug-cold-queries-delay-writes.md) |
 | A busy owner sheds queries while others idle | Assumption: they get 503 |
 | Recording rules left holes | [Fixed](bug-skipped-times-leave-holes.md), but for [slow senders](bug-catch-up-before-senders.md) |
@@ -101,7 +101,6 @@ These are neither fixed, nor shown to have no fix, nor among the README's known 
 
 | Fault | What is lacking |
 | --- | --- |
-| Failover under heavy load takes over 3.5 s | It has no test. With three clusters on four cores, writes resumed after up to 4.3 s in 0.3.0 and 6.4 s on `4605b18`, in one run each. |
 | The collapse at a cutover at peak load, with one writer short of CPU, or with one range a writer | The first recovers only at 2% of the size. The others were not run again. The test of starved writers covers none of them. |
 | The wrong answers of the collapsed incident, and of run 43001 | Their like has since had no wrong answer. The runs themselves were never explained in full. |
 | A burst of new series, the leaving of many nodes, and slower trace queries | Not measured again |
@@ -111,7 +110,7 @@ These are neither fixed, nor shown to have no fix, nor among the README's known 
 | No run on a cloud, Kubernetes, Docker or Grafana's server, or for 30 days at full size | Unchanged |
 
 The manual of 0.3.0 contradicted itself or its aims in 23 places. Where it still states a limit beside a promise, the promise stands and the limit is a known issue: the incident,
-resent lines, a log's last slots, a fast sender, large tenants on one writer, and late lines in a tail. A failover under load is in the table above. One more rests on an assumption: a file outlives
+resent lines, a log's last slots, a fast sender, large tenants on one writer, late lines in a tail, and a failover under load. One more rests on an assumption: a file outlives
 every query only if all nodes have the same `--query-timeout`.
 
 The tests that it admitted to weakening have [their own entry](weakened-tests.md).

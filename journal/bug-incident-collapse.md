@@ -39,7 +39,7 @@ and now sends 25 different ones.
 **Left.** On a full link writes go in waves: senders fill the logs for about 10 s, time out, and are acknowledged at a retry. Idle connections stay open, so 48
 nodes hold 2,000 to 3,000.
 
-**Still open.** Writers that [run out of cores](narrow-incident.md#short-of-cores) collapse as before, and no fix has been tried for that.
+**Still open.** Writers that run out of cores [collapse still](bug-collapse-short-of-cores.md).
 `tests/known-issues/starved_writers_store_nothing.py` is expected to fail: 24 nodes on one core store 7,000 records a second, and none once the load is 20 times that.
 
 **Not shown.** The full size has not been run again.

@@ -65,4 +65,4 @@ Writing the model showed a hole in that: an heir that had loaded the manifest be
 A failover that waited for the coordinator's look would let one slow folder [hold up every database](bug-slow-manifest-stops-election.md).
 
 **Still open.** A node that starts after the failover has never seen the lease. If it claims while the coordinator still cannot read the dead owner's log, that log is not replayed.
-`known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim` shows it. Such an heir would have to read every log of the cluster, for each database.
+`known_issue_an_heir_that_starts_after_the_failover_awaits_the_look_for_a_lost_claim` shows it, as does the model's `known_issue_nor_if_the_heir_starts_just_after_the_failover`. Such an heir would have to read every log of the cluster, for each database.

@@ -21,4 +21,4 @@ The bucket and the request are the same in both, and what was sent once is never
 get it right, and get the second wrong. But every new series would then cost a PUT, and the objects would grow with churn. Stop old nodes with SIGTERM,
 so that they answer what they hold.
 
-**Test.** `a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent`, in the end-to-end tests, is expected to fail.
+**Test.** `known_issue_a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent`, in the end-to-end tests, is expected to fail.

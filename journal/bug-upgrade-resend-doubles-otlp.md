@@ -21,4 +21,4 @@ the record if it is there. That needs a second translation and a read in the wri
 
 It takes a request that was stored and not answered, so stopping the old nodes with SIGTERM makes it unlikely.
 
-**Test.** `a_delta_that_format_1_stored_counts_once_when_it_is_resent` in `e2e/translation.rs` is expected to fail.
+**Test.** `known_issue_a_delta_that_format_1_stored_counts_once_when_it_is_resent` in `e2e/translation.rs` is expected to fail.

@@ -256,20 +256,20 @@ async fn two_senders_that_log_the_same_whole_seconds_in_one_stream_both_count() 
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn identical_lines_in_identical_requests_both_count() {
+async fn known_issue_identical_lines_in_identical_requests_both_count() {
     assert_eq!(count([&[(0, 0, 1)][..]; 2]).await, 2, "known issue: these are a resend's bytes");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn identical_lines_of_one_millisecond_in_two_requests_both_count() {
+async fn known_issue_identical_lines_of_one_millisecond_in_two_requests_both_count() {
     let requests: [&[Line]; 2] = [&[(0, 1, 0), (0, 2, 1)], &[(0, 2, 1), (0, 3, 2)]];
     assert_eq!(count(requests).await, 4, "known issue: these are a re-batched resend's bytes");
 }
 
 #[tokio::test]
 #[should_panic(expected = "known issue")]
-async fn whole_seconds_that_are_batched_anew_count_once() {
+async fn known_issue_whole_seconds_that_are_batched_anew_count_once() {
     let log = [(0, 0, 1), (0, 0, 2), (0, 1000, 3), (0, 1000, 4)];
     let counted = count([&log[..], &log[..2], &log[2..]]).await;
     assert_eq!(counted, 4, "known issue: these are the bytes of two senders that logged the same");

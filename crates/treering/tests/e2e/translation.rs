@@ -231,6 +231,39 @@ fn known_issue_a_sample_whose_unit_was_respelled_counts_once_in_both_protocols()
 }
 
 #[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_a_gauge_that_is_named_like_a_histograms_bucket_stays_apart() {
+    let cluster = Cluster::start(1, &[]);
+    let (url, now) = (cluster.url(0), now_millis());
+    let point = json!({"timeUnixNano": nanos(now), "count": 3, "bucketCounts": [3]});
+    let histogram = json!({"aggregationTemporality": 2, "dataPoints": [point]});
+    let histogram = json!({"name": "jobs", "histogram": histogram});
+    let lookalike = gauge("jobs_bucket", now - 1, &[(attributes(&[("le", "+Inf")]), 7)]);
+    for metric in [histogram, lookalike] {
+        export(url, json!([resource(&[("service.name", "shop")], json!([metric]))]));
+    }
+    assert_eq!(only_value(&promql(url, "sum(count_over_time(jobs_bucket[1m]))", now)), 2.0);
+    let series = only_value(&promql(url, "count(jobs_bucket)", now));
+    assert_eq!(series, 2.0, "known issue: their samples are in one series");
+}
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn known_issue_lines_that_differ_only_in_the_spelling_of_metadata_both_count() {
+    let cluster = Cluster::start(1, &[]);
+    let url = cluster.url(0);
+    let time = (now_millis() * 1_000_000 - 1).to_string();
+    for key in ["a.b", "a_b"] {
+        let values = json!([[time, "paid", {key: "1"}]]);
+        let streams = json!([{"stream": {"service_name": "shop"}, "values": values}]);
+        assert_eq!(deliver(loki_push(url, streams)).0, 204);
+    }
+    let found = lines(url, "shop");
+    assert_eq!(found[0].1["a_b"], "1");
+    assert_eq!(found.len(), 2, "known issue: a line is known by its translated metadata");
+}
+
+#[test]
 fn many_releases_of_a_service_mark_only_lookalikes() {
     let cluster = Cluster::start(1, &[]);
     let (url, now) = (cluster.url(0), now_millis());
@@ -294,7 +327,7 @@ fn deltas_in_one_millisecond_all_count_once_however_they_are_resent() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_delta_that_format_1_stored_counts_once_when_it_is_resent() {
+fn known_issue_a_delta_that_format_1_stored_counts_once_when_it_is_resent() {
     let cluster = Cluster::start(1, &[]);
     let (url, now) = (cluster.url(0), now_millis());
     let as_format_1 = series(&[("__name__", "orders"), ("job", "shop")], &[(now, 5.0)]);
@@ -308,7 +341,7 @@ fn a_delta_that_format_1_stored_counts_once_when_it_is_resent() {
 
 #[test]
 #[should_panic(expected = "known issue")]
-fn a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent() {
+fn known_issue_a_second_spelling_that_format_2_stored_counts_once_when_it_is_resent() {
     let cluster = Cluster::start(1, &[]);
     let (url, now) = (cluster.url(0), now_millis());
     let source = |pod| [("service.name", "shop"), ("service.instance.id", pod)];
