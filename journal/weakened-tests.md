@@ -61,3 +61,23 @@ These have successors. They were matched by subject, and their assertions were n
 
 Two went with their code. `a_filter_from_the_first_version_names_no_labels` read a message of a version that cannot share a cluster with this one.
 `small_requests_share_turns_until_one_proves_large` tested shared turns at decoding, and every request now takes a turn of its own.
+
+## Tests that the fixes of 0.4.0 changed
+
+A second reader, who wrote none of them, compared every test and checker that changed after `32010e1` with its earlier form and with its promise.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself` | Was expected to fail. It asks `fsck` after the start and not before, and waited 30 s and not 15 | **Weaker, and restored** to 15 s, with no other violation allowed. The later `fsck` is right: in 4 of 20 seeds the map learns of the claim during the start, and queries then name the manifest, as promised. The old form called that a failure. |
+| Lines that differ only in bytes that are not UTF-8 | One expected failure became `e2e/broken_text.rs`, with five protocols, three fields and resends | **Weaker in one point, and restored:** it no longer checked that the text reads U+FFFD. |
+| `a_frozen_writer_acknowledges_nothing_into_an_epoch_that_was_dropped` | Moved to `sim::drops` | Stricter. The old case is one of 16, with the same seeds, and a later write must be read too. |
+| `connections_that_stop_in_mid_request_…` | Was expected to fail. It watches for 5 s and not 20, and lets a connection be closed | As strict. It reads the peak, which was the same after 5 s as after 20: 789 MiB before the fix and 251 after. It adds stalled bodies, and other clients' requests. |
+| `in_a_storm_some_heavy_queries_finish_and_every_modest_one` | Moved to `core`, and stepped, not timed | Stricter. The sizes and counts are the same, and each refusal must be transient. |
+| A Jaeger service that is an empty array | Was expected to fail | Stricter, by two more names |
+| Three of removed rules, two of HA counters, and one of failed listings | Were expected to fail | The same bodies |
+| An unsent reply, two waits for a restored object, memory under churn, a matcher's longest turn, and one more seed of crash loops | Bounds or inputs | Stricter |
+| The model `horizon` | A seal in place of the wait | Stricter: it allows every earlier order, and still fails without the safeguard. |
+| The outside check of alerts | No excuse for unstored alerts, and overlapping faults count once | Stricter |
+| The outside check of the map | Epochs, tokens and the horizon are compared across a restore, and only a spare lifts the horizon | Stricter |
+| The outside check of conflicts | Excused only after a takeover without an object that may hold the first value | Stricter, and stricter than [the open bug](bug-conflict-with-lost-file-acknowledged.md), which also covers a gap's later slots. |
+| The outside check's choice of slots | Unchanged: it spares a log's last 8 for 11 s | Looser than the manual, which now says 3 s. `so_is_the_loss_of_a_busy_logs_last_three_seconds` covers that in simulation. |

@@ -37,13 +37,14 @@ impl Cluster {
     }
 
     async fn assert_has_all_or_names_the_manifest(&self, records: usize) {
-        sleep(seconds(30)).await;
+        sleep(seconds(15)).await;
         if !self.problems().await.contains(manifest().as_ref()) {
             return assert_eq!(self.audit(0).await, records);
         }
         let all = selection(Signal::Metrics, KeySet::all(), TimeRange::ALL);
         let error = self.clients.query(&self.world.hosts()[0], all).await.unwrap_err();
         assert!(error.to_string().contains(manifest().as_ref()), "{error}");
+        self.assert_only_queries_failed();
     }
 
     /// It is named only if the map knows of a later version.

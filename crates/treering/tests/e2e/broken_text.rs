@@ -77,6 +77,7 @@ fn lines_that_differ_only_in_bytes_that_are_not_utf_8_all_count_and_their_resend
         let (start, end) = (nanos.to_string(), (nanos + 1).to_string());
         let params = [("query", r#"{service_name="shop"}"#), ("start", &start), ("end", &end)];
         let reply = get_json(url, "/loki/api/v1/query_range", &params);
+        assert!(reply.to_string().contains("\"caf\u{fffd}\""), "{reply}");
         let streams = reply["data"]["result"].as_array().unwrap().iter();
         streams.map(|stream| stream["values"].as_array().unwrap().len()).sum::<usize>()
     };
