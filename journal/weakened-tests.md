@@ -68,7 +68,7 @@ A second reader, who wrote none of them, compared every test and checker that ch
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself` | Was expected to fail. It asks `fsck` after the start and not before, and waited 30 s and not 15 | **Weaker, and restored** to 15 s, with no other violation allowed. The later `fsck` is right: in 4 of 20 seeds the map learns of the claim during the start, and queries then name the manifest, as promised. The old form called that a failure. |
+| `an_heir_that_outruns_the_coordinator_finds_a_lost_claim_itself` | Was expected to fail. It asks `fsck` after the start and not before, and waited 30 s and not 15 | **Weaker, and restored** to 15 s, with no other violation allowed. The later `fsck` is right: in 4 of 20 seeds it names the manifest only once the heir has started, and so do queries, as promised. The old form called that a failure. |
 | Lines that differ only in bytes that are not UTF-8 | One expected failure became `e2e/broken_text.rs`, with five protocols, three fields and resends | **Weaker in one point, and restored:** it no longer checked that the text reads U+FFFD. |
 | `a_frozen_writer_acknowledges_nothing_into_an_epoch_that_was_dropped` | Moved to `sim::drops` | Stricter. The old case is one of 16, with the same seeds, and a later write must be read too. |
 | `connections_that_stop_in_mid_request_…` | Was expected to fail. It watches for 5 s and not 20, and lets a connection be closed | As strict. It reads the peak, which was the same after 5 s as after 20: 789 MiB before the fix and 251 after. It adds stalled bodies, and other clients' requests. |
