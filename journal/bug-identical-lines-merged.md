@@ -48,7 +48,8 @@ counted 13 (`a_file_of_milliseconds_counts_once_when_it_is_read_again_from_any_o
 The same goes for a whole second's line that comes twice in a stream that also has finer times.
 
 **Tests.** In `crates/logs/tests/repeats`: `a_line_that_goes_on_with_a_second_is_kept`, and
-`a_storm_of_identical_lines_with_milliseconds_counts_exactly`. The two cases above are there as tests that are expected to fail.
+`a_storm_of_identical_lines_with_milliseconds_counts_exactly`. `known_issue_identical_lines_in_identical_requests_both_count` and
+`known_issue_identical_lines_of_one_millisecond_in_two_requests_both_count` are expected to fail.
 
 **Cost.** A fine clock's line that falls on `.000`, and is its stream's only line in two different requests, now counts twice if neither's gateway has yet seen
 that stream's finer times. Each gateway has 4 MiB for that. The outside

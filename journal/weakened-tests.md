@@ -81,3 +81,6 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | The outside check of the map | Epochs, tokens and the horizon are compared across a restore, and only a spare lifts the horizon | Stricter |
 | The outside check of conflicts | Excused only after a takeover without an object that may hold the first value | Stricter, and stricter than [the open bug](bug-conflict-with-lost-file-acknowledged.md), which also covers a gap's later slots. |
 | The outside check's choice of slots | Unchanged: it spares a log's last 8 for 11 s | Looser than the manual, which now says 3 s. `so_is_the_loss_of_a_busy_logs_last_three_seconds` covers that in simulation. |
+| `one_sample_each_of_many_series_…`, on a real node | Replaced by `sim::memory` | It was wrong: its series could not fit. The successor bounds each write by 20 s and audits, but with the toy engine, so **no test shows [that fix](bug-sparse-samples-stall-writer.md) on real series.** |
+| `a_flood_of_either_kind_spares_the_other_and_the_newest` | 46 to 50 connections that await a reply may stay, not 10 to 15 | Looser by design, and exact for the manual's two fifths. The other kind's bound is tighter, and an end-to-end test holds the node to `--memory`. |
+| A backlog beside a flood | Expected to fail, since its fix was undone | The same inputs. It is a known issue. |
