@@ -28,6 +28,12 @@ pub trait Batch: Send + Sync + 'static {
     fn introduce(&self, _rows: &[u32]) -> Option<Bytes> {
         None
     }
+
+    /// Asks for the memory to keep so many more bytes of parts. Each part repeats what its rows
+    /// share with others, so all of them can be many times the batch.
+    fn hold(&self, _bytes: usize) -> Result<()> {
+        Ok(())
+    }
 }
 
 /// Where decoded requests go.

@@ -18,6 +18,7 @@ const MAX_FRAMES: usize = 1 << 16;
 /// The Collector says `snappy` for a block, and over gRPC or in older versions for a stream. No
 /// block starts so.
 const SNAPPY_STREAM_START: &[u8] = b"\xff\x06\0\0sNaPpY";
+const ZLIB_METHOD: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
@@ -25,6 +26,7 @@ pub(crate) enum Encoding {
     Snappy,
     Gzip,
     Zlib,
+    /// Loki's, which has no wrapper, or else HTTP's, which has zlib's.
     RawDeflate,
     Zstd,
     Lz4,
@@ -58,6 +60,10 @@ impl Encoding {
                 }
                 let plain = snap::raw::Decoder::new().decompress_vec(&body);
                 return Ok(plain.map_err(|e| self.invalid(e))?.into());
+            }
+            // As raw deflate, zlib's first byte is padded with ones, which no encoder writes.
+            Self::RawDeflate if body[0] & 0x0f == ZLIB_METHOD => {
+                return Self::Zlib.decompress(body, max_bytes, permit);
             }
             Self::Gzip => {
                 if let Some(length) = gzip::stated_length(&body).filter(|&n| n <= max_bytes) {
@@ -129,6 +135,12 @@ pub(crate) fn check_size(bytes: usize, max_bytes: usize) -> Result<()> {
         "the request is larger than {max_bytes} bytes after decompression (--max-request-size): \
          send smaller batches"
     )))
+}
+
+/// Reads the body of a request that is turned away, so that its sender gets the reply.
+pub async fn discard(body: Body) {
+    let read = body.into_data_stream().try_for_each(|_| std::future::ready(Ok(())));
+    let _ = tokio::time::timeout(READ_TIMEOUT, read).await;
 }
 
 /// Reads a whole body. A refused one is still read to its end, without being kept, because a

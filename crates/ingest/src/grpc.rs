@@ -62,6 +62,7 @@ async fn export(
     let Some(encoding) = Encoding::named(name) else {
         let cause = format!("unsupported grpc-encoding {name:?}: use one of {ENCODINGS}");
         ingest.report_failure(&sender, signal, &Error::Invalid(cause.clone()));
+        body::discard(body).await;
         let refusal = Status::unimplemented(cause).into_http::<Body>();
         return ([("grpc-accept-encoding", ENCODINGS)], refusal).into_response();
     };

@@ -53,23 +53,24 @@ async fn remote_write(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let unsupported = |name| unsupported(&ingest, &sender, Signal::Metrics, &headers, name);
+    let unsupported =
+        |name, body| unsupported(&ingest, &sender, Signal::Metrics, &headers, name, body);
     let content_type = text(&headers, header::CONTENT_TYPE);
     let message = content_type.split(';').find_map(|part| part.trim().strip_prefix("proto="));
     let format = match message.map(|name| name.trim_matches('"')) {
         None | Some("prometheus.WriteRequest") => Format::RemoteWrite1,
         Some("io.prometheus.write.v2.Request") => Format::RemoteWrite2,
-        Some(_) => return unsupported(header::CONTENT_TYPE).into_response(),
+        Some(_) => return unsupported(header::CONTENT_TYPE, body).await.into_response(),
     };
     if media_type(&headers) == JSON {
-        return unsupported(header::CONTENT_TYPE).into_response();
+        return unsupported(header::CONTENT_TYPE, body).await.into_response();
     }
     let encoding = match text(&headers, header::CONTENT_ENCODING) {
         "" => Some(Encoding::Snappy),
         name => Encoding::named(name),
     };
     let Some(encoding) = encoding else {
-        return unsupported(header::CONTENT_ENCODING).into_response();
+        return unsupported(header::CONTENT_ENCODING, body).await.into_response();
     };
     let stored = receive(ingest, sender, Signal::Metrics, format, vec![encoding], body).await;
     let counts = stored.as_ref().map(|stored| stored.counts).unwrap_or_default();
@@ -87,19 +88,20 @@ async fn loki_push(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let unsupported = |name| unsupported(&ingest, &sender, Signal::Logs, &headers, name);
+    let unsupported =
+        |name, body| unsupported(&ingest, &sender, Signal::Logs, &headers, name, body);
     let outer = match Encoding::named(text(&headers, header::CONTENT_ENCODING)) {
         // Loki's "deflate" has no zlib wrapper, and its protobuf is snappy with or without saying so.
         Some(Encoding::Zlib) => Encoding::RawDeflate,
         Some(Encoding::Snappy) => Encoding::Identity,
         Some(encoding) => encoding,
-        None => return unsupported(header::CONTENT_ENCODING).into_response(),
+        None => return unsupported(header::CONTENT_ENCODING, body).await.into_response(),
     };
     let (format, encodings) = match media_type(&headers).as_str() {
         JSON => (Format::LokiJson, vec![outer]),
         // What curl and `fetch` call JSON unless they are told.
         "application/x-www-form-urlencoded" | "text/plain" => {
-            return unsupported(header::CONTENT_TYPE).into_response();
+            return unsupported(header::CONTENT_TYPE, body).await.into_response();
         }
         _ => (Format::LokiProtobuf, vec![outer, Encoding::Snappy]),
     };
@@ -113,14 +115,14 @@ async fn otlp_export(
     headers: HeaderMap,
     body: Body,
 ) -> Response {
-    let unsupported = |name| unsupported(&ingest, &sender, signal, &headers, name);
+    let unsupported = |name, body| unsupported(&ingest, &sender, signal, &headers, name, body);
     let format = match media_type(&headers).as_str() {
         JSON => Format::OtlpJson,
         PROTOBUF | "application/protobuf" => Format::OtlpProtobuf,
-        _ => return unsupported(header::CONTENT_TYPE).into_response(),
+        _ => return unsupported(header::CONTENT_TYPE, body).await.into_response(),
     };
     let Some(encoding) = Encoding::named(text(&headers, header::CONTENT_ENCODING)) else {
-        let (status, cause) = unsupported(header::CONTENT_ENCODING);
+        let (status, cause) = unsupported(header::CONTENT_ENCODING, body).await;
         let body = otlp_status(&headers, Code::Unimplemented, cause.trim_end().into());
         return (status, body).into_response();
     };
@@ -193,15 +195,17 @@ fn failure(error: &Error, body: impl IntoResponse) -> Response {
     }
 }
 
-fn unsupported(
+async fn unsupported(
     ingest: &Ingest,
     sender: &Sender,
     signal: Signal,
     headers: &HeaderMap,
     name: HeaderName,
+    body: Body,
 ) -> (StatusCode, String) {
     let advice = advice(headers, name);
     ingest.report_failure(sender, signal, &Error::Invalid(advice.clone()));
+    body::discard(body).await;
     (StatusCode::UNSUPPORTED_MEDIA_TYPE, advice + "\n")
 }
 

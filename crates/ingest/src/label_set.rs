@@ -2,7 +2,9 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use treering_core::{Error, Labels, LabelsRef, Result};
+use treering_core::{Labels, LabelsRef, Reason, Result};
+
+use crate::otlp::past_limit;
 
 /// As they are given, before empty and repeated ones are left out. Both are far past what any record
 /// may have, and bound the memory that reading one takes.
@@ -68,9 +70,14 @@ impl LabelSet {
         if self.pairs.len() <= MAX_GIVEN && self.text.len() <= MAX_GIVEN_BYTES {
             return Ok(());
         }
-        Err(Error::Invalid(format!(
-            "a record has more than {MAX_GIVEN} labels and attributes, or {MAX_GIVEN_BYTES} bytes of them"
+        Err(past_limit(format_args!(
+            "it has more than {MAX_GIVEN} labels and attributes, or {MAX_GIVEN_BYTES} bytes of them"
         )))
+    }
+
+    /// Why a record is refused whose labels could not be read into this.
+    pub fn reason(&self) -> Reason {
+        if self.check_size().is_ok() { Reason::Malformed } else { Reason::TooLarge }
     }
 
     /// Drops the labels added since there were `len`.

@@ -20,6 +20,7 @@ mod lz4;
 mod memory;
 mod native;
 mod otlp;
+mod parts;
 mod remote_write;
 mod samples;
 mod service;
@@ -27,6 +28,7 @@ mod snappy;
 mod spellings;
 mod stream_id;
 
+pub use body::discard;
 pub use http::refuse;
 pub use ledger::{Ledger, TenantUsage};
 pub use service::{Config, Ingest};

@@ -7,12 +7,13 @@ use crate::{
     decoded::{Context, Decoded, excerpt},
     label_set::{Clash, LabelSet},
     level,
-    samples::check_label_limits,
+    otlp::isolated,
+    samples::{Refused, check_sent_labels},
     stream_id::{STREAM_ID, stream_id},
 };
 
-/// A line and its structured metadata together.
-const MAX_ENTRY_BYTES: usize = 1 << 20;
+/// A line and its structured metadata together, without a level that is added.
+pub(crate) const MAX_ENTRY_BYTES: usize = 1 << 20;
 /// A line's row and place, and its share of the tables that sort lines and find identical ones.
 pub(crate) const LINE_ROW_BYTES: usize = 128;
 
@@ -64,20 +65,27 @@ impl<'a> Lines<'a> {
 
     /// Starts the stream that the next lines belong to.
     pub fn stream(&mut self, labels: &mut LabelSet, gaps: impl FnOnce() -> u64) -> Result<()> {
+        let mut added = [None; 2];
         if labels.get(SERVICE_NAME).is_none() {
             let service = labels.first_of(&SERVICE_LABELS);
             let service = service.unwrap_or("unknown_service").to_owned();
             labels.push(SERVICE_NAME, &service);
+            added[0] = Some(SERVICE_NAME);
         }
         if let Some(id) = stream_id(self.context, labels) {
             labels.push(STREAM_ID, &id);
+            added[1] = Some(STREAM_ID);
         }
         let level = labels.first_of(&level::FIELDS);
         let level = level.map(|level| level::known(level).unwrap_or(level).to_owned());
         let packed = labels.pack(Clash::Rename);
         self.expanded_bytes += packed.packed().len();
         self.stream_gaps = shows_gaps(packed.packed()).then(gaps);
-        self.stream = check_label_limits(&packed, packed.clone().count()).map(|()| level);
+        let added = added.into_iter().flatten();
+        let count = packed.clone().count() - added.clone().count();
+        let added_bytes: usize = added.map(|name| label_bytes(&packed, name)).sum();
+        let sent_bytes = packed.packed().len() - added_bytes;
+        self.stream = check_sent_labels(&packed, count, sent_bytes).map(|()| level);
         if self.stream.is_ok() {
             self.batch.stream(packed);
         }
@@ -86,12 +94,20 @@ impl<'a> Lines<'a> {
     }
 
     /// Refuses the next lines, up to the next stream.
-    pub fn malformed_stream(&mut self, cause: String) {
-        self.stream = Err((Reason::Malformed, cause));
+    pub fn refuse_stream(&mut self, refused: Refused) {
+        self.stream = Err(refused);
     }
 
-    pub fn malformed_line(&mut self, cause: impl FnOnce() -> String) {
-        self.refusals.add(Reason::Malformed, 1, cause);
+    pub fn refuse_line(&mut self, reason: Reason, cause: impl FnOnce() -> String) {
+        self.refusals.add(reason, 1, cause);
+    }
+
+    /// Counts what could not be read as one refused line, and passes on any other error.
+    pub fn refuse_unread(&mut self, read: Result<()>) -> Result<()> {
+        if let Some((reason, cause)) = isolated(read)? {
+            self.refuse_line(reason, || cause);
+        }
+        Ok(())
     }
 
     /// Adds a line. `metadata` is left as it was given. `gaps` hashes [those](crate::gaps) of both.
@@ -110,22 +126,24 @@ impl<'a> Lines<'a> {
             }
         };
         let given = metadata.len();
+        let adds_level = given == 0 || metadata.get(level::LABEL).is_none();
         let packed = if given == 0 {
             let level = stream_level.unwrap_or_else(|| level::of_line(line));
             self.level_alone.clear();
             Labels::pack(&mut self.level_alone, level::LABEL, level);
             LabelsRef::from_packed(&self.level_alone)
         } else {
-            if metadata.get(level::LABEL).is_none() {
+            if adds_level {
                 add_level(metadata, stream_level, line);
             }
             metadata.pack(Clash::Rename)
         };
         let bytes = line.len() + packed.packed().len();
+        let added_bytes = || if adds_level { label_bytes(&packed, level::LABEL) } else { 0 };
         if time.0 == 0 {
             let example = || format!("the line {:?} has no timestamp", excerpt(line));
             self.refusals.add(Reason::NoTimestamp, 1, example);
-        } else if bytes > MAX_ENTRY_BYTES {
+        } else if bytes > MAX_ENTRY_BYTES && bytes - added_bytes() > MAX_ENTRY_BYTES {
             self.refusals.add(Reason::TooLarge, 1, || {
                 format!(
                     "a line and its metadata may have {MAX_ENTRY_BYTES} bytes, and {:?} has more",
@@ -152,6 +170,18 @@ impl<'a> Lines<'a> {
             self.expanded_bytes,
         )
     }
+}
+
+/// What one of the labels takes, packed.
+fn label_bytes(labels: &LabelsRef<'_>, name: &str) -> usize {
+    let (mut rest, mut before) = (labels.clone(), labels.packed().len());
+    while let Some((own, _)) = rest.next() {
+        if own == name {
+            return before - rest.packed().len();
+        }
+        before = rest.packed().len();
+    }
+    0
 }
 
 #[inline]

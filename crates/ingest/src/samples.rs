@@ -268,7 +268,15 @@ impl<'a> Samples<'a> {
 
 #[inline]
 pub(crate) fn check_label_limits(labels: &LabelsRef<'_>, count: usize) -> Result<(), Refused> {
-    let bytes = labels.packed().len();
+    check_sent_labels(labels, count, labels.packed().len())
+}
+
+/// The same for `count` of them, with so many `bytes`.
+pub(crate) fn check_sent_labels(
+    labels: &LabelsRef<'_>,
+    count: usize,
+    bytes: usize,
+) -> Result<(), Refused> {
     if count <= MAX_LABELS && bytes <= MAX_LABELS_BYTES {
         return Ok(());
     }

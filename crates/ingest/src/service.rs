@@ -6,6 +6,7 @@ use axum::Router;
 use bytes::Bytes;
 use metrics::{Counter, Histogram, counter, histogram};
 use object_store::ObjectStore;
+use parking_lot::Mutex;
 use scopeguard::{ScopeGuard, guard};
 use tokio::{
     runtime::{Handle, RuntimeFlavor},
@@ -18,7 +19,7 @@ use treering_core::{
 use treering_logs::FineClocks;
 
 use crate::{
-    admission::{Admission, Permit},
+    admission::{Admission, Permit, Turn},
     body::Encoding,
     counts::Counts,
     decoded::{Context, Decoded, SeenMetadata},
@@ -26,12 +27,16 @@ use crate::{
     ledger::{Ledger, Sender},
     loki,
     memory::Memory,
-    otlp, remote_write,
+    otlp,
+    parts::PartsMemory,
+    remote_write,
     spellings::{Judge, Spellings},
 };
 
 /// A larger body takes so long that its thread first hands its other tasks, and the sockets, on.
 const LARGE_BODY_BYTES: usize = 512 << 10;
+/// So does one that is this large once it is decompressed, and it may take seconds.
+const LARGE_PLAIN_BYTES: usize = 4 << 20;
 const MAX_EXPANSION: usize = 4;
 /// Parsed JSON takes about this many times its text.
 const JSON_MEMORY_FACTOR: usize = 6;
@@ -134,16 +139,16 @@ impl Ingest {
         mut permit: Permit,
     ) -> Result<Stored> {
         let writers = |permit: &Permit| self.sink.check_room(permit.tenant(), permit.signal());
-        let mut turn = Some(permit.take_turn(writers).await?);
+        let turn = Mutex::new(Some(permit.take_turn(writers).await?));
         // What has been admitted, here or by other gateways, goes before a new request.
         tokio::task::yield_now().await;
-        let is_large = body.len() > LARGE_BODY_BYTES
-            && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
-        let mut store = pin!(self.store(format, &encodings, body, permit));
+        let mut is_large = body.len() > LARGE_BODY_BYTES;
+        let mut store = pin!(self.store(format, &encodings, body, permit, &turn));
         // The first poll decodes, routes and encodes. The others only wait for the writers.
-        poll_fn(|context| match turn.take() {
-            Some(_turn) if is_large => block_in_place(|| store.as_mut().poll(context)),
-            _ => store.as_mut().poll(context),
+        poll_fn(|context| {
+            let polled = apart_if(std::mem::take(&mut is_large), || store.as_mut().poll(context));
+            *turn.lock() = None;
+            polled
         })
         .await
     }
@@ -154,23 +159,26 @@ impl Ingest {
         encodings: &[Encoding],
         body: Bytes,
         mut permit: Permit,
+        turn: &Mutex<Option<Turn>>,
     ) -> Result<Stored> {
         let started = Instant::now();
-        let decoded = self.decode_settled(format, encodings, body, &mut permit).await?;
+        let decoded = self.decode_settled(format, encodings, body, &mut permit, turn).await?;
         let Decoded { records, exemplars, metadata, mut refusals, origins, expanded_bytes, .. } =
             decoded;
         let rows = records.places().len();
         // Lines and spans are copied into parts, and a series' labels seldom are.
-        let copies = if permit.signal() == Signal::Metrics { 1 } else { 2 };
-        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES, rows, started);
+        let (tenant, signal) = (permit.tenant().clone(), permit.signal());
+        let copies = if signal == Signal::Metrics { 1 } else { 2 };
+        let sent = rows + refusals.count() as usize;
+        permit.decoded(expanded_bytes * copies + rows * ROW_BYTES, sent, started);
+        let parts = PartsMemory::new(permit, expanded_bytes + rows * ROW_BYTES);
 
         let (metadata, described) = metadata.unzip();
-        let (of_records, of_exemplars, of_metadata) = tokio::try_join!(
-            self.write(Some(records)),
-            self.write(exemplars),
-            self.write(metadata)
-        )?;
-        permit.stored();
+        let write = |batch: Option<_>| self.write(batch.map(|batch| parts.charging(batch)));
+        let (of_records, of_exemplars, of_metadata) =
+            tokio::try_join!(write(Some(records)), write(exemplars), write(metadata))
+                .map_err(|error| parts.refusal().unwrap_or(error))?;
+        parts.stored();
         if of_metadata.is_empty() {
             described.into_iter().flatten().for_each(|hash| self.seen_metadata.insert(hash, ()));
         }
@@ -178,12 +186,12 @@ impl Ingest {
         let refused = of_records.count();
         let counts = origins.count(rows, &of_records, &of_exemplars);
         [of_records, of_exemplars, of_metadata].into_iter().for_each(|more| refusals.merge(more));
-        let (stored, duration) = &self.meters[permit.signal() as usize];
+        let (stored, duration) = &self.meters[signal as usize];
         let kept = (rows as u64).saturating_sub(refused);
         stored.increment(kept);
         duration.record(started.elapsed());
         let bytes = expanded_bytes as u64 * kept / (rows as u64).max(1);
-        self.config.ledger.note_stored(permit.tenant(), permit.signal(), kept, bytes);
+        self.config.ledger.note_stored(&tenant, signal, kept, bytes);
         Ok(Stored { refusals, counts })
     }
 
@@ -194,12 +202,20 @@ impl Ingest {
         encodings: &[Encoding],
         body: Bytes,
         permit: &mut Permit,
+        turn: &Mutex<Option<Turn>>,
     ) -> Result<Decoded> {
         let mut judge = Judge::new(&self.spellings, permit.tenant().clone());
         let mut moves = otlp::Moves::default();
         loop {
+            let plain = encodings.iter().try_fold(body.clone(), |body, encoding| {
+                encoding.decompress(body, self.config.max_request_bytes, permit)
+            })?;
+            let is_large = plain.len() > LARGE_PLAIN_BYTES;
+            if is_large && let Some(turn) = &mut *turn.lock() {
+                turn.limit();
+            }
             let decoded =
-                self.decode(format, encodings, body.clone(), (&mut judge, &moves), permit)?;
+                apart_if(is_large, || self.decode(format, plain, (&mut judge, &moves), permit))?;
             if judge.is_settled() && (decoded.claims.is_empty() || !moves.is_empty()) {
                 return Ok(decoded);
             }
@@ -259,14 +275,10 @@ impl Ingest {
     fn decode(
         &self,
         format: Format,
-        encodings: &[Encoding],
-        mut body: Bytes,
+        body: Bytes,
         (judge, moves): (&mut Judge<'_>, &otlp::Moves),
         permit: &mut Permit,
     ) -> Result<Decoded> {
-        for encoding in encodings {
-            body = encoding.decompress(body, self.config.max_request_bytes, permit)?;
-        }
         if matches!(format, Format::LokiJson | Format::OtlpJson) {
             permit.grow(body.len() * JSON_MEMORY_FACTOR)?;
         }
@@ -306,4 +318,12 @@ impl Ingest {
         // Whatever went wrong past decoding is not the sender's fault, so it must try again.
         self.sink.write(batch).await.map_err(|error| Error::Unavailable(error.to_string()))
     }
+}
+
+/// Does some work, and if it is long, first hands this thread's other tasks on.
+fn apart_if<T>(is_long: bool, work: impl FnOnce() -> T) -> T {
+    if is_long && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
+        return block_in_place(work);
+    }
+    work()
 }

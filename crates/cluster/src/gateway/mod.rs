@@ -61,7 +61,7 @@ struct Part {
 }
 
 impl Part {
-    fn new(batch: &dyn Batch, database: DatabaseId, rows: Vec<u32>) -> Self {
+    fn new(batch: &dyn Batch, database: DatabaseId, rows: Vec<u32>) -> Result<Self> {
         let places = batch.places();
         let times = rows.iter().map(|&row| places[row as usize].1);
         let (oldest, newest) =
@@ -70,7 +70,8 @@ impl Part {
             plain if plain.len() < LOOSE_BYTES => Packed::plain(plain),
             plain => Packed::of_rows(plain, rows.len()),
         };
-        Self { database, rows, oldest, newest, encoded }
+        batch.hold(encoded.bytes.len())?;
+        Ok(Self { database, rows, oldest, newest, encoded })
     }
 }
 
@@ -118,7 +119,8 @@ impl Gateway {
         let (map, writable) = within(WRITE_DEADLINE, awaited, self.deciding_map(batch)).await??;
         let mut refusals = Refusals::default();
         let routed = route::route(&map, writable, batch.places(), &mut refusals).into_iter();
-        let parts: Vec<_> = routed.map(|(id, rows)| Part::new(batch, id, rows)).collect();
+        let parts = routed.map(|(id, rows)| Part::new(batch, id, rows));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
         // A lone part's refusal wastes nothing that another writer has stored.
         let patience = if parts.len() > 1 { deadline - BRAKE_MARGIN } else { Instant::now() };
         self.note_load(batch, &parts);
@@ -393,7 +395,9 @@ impl Gateway {
                 let cause = format!("database {database} asked again for what it was just sent");
                 return Err(Error::Unavailable(cause));
             }
+            let held = part.bytes.len();
             part = encode(&rows, &complete);
+            batch.hold(part.bytes.len().saturating_sub(held))?;
         }
     }
 }

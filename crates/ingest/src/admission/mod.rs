@@ -11,8 +11,8 @@ use std::{sync::Arc, time::Duration};
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::{Instant, sleep, timeout_at},
+    sync::{OwnedSemaphorePermit, Semaphore, oneshot},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 use treering_core::{Error, Headroom, Overrides, Result, Signal, Tenant};
 
@@ -34,6 +34,8 @@ const LARGEST_REQUEST_BUDGETS: usize = 3;
 const MAX_WAIT: Duration = Duration::from_secs(4);
 /// But one whose body was slow to arrive may still wait this long.
 const LEAST_WAIT: Duration = Duration::from_secs(1);
+/// No decoding keeps other flows from its core for longer, since they may wait only [`MAX_WAIT`].
+const LONGEST_TURN: Duration = Duration::from_millis(500);
 /// How often the requests at the front of a flow look for room.
 const LOOK_EVERY: Duration = Duration::from_millis(10);
 /// How often one that found no room to wait looks whether the flow's queue has gone.
@@ -102,7 +104,24 @@ pub(crate) struct Permit {
 
 /// A request's time on a core.
 pub(crate) struct Turn {
-    _places: [Option<OwnedSemaphorePermit>; 2],
+    _in_flow: Option<OwnedSemaphorePermit>,
+    core: Option<OwnedSemaphorePermit>,
+    /// Ends the task that has `core`.
+    _end: Option<oneshot::Sender<()>>,
+}
+
+impl Turn {
+    /// Lets the next request share the core if this one is still at work after [`LONGEST_TURN`].
+    /// It keeps its place in its flow, which bounds how many do.
+    pub fn limit(&mut self) {
+        let Some(core) = self.core.take() else { return };
+        let (end, ended) = oneshot::channel();
+        self._end = Some(end);
+        tokio::spawn(async move {
+            let _ = timeout(LONGEST_TURN, ended).await;
+            drop(core);
+        });
+    }
 }
 
 impl Admission {
@@ -227,6 +246,16 @@ impl Permit {
 
     /// Takes more of the budget.
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.grow_within(bytes, if self.is_decoding { DECODING_SHARE_OF_FREE } else { 1 })
+    }
+
+    /// The same for a decoded request, whose work is as far along.
+    pub fn grow_for_parts(&mut self, bytes: usize) -> Result<()> {
+        self.grow_within(bytes, DECODING_SHARE_OF_FREE)
+    }
+
+    /// Its flow may hold so many `times` what is free.
+    fn grow_within(&mut self, bytes: usize, times: usize) -> Result<()> {
         self.over_rate.clone().map_or(Ok(()), Err)?;
         let Admission { budget_bytes, headroom, held, .. } = &*self.admission;
         let (wanted, largest) = (self.bytes + bytes, budget_bytes * LARGEST_REQUEST_BUDGETS);
@@ -239,7 +268,6 @@ impl Permit {
         }
         let mut held = held.lock();
         let free = self.admission.free_bytes(&held).saturating_sub(bytes);
-        let times = if self.is_decoding { DECODING_SHARE_OF_FREE } else { 1 };
         let is_large = wanted > budget_bytes / LARGE_FRACTION;
         if !self.is_large && *held.account(self) + bytes <= free * times {
             held.replace(self, 0, bytes);
@@ -265,7 +293,8 @@ impl Permit {
                 held.lock().share(&self.flow).obstacle = Some((cause, Instant::now()));
                 sleep(LOOK_EVERY).await;
             }
-            Turn { _places: [place, self.admission.cores.clone().acquire_owned().await.ok()] }
+            let core = self.admission.cores.clone().acquire_owned().await.ok();
+            Turn { _in_flow: place, core, _end: None }
         };
         let deadline = (self.arrived_at + MAX_WAIT).max(queued_at + LEAST_WAIT);
         let turn = timeout_at(deadline, wait).await;

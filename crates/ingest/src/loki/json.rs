@@ -5,7 +5,7 @@ use std::{borrow::Cow, fmt};
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, de};
 use serde_json::value::RawValue;
-use treering_core::{Error, Result, Timestamp};
+use treering_core::{Error, Reason, Result, Timestamp};
 
 use super::{push_metadata, start_stream};
 use crate::{
@@ -54,7 +54,7 @@ pub(crate) fn decode_json(context: &Context<'_>, body: &[u8]) -> Result<Decoded>
     for json in push.streams.into_iter().flatten() {
         match Stream::deserialize(json) {
             Ok(stream) => push_stream(&mut lines, &mut labels, &repaired, stream)?,
-            Err(error) => lines.malformed_line(|| cause(error, json)),
+            Err(error) => lines.refuse_line(Reason::Malformed, || cause(error, json)),
         }
     }
     Ok(lines.finish())
@@ -72,12 +72,15 @@ fn push_stream(
 ) -> Result<()> {
     match read_labels(stream.stream, labels) {
         Ok(()) => start_stream(lines, labels, || label_gaps(body, stream.stream))?,
-        Err(error) => lines.malformed_stream(cause(error, stream.stream.unwrap_or(RawValue::NULL))),
+        Err(error) => {
+            let cause = cause(error, stream.stream.unwrap_or(RawValue::NULL));
+            lines.refuse_stream((labels.reason(), cause));
+        }
     }
     for json in stream.values.into_iter().flatten().flatten() {
         match read_entry(json, labels) {
             Ok((time, line)) => lines.push(time, &line, labels, || entry_gaps(body, json))?,
-            Err(error) => lines.malformed_line(|| cause(error, json)),
+            Err(error) => lines.refuse_line(labels.reason(), || cause(error, json)),
         }
     }
     Ok(())
@@ -87,6 +90,7 @@ fn read_entry<'a>(
     json: &'a RawValue,
     metadata: &mut LabelSet,
 ) -> serde_json::Result<(Timestamp, Cow<'a, str>)> {
+    metadata.clear();
     let Entry(time, line, pairs) = Entry::deserialize(json)?;
     read_labels(pairs, metadata)?;
     // A sender that multiplies a float of seconds writes 1.8e+18.

@@ -5,7 +5,7 @@ mod json;
 use std::borrow::Cow;
 
 use treering_core::{
-    Result, Timestamp, literal,
+    Reason, Result, Timestamp, literal,
     proto::{Fields, Value},
 };
 
@@ -14,15 +14,14 @@ use crate::{
     decoded::{Context, Decoded, excerpt},
     gaps,
     label_set::LabelSet,
-    lines::{Lines, field_text, text},
-    otlp::isolated,
+    lines::{Lines, MAX_ENTRY_BYTES, field_text, text},
 };
 
 pub(crate) fn decode_protobuf(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     let (mut lines, mut labels) = (Lines::new(context, body.len()), LabelSet::default());
     for stream in Fields(body).repeated(1) {
         let read = push_stream(&mut lines, &mut labels, Fields(stream?));
-        isolated(read)?.into_iter().for_each(|cause| lines.malformed_line(|| cause));
+        lines.refuse_unread(read)?;
     }
     Ok(lines.finish())
 }
@@ -32,14 +31,21 @@ fn push_stream(lines: &mut Lines<'_>, labels: &mut LabelSet, stream: Fields<'_>)
     let written = field_text(sent);
     match parse_labels(&written, labels) {
         Some(escaped) => start_stream(lines, labels, || escaped.wrapping_add(gaps::of_text(sent)))?,
-        None => lines.malformed_stream(format!(
-            "the labels {:?} are not in the form {{name=\"value\", ...}}",
-            excerpt(&written)
+        None if sent.len() > MAX_ENTRY_BYTES || labels.reason() == Reason::TooLarge => {
+            let cause = format!("the labels {:?} are too many or too long", excerpt(&written));
+            lines.refuse_stream((Reason::TooLarge, cause));
+        }
+        None => lines.refuse_stream((
+            Reason::Malformed,
+            format!(
+                "the labels {:?} are not in the form {{name=\"value\", ...}}",
+                excerpt(&written)
+            ),
         )),
     }
     for entry in stream.repeated(2) {
         let read = push_entry(lines, labels, Fields(entry?));
-        isolated(read)?.into_iter().for_each(|cause| lines.malformed_line(|| cause));
+        lines.refuse_unread(read)?;
     }
     Ok(())
 }
@@ -83,9 +89,10 @@ fn start_stream(
     gaps: impl FnOnce() -> u64,
 ) -> Result<()> {
     if labels.len() == 0 {
-        lines.malformed_stream("a stream needs at least one label".into());
+        lines.refuse_stream((Reason::Malformed, "a stream needs at least one label".into()));
     } else if let Some(name) = labels.repeated_name() {
-        lines.malformed_stream(format!("a stream has the label {:?} twice", excerpt(name)));
+        let cause = format!("a stream has the label {:?} twice", excerpt(name));
+        lines.refuse_stream((Reason::Malformed, cause));
     } else {
         return lines.stream(labels, gaps);
     }

@@ -63,18 +63,12 @@ pub(super) fn decode(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
     };
     for resource_logs in Fields(body).repeated(1) {
         let read = reader.push_resource(Fields(resource_logs?));
-        reader.refuse_malformed(read)?;
+        reader.lines.refuse_unread(read)?;
     }
     Ok(reader.lines.finish())
 }
 
 impl Reader<'_> {
-    /// Counts what could not be read as one refused record, and passes on any other error.
-    fn refuse_malformed(&mut self, read: Result<()>) -> Result<()> {
-        isolated(read)?.into_iter().for_each(|cause| self.lines.malformed_line(|| cause));
-        Ok(())
-    }
-
     fn push_resource(&mut self, resource_logs: Fields<'_>) -> Result<()> {
         let resource = resource_logs.bytes(1)?;
         let of_resource = isolated(self.start_stream(resource))?;
@@ -89,15 +83,15 @@ impl Reader<'_> {
             self.metadata.origin = Origin::Record;
             let shared = LazyCell::new(|| scope_gaps(&scope_logs).wrapping_add(*resource_part));
             for record in scope_logs.clone().repeated(2) {
-                if let Some(cause) = of_resource.as_ref().or(of_scope.as_ref()) {
-                    self.lines.malformed_line(|| cause.clone());
+                if let Some((reason, cause)) = of_resource.as_ref().or(of_scope.as_ref()) {
+                    self.lines.refuse_line(*reason, || cause.clone());
                     continue;
                 }
                 self.metadata.truncate(scope_length);
                 let read = record
                     .map_err(Into::into)
                     .and_then(|record| self.push_record(record, || *shared));
-                self.refuse_malformed(read)?;
+                self.lines.refuse_unread(read)?;
             }
         }
         Ok(())

@@ -92,7 +92,7 @@ pub(super) struct Points<'a> {
     pub samples: Samples<'a>,
     pub source: Source,
     /// Why the current resource or scope cannot be read.
-    pub source_fault: Option<String>,
+    pub source_fault: Option<Refused>,
     pub claims: Vec<Claim>,
     context: &'a Context<'a>,
     /// How often each delta that nothing tells from its copies has come.
@@ -144,7 +144,7 @@ impl<'a> Points<'a> {
         self.samples.make_room_to_read(point.0.len())?;
         let first_row = self.samples.start_point();
         match &self.source_fault {
-            Some(cause) => self.samples.refuse_sample((Reason::Malformed, cause.clone())),
+            Some(refused) => self.samples.refuse_sample(refused.clone()),
             None => {
                 let sent = self.read_common(instrument.shape, point.clone())?;
                 self.keep_apart(instrument, sent)?;
@@ -160,9 +160,9 @@ impl<'a> Points<'a> {
 
     /// Counts what could not be read as one refused point, and passes on any other error.
     pub fn refuse_malformed(&mut self, read: Result<()>) -> Result<()> {
-        if let Some(cause) = isolated(read)? {
+        if let Some(refused) = isolated(read)? {
             let first_row = self.samples.start_point();
-            self.samples.refuse_sample((Reason::Malformed, cause));
+            self.samples.refuse_sample(refused);
             self.samples.end_point(first_row);
         }
         Ok(())
@@ -239,8 +239,8 @@ impl<'a> Points<'a> {
                 (n, Value::Bytes(message)) if n == exemplars => {
                     self.samples.expand(size_of::<LabelSet>())?;
                     let read = exemplar(Fields(message)).map(|read| self.exemplars.push(read));
-                    if let Some(cause) = isolated(read)? {
-                        self.samples.refuse_exemplar((Reason::Malformed, cause));
+                    if let Some(refused) = isolated(read)? {
+                        self.samples.refuse_exemplar(refused);
                     }
                 }
                 _ => {}

@@ -5,6 +5,8 @@
 mod histogram;
 mod packer;
 
+use std::cell::LazyCell;
+
 use treering_core::{
     Error, LabelsRef, METRIC_NAME, Reason, Result,
     annex::Metadata,
@@ -106,6 +108,8 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
             _ => continue,
         };
         packer.read_v2(series);
+        let is_histogram = |field| matches!(field, (3, Value::Bytes(_)));
+        let is_native = LazyCell::new(|| Fields(series).map_while(Result::ok).any(is_histogram));
         let labels = packer.start_series(&mut samples)?;
         for field in Fields(series) {
             match field {
@@ -119,7 +123,7 @@ pub(crate) fn decode_v2(context: &Context<'_>, body: &[u8]) -> Result<Decoded> {
                 Ok((5, Value::Bytes(metadata @ [_, ..]))) => {
                     let name = labels.get(METRIC_NAME).unwrap_or_default();
                     if !name.is_empty() && (name, metadata) != (&described.0, described.1) {
-                        describe_v2(&mut samples, name, Fields(metadata), &symbols)?;
+                        describe_v2(&mut samples, (name, *is_native), Fields(metadata), &symbols)?;
                         name.clone_into(&mut described.0);
                         described.1 = metadata;
                     }
@@ -144,7 +148,7 @@ fn describe_v1(samples: &mut Samples<'_>, metadata: Fields<'_>) -> Result<()> {
 
 fn describe_v2(
     samples: &mut Samples<'_>,
-    name: &str,
+    (name, is_native): (&str, bool),
     metadata: Fields<'_>,
     symbols: &[&[u8]],
 ) -> Result<()> {
@@ -155,7 +159,8 @@ fn describe_v2(
         samples.refuse_exemplar((Reason::Malformed, cause.into()));
         return Ok(());
     };
-    let family = matches!(kind, "histogram" | "summary")
+    // A native histogram is one series, with its family's name.
+    let family = (matches!(kind, "histogram" | "summary") && !is_native)
         .then(|| ["_bucket", "_sum", "_count"].iter().find_map(|suffix| name.strip_suffix(suffix)));
     samples.expand(name.len() + help.len() + unit.len())?;
     let metric = family.flatten().unwrap_or(name);

@@ -132,7 +132,11 @@ impl Access {
                 let named = named_tenant(request.headers());
                 let tenant = match named.and_then(|named| access.check(rights, secret, named)) {
                     Ok(tenant) => tenant,
-                    Err((status, message)) => return deny(&request, rights[0], status, message),
+                    Err((status, message)) => {
+                        let denial = deny(&request, rights[0], status, message);
+                        treering_ingest::discard(request.into_body()).await;
+                        return denial;
+                    }
                 };
                 request.extensions_mut().insert(tenant.clone());
                 if request.headers().contains_key(header::UPGRADE) {

@@ -13,7 +13,7 @@ use serde::Serialize;
 use treering_cluster::{Env, Lane, Node, Scaling, SettingsChange};
 use treering_core::{Error, Result, budget::Budget};
 
-use super::telemetry::Telemetry;
+use super::{page::MEMBER_HEADER, telemetry::Telemetry};
 
 pub struct Admin {
     node: Node,
@@ -57,12 +57,13 @@ async fn ready(State(admin): Shared) -> Response {
     }
 }
 
-async fn metrics(State(admin): Shared) -> String {
+async fn metrics(State(admin): Shared) -> impl IntoResponse {
     metrics::gauge!("treering_cache_bytes").set(admin.env.cache.used_bytes() as f64);
     metrics::gauge!("treering_query_memory_bytes").set(admin.budget.query_bytes() as f64);
     metrics::gauge!("treering_download_window_bytes")
         .set(admin.budget.download_window_bytes() as f64);
-    admin.telemetry.render(&admin.node.counters(), &admin.budget)
+    let text = admin.telemetry.render(&admin.node.counters(), &admin.budget);
+    ([(MEMBER_HEADER, admin.node.id().to_string())], text)
 }
 
 async fn status(State(admin): Shared) -> Response {

@@ -59,6 +59,8 @@ const SHOWN: &[&str] = &[
     "treering_write_duration_seconds_bucket",
     "treering_write_duration_seconds_count",
 ];
+/// Says whose metrics they are, since a new member may have the address of one that is still listed.
+pub const MEMBER_HEADER: &str = "x-treering-member";
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 
 type Figures = BTreeMap<String, f64>;
@@ -92,6 +94,9 @@ pub fn usage(node: Node, authority: Option<&Path>) -> Result<Router> {
         let map = node.map();
         let scrapes = map.members.iter().map(async |(id, member)| {
             let reply = client.get(format!("{}/metrics", member.address)).send().await.ok()?;
+            if reply.headers().get(MEMBER_HEADER).is_some_and(|own| *own != id.to_string()) {
+                return None;
+            }
             Some((id.to_string(), figures(&reply.error_for_status().ok()?.text().await.ok()?)))
         });
         Json(join_all(scrapes).await.into_iter().flatten().collect::<BTreeMap<_, _>>())

@@ -28,4 +28,5 @@ mod slow_link;
 mod startup;
 mod tenants;
 mod translation;
+mod write_limits;
 mod writes;

@@ -1,0 +1,80 @@
+//! Charges a request for the parts that its batches are split into, of which only a sink knows the
+//! number.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use treering_core::{Batch, Error, Key, Result, Signal, Tenant, Timestamp};
+
+use crate::admission::Permit;
+
+/// For the parts' headers.
+const FREE_BYTES: usize = 16 << 10;
+
+/// A decoded request's share of the budget.
+pub(crate) struct PartsMemory(Mutex<Account>);
+
+struct Account {
+    permit: Permit,
+    /// What more parts may take before the permit must grow.
+    spare_bytes: usize,
+    refusal: Option<Error>,
+}
+
+struct Charged {
+    batch: Arc<dyn Batch>,
+    memory: Arc<PartsMemory>,
+}
+
+impl PartsMemory {
+    pub fn new(permit: Permit, spare_bytes: usize) -> Arc<Self> {
+        let spare_bytes = spare_bytes + FREE_BYTES;
+        Arc::new(Self(Mutex::new(Account { permit, spare_bytes, refusal: None })))
+    }
+
+    pub fn charging(self: &Arc<Self>, batch: Arc<dyn Batch>) -> Arc<dyn Batch> {
+        Arc::new(Charged { batch, memory: self.clone() })
+    }
+
+    /// Why a part found no memory, if one did not.
+    pub fn refusal(&self) -> Option<Error> {
+        self.0.lock().refusal.clone()
+    }
+
+    pub fn stored(&self) {
+        self.0.lock().permit.stored();
+    }
+}
+
+impl Batch for Charged {
+    fn signal(&self) -> Signal {
+        self.batch.signal()
+    }
+
+    fn tenant(&self) -> &Tenant {
+        self.batch.tenant()
+    }
+
+    fn places(&self) -> &[(Key, Timestamp)] {
+        self.batch.places()
+    }
+
+    fn encode(&self, rows: &[u32], complete: &[u32]) -> Bytes {
+        self.batch.encode(rows, complete)
+    }
+
+    fn introduce(&self, rows: &[u32]) -> Option<Bytes> {
+        self.batch.introduce(rows)
+    }
+
+    fn hold(&self, bytes: usize) -> Result<()> {
+        let Account { permit, spare_bytes, refusal } = &mut *self.memory.0.lock();
+        if bytes > *spare_bytes {
+            let grown = permit.grow_for_parts(bytes - *spare_bytes);
+            grown.inspect_err(|error| *refusal = Some(error.clone()))?;
+        }
+        *spare_bytes = spare_bytes.saturating_sub(bytes);
+        Ok(())
+    }
+}
