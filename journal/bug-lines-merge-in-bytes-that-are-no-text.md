@@ -13,3 +13,4 @@ The hash is the same in any batch, and the origins of earlier releases are its a
 
 **Cost.** Each line is searched for U+FFFD. Such a line can now count twice if it is resent [during a rolling upgrade](bug-rolling-upgrade-doubles-lines.md),
 or in another protocol while its stream's labels are not UTF-8. One that an earlier release stored still hides its later twins.
+The first form of this fix [doubled whole requests across the upgrade](bug-one-gap-doubles-request-across-upgrade.md).

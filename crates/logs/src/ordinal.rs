@@ -24,6 +24,11 @@ const FORMAT_2_MASK: u64 = (1 << 14) - 1;
 const GAPS: u64 = 1 << 37;
 /// Set with that, in place of [`Origin::OBSERVED`].
 const GAPS_OBSERVED: u64 = 1 << 36;
+/// Set in the origin of a line with U+FFFD that is known by its request, above its [`Place`].
+const PLACED_GAPS: u64 = PLACED | 3 << HASH_BITS;
+const GAPS_PLACE_SHIFT: u32 = HASH_BITS - 2;
+/// The bits of its request's hash that such an origin keeps, below its gaps' hash.
+const SHORT_BITS: u32 = 21;
 
 /// Two hashes of a request.
 #[derive(Clone, Copy, Default)]
@@ -57,6 +62,8 @@ impl Origin {
     pub const OBSERVED: Self = Self(3);
     /// Never stored: it stands for each of format 2's hashes.
     const ANY_FORMAT_2_FIRST: Self = Self(4);
+    /// Never stored: it stands for each hash of gaps.
+    const ANY_GAPS: Self = Self(5);
 
     pub fn of(request: Request, place: Place) -> Self {
         let order = (request.order % (1 << HASH_BITS)) & !FORMAT_2_MASK;
@@ -70,16 +77,35 @@ impl Origin {
         match self {
             Self::NONE | Self::BY_CHANCE => Self(GAPS | hash),
             Self::OBSERVED => Self(GAPS | GAPS_OBSERVED | hash),
-            // Format 2 needs no bits of it, so these can name its copy that is known by content.
-            _ if self.place() == Place::Unsure as u64 => {
-                Self(self.0 & !FORMAT_2_MASK | hash & FORMAT_2_MASK)
+            _ => {
+                // An unsure line has only the hash, by which it names its copy that is known by content.
+                let request = if self.place() == Place::Unsure as u64 { 0 } else { self.0 };
+                let gaps = (request >> SHORT_BITS ^ hash) & FORMAT_2_MASK;
+                Self(
+                    PLACED_GAPS
+                        | self.place() << GAPS_PLACE_SHIFT
+                        | gaps << SHORT_BITS
+                        | self.short(),
+                )
             }
-            _ => self,
         }
     }
 
+    fn is_placed_with_gaps(self) -> bool {
+        self.0 & PLACED_GAPS == PLACED_GAPS
+    }
+
     fn place(self) -> u64 {
-        (self.0 & !PLACED) >> HASH_BITS
+        self.0 >> if self.is_placed_with_gaps() { GAPS_PLACE_SHIFT } else { HASH_BITS } & 3
+    }
+
+    fn short(self) -> u64 {
+        self.0 % (1 << SHORT_BITS)
+    }
+
+    /// What a placed line has in common with its copy whose gaps were not hashed.
+    fn as_placed(self) -> Self {
+        Self(PLACED | self.place() << HASH_BITS | self.short())
     }
 
     fn has_gaps(self) -> bool {
@@ -99,30 +125,44 @@ impl Origin {
     }
 
     /// The origins that a copy of this line may have, besides its own.
-    fn aliases(self) -> [Option<Self>; 3] {
-        let of_observed = [Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST)];
+    fn aliases(self) -> [Option<Self>; 4] {
+        let (later, any_first) = (Some(Self::FORMAT_2_LATER), Some(Self::ANY_FORMAT_2_FIRST));
         let others = match self {
-            Self::BY_CHANCE => [None, None],
-            Self::OBSERVED => of_observed,
-            _ if self.has_gaps() && self.0 & GAPS_OBSERVED != 0 => of_observed,
-            _ if self.has_gaps() => [None, None],
-            _ if self.0 & PLACED == 0 => return [None; 3],
-            _ => match self.place() {
-                place if place == Place::First as u64 => [Some(self.as_format_2_first()), None],
-                place if place == Place::Later as u64 => [Some(Self::FORMAT_2_LATER), None],
-                _ => [Some(Self::BY_CHANCE), Some(self.as_gaps())],
-            },
+            Self::BY_CHANCE => [None; 3],
+            Self::OBSERVED => [later, any_first, None],
+            _ if self.has_gaps() && self.0 & GAPS_OBSERVED != 0 => {
+                [later, any_first, Some(Self::OBSERVED)]
+            }
+            _ if self.has_gaps() => [Some(Self::BY_CHANCE), None, None],
+            _ if self.0 & PLACED == 0 => return [None; 4],
+            _ => {
+                let unhashed = self.is_placed_with_gaps().then(|| self.as_placed());
+                let by_content = match unhashed {
+                    Some(_) => Self(self.0 >> SHORT_BITS).as_gaps(),
+                    None => Self::ANY_GAPS,
+                };
+                match self.place() {
+                    at if at == Place::First as u64 => {
+                        [unhashed, Some(self.as_format_2_first()), None]
+                    }
+                    at if at == Place::Later as u64 => [unhashed, later, None],
+                    _ => [unhashed, Some(Self::BY_CHANCE), Some(by_content)],
+                }
+            }
         };
-        [Some(Self::NONE), others[0], others[1]]
+        [Some(Self::NONE), others[0], others[1], others[2]]
     }
 
     /// What others' aliases call it.
     fn names(self) -> [Option<Self>; 2] {
         match self.0 & (PLACED | FORMAT_2_FIRST) {
-            0 if self.has_gaps() => [Some(self.as_gaps()), None],
+            0 if self.has_gaps() => {
+                let any = (self.0 & GAPS_OBSERVED == 0).then_some(Self::ANY_GAPS);
+                [Some(self.as_gaps()), any]
+            }
             0 => [Some(self), None],
             FORMAT_2_FIRST => [Some(self.as_format_2_first()), Some(Self::ANY_FORMAT_2_FIRST)],
-            _ => [None, None],
+            _ => [(!self.is_placed_with_gaps()).then(|| self.as_placed()), None],
         }
     }
 

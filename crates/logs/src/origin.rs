@@ -88,7 +88,7 @@ fn hash(rows: &[Row], texts: &[u8], stream_hash: impl Fn(u32) -> u64) -> Request
         for row in stream {
             let own = xxh3_64_with_seed(&texts[row.text.clone()], seed ^ row.time.0 as u64);
             request.lines = request.lines.wrapping_add(own);
-            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain ^ u64::from(row.gaps));
+            chain = xxh3_64_with_seed(&own.to_le_bytes(), chain);
         }
         request.order = request.order.wrapping_add(chain);
     }
@@ -173,7 +173,7 @@ impl<'a> Storm<'a> {
         let mut instants = BTreeMap::new();
         for row in rows {
             let chain = instants.entry(row.time).or_insert(row.time.0 as u64);
-            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain ^ u64::from(row.gaps));
+            *chain = xxh3_64_with_seed(&all_texts[row.text.clone()], *chain);
         }
         Some(Self { edges, instants, texts })
     }

@@ -9,13 +9,18 @@ use treering_core::{
     Batch, Bounds, Engine, FileList, FileMeta, FileWriter, Files, Job, Key, Phase, Result, Signal,
     Table, Tenant, Timestamp, tiers,
 };
-use treering_logs::LogEngine;
+use treering_logs::{FineClocks, LogEngine};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Line, builder, content, labels};
+use crate::{Line, builder, builder_with, content, labels};
 
 pub fn format_1(request: &[Line]) -> Arc<dyn Batch> {
     Arc::new(builder(request).finish())
+}
+
+/// Of 0.4.0, which knew a line only as it is stored.
+pub fn without_gaps(request: &[Line]) -> Arc<dyn Batch> {
+    Arc::new(builder_with(request, |_, _| {}).finish_request(&FineClocks::default()))
 }
 
 /// For streams whose times are all whole seconds, or fine.

@@ -34,13 +34,17 @@ fn content(kind: u32) -> (String, Option<(&'static str, String)>) {
 }
 
 fn builder(request: &[Line]) -> LogBatchBuilder {
+    builder_with(request, LogBatchBuilder::set_gaps)
+}
+
+fn builder_with(request: &[Line], set_gaps: fn(&mut LogBatchBuilder, u64)) -> LogBatchBuilder {
     let mut builder = LogBatchBuilder::new(&Tenant::default());
     for &(stream, millis, kind) in request {
         let (time, (line, metadata)) = (Timestamp::from_millis(START_MS + millis), content(kind));
         builder.stream(labels(stream).iter());
         builder.push(time, &line, Labels::from_pairs(metadata).iter());
         if kind >= GAP {
-            builder.set_gaps((kind / GAP).into());
+            set_gaps(&mut builder, (kind / GAP).into());
         }
     }
     builder
@@ -152,9 +156,10 @@ async fn an_unchanged_resend_counts_once_across_an_upgrade_in_either_order() {
         requests.push(vec![(0, 0, 1), (0, 1, 1), (0, 1, 1), (0, 2, 1), (1, 0, 1), (1, 1, 2)]);
         let with_gaps = |own: &Vec<Line>| own.iter().map(|l| (l.0, l.1, l.2 + 7 * GAP)).collect();
         requests.extend(Vec::from_iter(requests.iter().skip(7).map(with_gaps)));
-        for (request, earlier) in requests
-            .iter()
-            .flat_map(|own| [(own, earlier::format_1(own)), (own, earlier::format_2(own))])
+        let with_one_gap = |own: &Vec<Line>| [own, &[(0, 0, 7 * GAP)][..]].concat();
+        requests.extend(Vec::from_iter(requests.iter().take(3).map(with_one_gap)));
+        let releases = [earlier::format_1, earlier::format_2, earlier::without_gaps];
+        for (request, earlier) in requests.iter().flat_map(|own| releases.map(|of| (own, of(own))))
         {
             let (old, new) = (earlier, today(request));
             let sent = if rng.random() { [old, new.clone(), new] } else { [new, old.clone(), old] };
@@ -336,6 +341,26 @@ async fn lines_with_gaps_count_once_however_they_are_split() {
     assert_eq!(count([30, 1, 2].iter().flat_map(|&size| log.chunks(size))).await, 30);
     let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, GAP)]);
     assert_eq!(count([&alone[..], &beside]).await, 2);
+}
+
+#[tokio::test]
+async fn a_line_with_gaps_counts_once_across_the_upgrade_whichever_gateway_knows_its_clock() {
+    let (alone, beside) = ([(0, 1000, GAP)], [(0, 1000, GAP), (0, 1001, 1)]);
+    let requests = [&alone[..], &beside];
+    for (old, new) in requests.into_iter().flat_map(|old| requests.map(|new| (old, new))) {
+        let sent = [earlier::without_gaps(old), today(new)];
+        let lines = old.len().max(new.len()) as u64;
+        assert_eq!(count_batches(sent.iter().rev().cloned(), 3).await, lines, "{old:?} {new:?}");
+        assert_eq!(count_batches(sent, 3).await, lines, "{old:?} {new:?}");
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue")]
+async fn known_issue_whole_seconds_all_count_in_requests_that_differ_only_in_another_lines_gaps() {
+    let requests = [1, 2].map(|gap| [(0, 0, 1), (0, 0, gap * GAP)]);
+    let counted = count(requests.iter().map(|own| &own[..])).await;
+    assert_eq!(counted, 4, "known issue: a request's hash is of its lines as they are stored");
 }
 
 #[tokio::test]
