@@ -33,6 +33,9 @@ pub enum Error {
     /// A query's deadline has passed.
     #[error("{0}")]
     Timeout(String),
+    /// One record is past a limit. It is refused, and the rest of its request is read.
+    #[error("{0}")]
+    TooLarge(String),
 }
 
 impl Error {

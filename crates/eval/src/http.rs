@@ -83,7 +83,7 @@ pub fn json_reply(body: String) -> Response {
 /// The status of a failed query.
 pub fn status(error: &Error) -> StatusCode {
     match error {
-        Error::Invalid(_) => StatusCode::BAD_REQUEST,
+        Error::Invalid(_) | Error::TooLarge(_) => StatusCode::BAD_REQUEST,
         Error::Execution(_) | Error::Limit(_) => StatusCode::UNPROCESSABLE_ENTITY,
         Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) | Error::Timeout(_) => {
             StatusCode::SERVICE_UNAVAILABLE

@@ -18,7 +18,6 @@ const MAX_FRAMES: usize = 1 << 16;
 /// The Collector says `snappy` for a block, and over gRPC or in older versions for a stream. No
 /// block starts so.
 const SNAPPY_STREAM_START: &[u8] = b"\xff\x06\0\0sNaPpY";
-const ZLIB_METHOD: u8 = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Encoding {
@@ -26,7 +25,6 @@ pub(crate) enum Encoding {
     Snappy,
     Gzip,
     Zlib,
-    /// Loki's, which has no wrapper, or else HTTP's, which has zlib's.
     RawDeflate,
     Zstd,
     Lz4,
@@ -60,10 +58,6 @@ impl Encoding {
                 }
                 let plain = snap::raw::Decoder::new().decompress_vec(&body);
                 return Ok(plain.map_err(|e| self.invalid(e))?.into());
-            }
-            // As raw deflate, zlib's first byte is padded with ones, which no encoder writes.
-            Self::RawDeflate if body[0] & 0x0f == ZLIB_METHOD => {
-                return Self::Zlib.decompress(body, max_bytes, permit);
             }
             Self::Gzip => {
                 if let Some(length) = gzip::stated_length(&body).filter(|&n| n <= max_bytes) {

@@ -45,7 +45,7 @@ pub(crate) fn routes() -> Router<Arc<Ingest>> {
 /// Senders retry UNAVAILABLE, and not RESOURCE_EXHAUSTED without `RetryInfo`.
 pub(crate) fn code(error: &Error) -> Code {
     match error {
-        Error::Invalid(_) => Code::InvalidArgument,
+        Error::Invalid(_) | Error::TooLarge(_) => Code::InvalidArgument,
         Error::Limit(_) => Code::ResourceExhausted,
         _ => Code::Unavailable,
     }

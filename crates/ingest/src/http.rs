@@ -189,7 +189,7 @@ fn plain_reply(stored: Result<Stored>) -> Response {
 /// Senders drop data on 429 and 500, so every transient failure is 503.
 fn failure(error: &Error, body: impl IntoResponse) -> Response {
     match error {
-        Error::Invalid(_) => (StatusCode::BAD_REQUEST, body).into_response(),
+        Error::Invalid(_) | Error::TooLarge(_) => (StatusCode::BAD_REQUEST, body).into_response(),
         Error::Limit(_) => (StatusCode::PAYLOAD_TOO_LARGE, body).into_response(),
         _ => (StatusCode::SERVICE_UNAVAILABLE, [(header::RETRY_AFTER, "1")], body).into_response(),
     }

@@ -2,9 +2,7 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use treering_core::{Labels, LabelsRef, Reason, Result};
-
-use crate::otlp::past_limit;
+use treering_core::{Error, Labels, LabelsRef, Reason, Result};
 
 /// As they are given, before empty and repeated ones are left out. Both are far past what any record
 /// may have, and bound the memory that reading one takes.
@@ -70,8 +68,8 @@ impl LabelSet {
         if self.pairs.len() <= MAX_GIVEN && self.text.len() <= MAX_GIVEN_BYTES {
             return Ok(());
         }
-        Err(past_limit(format_args!(
-            "it has more than {MAX_GIVEN} labels and attributes, or {MAX_GIVEN_BYTES} bytes of them"
+        Err(Error::TooLarge(format!(
+            "a record has more than {MAX_GIVEN} labels and attributes, or {MAX_GIVEN_BYTES} bytes of them"
         )))
     }
 

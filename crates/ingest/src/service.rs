@@ -264,7 +264,7 @@ impl Ingest {
         let (Config { ledger, now, .. }, name) = (&self.config, signal.as_str());
         let cause = match error {
             Error::Invalid(_) => "malformed",
-            Error::Limit(_) => "too_large",
+            Error::Limit(_) | Error::TooLarge(_) => "too_large",
             _ => "unavailable",
         };
         counter!("treering_failed_writes_total", "signal" => name, "cause" => cause).increment(1);

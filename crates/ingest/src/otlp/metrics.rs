@@ -13,7 +13,7 @@ use treering_core::{
 };
 
 use super::{
-    isolated, names, past_limit,
+    isolated, names,
     point::{Instrument, Points, Shape},
     value::{reading_bytes, text_hash},
 };
@@ -110,7 +110,7 @@ fn push_metric<'a>(
         Entry::Vacant(new) => {
             if name.len() + unit.len() > MAX_NAME_BYTES {
                 let cause = format!("a metric's name and unit have over {MAX_NAME_BYTES} bytes");
-                return Err(past_limit(cause));
+                return Err(Error::TooLarge(cause));
             }
             points.samples.expand(INSTRUMENT_BYTES + name.len())?;
             let sent_as = format!("{kind} {} {is_delta} {}", shape as u8, text(unit));

@@ -27,7 +27,6 @@ use crate::{
 
 /// What a resource or scope of spans takes in the tables that share them, beside its text.
 const SPAN_ORIGIN_BYTES: usize = 256;
-const PAST_LIMIT: &str = "a record is past a limit: ";
 
 /// Decodes an `Export…ServiceRequest` in protobuf.
 pub(crate) fn decode(context: &Context<'_>, signal: Signal, body: Bytes) -> Result<Decoded> {
@@ -56,17 +55,10 @@ pub(crate) fn decode_json(context: &Context<'_>, signal: Signal, body: &[u8]) ->
     Ok(decoded)
 }
 
-/// The error of one record that is too large, since [`Error::Limit`] is a whole request's.
-pub(crate) fn past_limit(cause: impl std::fmt::Display) -> Error {
-    Error::Invalid(format!("{PAST_LIMIT}{cause}"))
-}
-
 /// Why one part of a request could not be read. Any other error is the whole request's.
 pub(crate) fn isolated(read: Result<()>) -> Result<Option<Refused>> {
     match read {
-        Err(Error::Invalid(cause)) if cause.starts_with(PAST_LIMIT) => {
-            Ok(Some((Reason::TooLarge, cause)))
-        }
+        Err(Error::TooLarge(cause)) => Ok(Some((Reason::TooLarge, cause))),
         Err(Error::Invalid(cause)) => Ok(Some((Reason::Malformed, cause))),
         other => other.map(|()| None),
     }

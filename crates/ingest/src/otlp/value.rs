@@ -4,13 +4,12 @@ use std::fmt::Write;
 
 use base64::{Engine, prelude::BASE64_STANDARD};
 use treering_core::{
-    Result,
+    Error, Result,
     proto::{Fields, Value},
 };
 
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::past_limit;
 use crate::{
     gaps,
     label_set::{LabelSet, MAX_GIVEN_BYTES},
@@ -124,7 +123,7 @@ pub(super) fn write_text(out: &mut String, value: &[u8]) -> Result<()> {
 /// Written as it is read, because a tree of values can take a hundred times their bytes.
 fn write_json(out: &mut String, value: &[u8], depth: usize, all_entries: &mut usize) -> Result<()> {
     check_depth(depth)?;
-    let too_large = || past_limit("a list or map is too large for any record");
+    let too_large = || Error::TooLarge("a list or map is too large for any record".into());
     if out.len() > MAX_GIVEN_BYTES {
         return Err(too_large());
     }
@@ -199,7 +198,7 @@ fn check_depth(depth: usize) -> Result<()> {
     if depth < MAX_NESTING {
         return Ok(());
     }
-    Err(past_limit(format_args!("a value is nested more than {MAX_NESTING} deep")))
+    Err(Error::TooLarge(format!("a value is nested more than {MAX_NESTING} deep")))
 }
 
 /// Adds a trace or span id in hex, unless it is absent or all zero.

@@ -91,7 +91,7 @@ impl IntoResponse for Failure {
             }
             Self::Error(error) => {
                 let kind = match error {
-                    Error::Invalid(_) => "bad_data",
+                    Error::Invalid(_) | Error::TooLarge(_) => "bad_data",
                     Error::Execution(_) | Error::Limit(_) => "execution",
                     Error::Unavailable(_) | Error::Stale(_) | Error::Overloaded(_) => "unavailable",
                     Error::Timeout(_) => "timeout",

@@ -98,21 +98,6 @@ fn a_sender_that_writes_a_whole_large_body_first_hears_why_it_is_turned_away() {
 }
 
 #[test]
-fn a_loki_push_may_be_deflated_with_or_without_zlibs_wrapper() {
-    let cluster = Cluster::start(1, &[]);
-    let stream = json!({"stream": {"a": "b"}, "values": [[nanos(now_millis()), "x"]]});
-    let (plain, mut wrapped) = (json!({"streams": [stream]}).to_string(), Vec::new());
-    let mut encoder = flate2::read::ZlibEncoder::new(plain.as_bytes(), Default::default());
-    encoder.read_to_end(&mut wrapped).unwrap();
-    for body in [wrapped[2..wrapped.len() - 4].to_vec(), wrapped] {
-        let push = (HTTP.post(format!("{}/loki/api/v1/push", cluster.url(0))).body(body))
-            .header("Content-Type", "application/json")
-            .header("Content-Encoding", "deflate");
-        assert_eq!(deliver(push), (204, String::new()));
-    }
-}
-
-#[test]
 fn added_labels_do_not_count_against_a_streams_or_a_lines_limit() {
     let cluster = Cluster::start(1, &[]);
     let url = cluster.url(0);
