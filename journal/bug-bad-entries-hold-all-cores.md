@@ -6,6 +6,6 @@
 
 **Fix.** A body of over 4 MiB, once decompressed, is decoded off the runtime's threads, and after 500 ms the next request may share its core. It keeps its place in its flow, so a flow still decodes at most two for each core. Refused records count against the rate.
 
-**Test.** `a_request_that_takes_long_to_decode_does_not_keep_the_core_from_other_tenants` and `unreadable_entries_count_against_the_rate`.
+**Test.** `a_request_that_takes_long_to_decode_does_not_keep_the_core_from_other_tenants` and `unreadable_entries_count_against_the_rate`. Both failed before.
 
 **Cost.** More than `--cores` long requests may be decoded at once. A tenant that sends many unreadable records reaches its rate sooner. Exemplars and metadata that are stored still do not count.

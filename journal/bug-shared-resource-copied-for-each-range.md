@@ -8,6 +8,6 @@ A stream's or a series' labels are copied in the same way, for each epoch that i
 **Fix.** The gateway tells the batch of each part that it encodes, in any signal. What the parts take past the one copy, as compressed, is charged to the request, which gets 413 past 45% of `--memory`, or 503 while other requests have the memory.
 An estimate from the request alone was not used: it would refuse requests that fit, since only the gateway knows the ranges.
 
-**Test.** `spans_whose_resources_would_fill_the_memory_once_copied_to_each_range_get_413`, which failed before.
+**Test.** `spans_whose_resources_would_fill_the_memory_once_copied_to_each_range_get_413`, which got only 503 before.
 
 **Cost.** A request whose parts take over 45% of the memory is refused even on an idle node that might have held them. One whose parts fit the gateway but not the writers' memory for unflushed data still gets 503.
