@@ -84,3 +84,7 @@ A second reader, who wrote none of them, compared every test and checker that ch
 | `one_sample_each_of_many_series_…`, on a real node | Replaced by `sim::memory` | It was wrong: its series could not fit. The successor bounds each write by 20 s and audits, but with the toy engine, so **no test shows [that fix](bug-sparse-samples-stall-writer.md) on real series.** |
 | `a_flood_of_either_kind_spares_the_other_and_the_newest` | 46 to 50 connections that await a reply may stay, not 10 to 15 | Looser by design, and exact for the manual's two fifths. The other kind's bound is tighter, and an end-to-end test holds the node to `--memory`. |
 | A backlog beside a flood | Expected to fail, since its fix was undone | The same inputs. It is a known issue. |
+| `removing_any_safeguard_breaks_a_promise` | The manifest's token went to `sim::fencing` | Stricter for the token: all 8 seeds must lose a record without it, and none with it. Weaker for the random simulation, which is no longer shown to notice. The scenario also removes the look for lost claims and the spare, each of which would hide the loss. |
+| `every_waiter_gets_its_turn_in_any_mix` | A stuck database heals, and its time is added to each bound | Looser, since its fix was undone. That case is now a known issue with its own test, and the stuck database's own wait is now bounded. |
+| A backlog that is too much for the writers' cores | Expected to fail, since its fix was undone | The same inputs. It takes the place of a harder expected failure. |
+| Three tests of listings | Moved to `sim::listings` | The same bodies |
