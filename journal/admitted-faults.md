@@ -107,6 +107,9 @@ These are neither fixed, nor shown to have no fix, nor among the README's known 
 | Three vanished attempts at a slot, and a store that passes the probe but checks conditions late | Argued above, and not tested |
 | Every other assumption above | It is a stated limit, and behaves as it did. |
 | The benchmark leaves some answers unchecked, and the outside check sends no wrong credentials or oversized requests | Unchanged |
+| The outside check does not raise the retention, and is weak for doubles while writes are in flight | Unchanged |
+| Conformance tests skip without their corpus, and 24 evaluations need start timestamps | Unchanged |
+| A drain, the times of one-way cuts and splits, and uploads under throttling are only simulated | Unchanged |
 | No run on a cloud, Kubernetes, Docker or Grafana's server, or for 30 days at full size | Unchanged |
 
 The manual of 0.3.0 contradicted itself or its aims in 23 places. Where it still states a limit beside a promise, the promise stands and the limit is a known issue: the incident,

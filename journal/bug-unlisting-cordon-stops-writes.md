@@ -14,3 +14,5 @@ request fails already, so half of the writers are enough, and an heir that canno
 
 **Cost.** Each further heir that cannot list adds about 15 s to the wait, and so does being the coordinator. If two writers cannot list, late writes to an old database that one of them
 wakes wait until either can.
+
+**Still open** for that, and where most writers cannot list and one must open a database. `known_issue_so_do_most_writers_to_the_one_that_can` is expected to fail.

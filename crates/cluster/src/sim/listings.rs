@@ -1,6 +1,6 @@
 //! Members that cannot list, and so can serve what they have open but take nothing over.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use tokio::time::sleep;
 
@@ -115,15 +115,14 @@ fn writers_that_have_nothing_to_open_need_no_listings() {
     assert!(waits.iter().all(|&wait| wait < seconds(2)), "writes waited {waits:?}");
 }
 
-#[test]
-fn two_that_cannot_list_give_up_what_they_inherit_to_the_others() {
+fn fail_over_while_these_cannot_list(machines: Range<usize>) {
     for seed in 0..4 {
         simulate(async {
             let cluster = Cluster::usual(seed, 6).await;
             let world = &cluster.world;
             cluster.clients.avoided.lock().insert(5);
             let fail_over = async {
-                world.store.faults.lock().cannot_list.extend([0, 1]);
+                world.store.faults.lock().cannot_list.extend(machines.clone());
                 world.hosts()[5].kill();
                 sleep(seconds(90)).await;
                 world.store.faults.lock().cannot_list.clear();
@@ -134,4 +133,15 @@ fn two_that_cannot_list_give_up_what_they_inherit_to_the_others() {
             cluster.audit(0).await;
         });
     }
+}
+
+#[test]
+fn two_that_cannot_list_give_up_what_they_inherit_to_the_others() {
+    fail_over_while_these_cannot_list(0..2);
+}
+
+#[test]
+#[should_panic(expected = "writes waited")]
+fn known_issue_so_do_most_writers_to_the_one_that_can() {
+    fail_over_while_these_cannot_list(0..4);
 }
