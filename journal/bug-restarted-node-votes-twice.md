@@ -16,7 +16,7 @@ count.
 the old lease had ended before the new process was heard.
 
 **Cost.** Flags take effect 1.6 s later. A replacement that runs beside its predecessor for longer, before that is told to stop, is still a
-second node: nothing tells the two apart. An electorate that is already too large stays so, and `treering settings` gets past it.
+second node: nothing tells the two apart. An electorate that is already too large [stays so](bug-replaced-nodes-never-raise-retention.md), and `treering settings` gets past it.
 
 **Still open** for that longer overlap, and no fix is possible. A node has no identity but its address and its process, since its disk may vanish. So these two histories give the
 same heartbeats and the same bucket, for as long as the overlap lasts:

@@ -1,7 +1,8 @@
 //! How the cluster's settings change: by most nodes' flags, or by a command.
 //!
 //! A majority is counted among all the nodes that the cluster has had, so that no fault makes one.
-//! Flags never shorten the retention of a cluster that holds data, since that deletes some.
+//! Flags never shorten the retention of a cluster that holds data, since that deletes some. For the
+//! same reason most of the nodes that run are enough to lengthen it.
 
 use std::time::Duration;
 
@@ -19,8 +20,13 @@ pub(super) fn count(map: &mut Map, roster: &mut Roster, now: Duration) {
     let electorate = if map.is_founded() { map.votes.electorate.max(present) } else { present };
     let mut poll = Poll { flags, electorate, has_dissent: false };
     let carried = &mut map.votes.carried;
+    // One that an earlier vote has outdone must not undo a later command.
+    let longest = carried.retention.max(Some(map.retention));
+    let longer = poll.most(|flags| flags.retention, present).filter(|&own| Some(own) > longest);
+    carried.retention = longer.or(carried.retention);
+    let retention = poll.winner(|flags| flags.retention, &mut carried.retention, map.retention);
     let won = Settings {
-        retention: poll.winner(|flags| flags.retention, &mut carried.retention, map.retention),
+        retention: longer.or(retention),
         max_future: poll.winner(|flags| flags.max_future, &mut carried.max_future, map.max_future),
         ranges_per_writer: poll.winner(
             |flags| flags.ranges_per_writer,
@@ -69,12 +75,18 @@ impl Poll {
         carried: &mut Option<T>,
         in_force: T,
     ) -> Option<T> {
+        let dissents = |vote| vote != in_force && Some(vote) != *carried;
+        self.has_dissent |= self.flags.iter().filter_map(&flag).any(dissents);
+        let winner = self.most(flag, self.electorate)?;
+        (carried.replace(winner) != Some(winner)).then_some(winner)
+    }
+
+    /// The value that over half of so many `voters` have.
+    fn most<T: Copy + Ord>(&self, flag: impl Fn(&Settings) -> Option<T>, voters: u32) -> Option<T> {
         let mut votes: Vec<_> = self.flags.iter().filter_map(flag).collect();
-        self.has_dissent |= votes.iter().any(|&vote| vote != in_force && Some(vote) != *carried);
         votes.sort_unstable();
         let mut camps = votes.chunk_by(|a, b| a == b);
-        let winner = camps.find(|camp| camp.len() as u32 * 2 > self.electorate)?[0];
-        (carried.replace(winner) != Some(winner)).then_some(winner)
+        Some(camps.find(|camp| camp.len() as u32 * 2 > voters)?[0])
     }
 }
 

@@ -140,6 +140,51 @@ fn the_flags_of_nodes_that_replace_dead_ones_on_new_addresses_count() {
     }
 }
 
+/// As many nodes with `config` join the `count` that run, which are then stopped or killed.
+async fn replace_side_by_side(seed: u64, count: usize, config: Config) -> (Duration, Duration) {
+    let world = Cluster::start(seed, count, Config::new("")).await.world;
+    (count..2 * count).for_each(|machine| _ = world.boot_with(machine, config.clone()));
+    sleep(seconds(10)).await;
+    assert_eq!(in_force(&world), DEFAULTS, "half are not most");
+    for host in &world.hosts()[..count] {
+        let node = host.node().unwrap();
+        match seed % 2 {
+            0 => drop(host.run(async move { node.shutdown().await })),
+            _ => host.kill(),
+        }
+    }
+    sleep(seconds(15)).await;
+    in_force(&world)
+}
+
+#[test]
+fn nodes_that_ran_beside_those_they_replace_raise_the_retention() {
+    let longer = Config { retention: Some(400 * DAY), ..Config::new("") };
+    for (seed, count) in (0..).zip([1, 1, 3, 3]) {
+        assert_eq!(simulate(replace_side_by_side(seed, count, longer.clone())).0, 400 * DAY);
+    }
+}
+
+#[test]
+#[should_panic(expected = "their flags are ignored")]
+fn known_issue_and_change_the_other_settings() {
+    assert_eq!(simulate(replace_side_by_side(0, 3, odd())).1, 2 * DAY, "their flags are ignored");
+}
+
+#[test]
+fn a_node_that_a_fault_leaves_alone_undoes_no_command_with_an_outvoted_flag() {
+    simulate(async {
+        let keeping = |days| Config { retention: Some(days * DAY), ..Config::new("") };
+        let cluster = Cluster::start(0, 2, keeping(400)).await;
+        cluster.world.boot_with(2, keeping(30));
+        sleep(seconds(10)).await;
+        cluster.node(0).configure(retention(7 * DAY, Some(cluster.ago(7 * DAY)))).await.unwrap();
+        cluster.world.hosts()[..2].iter().for_each(|host| host.kill());
+        sleep(seconds(20)).await;
+        assert_eq!(in_force(&cluster.world).0, 7 * DAY);
+    });
+}
+
 #[test]
 fn a_command_that_is_sent_again_undoes_no_later_one() {
     for seed in 0..SEEDS {
