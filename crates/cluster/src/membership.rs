@@ -47,13 +47,14 @@ struct State {
 pub(crate) struct Membership {
     cx: Arc<Context>,
     writer: Arc<Writer>,
+    started_at: Duration,
     state: Mutex<State>,
 }
 
 impl Membership {
     pub fn new(cx: Arc<Context>, writer: Arc<Writer>) -> Self {
         let state = State { cpu: (cx.now(), cx.env.clock.cpu_time(), 0.0), ..State::default() };
-        Self { cx, writer, state: Mutex::new(state) }
+        Self { started_at: cx.now(), cx, writer, state: Mutex::new(state) }
     }
 
     pub fn ask_to_wake(&self, database: DatabaseId) {
@@ -131,6 +132,7 @@ impl Membership {
             from: cx.id,
             to: cx.view.map().coordinator,
             sent_at: cx.now(),
+            uptime: Some(cx.now().saturating_sub(self.started_at)),
             unanswered_for: self.silence().0,
             member: Member { address, roles: config.roles, leaving, cordon: None },
             gone: self.is_gone(),

@@ -127,13 +127,17 @@ impl<'a> Balancer<'a> {
         }
         let stays = self.shares.values().map(|share| share.steady_for.0);
         let (is_joining, longest_stay) = (stays.clone().min() < Some(JOINING_FOR), stays.max());
-        let may_take = |Share { weight_in_epoch, steady_for: Reverse(stay), .. }: Share| {
+        let peers = &self.roster.peers;
+        let uptime = |id: &MemberId| peers[id].last.uptime.unwrap_or(Duration::MAX);
+        let longest_uptime = self.shares.keys().map(uptime).max();
+        let is_recent = |age: Duration, oldest| age < NEW_FOR && Some(age + SETTLE_IN) < oldest;
+        let may_take = |id, Share { weight_in_epoch, steady_for: Reverse(stay), .. }: Share| {
             // To a new coordinator, every member has come at once.
-            let is_new = stay < NEW_FOR && Some(stay + SETTLE_IN) < longest_stay;
+            let is_new = is_recent(stay, longest_stay) || is_recent(uptime(&id), longest_uptime);
             stay >= SETTLE_IN && (weight_in_epoch == 0 || !is_joining && (is_new || is_uneven))
         };
         loop {
-            let takers = self.shares.iter().filter(|(_, share)| may_take(**share));
+            let takers = self.shares.iter().filter(|(id, share)| may_take(**id, **share));
             let Some((&taker, least)) = takers.min_by_key(|(_, share)| **share) else { return };
             let light = least.weight_in_epoch;
             let best_of = |(giver, owned): (&MemberId, &Vec<(usize, Lease)>)| {

@@ -24,6 +24,8 @@ pub(crate) struct Heartbeat {
     pub to: Option<Lease>,
     /// On the sender's own clock, so that a delayed heartbeat cannot undo a later one.
     pub sent_at: Duration,
+    #[serde(default)]
+    pub uptime: Option<Duration>,
     /// Since it sent the first heartbeat that has had no reply.
     pub unanswered_for: Duration,
     pub member: Member,

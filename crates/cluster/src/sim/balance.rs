@@ -212,3 +212,22 @@ fn a_starved_writer_is_drained_but_its_ranges_do_not_tour_a_cluster_that_is_all_
         cluster.audit(1).await;
     });
 }
+
+#[test]
+fn a_writer_that_joins_during_an_election_gets_its_share() {
+    for seed in 0..12 {
+        simulate(async {
+            let cluster = Cluster::usual(seed, 3).await;
+            sleep(seconds(40)).await;
+            let coordinator = cluster.world.coordinator().unwrap();
+            let node = coordinator.node().unwrap();
+            if seed % 2 == 0 {
+                coordinator.run(async move { node.shutdown().await }).await;
+            }
+            cluster.world.boot(coordinator.machine);
+            sleep(seconds(20)).await;
+            let owned = [0, 1, 2].map(|at| cluster.node(at).counters().databases_owned);
+            assert!(owned.iter().all(|&count| count == owned[0]), "seed {seed}: {owned:?}");
+        });
+    }
+}
